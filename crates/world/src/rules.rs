@@ -1,8 +1,23 @@
-//! Which rules these are.
+//! Which rules these are, and which earlier ones can still be stepped.
 
 /// Changes whenever the same log would give other bits. The log records it.
-pub const RULES_VERSION: u32 = 4;
+pub const RULES_VERSION: u32 = Rules::LATEST as u32;
 
-/// Where these rules take the scene of the `pinned` test, in every build and on every processor. Whoever has to
-/// change it, other than for a change to that scene, has changed the rules, and raises their version too.
-pub const PINNED_DIGEST: &str = "7b9ca187e15c33e0";
+/// A live world is always stepped by the latest. An earlier version is kept for the ticks that it made: no other
+/// gives them as they were final, for `upgrade`, `restore` and `replay`. The `pinned` tests hold each to its bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rules {
+    Fourth = 4,
+    /// Whoever is built on looks only a short way ahead for a way out, and takes it as a speck. Whoever is under a
+    /// heap shrinks. Specks are kicked away from other bodies' axes, and not only stopped.
+    Fifth = 5,
+}
+
+impl Rules {
+    pub const LATEST: Rules = Rules::Fifth;
+
+    /// None if this program cannot step that version.
+    pub fn of(version: u32) -> Option<Rules> {
+        [Rules::Fourth, Rules::Fifth].into_iter().find(|&rules| rules as u32 == version)
+    }
+}

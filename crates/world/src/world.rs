@@ -1,7 +1,8 @@
 //! The whole crowd in one place: what a replay steps, and what a cluster must agree with.
 
 use crate::{
-    Body, BodyId, Digest, Ground, Input, Piece, Solver, StateSum, Tick, Touch, Venue, act_all, relocate_all,
+    Body, BodyId, Digest, Ground, Input, Piece, Rules, Solver, StateSum, Tick, Touch, Venue, act_all,
+    relocate_all,
 };
 
 /// All that the log says about one tick.
@@ -47,6 +48,11 @@ impl World {
     pub fn restore(tick: Tick, digest: Digest, venue: Venue, mut bodies: Vec<Body>) -> World {
         bodies.sort_by_key(|body| body.id);
         World { tick, digest, ground: Ground::new(&venue), venue, bodies, solver: Solver::default() }
+    }
+
+    /// To step ticks that earlier rules made.
+    pub fn under(self, rules: Rules) -> World {
+        World { ground: self.ground.under(rules), ..self }
     }
 
     /// Steps the next tick, and gives its digest.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quayside_world::{Body, BodyId, Events, Input, World};
+use quayside_world::{Body, BodyId, Events, Input, Rules, World};
 
 use super::FullCheckpoint;
 use crate::protocol::ids::LotId;
@@ -22,6 +22,11 @@ impl Replayer {
             world: World::restore(checkpoint.tick, checkpoint.digest, venue, crowd),
             lots: bodies().map(|(body, lot)| (body.id, lot)).collect(),
         }
+    }
+
+    /// To step ticks that earlier rules made.
+    pub fn under(self, rules: Rules) -> Replayer {
+        Replayer { world: self.world.under(rules), ..self }
     }
 
     pub fn world(&self) -> &World {

@@ -6,7 +6,8 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use quayside_rehearsal::replay;
-use quayside_server::archive::{History, Kind};
+use quayside_server::archive::{Checkpoints, History, Kind};
+use quayside_server::files::Files;
 use quayside_server::keys;
 use quayside_server::launcher::Signal;
 use quayside_wire::{Reason, TicketIssuer};
@@ -166,6 +167,33 @@ fn a_world_of_e83258b_goes_on_with_its_history_bans_and_keys_and_no_final_tick_c
     assert_eq!(ending(&keys::ticket_issuer(&up.config).unwrap(), 5), Some(Reason::BadTicket));
     assert_eq!([5, 7].map(|player| ending(&rotated, player)), [None, Some(Reason::Banned)]);
     up.stop(Signal::INT);
+}
+
+/// Each tick is held to the digest that e83258b announced.
+#[test]
+fn the_history_of_e83258b_is_replayed_and_restored_by_the_rules_that_made_it() {
+    let top = tempfile::tempdir().unwrap();
+    unpack(PIT, top.path());
+    let replayed = succeed(top.path(), "replay show --pieces 3");
+    assert!(replayed.contains(r#""mismatches":0"#) && !replayed.contains("replays them"), "{replayed}");
+    succeed(top.path(), "restore --store show/history --data restored");
+}
+
+/// Bug 11, as far as it is open: the rules of that build are not kept. Its pit of 300 was pressing.
+#[test]
+#[should_panic(expected = "from where history ends")]
+fn a_world_of_0b08bf4_opens_with_no_final_tick_changed() {
+    let top = tempfile::tempdir().unwrap();
+    unpack(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/pit-0b08bf4.tar.zst"), top.path());
+    assert!(succeed(top.path(), "upgrade --data show").contains("were stepped again by version 4"));
+    let checkpoints = Checkpoints::open(Files::real(), &top.path().join("show/parts/archive-0")).unwrap();
+    let lots = checkpoints.load(Tick(600)).unwrap().lots;
+    for row in fs::read_to_string(top.path().join("places.csv")).unwrap().lines() {
+        let row = Vec::from_iter(row.split(',').map(|number| number.parse::<f64>().unwrap()));
+        let body = lots.iter().flat_map(|(_, bodies)| bodies.iter()).find(|it| it.id.0 == row[1] as u32);
+        let off = apart(body.unwrap().place(), Place::from_metres(row[2], row[3]));
+        assert!(row[0] != 481.0 || off < 0.001, "a body opens {off:.3} m from where history ends");
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Whether the replayed bodies stayed solid.
 
-use quayside_world::{Body, MAX_MOVE, TICKS_PER_SECOND, UNITS_PER_METRE, passed_through};
+use quayside_world::{Body, Encounter, MAX_MOVE, Passages, TICKS_PER_SECOND, Tick, UNITS_PER_METRE};
 
 use super::walk::Frame;
 use crate::report::Spread;
@@ -18,6 +18,9 @@ pub struct Contacts {
     pub across: Depths,
     pub trespasses: u64,
     pub first_trespass: Option<String>,
+    /// Going through someone may take many ticks, so these are judged only as they are joined to the ticks before.
+    encounters: Vec<(Tick, Encounter)>,
+    passages: Passages,
 }
 
 /// Counts by tenths of a millimetre, rounded up.
@@ -41,15 +44,19 @@ impl Contacts {
         for &(old, new) in &moves {
             // One that something was built on is inside it until it has been eased out.
             let is_inside = |body: &Body| ground.depth_in_solid(body) > MOST_INSIDE;
-            if ground.crossed(old, new) || is_inside(new) && (!is_inside(old) || !old.is_grown()) {
+            if ground.crossed(old, new) || is_inside(new) && !is_inside(old) && !old.is_eased() {
                 contacts.trespass(|| format!("body {} went into a wall or the floor in tick {tick}", old.id));
             }
         }
-        near_pairs(&mut moves, |(old_a, new_a), (old_b, new_b)| {
-            if passed_through([old_a, old_b], [new_a, new_b]) {
+        let events = &frame.entry.tick_events;
+        for body in events.joins.iter().map(|join| join.newcomer()).chain(events.relocated()) {
+            if frame.after.venue.1.depth_in_solid(&body) > MOST_INSIDE {
                 contacts
-                    .trespass(|| format!("body {} went through body {} in tick {tick}", old_a.id, old_b.id));
+                    .trespass(|| format!("body {} landed in a wall or the floor in tick {tick}", body.id));
             }
+        }
+        near_pairs(&mut moves, |(old_a, new_a), (old_b, new_b)| {
+            contacts.encounters.extend(Encounter::of([old_a, old_b], [new_a, new_b]).map(|it| (tick, it)));
         });
         contacts
     }
@@ -59,12 +66,18 @@ impl Contacts {
         self.first_trespass.get_or_insert_with(what);
     }
 
+    /// Adds those of the next tick.
     pub fn join(&mut self, other: Contacts) {
         self.all.join(&other.all);
         self.within.join(&other.within);
         self.across.join(&other.across);
         self.trespasses += other.trespasses;
         self.first_trespass = self.first_trespass.take().or(other.first_trespass);
+        for (tick, encounter @ Encounter { pair: [a, b], .. }) in other.encounters {
+            if self.passages.follow(encounter) {
+                self.trespass(|| format!("body {a} went through body {b} in tick {tick}"));
+            }
+        }
     }
 }
 
@@ -107,26 +120,41 @@ impl Depths {
 mod tests {
     use std::sync::Arc;
 
+    use quayside_cluster::protocol::ids::LotId;
+    use quayside_cluster::protocol::tick_events::{Join, TickEvents};
     use quayside_server::archive::Entry;
     use quayside_world::{BodyId, Ground, Place, Venue};
 
     use super::*;
     use crate::check::walk::State;
 
-    fn trespasses(before: &[[f64; 2]], after: &[[f64; 2]]) -> u64 {
-        let body = |(id, &[x, y]): (u32, &[f64; 2])| Body::grown(BodyId(id), Place::from_metres(x, y));
-        let [before, after] = [before, after].map(|places| (0..).zip(places).map(body).collect());
-        trespasses_in(&Venue::plaza(), before, after)
+    /// Takes everyone's places in each tick.
+    fn trespasses(ticks: &[[[f64; 2]; 2]]) -> u64 {
+        let body = |(id, [x, y]): (u32, [f64; 2])| Body::grown(BodyId(id), Place::from_metres(x, y));
+        let ticks = Vec::from_iter(ticks.iter().map(|&places| (0..).zip(places).map(body).collect()));
+        trespasses_in(&Venue::plaza(), &ticks)
     }
 
-    fn trespasses_in(venue: &Venue, before: Vec<Body>, after: Vec<Body>) -> u64 {
-        let state = |bodies| {
+    fn trespasses_in(venue: &Venue, ticks: &[Vec<Body>]) -> u64 {
+        let mut contacts = Contacts::default();
+        ticks.windows(2).for_each(|it| contacts.join(Contacts::of(&frame(venue, &it[0], &it[1]), true)));
+        contacts.trespasses
+    }
+
+    fn frame(venue: &Venue, before: &[Body], after: &[Body]) -> Frame {
+        let state = |bodies: &[Body]| {
             let venue = Arc::new((venue.clone(), Ground::new(venue)));
-            Arc::new(State { bodies, owned_bodies: Vec::new(), venue })
+            Arc::new(State { bodies: bodies.to_vec(), owned_bodies: Vec::new(), venue })
         };
         let (entry, starts) = (Entry { tick_events: Arc::default(), inputs: Vec::new() }, Default::default());
-        let frame = Frame { entry, starts, before: state(before), after: state(after), touches: Vec::new() };
-        Contacts::of(&frame, true).trespasses
+        Frame { entry, starts, before: state(before), after: state(after), touches: Vec::new() }
+    }
+
+    #[test]
+    fn a_body_that_takes_seconds_to_go_through_another_is_caught() {
+        let course =
+            Vec::from_iter((-40..40).map(|cm| [[50.0, 50.0], [50.0 + f64::from(cm) / 100.0, 50.03]]));
+        assert_eq!(trespasses(&course), 1);
     }
 
     #[test]
@@ -134,8 +162,8 @@ mod tests {
         for step in 0..500 {
             let (middle, angle) = (50.0 + 0.013 * f64::from(step), f64::from(step));
             let at = |metres: f64| [middle + metres * angle.cos(), middle + metres * angle.sin()];
-            assert_eq!(trespasses(&[at(-0.18), at(0.18)], &[at(0.02), at(-0.02)]), 1);
-            assert_eq!(trespasses(&[at(-0.3), at(0.3)], &[at(-0.18), at(0.18)]), 0);
+            assert_eq!(trespasses(&[[at(-0.18), at(0.18)], [at(0.02), at(-0.02)]]), 1);
+            assert_eq!(trespasses(&[[at(-0.3), at(0.3)], [at(-0.18), at(0.18)]]), 0);
         }
     }
 
@@ -145,14 +173,25 @@ mod tests {
         let at = |y, z| {
             vec![Body::grown(BodyId(1), Place::from_metres(70.0, y)).at_elevation(quayside_world::units(z))]
         };
-        assert_eq!(trespasses_in(&venue, at(54.0, 6.75), at(54.1, 6.75)), 0);
-        assert_eq!(trespasses_in(&venue, at(54.0, 6.75), at(54.1, 6.65)), 1);
-        assert_eq!(trespasses_in(&venue, at(11.3, 1.8), at(11.0, 1.8)), 1);
+        assert_eq!(trespasses_in(&venue, &[at(54.0, 6.75), at(54.1, 6.75)]), 0);
+        assert_eq!(trespasses_in(&venue, &[at(54.0, 6.75), at(54.1, 6.65)]), 1);
+        assert_eq!(trespasses_in(&venue, &[at(11.3, 1.8), at(11.0, 1.8)]), 1);
+    }
+
+    #[test]
+    fn a_joiner_who_lands_in_the_stage_is_caught() {
+        let trespasses = |y| {
+            let (place, mut frame) = (Place::from_metres(100.0, y), frame(&Venue::plaza(), &[], &[]));
+            let join = Join { body: BodyId(1), place, elevation: 0, lot: LotId(0), role: Default::default() };
+            frame.entry.tick_events = Arc::new(TickEvents { joins: vec![join], ..TickEvents::default() });
+            Contacts::of(&frame, true).trespasses
+        };
+        assert_eq!([9.0, 11.0].map(trespasses), [1, 0]);
     }
 
     #[test]
     fn a_body_that_gets_into_the_stage_is_caught() {
-        assert_eq!(trespasses(&[[100.0, 10.15]], &[[100.0, 9.97]]), 1);
-        assert_eq!(trespasses(&[[100.0, 10.4]], &[[100.0, 10.22]]), 0);
+        assert_eq!(trespasses(&[[[100.0, 10.15], [9.0; 2]], [[100.0, 9.97], [9.0; 2]]]), 1);
+        assert_eq!(trespasses(&[[[100.0, 10.4], [9.0; 2]], [[100.0, 10.22], [9.0; 2]]]), 0);
     }
 }

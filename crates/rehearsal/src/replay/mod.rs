@@ -100,7 +100,7 @@ pub fn locate(place: &Path) -> Result<StorePlace, ReplayError> {
     folder.map(StorePlace::Folder).ok_or_else(|| ReplayError::NoHistory(place.display().to_string()))
 }
 
-/// Replays all that is archived under this program's rules, in order, and shows each tick to `watch`.
+/// Replays all that is archived under rules that this program can step, in order, and shows each tick to `watch`.
 pub fn replay(
     history: &History,
     options: Options,
@@ -202,7 +202,8 @@ fn world_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<World, R
         full_checkpoint.checkpoint.digest,
         full_checkpoint.checkpoint.venue.clone(),
         bodies,
-    ))
+    )
+    .under(stretch.rules()?))
 }
 
 fn step(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use quayside_cluster::archive::Replayer;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::history::{IdleSpan, Link, SEGMENT_TICKS};
-use quayside_world::{RULES_VERSION, Tick};
+use quayside_world::{Rules, Tick};
 
 use super::stored::{Damaged, Header, Kind, Opening};
 use super::{Entry, History, HistoryError, Segment};
@@ -43,7 +43,14 @@ impl Stretch {
     }
 
     pub fn is_replayable(&self) -> bool {
-        self.header.rules == RULES_VERSION
+        self.rules().is_ok()
+    }
+
+    /// Those that made it, if this program can step them.
+    pub fn rules(&self) -> Result<Rules, HistoryError> {
+        let name = || format!("the history after tick {}", self.start.0);
+        Rules::of(self.header.rules)
+            .ok_or_else(|| HistoryError::Damaged(name(), Damaged::Rules(self.header.clone())))
     }
 }
 
@@ -177,7 +184,7 @@ impl History {
             Some(state) => state?,
             None => self.state(stretch, stretch.start.0)?,
         };
-        let (start, mut replayer) = (from.checkpoint.tick, Replayer::new(&from));
+        let (start, mut replayer) = (from.checkpoint.tick, Replayer::new(&from).under(stretch.rules()?));
         let mut digests = vec![from.checkpoint.digest];
         let mut segments = self.follow(stretch, start);
         while replayer.world().tick() < tick {

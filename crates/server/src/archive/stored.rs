@@ -11,7 +11,7 @@ use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_cluster::protocol::history::{Head, IdleSpan, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{Lineage, WorldId};
 use quayside_wire::{PlayerId, Profile, Schedule, TicketKey};
-use quayside_world::{BodyId, RULES_VERSION, Tick};
+use quayside_world::{BodyId, RULES_VERSION, Rules, Tick};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -222,7 +222,7 @@ impl Unpacked {
     fn content<T: DeserializeOwned>(&self, kind: Kind) -> Result<T, Damaged> {
         if self.mark != *kind.mark() {
             return Err(Damaged::Bytes("it starts with the wrong mark".into()));
-        } else if kind != Kind::Opening && self.header.rules != RULES_VERSION {
+        } else if kind != Kind::Opening && Rules::of(self.header.rules).is_none() {
             return Err(Damaged::Rules(self.header.clone()));
         }
         postcard::from_bytes(&self.plain[self.content_at..]).map_err(damaged)

@@ -16,7 +16,7 @@ use quayside_cluster::archive::Replayer;
 use quayside_cluster::log::{Disk, Genesis, Residents};
 use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Link};
 use quayside_cluster::protocol::lineage::{Lineage, StartId};
-use quayside_world::{Body, Intent, Tick};
+use quayside_world::{Body, Tick};
 
 pub use self::prune::{Pruned, prune};
 pub use self::restore::{Restored, restore};
@@ -57,13 +57,10 @@ impl Generation {
         residents.players.retain(|&body, _| world.body(body).is_some());
         residents.profiles.retain(|body, _| residents.players.contains_key(body));
         residents.programme = residents.programme.moved_to(tick);
-        let at_rest = |body: &Body| {
-            let intent = Intent { heading: body.facing(), facing: body.facing(), ..Intent::default() };
-            Body::carried_over(body.id, body.place(), body.elevation(), intent, body.last_input())
-                .in_role(body.role())
-        };
         let lots = replayer.lots().into_iter().map(|(_, bodies)| {
-            Vec::from_iter(bodies.iter().filter(|body| residents.players.contains_key(&body.id)).map(at_rest))
+            Vec::from_iter(
+                bodies.iter().filter(|body| residents.players.contains_key(&body.id)).map(Body::at_rest),
+            )
         });
         let lots = lots.filter(|bodies| !bodies.is_empty()).collect();
         // The first rules let fans on the stage. They open where they stood, and are then eased off it.

@@ -15,7 +15,7 @@ use quayside_cluster::protocol::history::{Head, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{Lineage, WorldId};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::{Address, Layout};
-use quayside_world::{Input, RULES_VERSION, Tick};
+use quayside_world::{Input, RULES_VERSION, Rules, Tick};
 
 use super::{Ending, first_format};
 use crate::archive::stored::FIRST_FORMATS_BUILD;
@@ -115,9 +115,10 @@ impl Stopped {
             store.check_course(head, &files, last).map_err(|error| misuse!("{error}"))?;
         }
 
+        let rules = self.rules_for(&header)?;
         let full_checkpoint = self.latest_checkpoint(&remains, sealed)?;
         let (from, mut replayer, mut inputs) =
-            (full_checkpoint.checkpoint.tick, Replayer::new(&full_checkpoint), 0);
+            (full_checkpoint.checkpoint.tick, Replayer::new(&full_checkpoint).under(rules), 0);
         for tick in from.next().through(last) {
             let entry = entry(&remains, tick)?;
             replayer.step(&entry.tick_events, &entry.inputs);
@@ -127,11 +128,17 @@ impl Stopped {
             RULES_VERSION if self.lineage.is_some() => {
                 format!("opened anew, with every body where it was in tick {last}.")
             }
-            rules => format!(
-                "upgraded from version {rules} of the rules. Bodies are exact as of tick {from}. The last {} ticks, \
-                 with {inputs} accepted inputs, were stepped again by version {RULES_VERSION}, so whoever was moving \
+            version if self.lineage.is_some() => {
+                format!(
+                    "upgraded from version {version} of the rules, with every body where it was in tick {last}."
+                )
+            }
+            version => format!(
+                "upgraded from version {version} of the rules. Bodies are exact as of tick {from}. The last {} ticks, \
+                 with {inputs} accepted inputs, were stepped again by version {}, so whoever was moving \
                  then may stand a little off.",
-                last.since(from)
+                last.since(from),
+                rules as u32
             ),
         };
         Ok((
@@ -139,6 +146,15 @@ impl Stopped {
             files,
             if self.lineage.is_some() { head } else { Head::at(archived, Link::default()) },
         ))
+    }
+
+    /// Ticks that may be final are stepped by the rules that made them. Only those of the first format are not kept,
+    /// and the account then says what took their place.
+    fn rules_for(&self, Header { rules, build, .. }: &Header) -> anyhow::Result<Rules> {
+        let rules = Rules::of(*rules).or(self.lineage.is_none().then_some(Rules::Fourth)).ok_or_else(|| {
+            misuse!("this program cannot step version {rules} of the rules, which made this world; use build {build}")
+        });
+        Ok(rules?)
     }
 
     fn header(&self, store: &History, stored: Tick, rules: u32) -> anyhow::Result<Header> {

@@ -11,7 +11,7 @@ use fearless_simd::prelude::*;
 
 use crate::body::{FURTHEST, MAX_RADIUS};
 use crate::strips::{Strips, in_both};
-use crate::{Body, Bounds, Footing, Place, PlayerRole, Terrain, Venue, Zone, units};
+use crate::{Axis, Body, Bounds, Footing, Place, PlayerRole, Rules, Terrain, Venue, Zone, units};
 pub(crate) use slabs::SlabIndex;
 use solid::{Intrusion, Solid};
 
@@ -26,6 +26,8 @@ const MARGIN: i32 = units(1.0);
 /// A venue's solids, indexed for stepping.
 #[derive(Clone, Debug)]
 pub struct Ground {
+    /// By which bodies move on it.
+    rules: Rules,
     size: Place,
     terrain: Terrain,
     /// Whether that has no slabs.
@@ -57,6 +59,17 @@ impl Rectangles {
     #[inline(always)]
     fn near(&self, place: Place) -> impl Iterator<Item = &Solid> {
         in_both(self.columns.at(place.x), self.rows.at(place.y)).map(|nth| &self.solids[nth])
+    }
+
+    /// All that meet a path which is short or along an axis, and some others. A long one costs no more.
+    fn along(&self, path: Bounds) -> impl Iterator<Item = &Solid> {
+        let (columns, rows) = (self.columns.at(path.centre().x), self.rows.at(path.centre().y));
+        let is_short = |axis| path.extent(axis) < 2 * MARGIN as u32;
+        let found = in_both(
+            if is_short(Axis::X) { columns } else { rows },
+            if is_short(Axis::Y) { rows } else { columns },
+        );
+        found.map(|nth| &self.solids[nth])
     }
 
     #[inline(always)]
@@ -94,6 +107,11 @@ impl Disc {
         Disc { centre, z, radius: MAX_RADIUS, barred: 0, role, leaving: None }
     }
 
+    #[inline(always)]
+    fn is_leaving(self, solid: &Solid) -> bool {
+        self.leaving.is_some_and(|at| solid.is_zone && solid.contains(at))
+    }
+
     pub fn moved(self, [x, y]: [i32; 2]) -> Disc {
         Disc {
             centre: Place { x: self.centre.x.saturating_add(x), y: self.centre.y.saturating_add(y) },
@@ -110,9 +128,17 @@ impl Ground {
     /// The ground of a venue that takes this one's place, on the same terrain. Each of `bodies` that a block is built
     /// on notes which ways out would cross a wall of the old venue, as the new block may have swallowed that wall.
     pub fn rebuilt<'a>(&self, venue: &Venue, bodies: impl IntoIterator<Item = &'a mut Body>) -> Ground {
-        let ground = Ground::on(&self.terrain, venue);
+        let ground = Ground::on(&self.terrain, venue).under(self.rules);
         bodies.into_iter().for_each(|body| body.barred |= ground.exits_barred_by(self, Disc::of(body)));
         ground
+    }
+
+    pub(crate) fn under(self, rules: Rules) -> Ground {
+        Ground { rules, ..self }
+    }
+
+    pub(crate) fn rules(&self) -> Rules {
+        self.rules
     }
 
     fn on(terrain: &Terrain, venue: &Venue) -> Ground {
@@ -122,6 +148,7 @@ impl Ground {
         let closed = zones(|zone| zone.admits.len() < PlayerRole::ALL.len());
         terrain.index();
         Ground {
+            rules: Rules::LATEST,
             size,
             terrain: terrain.clone(),
             is_bare: terrain.slabs().is_empty(),
@@ -250,7 +277,7 @@ impl Ground {
     /// As [`Ground::floor`], if there is no wall within `clearance`. It looks at each solid once, for the usual move.
     fn floor_if_clear(&self, body: Disc, clearance: i32) -> Option<i32> {
         let (radius, mut floor, mut is_clear) = (body.radius.max(Body::MIN_RADIUS), 0, true);
-        self.met_by(body, body.centre).for_each(|solid| {
+        self.met_by(body).for_each(|solid| {
             if solid.highest > floor
                 && let Some(it) = solid.intrusion(body.centre, clearance)
             {
@@ -267,12 +294,12 @@ impl Ground {
 
     /// What the disc is in that is too high to step onto.
     fn walls(&self, disc: Disc) -> impl Iterator<Item = Intrusion> {
-        let high = self.met_by(disc, disc.centre).filter(move |it| it.highest > disc.z.saturating_add(STEP));
+        let high = self.met_by(disc).filter(move |it| it.highest > disc.z.saturating_add(STEP));
         high.filter_map(move |it| it.intrusion(disc.centre, disc.radius)).filter(move |it| it.bars(disc.z))
     }
 
     fn touched(&self, disc: Disc) -> impl Iterator<Item = Intrusion> {
-        self.met_by(disc, disc.centre).filter_map(move |solid| solid.intrusion(disc.centre, disc.radius))
+        self.met_by(disc).filter_map(move |solid| solid.intrusion(disc.centre, disc.radius))
     }
 
     fn outer_walls(&self, disc: Disc) -> [Intrusion; 4] {
@@ -280,14 +307,14 @@ impl Ground {
     }
 
     #[inline(always)]
-    fn met_by(&self, disc: Disc, place: Place) -> impl Iterator<Item = &Solid> {
-        let is_left = move |solid: &Solid| disc.leaving.is_some_and(|at| solid.is_zone && solid.contains(at));
-        self.near(place, disc.role).filter(move |solid| !is_left(solid))
+    fn met_by(&self, disc: Disc) -> impl Iterator<Item = &Solid> {
+        self.near(disc.centre, disc.role).filter(move |solid| !disc.is_leaving(solid))
     }
 
     /// All within [`MARGIN`] that are solid to this role, and some others, always in the same order.
     #[inline(always)]
     fn near(&self, place: Place, role: PlayerRole) -> impl Iterator<Item = &Solid> {
+        note_lookup();
         self.movables
             .near(place)
             .filter(move |solid| !solid.admits(role))
@@ -298,4 +325,16 @@ impl Ground {
 /// The lowest that a disc's feet may be because of one thing that it overlaps.
 fn held_at(intrusion: Intrusion, radius: i32) -> i32 {
     intrusion.top.saturating_sub(if intrusion.is_underfoot(radius) { 0 } else { HANG })
+}
+
+#[cfg(test)]
+thread_local! {
+    /// How often the solids near a place were looked up. Tests take it for the work of a step, as it needs no clock.
+    pub(crate) static LOOKUPS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+#[inline(always)]
+fn note_lookup() {
+    #[cfg(test)]
+    LOOKUPS.set(LOOKUPS.get() + 1);
 }

@@ -1,8 +1,8 @@
 //! Finds the slabs near a place. It is a list for each square of a grid: slow to build and quick to ask, which suits
 //! a terrain that never changes.
 
-use super::MARGIN;
 use super::solid::Solid;
+use super::{MARGIN, note_lookup};
 use crate::{Bounds, Place, Slab};
 
 /// Squares are a metre wide, or as much wider as leaves no more than this.
@@ -14,6 +14,8 @@ const METRE_SHIFT: u32 = 16;
 #[derive(Debug, Default)]
 pub(crate) struct SlabIndex {
     solids: Vec<Solid>,
+    /// Around them all, if there are any.
+    extent: Option<Bounds>,
     /// A square is 2 to this power units wide.
     shift: u32,
     columns: usize,
@@ -60,6 +62,7 @@ impl SlabIndex {
             starts: [0].into_iter().chain(ends).collect(),
             listed: lists.concat(),
             solids,
+            extent: Some(all),
             shift,
             columns,
         }
@@ -75,6 +78,19 @@ impl SlabIndex {
             _ => &[],
         };
         list.iter().map(|&nth| &self.solids[nth as usize])
+    }
+
+    /// All that meet a path which is short or along an axis, and some others, some of them more than once.
+    pub(super) fn along(&self, path: Bounds) -> impl Iterator<Item = &Solid> {
+        let places = |path: Bounds| {
+            let (length, margin) = (path.extent(path.longer_axis()), MARGIN as u32);
+            (margin..=length + margin).step_by(2 * margin as usize).map(move |by| Place {
+                x: path.min.x.saturating_add_unsigned(by).min(path.max.x),
+                y: path.min.y.saturating_add_unsigned(by).min(path.max.y),
+            })
+        };
+        let over_terrain = self.extent.and_then(|extent| extent.overlap(path));
+        over_terrain.into_iter().flat_map(places).inspect(|_| note_lookup()).flat_map(|at| self.near(at))
     }
 
     pub(super) fn all(&self) -> &[Solid] {

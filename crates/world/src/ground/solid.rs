@@ -205,6 +205,9 @@ impl Solid {
 
     /// Whether the straight way between two places touches it.
     pub fn meets(&self, from: Place, to: Place) -> bool {
+        if !self.bounds.meets(Bounds::at(from).union(Bounds::at(to))) {
+            return false;
+        }
         let along = |a: i32, b: i32| i128::from(b) - i128::from(a);
         let side = |at: Place| {
             (along(from.x, to.x) * along(from.y, at.y) - along(from.y, to.y) * along(from.x, at.x)).signum()
@@ -217,9 +220,7 @@ impl Solid {
                 self.edges.iter().map(|edge| side(edge.from)).sum::<i128>().unsigned_abs() == count as u128
             }
         };
-        self.bounds.meets(Bounds::at(from).union(Bounds::at(to)))
-            && !is_to_one_side
-            && self.edges.iter().all(|edge| edge.beyond(from).min(edge.beyond(to)) <= 0.0)
+        !is_to_one_side && self.edges.iter().all(|edge| edge.beyond(from).min(edge.beyond(to)) <= 0.0)
     }
 
     fn in_rectangle(&self, centre: Place, radius: i32) -> Option<Intrusion> {

@@ -2,7 +2,7 @@
 
 use super::solid::{Intrusion, Solid};
 use super::{Disc, Ground, MARGIN, STEP};
-use crate::{Bounds, Place, PlayerRole, units};
+use crate::{Body, Bounds, Place, PlayerRole, Rules, units};
 
 /// How far rounding may leave a body inside a wall.
 pub(super) const SLOP: i32 = units(0.001);
@@ -10,6 +10,12 @@ pub(super) const SLOP: i32 = units(0.001);
 const EASE: i32 = units(0.025);
 /// How many times a move is turned aside before it is given up.
 const SLIDES: usize = 4;
+/// Whoever is eased out of something from deeper than this has been built on.
+const BUILT_ON: i32 = units(0.01);
+/// How far along a way out a body looks in each move, so that a move costs the same in a solid of any size.
+const LOOK: i32 = units(1.9);
+/// How much of the terrain it has seen as something is built on it. It has seen every block and zone.
+const SEEN: i32 = units(32.0);
 
 /// The outcome of a move among walls.
 pub(crate) struct Walk {
@@ -19,6 +25,20 @@ pub(crate) struct Walk {
     pub floor: i32,
     /// Whether it started inside a solid.
     pub buried: bool,
+    /// Whether even its centre did. Under the fourth rules, never.
+    pub inside: bool,
+    /// Bits to add to [`Disc::barred`].
+    pub barred: u8,
+}
+
+impl Walk {
+    fn free(step: [i32; 2], floor: i32) -> Walk {
+        Walk { step, kept: step, floor, buried: false, inside: false, barred: 0 }
+    }
+
+    fn buried(step: [i32; 2], floor: i32) -> Walk {
+        Walk { buried: true, ..Walk::free(step, floor) }
+    }
 }
 
 /// A straight way out of the solids that a body is in.
@@ -31,24 +51,32 @@ struct Exit {
     end: Place,
 }
 
+impl Exit {
+    /// Its end, if that is within `most` of the disc, or else as far as that.
+    fn within(&self, most: i32, disc: Disc) -> Place {
+        let length = self.length.saturating_add(disc.radius).min(most);
+        disc.moved(self.out.map(|share| share * length)).centre
+    }
+}
+
 impl Ground {
     /// Moves a body by `wanted`, sliding along whatever is within `clearance` of its centre, and by no
     /// more than `most` on either axis. One that starts inside a solid is eased out.
     pub(crate) fn walk(&self, body: Disc, clearance: i32, wanted: [i32; 2], most: i32) -> Walk {
         if let Some(floor) = self.floor_if_clear(body.moved(wanted), clearance) {
-            return Walk { step: wanted, kept: wanted, floor, buried: false };
+            return Walk::free(wanted, floor);
         }
         let disc = Disc { radius: clearance, ..body };
         if self.depth(disc) > SLOP {
             return self.dig_out(body, disc, wanted, most);
         }
         let step = self.slide(disc, wanted, 0, most).unwrap_or([0, 0]);
-        Walk { step, kept: step, floor: self.floor(body.moved(step)), buried: false }
+        Walk::free(step, self.floor(body.moved(step)))
     }
 
     /// The walk of a body that is in a solid and makes no move.
     pub(crate) fn stay(&self, body: Disc) -> Walk {
-        Walk { step: [0, 0], kept: [0, 0], floor: self.floor(body), buried: true }
+        Walk::buried([0, 0], self.floor(body))
     }
 
     /// Where the broadest body ends up, and how high, if it walks straight toward a place less than 0.75 m
@@ -72,22 +100,31 @@ impl Ground {
 
     /// The bits of the ways out of this ground's solids that would cross a wall of an `earlier` one.
     pub(super) fn exits_barred_by(&self, earlier: &Ground, disc: Disc) -> u8 {
+        let is_clear = |exit: &Exit| {
+            let mut movables = earlier.movables.along(Bounds::at(disc.centre).union(Bounds::at(exit.end)));
+            earlier.is_clear(disc, exit.within(self.sight(SEEN), disc))
+                && !movables.any(|solid| is_wall(solid, disc, [disc.centre, exit.end]))
+        };
         let exits = self.exits(disc).into_iter().flatten();
-        exits.filter(|exit| !earlier.is_clear(disc, exit.end)).fold(0, |bits, exit| bits | exit.bit)
+        exits.filter(|exit| !is_clear(exit)).fold(0, |bits, exit| bits | exit.bit)
     }
 
     /// Out by a side, or if there is no room at any, by the top. Neither gives it any speed.
     fn dig_out(&self, body: Disc, disc: Disc, wanted: [i32; 2], most: i32) -> Walk {
         let is_inside = self.around(disc).next().is_some();
+        let exit = if is_inside { self.side_exit(disc) } else { None };
+        let is_fifth = self.rules >= Rules::Fifth;
         let step = if is_inside {
-            self.side_exit(disc).map(|out| out.map(|share| share * EASE))
+            exit.map(|(out, _)| out.map(|share| share * EASE))
         } else {
             let step = self.slide(disc, wanted, (self.depth(disc) - EASE).max(0), most);
             step.filter(|&step| self.is_clear(disc, disc.moved(step).centre))
         };
         // A zone has no top. Whoever it was closed on, with no straight way out, has to walk out.
         if step.is_none() && is_inside && self.around(disc).all(|solid| solid.is_zone) {
-            return self.leave_zone(Disc { leaving: Some(body.centre), ..body }, disc.radius, wanted, most);
+            let walk =
+                self.leave_zone(Disc { leaving: Some(body.centre), ..body }, disc.radius, wanted, most);
+            return Walk { inside: is_fifth, ..walk };
         }
         let wedged = step.unwrap_or([0, 0]) == [0, 0]
             && self.walls(body).any(|wall| wall.depth > SLOP && wall.has_a_top());
@@ -100,7 +137,14 @@ impl Ground {
         if is_inside && floor < body.z && self.side_exit(Disc { z: floor, ..disc }).is_none() {
             floor = body.z;
         }
-        Walk { step, kept: if step == wanted { step } else { [0, 0] }, floor, buried: true }
+        let walk = Walk { kept: if step == wanted { step } else { [0, 0] }, ..Walk::buried(step, floor) };
+        if !is_fifth {
+            return walk;
+        }
+        // A way that it has turned from stays barred, or it would turn back as soon as that wall was out of sight.
+        let turned_from = exit.map_or(0, |(_, shorter)| shorter);
+        let is_eased = step != [0, 0] && (body.barred & Body::EASED != 0 || self.depth(body) > BUILT_ON);
+        Walk { inside: is_inside, barred: turned_from | if is_eased { Body::EASED } else { 0 }, ..walk }
     }
 
     /// They may have been walled in too, so they climb whatever they walk into, if it has a top.
@@ -127,26 +171,36 @@ impl Ground {
             (self.depth(body.moved(step)) - allowed <= SLOP).then_some(step)
         });
         let step = step.filter(|&step| self.is_clear(body, body.moved(step).centre)).unwrap_or([0, 0]);
-        Walk { step, kept: step, floor: self.floor(body.moved(step)), buried: true }
+        Walk::buried(step, self.floor(body.moved(step)))
     }
 
     /// For a disc whose centre is inside solids: the direction of the shortest straight way out of them all that
-    /// leads through no other wall, and ends where there is room to stand.
-    fn side_exit(&self, disc: Disc) -> Option<[i32; 2]> {
+    /// leads through no other wall within sight, and ends where there is room to stand. With the bits of the shorter.
+    fn side_exit(&self, disc: Disc) -> Option<([i32; 2], u8)> {
         let mut exits = self.exits(disc)?;
         exits.sort_by_key(|exit| exit.length);
         // A way must be a step wide on each side, or a body that turns into it would cut a corner in that tick.
         let is_wide = |exit: &Exit| {
+            let ends = [disc.centre, exit.within(self.sight(LOOK), disc)];
             [0, -EASE, EASE].into_iter().all(|aside| {
                 let by = [exit.out[1] * aside, exit.out[0] * aside];
-                let [from, to] =
-                    [disc.centre, exit.end].map(|centre| Disc { centre, ..disc }.moved(by).centre);
-                self.is_clear_between(disc, from, to)
+                self.is_clear_between(disc, ends.map(|centre| Disc { centre, ..disc }.moved(by).centre))
             })
         };
-        let is_open =
-            |exit: &Exit| self.bounds().contains(exit.end) && disc.barred & exit.bit == 0 && is_wide(exit);
-        exits.into_iter().find(is_open).map(|exit| exit.out)
+        let has_room = |exit: &Exit| {
+            let out = disc.moved(exit.out.map(|share| share * exit.length));
+            self.rules < Rules::Fifth || self.slide(out, [0, 0], 0, disc.radius).is_some()
+        };
+        let is_open = |exit: &Exit| {
+            self.bounds().contains(exit.end) && disc.barred & exit.bit == 0 && is_wide(exit) && has_room(exit)
+        };
+        let nth = exits.iter().position(is_open)?;
+        Some((exits[nth].out, exits[..nth].iter().fold(0, |bits, exit| bits | exit.bit)))
+    }
+
+    /// The fourth rules follow every way to its end.
+    fn sight(&self, most: i32) -> i32 {
+        if self.rules < Rules::Fifth { i32::MAX } else { most }
     }
 
     /// None unless the disc's centre is inside a solid.
@@ -163,20 +217,12 @@ impl Ground {
     /// Whether the way from a disc's centre to `to`, which is short or along an axis, meets no wall but those that
     /// the centre is in.
     pub(crate) fn is_clear(&self, disc: Disc, to: Place) -> bool {
-        self.is_clear_between(disc, disc.centre, to)
+        self.is_clear_between(disc, [disc.centre, to])
     }
 
-    fn is_clear_between(&self, disc: Disc, from: Place, to: Place) -> bool {
+    fn is_clear_between(&self, disc: Disc, way @ [from, to]: [Place; 2]) -> bool {
         let path = Bounds::at(from).union(Bounds::at(to));
-        let length = path.extent(path.longer_axis());
-        let along = (0..=length.saturating_add(MARGIN as u32)).step_by(2 * MARGIN as usize).map(|by| Place {
-            x: path.min.x.saturating_add_unsigned(by).min(path.max.x),
-            y: path.min.y.saturating_add_unsigned(by).min(path.max.y),
-        });
-        let is_wall = |solid: &Solid| {
-            solid.meets(from, to) && solid.highest_along(from, to) > disc.z.saturating_add(STEP)
-        };
-        along.flat_map(|at| self.met_by(disc, at)).all(|solid| !is_wall(solid) || solid.contains(disc.centre))
+        !self.movables.along(path).chain(self.terrain.index().along(path)).any(|it| is_wall(it, disc, way))
     }
 
     /// The move nearest to `step` that ends no more than `allowed` inside any wall, if one is found.
@@ -194,7 +240,7 @@ impl Ground {
 
     /// The solids that a disc's centre is in, and too deep to step out of.
     fn around(&self, disc: Disc) -> impl Iterator<Item = &Solid> {
-        let over = self.met_by(disc, disc.centre).filter(move |solid| solid.contains(disc.centre));
+        let over = self.met_by(disc).filter(move |solid| solid.contains(disc.centre));
         over.filter(move |solid| solid.top(disc.centre) > disc.z.saturating_add(STEP))
     }
 
@@ -213,4 +259,14 @@ impl Ground {
         self.outer_walls(disc).into_iter().for_each(note);
         deepest
     }
+}
+
+/// Whether a solid stands in a straight way, and is not one that the disc's centre is in.
+#[inline]
+fn is_wall(solid: &Solid, disc: Disc, [from, to]: [Place; 2]) -> bool {
+    solid.meets(from, to)
+        && !solid.admits(disc.role)
+        && solid.highest_along(from, to) > disc.z.saturating_add(STEP)
+        && !solid.contains(disc.centre)
+        && !disc.is_leaving(solid)
 }

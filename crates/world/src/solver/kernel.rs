@@ -7,8 +7,8 @@ use fearless_simd::{i32x4, i32x8, prelude::*};
 
 use super::contact::{Meeting, Outcome, forces};
 use super::{Load, Pairs};
-use crate::lanes;
 use crate::legs::PackedAim;
+use crate::{Rules, lanes};
 
 /// The vectors in a block.
 const BLOCK: usize = 4;
@@ -20,6 +20,7 @@ pub fn press<S: Simd>(
     simd: S,
     pairs: &mut Pairs,
     first: bool,
+    rules: Rules,
     aims: &[PackedAim],
     loads: &mut [Load],
     gap: impl Fn(usize, usize) -> i32x8<S>,
@@ -49,7 +50,7 @@ pub fn press<S: Simd>(
             *meeting = Meeting::of(simd, gaps, aims);
         }
         for ((meeting, outcome), _) in meetings.iter().zip(&mut outcomes).zip(starts()) {
-            *outcome = forces(simd, meeting, first);
+            *outcome = forces(simd, meeting, first, rules);
         }
         for (outcome, start) in outcomes.iter().zip(starts()) {
             let count = len.min(pairs.len - start);

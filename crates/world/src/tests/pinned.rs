@@ -1,13 +1,21 @@
-//! One digest, pinned, for every build and every processor. `.ci/run` runs this in debug and in release.
+//! Digests, pinned, for every build and every processor. `.ci/run` runs this in debug and in release.
 
 use fearless_simd::Level;
 use proptest::prelude::*;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
+use crate::scenes::{Movement, Role, Scene};
 use crate::{
-    Block, Body, BodyId, Bounds, Digest, Ground, Input, InputNumber, Intent, PINNED_DIGEST, Piece, Place,
-    Solver, StateSum, Venue, Zone, act_all_at_level, scenes, units,
+    Block, Body, BodyId, Bounds, Digest, Ground, Input, InputNumber, Intent, Piece, Place, Rules, Solver,
+    StateSum, Venue, Zone, act_all_at_level, scenes, units,
 };
+
+/// Where each version of the rules takes the riot, and the building works. Whoever changes one of these, other than by
+/// changing its scene, has changed the rules: that takes a new version, beside the old.
+const PINNED: [(Rules, &str, &str); 2] = [
+    (Rules::Fourth, "7b9ca187e15c33e0", "98f5e6e018fc66f1"),
+    (Rules::Fifth, "591592cd0c2c0bbe", "e14b427810fb53ac"),
+];
 
 /// Plain scalar code, and each set of SIMD instructions that this processor has.
 fn levels() -> Vec<Level> {
@@ -29,8 +37,9 @@ fn levels() -> Vec<Level> {
 
 #[test]
 fn a_riot_steps_to_the_pinned_digest_with_and_without_simd() {
-    for level in levels() {
+    for (level, (rules, pinned, _)) in levels().into_iter().flat_map(|level| PINNED.map(|it| (level, it))) {
         let (mut scene, mut solver) = (scenes::riot(1500, 1), Solver::at_level(level));
+        scene.ground = scene.ground.under(rules);
         let (mut digest, mut poses) = (Digest::default(), 0);
         (0..3).for_each(|_| scene.add(scene.bodies[0].place(), scene.roles[0]));
         (0..60).for_each(|near| scene.join(scene.bodies[near / 2].place(), scene.roles[near]));
@@ -49,8 +58,44 @@ fn a_riot_steps_to_the_pinned_digest_with_and_without_simd() {
             poses = scene.bodies.iter().fold(poses, |poses, body| poses | body.pose());
         }
         assert_eq!(poses, Body::SURFING | Body::AIRBORNE | Body::SHOVING | 15 << Body::EMOTE_SHIFT);
-        assert_eq!(digest.to_string(), PINNED_DIGEST, "with {level:?}: see rules.rs");
+        assert_eq!(digest.to_string(), pinned, "by {rules:?}, with {level:?}");
     }
+}
+
+/// Blocks and zones come and go on a crowd in the amphitheatre, and then on one that presses off a terrace.
+fn digest_of_building_works(rules: Rules) -> String {
+    let amphitheatre = Venue::from_toml("", include_str!("../../../../venues/amphitheatre.venue")).unwrap();
+    let terrace = Block { rect: Bounds::from_metres([0.0, 2.0, 8.0, 30.0]), height: units(4.0) };
+    let hall = Venue::hall(Place::from_metres(8.0, 30.0), vec![terrace]);
+    let (mut digest, pit) = (Digest::default(), amphitheatre.zones["pit"].rect);
+    for (venue, area, count) in [(amphitheatre, pit.grown(units(6.0)), 200), (hall, terrace.rect, 700)] {
+        let (mut scene, middle) = (Scene::new(venue, 1), area.centre());
+        scene.ground = scene.ground.under(rules);
+        let movement = Movement::Press { to: Place { y: 0, ..middle } };
+        scene.fill(area, count, Role { movement, jumps_a_minute: 10, shoves_a_minute: 20 });
+        scene.set_down();
+        let around = |metres| Bounds::at(middle).grown(units(metres)).overlap(area).unwrap();
+        let block = |metres, height| Block { rect: around(metres), height: units(height) };
+        for tick in 0..360 {
+            match tick {
+                200 => scene.rebuild(|venue| venue.blocks.push(block(3.0, 5.0))),
+                220 => {
+                    scene.rebuild(|venue| _ = venue.zones.insert("shut".into(), Zone::stage(around(30.0))))
+                }
+                260 => scene.rebuild(|venue| venue.blocks.push(block(12.0, 5.5))),
+                320 => scene.rebuild(|venue| _ = venue.zones.remove("shut")),
+                _ => {}
+            }
+            scene.step();
+            digest = digest.then(scene.tick, StateSum::of(&scene.bodies));
+        }
+    }
+    digest.to_string()
+}
+
+#[test]
+fn building_works_step_to_the_pinned_digest() {
+    assert_eq!(PINNED.map(|(rules, ..)| digest_of_building_works(rules)), PINNED.map(|(.., pinned)| pinned));
 }
 
 /// Bodies on the very same spot, in line, or on top of each other, at any speed.

@@ -3,10 +3,7 @@
 use proptest::prelude::*;
 
 use crate::scenes::{self, Faults, Movement, Role, Scene, quantile};
-use crate::{
-    Block, Body, BodyId, Bounds, Ground, Input, InputNumber, Intent, Place, Venue, metres, passed_through,
-    units,
-};
+use crate::{Block, Body, BodyId, Bounds, Ground, Input, InputNumber, Intent, Place, Venue, metres, units};
 
 fn scene(size: [f64; 2], blocks: &[([f64; 4], f64)]) -> Scene {
     let blocks =
@@ -186,10 +183,6 @@ fn the_checks_see_a_body_that_goes_through_something() {
     assert!(ground.crossed(&at(4.8, 2.0), &at(5.3, 2.0)));
     assert!(!ground.crossed(&at(4.9, 4.95), &at(5.1, 5.2)));
     assert!((0.05..0.12).contains(&metres(ground.depth_in_solid(&at(4.9, 2.0)))));
-
-    let still = Body::grown(BodyId(2), Place::from_metres(2.0, 2.0));
-    assert!(passed_through([&at(1.7, 2.0), &still], [&at(2.1, 2.05), &still]));
-    assert!(!passed_through([&at(1.7, 2.3), &still], [&at(2.1, 2.4), &still]));
 }
 
 fn extreme() -> impl Strategy<Value = i32> {

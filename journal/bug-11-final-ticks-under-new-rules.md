@@ -1,0 +1,16 @@
+# Bug 11: `upgrade` to new rules stepped final ticks again
+
+**How it showed.** After `upgrade` from 0b08bf4, a body in a pit of 300 opened 0.49 m from its last final place.
+
+**Cause.** A stopped world has a checkpoint, and a log of the second or so after it. `upgrade` stepped those ticks, most of them final, by the only rules that it had: the new ones.
+
+**Fix.** The program keeps the rules that it replaces. `Rules` names a version, the `Ground` carries it, and the few places where versions 4 and 5 differ ask. `upgrade`, `restore` and `replay`
+step each tick by the version that its history names. A world of a version that the program lacks is refused. Bodies also keep their size, and the ways out that are barred to them, as a generation opens.
+
+**Tests.** `a_world_of_e83258b_goes_on_with_its_history_bans_and_keys_and_no_final_tick_changed`, `the_history_of_e83258b_is_replayed_and_restored_by_the_rules_that_made_it`, and the `pinned` tests,
+whose digests for version 4 were taken before the step was touched.
+
+**Cost.** Each later change to the step must leave the old one selectable, for as long as its worlds are to be upgraded.
+
+**What is left.** A world of 0b08bf4 still has its last ticks stepped by other rules (version 4), which `upgrade` and the history say. Its version 3 has another body, other legs, other contacts and another ground,
+so keeping it means keeping a second solver. Refusing such a world would shut it out for good, as its own build cannot close it with a checkpoint. `a_world_of_0b08bf4_opens_with_no_final_tick_changed` is expected to fail.

@@ -1,0 +1,14 @@
+# Bug 16: a large block or closed zone on a crowd stopped the show
+
+**How it showed.** With a block of 2.6 km on 200 walkers, 70 ticks became final in 74 s. Taking it away did not help, nor did a restart, as the ticks with the block were sealed.
+
+**Cause.** Whoever was inside a solid followed each way out to its end, every 2 m, in each substep. Feeling for corners did that about 40 times more.
+
+**Fix,** in version 5 of the rules. A body looks 1.9 m along a way out. When it takes a longer way, the shorter ones stay barred, so it never turns back. As something is built, it sees 32 m of terrain and every block and
+zone, which take one lookup. Nobody feels for corners inside a solid. So a move takes a bounded number of lookups, with or without a way out.
+
+Version 4 keeps its bits, but finds blocks and zones along a way with one lookup too, and walks only the part that has terrain. So `upgrade` gets through the ticks on which a world was stuck.
+
+**Tests.** `a_step_stays_quick_…` and `a_crowd_that_earlier_rules_left_under_a_block_…`, in `tests/closing.rs` of `quayside-world`. They count lookups, and read no clock.
+
+**Cost.** New rules. Someone may be eased toward a wall of the terrain that is over 32 m off, and turn only in front of it.

@@ -1,0 +1,18 @@
+# Bug 75: a barrier or zone on a pit sent bodies through each other
+
+**How it showed.** With the front of a pit of 4,000 closed, overlap stayed at 31 cm for 15 s, and 407 went through another. A crowd that pressed off a terrace of 4 m reached 23 cm with no operator at all.
+
+**Cause.** Being eased out of a solid is a move that nothing resists. And a heap's weight adds up, while the force of a contact stops growing at 11 cm.
+
+**Fix,** in version 5 of the rules.
+- Whoever is eased out goes as a speck, and grows outside as a newcomer does.
+- Whoever is squeezed by over 6 kN shrinks, and grows again as there is room.
+- Specks then arrive in hundreds along one edge, and the [new check](bug-74-slow-passages.md) saw a few pressed through each other, on 6 building sites of 40. So the kick now parts axes that are within 5 cm, where it only stopped them.
+
+**Tests.** `a_pit_stays_solid_…`, `nobody_is_eased_through_another_in_a_nook` and `a_crowd_that_presses_off_a_terrace_stays_solid`, in `tests/closing.rs` of `quayside-world`. The worst tick's p99 is under 6 cm for
+what is built, and 7.3 cm for the terrace. A whole pit that shoves at once went from 8.4 to 6.3.
+
+**Cost.** New rules. More bodies are small, and for longer: the last of 4,000 who join a crush at once is grown after 78 s, not 47, and the last of a stream of 1,500 after 42 s, not 12.
+
+**What failed.** Easing as a force that fades with squeeze left 12 to 24 cm, and fans inside the zone. Shrinking only those on top of a heap left 10 cm, and only those who bear or are borne 8.2.
+A kick of 1.2 m/s flung the rim of 300 who joined on one spot at 4.8 m/s.

@@ -30,6 +30,14 @@ impl Missed {
         }
     }
 
+    /// This tick is lacking too, unless it is out of reach.
+    pub fn add(&mut self, tick: Tick) {
+        let ahead = tick.next().since(self.newest);
+        self.newest = self.newest.max(tick.next());
+        let shifted = |bits: u64, by: u64| bits.unbounded_shl(by.min(Self::REACH) as u32);
+        self.lacks = shifted(self.lacks, ahead) | shifted(1, self.newest.since(tick) - 1);
+    }
+
     /// Crosses off the oldest that is lacking.
     #[inline]
     pub fn take_oldest(&mut self) -> Option<Tick> {

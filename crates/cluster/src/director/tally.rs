@@ -109,7 +109,8 @@ impl Tally {
             footprint_maps: self.footprint_maps.iter().cloned().collect(),
         });
 
-        let announcement = Announcement { tick, digest: self.digest, footprint_map };
+        let lots = tick_events.peopled().collect();
+        let announcement = Announcement { tick, digest: self.digest, lots, footprint_map };
         self.announced.push_back(announcement.clone());
         self.reports = self.reports.split_off(&(tick - COMPARED_TICKS, LotId(0)));
         Ok(Some((announcement, checkpoint.map(Arc::new))))

@@ -269,14 +269,10 @@ impl Part for Backend {
         }
         let overloaded = self.is_overloaded();
         if let Some(cluster_state) = self.control.cluster_state() {
-            self.crowd.wake(now, cluster_state, overloaded, out, |snapshot| {
-                if let Snapshot::Final(view) = &snapshot
-                    && !view.complete
-                {
-                    self.peers.note_torn(now, view.tick);
-                }
-                self.updates.push(Update::Snapshot(snapshot));
-            });
+            let publish = |snapshot| self.updates.push(Update::Snapshot(snapshot));
+            if let Some(tick) = self.crowd.wake(now, cluster_state, overloaded, out, publish) {
+                self.peers.note_passed_over(now, tick);
+            }
         }
     }
 

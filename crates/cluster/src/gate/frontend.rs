@@ -186,7 +186,9 @@ impl Frontend {
         match update {
             Update::Message(from, message) => self.handle(now, from, message),
             Update::ClusterState(cluster_state) => self.hear_cluster_state(cluster_state),
-            Update::Snapshot(snapshot) => self.egress.add(snapshot, &self.sessions.partners.peers),
+            Update::Snapshot(snapshot) => {
+                self.egress.add(snapshot, &self.sessions.partners.peers, &mut self.connections.players)
+            }
             Update::Peers(peers) => {
                 self.egress.note_peers(&self.sessions.partners.peers, &peers);
                 self.sessions.partners.peers = peers;

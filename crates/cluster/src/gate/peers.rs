@@ -111,7 +111,7 @@ pub struct Peers {
     recent: VecDeque<(Tick, Time)>,
     /// What the last heartbeats said had been heard and sent, and when they left.
     told: (Tick, Tick, Time),
-    /// Players have had only parts of the ticks after this one. Until then, heartbeats tell of no progress.
+    /// Players may lack some of the ticks after this one. Until then, heartbeats tell of no progress.
     torn: Option<(Tick, Time)>,
     table: PeerTable,
     next_cover: Option<Time>,
@@ -126,8 +126,8 @@ impl Peers {
         }
     }
 
-    /// A lot's scene of this tick has not come, so some players are sent none of it and others too little.
-    pub fn note_torn(&mut self, now: Time, tick: Tick) {
+    /// Some of this tick has not come, so players are sent later ones without it.
+    pub fn note_passed_over(&mut self, now: Time, tick: Tick) {
         self.torn = Some((self.torn.map_or(tick - 1, |(whole, _)| whole), now + TORN_FOR));
     }
 

@@ -36,6 +36,8 @@ impl FootprintMap {
 pub struct Announcement {
     pub tick: Tick,
     pub digest: Digest,
+    /// Those that have anyone in them when the tick is over. A gate needs a scene from each.
+    pub lots: Vec<LotId>,
     /// The footprint map of `tick + HORIZON`.
     pub footprint_map: FootprintMap,
 }

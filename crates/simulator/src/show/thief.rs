@@ -48,7 +48,13 @@ impl Show {
         // Whichever tick comes next.
         for tick in Tick(1).through(Tick(30 * (self.queue.now.as_secs() + 1))) {
             lies.push(
-                Announcement { tick, digest: Default::default(), footprint_map: Default::default() }.into(),
+                Announcement {
+                    tick,
+                    digest: Default::default(),
+                    lots: Vec::new(),
+                    footprint_map: Default::default(),
+                }
+                .into(),
             );
         }
         for to in Vec::from_iter(self.hosts.keys().copied()) {

@@ -33,7 +33,7 @@ use super::connections::{Outgoing, Player, Players, Slot};
 use super::cues;
 use super::peers::PeerTable;
 use super::sessions::{Bill, Duty, Matchmaker};
-use super::view::{Neighbours, SHOWN_BY, Snapshot, Snapshots};
+use super::view::{MOST_FINALS_BEHIND, Neighbours, SHOWN_BY, Snapshot, Snapshots};
 
 /// A round starts when its provisional view comes, or if there is none, this long after its tick starts.
 const PATIENCE: Duration = SHOWN_BY.saturating_add(Duration::from_millis(3));
@@ -149,8 +149,14 @@ impl Egress {
         &self.snapshots
     }
 
-    pub fn add(&mut self, snapshot: Snapshot, peers: &PeerTable) {
+    pub fn add(&mut self, snapshot: Snapshot, peers: &PeerTable, players: &mut Players) {
         if let Snapshot::Final(view) = &snapshot {
+            // Players who have been sent later ones get it unasked, if it is recent. A partner may have lacked it too.
+            let newest = self.snapshots.finals_from(None).next().map_or(view.tick, |newest| newest.tick);
+            if (newest - MOST_FINALS_BEHIND..newest).contains(&view.tick) {
+                let served = players.iter_mut().filter(|player| !player.is_covered_only());
+                served.for_each(|player| player.sight.owe_final(view.tick));
+            }
             self.cover.note_final(view.tick, peers);
         }
         self.snapshots.add(snapshot);

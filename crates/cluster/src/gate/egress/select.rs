@@ -29,7 +29,7 @@ const GIVES_WAY_FOR: u8 = 4;
 /// fixed, so that a camera which jumps about costs no search of the whole crowd.
 const AROUND_A_CAMERA: usize = (NEAREST + FARTHER) / FAR_EVERY;
 const CAMERA_REACH: f32 = 10.0 * STEPS_PER_METRE as f32;
-/// A body that is missing from this many whole final ticks in a row has left the venue.
+/// A body that is missing from this many final ticks in a row has left the venue.
 const GONE_AFTER_TICKS: u8 = 90;
 
 /// Where a player is in one lane, and how far it is to the last of those whom they are shown.
@@ -65,7 +65,7 @@ pub struct ShownBodies {
     /// The serial of the last provisional view that the player was shown.
     shown: u64,
     pub next_final: Option<Tick>,
-    /// The earlier final ticks that the player has asked for.
+    /// The earlier final ticks that the player has asked for, or that the gate had passed over.
     pub missed: Missed,
     /// On a narrow line, the round of the last frame.
     paired_in: Tick,
@@ -78,6 +78,13 @@ pub struct ShownBodies {
 }
 
 impl ShownBodies {
+    /// The gate has only now got all of this tick.
+    pub fn owe_final(&mut self, tick: Tick) {
+        if self.next_final.is_some_and(|next| tick < next) {
+            self.missed.add(tick);
+        }
+    }
+
     pub fn is_gone(&self) -> bool {
         self.missing >= GONE_AFTER_TICKS
     }
@@ -219,7 +226,7 @@ impl Visible<'_> {
     fn choose_missed(&self, player: &mut Player, frame: &mut FrameBuilder, found: &mut Neighbours) {
         let ShownBodies { missed, finals, .. } = &mut player.sight;
         let mut views = std::iter::from_fn(|| missed.take_oldest())
-            .filter_map(|tick| self.snapshots.whole_final(tick))
+            .filter_map(|tick| self.snapshots.final_of(tick))
             .take(MOST_MISSED);
         while frame.affords_more()
             && player.meter.missed.left(self.now) > 0
@@ -315,8 +322,7 @@ fn add_final(player: &mut Player, view: &FinalView, frame: &mut FrameBuilder, fo
     if add_final_scene(player.body, &mut sight.finals, view, frame, found) {
         sight.missing = 0;
     } else {
-        sight.missing =
-            sight.missing.saturating_add((view.complete && view.tick >= player.answers.since).into());
+        sight.missing = sight.missing.saturating_add((view.tick >= player.answers.since).into());
     }
 }
 

@@ -21,7 +21,7 @@ use quayside_wire::{
     Answer, Area, NO_BODY, PlayerId, Purpose, Reason, Schedule, Seat, SessionId, Ticket, TicketIssuer, Time,
     Turnaway, Up, VERSION,
 };
-use quayside_world::{Body, BodyId, Bounds, Digest, InputNumber, Place, PlayerRole, RULES_VERSION, Tick};
+use quayside_world::{Body, BodyId, Digest, InputNumber, PlayerRole, RULES_VERSION, Tick};
 
 use super::crowd::Crowd;
 
@@ -263,14 +263,9 @@ impl Rig {
     }
 
     fn announce(&mut self, tick: Tick) {
-        let footprints = self
-            .cluster_state
-            .assignment
-            .lots()
-            .map(|(lot, _)| (lot, Bounds::at(Place::default())))
-            .collect();
+        let lots = self.cluster_state.assignment.lots().map(|(lot, _)| lot).collect();
         let announcement =
-            Announcement { tick, digest: digest(tick), footprint_map: FootprintMap { footprints } };
+            Announcement { tick, digest: digest(tick), lots, footprint_map: FootprintMap::default() };
         self.tell(Address::Director(DirectorId(0)), announcement.into());
     }
 

@@ -5,26 +5,26 @@ use std::collections::BTreeMap;
 use quayside_wire::{KEPT_TICKS, Time};
 use quayside_world::{Digest, Tick};
 
-use crate::protocol::finality::{Announcement, HORIZON};
+use crate::protocol::finality::Announcement;
 use crate::protocol::ids::LotId;
 
 #[derive(Debug, Default)]
 pub struct Announcements {
     /// With when each was heard.
     digests: BTreeMap<Tick, (Digest, Time)>,
-    /// The lots that may have bodies in each tick.
+    /// The lots that have bodies in each tick.
     lots: BTreeMap<Tick, Vec<LotId>>,
 }
 
 impl Announcements {
     /// Returns whether it is news.
     pub fn hear(&mut self, now: Time, announcement: &Announcement) -> bool {
-        let Announcement { tick, digest, footprint_map } = announcement;
+        let Announcement { tick, digest, lots, .. } = announcement;
         if *tick < self.latest() - KEPT_TICKS || self.digests.contains_key(tick) {
             return false;
         }
         self.digests.insert(*tick, (*digest, now));
-        self.lots.insert(*tick + HORIZON, footprint_map.footprints.iter().map(|&(lot, _)| lot).collect());
+        self.lots.insert(*tick, lots.clone());
         let oldest = self.latest() - KEPT_TICKS;
         forget_before(&mut self.digests, oldest);
         forget_before(&mut self.lots, oldest);

@@ -139,7 +139,7 @@ impl SpatialIndex {
         let square = dispatch!(Level::new(), simd => self.neighbours_with(simd, own, count, reach, found));
         let tied = found.indices().len() > count;
         if tied {
-            found.break_ties(count, square);
+            found.break_ties(count, square, &self.ids);
         }
         Edge { square, tied }
     }
@@ -209,7 +209,7 @@ impl SpatialIndex {
         self.scan(simd, at, squares, found);
         if found.indices().len() > most {
             let edge = if most == 0 { 0.0 } else { found.edge(simd, most, limit) };
-            found.break_ties(most, edge);
+            found.break_ties(most, edge, &self.ids);
         }
     }
 
@@ -282,6 +282,21 @@ mod tests {
     use quayside_wire::View;
 
     use super::*;
+
+    #[test]
+    fn the_nearest_are_the_same_in_any_index() {
+        let view = |id| View { body: BodyId(id), x: id % 9 * 50, y: id / 9 * 50, ..View::default() };
+        let mut records = Vec::from_iter((0..81).map(view).map(Record::new));
+        let nearest = [16, 1024].map(|row_steps| {
+            let (mut index, mut found) = (SpatialIndex::default(), Neighbours::default());
+            records.reverse();
+            index.draw(records.iter(), row_steps);
+            let own = index.find(BodyId(40), [200, 200], 0).unwrap();
+            assert!(index.neighbours(own, 30, &mut 100.0, &mut found).tied);
+            std::collections::BTreeSet::from_iter(found.indices().iter().map(|&at| index.ids[at as usize]))
+        });
+        assert_eq!(nearest[0], nearest[1]);
+    }
 
     proptest! {
         /// Small grounds are full of ties, and a heap beside a loner is as uneven as a crowd gets.

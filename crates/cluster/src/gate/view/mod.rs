@@ -21,8 +21,8 @@ use quayside_world::Tick;
 
 pub use self::announcements::Announcements;
 pub use self::coarse::{CELLS_PER_FRAME, CoarseGrid};
-pub use self::finals::FinalView;
 use self::finals::Finals;
+pub use self::finals::{FinalView, MOST_FINALS_BEHIND};
 pub use self::index::{Edge, SpatialIndex};
 pub use self::neighbours::Neighbours;
 pub use self::pieces::PieceRing;
@@ -55,7 +55,7 @@ pub struct CrowdView {
     provisional: ProvisionalScenes,
     finals: Finals,
     last_final: Arc<FinalView>,
-    /// Whole final ticks that frontends have had, and that are still to be coded for the whole crowd.
+    /// Final ticks that frontends have had, and that are still to be coded for the whole crowd.
     uncoded: VecDeque<Arc<FinalView>>,
     encoder: CrowdEncoder,
     next_grid: Tick,
@@ -121,7 +121,7 @@ impl CrowdView {
         }
         for (origin, bodies) in decoded {
             match lane {
-                Lane::Final => self.finals.hear_scene(origin.tick, lot, bodies.records),
+                Lane::Final => self.finals.hear_scene(now, origin.tick, lot, bodies.records),
                 Lane::Provisional if owns(origin) => {
                     self.provisional.hear(now, lot, origin, bodies.records, assignment.id);
                 }
@@ -130,7 +130,8 @@ impl CrowdView {
         }
     }
 
-    /// An `overloaded` gate is shown provisional state in every second tick.
+    /// An `overloaded` gate is shown provisional state in every second tick. Returns the first final tick that it has
+    /// passed over, if any.
     pub fn wake(
         &mut self,
         now: Time,
@@ -138,16 +139,21 @@ impl CrowdView {
         overloaded: bool,
         out: &mut Out,
         mut publish: impl FnMut(Snapshot),
-    ) {
+    ) -> Option<Tick> {
         self.subscribe(now, &cluster_state.assignment, out);
         self.finals.ask_for_overdue_scenes(now, &cluster_state.assignment, out);
         let mut is_idle = true;
-        while let Some(view) = self.finals.index_next(now, self.row_steps) {
+        let passed_over = self.finals.pass_over(now);
+        while let Some(view) = self
+            .finals
+            .index_mended(self.last_final.tick, self.row_steps)
+            .or_else(|| self.finals.index_next(self.row_steps))
+        {
             publish(Snapshot::Final(view.clone()));
             is_idle = false;
-            self.uncoded.extend(view.complete.then(|| view.clone()));
+            self.uncoded.push_back(view.clone());
             let before = std::mem::replace(&mut self.last_final, view.clone());
-            if view.tick >= self.next_grid && view.complete && before.tick.next() == view.tick {
+            if view.tick >= self.next_grid && before.tick.next() == view.tick {
                 self.next_grid = view.tick + GRID_EVERY_TICKS;
                 self.row_steps = usual_reach(&view.everyone.index);
                 publish(Snapshot::Grid(Arc::new(CoarseGrid::of(cluster_state.venue.size, &before, &view))));
@@ -164,6 +170,13 @@ impl CrowdView {
             let pieces = self.encoder.encode(view.tick, view.everyone.index.records().iter());
             pieces.into_iter().for_each(|pieces| publish(Snapshot::Pieces(Arc::new(pieces))));
         }
+        // One that later ticks have overtaken is late already, so a wake has time for only one.
+        self.finals
+            .index_mended(Tick::OPENING, self.row_steps)
+            .map(Snapshot::Final)
+            .into_iter()
+            .for_each(publish);
+        passed_over
     }
 
     pub fn next_wake(&self, cluster_state: &ClusterState, overloaded: bool) -> Time {
@@ -181,7 +194,7 @@ impl CrowdView {
 
     /// Whether an announcement seems to have been lost.
     pub fn has_gap(&self) -> bool {
-        self.awaited().is_some_and(|awaited| awaited < self.finals.latest())
+        self.finals.has_gap()
     }
 
     /// Understudies are told too, so that they know the gates when they become owners.

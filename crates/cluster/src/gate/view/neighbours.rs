@@ -109,13 +109,18 @@ impl Neighbours {
         self.end();
     }
 
-    /// Keeps the nearest `count`, given the [`Neighbours::edge`] of that many.
-    pub fn break_ties(&mut self, count: usize, edge: f32) {
-        let nearer = self.squares[..self.count].iter().filter(|&&square| square < edge).count();
-        let mut ties = 0;
-        self.retain(|_, square| {
-            ties += usize::from(square == edge);
-            square < edge || (square == edge && nearer + ties <= count)
+    /// Of those who are just at the `edge`, keeps the lowest `ids` that make up `count`. An index's own order would not do:
+    /// it differs from gate to gate, and two copies of a final scene must be the same.
+    #[cold]
+    pub fn break_ties(&mut self, count: usize, edge: f32, ids: &[u32]) {
+        let found = || self.indices().iter().zip(&self.squares);
+        let nearer = found().filter(|&(_, &square)| square < edge).count();
+        let mut ties =
+            Vec::from_iter(found().filter(|&(_, &square)| square == edge).map(|(&at, _)| ids[at as usize]));
+        ties.sort_unstable();
+        ties.truncate(count.saturating_sub(nearer));
+        self.retain(|at, square| {
+            square < edge || (square == edge && ties.binary_search(&ids[at as usize]).is_ok())
         });
     }
 }

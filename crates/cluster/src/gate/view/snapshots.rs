@@ -43,7 +43,7 @@ impl Snapshots {
             }
             Snapshot::Final(view) => {
                 while self.finals.pop_front_if(|old| old.tick < view.tick - Missed::REACH).is_some() {}
-                self.finals.push_back(view);
+                self.finals.insert(self.finals.partition_point(|old| old.tick < view.tick), view);
             }
             Snapshot::Grid(grid) => self.grid = grid,
             Snapshot::Cues(cues) => self.cues = cues,
@@ -67,10 +67,10 @@ impl Snapshots {
         Some(everyone.index.records()[everyone.find(body, None)? as usize].view().place())
     }
 
-    /// If it is still kept, and no lot is missing from it.
-    pub fn whole_final(&self, tick: Tick) -> Option<&FinalView> {
+    /// If it is kept.
+    pub fn final_of(&self, tick: Tick) -> Option<&FinalView> {
         let at = self.finals.binary_search_by_key(&tick, |view| view.tick).ok()?;
-        Some(&*self.finals[at]).filter(|view| view.complete)
+        Some(&self.finals[at])
     }
 
     /// Those from `tick` on that are not too far behind, or just the newest.

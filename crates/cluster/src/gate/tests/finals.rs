@@ -1,0 +1,85 @@
+//! A final scene is whole or is not sent, and its tick still reaches the player.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use quayside_wire::{Missed, NEAREST, Seat, Up};
+use quayside_world::{BodyId, Tick};
+
+use super::crowd::Crowd;
+use super::frames::{assert_consecutive, final_ticks};
+use super::rig::{Rig, SCHEDULE, ms};
+use crate::Message;
+use crate::protocol::ids::LotId;
+use crate::protocol::message::Lane;
+
+/// Two lots, side by side, and a player of the western one who stands at the cut.
+fn at_the_cut() -> (Rig, u32) {
+    let crowd = Crowd::scattered(1, 1, &[(400, [2.0, 2.0, 20.0, 20.0])]);
+    let west = (0..crowd.homes.len()).filter(|&nth| crowd.lot_of(nth, 2) == 0);
+    let player = west.map(|nth| crowd.homes[nth]).max_by_key(|(_, home)| home.x).unwrap().0.0;
+    let mut rig = Rig::new(crowd, 2);
+    rig.admit([player]);
+    rig.packets.clear();
+    (rig, player)
+}
+
+/// One lot's final scene of one tick reaches the gate only after so many ms. Returns that tick.
+fn hold_up_a_scene(rig: &mut Rig, lot: u16, for_ms: u64) -> Tick {
+    let tick = rig.tick() - 5;
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let hold = held.clone();
+    rig.lose = Box::new(move |from, message| {
+        let is_it = matches!(message, Message::Scene(it) if (it.lot, it.lane) == (LotId(lot), Lane::Final) && it.tick >= tick);
+        hold.borrow_mut().extend(is_it.then(|| (from, message.clone())));
+        is_it
+    });
+    let until = SCHEDULE.start_of(tick) + ms(320 + for_ms);
+    rig.run(until.since(rig.now));
+    rig.lose = Box::new(|_, _| false);
+    held.take().into_iter().for_each(|(from, message)| rig.tell(from, message));
+    rig.run(ms(200));
+    tick
+}
+
+fn copies(rig: &Rig, player: u32, tick: Tick) -> Vec<BTreeSet<BodyId>> {
+    let scenes = rig.scenes(player).map(|(_, scene)| scene).filter(|it| it.is_final() && it.tick == tick);
+    scenes.map(|scene| scene.views().map(|view| view.body).collect()).collect()
+}
+
+/// A scene with others in their place would have the tick's digest and 31 bodies, so no client could tell.
+#[test]
+fn a_final_scene_holds_the_true_nearest_and_comes_unasked_though_a_lots_scene_is_late() {
+    let shown = |lot, late_ms| {
+        let (mut rig, player) = at_the_cut();
+        let tick = hold_up_a_scene(&mut rig, lot, late_ms);
+        copies(&rig, player, tick)
+    };
+    let truth = shown(0, 0);
+    assert_eq!(truth[0].len(), 1 + NEAREST);
+    for (lot, late_ms) in [(1, 40), (1, 80), (1, 200), (0, 80), (0, 200)] {
+        assert_eq!(shown(lot, late_ms), truth, "lot {lot}, {late_ms} ms late");
+    }
+}
+
+#[test]
+fn a_gate_fetches_what_it_lacked_of_a_tick_once_it_can_and_sends_it_to_one_who_asks() {
+    let lose_scenes: fn(&Message) -> bool =
+        |message| matches!(message, Message::Scene(it) if (it.lot, it.lane) == (LotId(1), Lane::Final));
+    for is_lost in [lose_scenes, |message| matches!(message, Message::Announcement(_))] {
+        let (mut rig, player) = at_the_cut();
+        rig.run(ms(100));
+        rig.lose = Box::new(move |_, message| is_lost(message));
+        rig.run(ms(800));
+        rig.lose = Box::new(|_, _| false);
+        for _ in 0..5 {
+            rig.run(ms(250));
+            let had = final_ticks(&rig, player);
+            let mut missed = Missed { newest: had[0], lacks: 0 };
+            had.into_iter().for_each(|tick| missed.receive(tick));
+            rig.say(player, Seat(0), Up::Missed(missed));
+        }
+        assert_consecutive(&Vec::from_iter(BTreeSet::from_iter(final_ticks(&rig, player))), 60);
+    }
+}

@@ -185,7 +185,14 @@ mod tests {
         let nobody = SessionKey { player: PlayerId(1), id: SessionId(1) };
         let floods: [(_, Message); 2] = [
             (CONTROL, SessionRequest { resumes: vec![nobody; 20_000], ..SessionRequest::default() }.into()),
-            (SHARD, Heard { bodies: vec![(BodyId(1), 0); 20_000] }.into()),
+            (
+                SHARD,
+                Heard {
+                    bodies: vec![(BodyId(1), quayside_wire::PlayerId(u64::MAX), 0); 20_000],
+                    callers: Vec::new(),
+                }
+                .into(),
+            ),
         ];
         for (part, flood) in floods {
             let mut permissions = Permissions::new(part);

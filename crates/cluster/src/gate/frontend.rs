@@ -109,6 +109,9 @@ impl Frontend {
         let Some(outlet) = connections.accept(now, connection, own.is_some(), envelope.bytes.len()) else {
             return;
         };
+        if own.is_none() {
+            connections.hear_caller(arrived, connection, seat);
+        }
         match (Up::decode(envelope), own) {
             (Err(fault), _) => {
                 connections.expel(context.now, connection, seat, Reason::Malformed, &fault.to_string())

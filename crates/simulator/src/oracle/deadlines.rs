@@ -124,8 +124,15 @@ impl Deadlines {
         self.faults.values().any(|fault| fault.is_felt(at))
     }
 
+    /// Whether a part is about to be, or has lately been, the victim of a fault that `counts`.
+    pub fn is_harmed(&self, part: &Address, at: Duration, counts: impl Fn(usize) -> bool) -> bool {
+        self.faults
+            .iter()
+            .any(|(&index, fault)| counts(index) && fault.victims.contains(part) && fault.is_felt(at))
+    }
+
     /// A gate that is itself a victim hears nothing in time, and its players go elsewhere.
     pub fn is_out(&self, gate: &Address, tick_starts: Duration) -> bool {
-        self.faults.values().any(|fault| fault.victims.contains(gate) && fault.is_felt(tick_starts))
+        self.is_harmed(gate, tick_starts, |_| true)
     }
 }

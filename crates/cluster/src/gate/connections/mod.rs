@@ -142,6 +142,27 @@ impl Connections {
         seats.insert(seat, SeatEntry { attempt, former, greeted, ..SeatEntry::default() });
     }
 
+    /// The caller's ticket is this player's. Their packets count as heard from the hello on, with or without a seat (P6).
+    pub fn identify(&mut self, caller: SeatAttempt, player: PlayerId) {
+        if let Some(entry) = self.entry(caller.outlet.connection, caller.seat) {
+            entry.caller = Some(player);
+            let greeted = entry.greeted;
+            self.players.hear_caller(player, greeted);
+        }
+    }
+
+    /// A packet has come for a seat that is not in.
+    pub fn hear_caller(&mut self, arrived: Time, connection: ConnectionId, seat: Seat) {
+        if let Some(&mut SeatEntry {
+            caller: Some(player),
+            state: SeatState::Waiting | SeatState::StandingBy,
+            ..
+        }) = self.entry(connection, seat)
+        {
+            self.players.hear_caller(player, arrived);
+        }
+    }
+
     /// When the caller last said hello, if their seat is still kept for them.
     pub fn waiting_since(&self, caller: SeatAttempt) -> Option<Time> {
         let entry = self.by_id.get(&caller.outlet.connection)?.seats.get(&caller.seat)?;

@@ -33,7 +33,9 @@ pub struct Players {
     free: Vec<Slot>,
     by_body: FxHashMap<BodyId, Slot>,
     /// Of those who have given up their seats, until the shards have been told of their last packets.
-    unseated: Vec<(BodyId, LastHeard)>,
+    unseated: Vec<(BodyId, PlayerId, LastHeard)>,
+    /// The same, of those who have shown a good ticket and have no seat yet.
+    callers: FxHashMap<PlayerId, LastHeard>,
     by_seat: FxHashMap<(ConnectionId, Seat), Slot>,
     /// The numbers that spectators have in place of bodies, and how many have been dealt.
     spectators: FxHashMap<PlayerId, BodyId>,
@@ -74,15 +76,24 @@ impl Players {
         self.slots.iter_mut().zip(&self.taken).filter_map(|(player, taken)| taken.then_some(player))
     }
 
-    pub fn last_heard(&mut self) -> impl Iterator<Item = (BodyId, &mut LastHeard)> {
-        self.unseated.retain(|(_, heard)| !heard.is_reported());
+    pub fn hear_caller(&mut self, player: PlayerId, arrived: Time) {
+        self.callers.entry(player).or_default().note(arrived);
+    }
+
+    pub fn callers(&mut self) -> impl Iterator<Item = (PlayerId, &mut LastHeard)> {
+        self.callers.retain(|_, heard| !heard.is_reported());
+        self.callers.iter_mut().map(|(&player, heard)| (player, heard))
+    }
+
+    pub fn last_heard(&mut self) -> impl Iterator<Item = (BodyId, PlayerId, &mut LastHeard)> {
+        self.unseated.retain(|(.., heard)| !heard.is_reported());
         let seated = self
             .slots
             .iter_mut()
             .zip(&self.taken)
             .filter(|(player, taken)| **taken && !player.is_spectator());
-        let seated = seated.map(|(player, _)| (player.body, &mut player.heard));
-        seated.chain(self.unseated.iter_mut().map(|(body, heard)| (*body, heard)))
+        let seated = seated.map(|(player, _)| (player.body, player.session.player, &mut player.heard));
+        seated.chain(self.unseated.iter_mut().map(|(body, player, heard)| (*body, *player, heard)))
     }
 
     /// The one that they have if they are in, and otherwise one that is free.
@@ -170,7 +181,7 @@ impl Players {
         if player.is_spectator() {
             self.spectators.remove(&player.session.player);
         } else {
-            self.unseated.push((body, player.heard));
+            self.unseated.push((body, player.session.player, player.heard));
         }
         self.by_seat.remove(&(player.outlet.connection, player.seat));
         self.covered -= usize::from(player.is_covered_only());

@@ -1,6 +1,6 @@
 //! One seat of a connection: who waits for it, who has it, or how it ended.
 
-use quayside_wire::{Close, Down, Reason, Seat, Time, TurnedAway};
+use quayside_wire::{Close, Down, PlayerId, Reason, Seat, Time, TurnedAway};
 use quayside_world::BodyId;
 
 use super::Outlet;
@@ -24,6 +24,8 @@ pub struct SeatEntry {
     pub age: u8,
     /// When its latest hello arrived.
     pub greeted: Time,
+    /// Whose ticket it has shown, once that is checked, if they may have a body already.
+    pub caller: Option<PlayerId>,
     /// From a `Watch` that came with the hello. It holds from the first frame.
     pub budget_kbit: Option<u16>,
     /// Its session has ended, and may still ask for the answers that it had under this epoch.

@@ -28,6 +28,12 @@ impl LastHeard {
     pub fn is_reported(&self) -> bool {
         self.reports_left == 0
     }
+
+    /// How many milliseconds ago it came, if that is still to be reported.
+    fn report(&mut self, now: Time) -> Option<u16> {
+        self.reports_left = self.reports_left.checked_sub(1)?;
+        Some(now.since(self.arrived).as_millis().try_into().unwrap_or(u16::MAX))
+    }
 }
 
 #[derive(Debug, Default)]
@@ -42,13 +48,16 @@ impl HeardReports {
             return;
         }
         self.next = now + REPORT_HEARD_EVERY;
-        let mut reports = vec![Heard::default(); layout.shards.into()];
-        for (body, last) in players.last_heard().filter(|(_, last)| !last.is_reported()) {
-            last.reports_left -= 1;
-            let millis = now.since(last.arrived).as_millis().try_into().unwrap_or(u16::MAX);
-            reports[layout.shard_of(body).index()].bodies.push((body, millis));
+        let callers =
+            players.callers().filter_map(|(player, last)| Some((player, last.report(now)?))).collect();
+        let mut reports = vec![Heard { bodies: Vec::new(), callers }; layout.shards.into()];
+        for (body, player, last) in players.last_heard() {
+            reports[layout.shard_of(body).index()]
+                .bodies
+                .extend(last.report(now).map(|ago| (body, player, ago)));
         }
-        for (shard, report) in layout.shards().zip(reports).filter(|(_, report)| !report.bodies.is_empty()) {
+        for (shard, report) in layout.shards().zip(reports).filter(|(_, report)| *report != Heard::default())
+        {
             layout.replicas_of(Group::Shard(shard)).for_each(|replica| out.send(replica, report.clone()));
         }
     }

@@ -286,8 +286,6 @@ impl Sessions {
             let why =
                 format!("this venue speaks version {VERSION} of the protocol, and the client {version}");
             connections.expel(context.now, connection, seat, Reason::Version, &why);
-        } else if self.drain.is_some() {
-            connections.close_seat(connection, seat, Reason::Draining, DRAINING);
         } else {
             self.pending.queue_ticket(caller, hello, ticket);
         }
@@ -296,6 +294,13 @@ impl Sessions {
     fn admit(&mut self, now: Time, arrival: Arrival, context: &Context, connections: &mut Connections) {
         let (caller, player) = (arrival.caller, arrival.ticket.player);
         let is_spectator = arrival.ticket.profile.role == PlayerRole::Spectator;
+        if !is_spectator && arrival.hello.is_none_or(|it| it.purpose != Purpose::Join) {
+            connections.identify(caller, player);
+        }
+        // Only now, as a player who is sent from gate to gate is heard all the same.
+        if self.drain.is_some() {
+            return connections.close_seat(caller.outlet.connection, caller.seat, Reason::Draining, DRAINING);
+        }
         // One who resumes with a body may be owed answers, so the log tells them.
         let resumes = arrival.hello.is_some_and(|it| matches!(it.purpose, Purpose::Resume { .. }));
         if self.bans.has(player) && (is_spectator || !resumes) {

@@ -1,11 +1,13 @@
-use quayside_wire::{Answer, Down, Refusal, Seat, Stamped, Time, Up};
+use std::collections::BTreeSet;
+
+use quayside_wire::{Answer, Down, PlayerId, Purpose, Refusal, Seat, SessionId, Stamped, Time, Up, VERSION};
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
-use super::rig::{Rig, SCHEDULE, ms};
+use super::rig::{Rig, SCHEDULE, ms, ticket};
 use super::small_venue;
-use crate::Address;
-use crate::gate::ConnectionId;
+use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::ReplicaId;
+use crate::{Address, Message, Part};
 
 pub fn input(body: u32, number: u32, tick: Tick) -> Up<'static> {
     let input = Stamped { number: InputNumber(number), tick, intent: Intent::default() };
@@ -186,4 +188,27 @@ fn every_replica_of_a_shard_is_told_when_a_players_last_packet_came_though_they_
     rig.run(ms(3000));
     assert_eq!(rig.heard_reports.len(), 3 * 3);
     assert!(rig.heard_reports.iter().all(|&(body, when)| body == BodyId(1) && when.since(sent) <= ms(2)));
+}
+
+/// P6. A forged ticket counts for nothing.
+#[test]
+fn the_shards_are_told_of_a_player_whose_resume_waits_or_is_refused_for_a_drain() {
+    for drains in [false, true] {
+        let mut rig = small_venue();
+        rig.lose = Box::new(|_, message| matches!(message, Message::SessionReply(_)));
+        if drains {
+            rig.gate.drain();
+        }
+        let purpose = Purpose::Resume { last_input: InputNumber(7) };
+        for (connection, ticket) in [(1, &ticket(1)), (2, &ticket(2).replace('.', ".A"))] {
+            rig.gate.frontends[0].opened(rig.now, ConnectionId(connection.into()), Carrier::Datagrams);
+            let hello = Up::Hello { version: VERSION, attempt: 2, session: SessionId(0), purpose, ticket };
+            rig.say(connection, Seat(0), hello);
+        }
+        rig.run(ms(1000));
+        assert_eq!(BTreeSet::from_iter(rig.caller_reports.drain(..)), [PlayerId(1)].into());
+        rig.say(1, Seat(0), Up::Ping { echo: 0 });
+        rig.run(ms(1000));
+        assert_eq!(rig.caller_reports.is_empty(), drains, "only an open connection is heard");
+    }
 }

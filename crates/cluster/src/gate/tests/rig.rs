@@ -88,6 +88,8 @@ pub struct Rig {
     pub submitted: usize,
     /// Whom the gate has told a replica that it heard, and when it says that was.
     pub heard_reports: Vec<(BodyId, Time)>,
+    /// The same, of those who had no seat.
+    pub caller_reports: Vec<PlayerId>,
     /// Real time, in the gate and in the publishers.
     pub spent: [Duration; 2],
 
@@ -145,6 +147,7 @@ impl Rig {
             answered: BTreeMap::new(),
             submitted: 0,
             heard_reports: Vec::new(),
+            caller_reports: Vec::new(),
             spent: Default::default(),
             spectators: BTreeMap::new(),
             publishers: (0..lots).map(|_| Publisher::default()).collect(),
@@ -316,8 +319,9 @@ impl Rig {
             }
             (Address::Log(Group::Shard(shard), _), Message::Submit(submit)) => self.decide(to, shard, submit),
             (_, Message::Heard(heard)) if self.keep_packets => {
-                let when = |(body, millis): (_, u16)| (body, self.now - ms(millis.into()));
+                let when = |(body, _, millis): (_, _, u16)| (body, self.now - ms(millis.into()));
                 self.heard_reports.extend(heard.bodies.into_iter().map(when));
+                self.caller_reports.extend(heard.callers.into_iter().map(|(player, _)| player));
             }
             (_, Message::AskPeople(ask)) => {
                 let (last, _) = *self.crowd.homes.last().unwrap();

@@ -1,9 +1,12 @@
 //! When each of a shard's players was last heard, by any gate. Every replica listens, so that a new leader knows.
 //! None of it is logged: only the lapses that the leader draws from it are.
+//!
+//! A player who is changing gates may have no seat for seconds. Gates then know them only by their ticket, so the replica
+//! remembers whose each body is.
 
 use std::time::Duration;
 
-use quayside_wire::Time;
+use quayside_wire::{PlayerId, Time};
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
@@ -18,7 +21,9 @@ const MOST_BODIES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub struct Liveness {
-    heard: FxHashMap<BodyId, Time>,
+    /// With its player, if any gate has named them to this replica.
+    heard: FxHashMap<BodyId, (Time, Option<PlayerId>)>,
+    callers: FxHashMap<PlayerId, Time>,
     /// When this replica began to listen.
     since: Option<Time>,
     next_scan: Time,
@@ -27,12 +32,17 @@ pub struct Liveness {
 
 impl Liveness {
     pub fn hear(&mut self, now: Time, heard: Heard) {
-        let room = MOST_BODIES.saturating_sub(self.heard.len());
-        for (nth, (body, millis)) in heard.bodies.into_iter().enumerate() {
-            let when = now - Duration::from_millis(millis.into());
-            let known = self.heard.entry(body).and_modify(|last| *last = when.max(*last));
-            if nth < room {
-                known.or_insert(when);
+        let ago = |millis: u16| now - Duration::from_millis(millis.into());
+        for (body, player, millis) in heard.bodies {
+            if self.heard.len() < MOST_BODIES || self.heard.contains_key(&body) {
+                let known = self.heard.entry(body).or_default();
+                *known = (known.0.max(ago(millis)), Some(player));
+            }
+        }
+        for (player, millis) in heard.callers {
+            if self.callers.len() < MOST_BODIES || self.callers.contains_key(&player) {
+                let last = self.callers.entry(player).or_default();
+                *last = ago(millis).max(*last);
             }
         }
     }
@@ -42,16 +52,23 @@ impl Liveness {
         self.since.get_or_insert(now);
         if now >= self.next_forgetting {
             self.next_forgetting = now + FORGET_EVERY;
-            self.heard.retain(|_, &mut last| now < last + MISSED_AFTER);
+            let calls = |player: Option<PlayerId>| player.is_some_and(|it| self.callers.contains_key(&it));
+            self.heard.retain(|_, &mut (last, player)| now < last + MISSED_AFTER || calls(player));
+            self.callers.retain(|_, &mut last| now < last + LAPSE_AFTER);
         }
     }
 
     pub fn has_missed(&self, now: Time, body: BodyId) -> bool {
-        self.heard.get(&body).or(self.since.as_ref()).is_some_and(|&last| now >= last + MISSED_AFTER)
+        self.heard
+            .get(&body)
+            .map(|&(last, _)| last)
+            .or(self.since)
+            .is_some_and(|last| now >= last + MISSED_AFTER)
     }
 
     /// If a scan is due: the bodies that are still trying to move, though their players have fallen silent.
-    pub fn scan(&mut self, now: Time, accounts: &Accounts) -> Vec<BodyId> {
+    /// While `control_is_away` nobody can be seated, and no tick is stepped. So a body whose player is not known waits.
+    pub fn scan(&mut self, now: Time, accounts: &Accounts, control_is_away: bool) -> Vec<BodyId> {
         if now < self.next_scan {
             return Vec::new();
         } else if now >= self.next_scan + LISTEN_FOR {
@@ -60,7 +77,14 @@ impl Liveness {
         }
         self.next_scan = now + SCAN_EVERY;
         let active = accounts.iter().filter(|(_, account)| account.active && !account.closed);
-        let is_silent = |&body: &BodyId| now >= *self.heard.entry(body).or_insert(now) + LAPSE_AFTER;
+        let is_silent = |&body: &BodyId| {
+            let (last, player) = self.heard.entry(body).or_insert((now, None));
+            if player.is_none() && control_is_away {
+                *last = now;
+            }
+            let has_called = |player| self.callers.get(&player).is_some_and(|&last| now < last + LAPSE_AFTER);
+            now >= *last + LAPSE_AFTER && !player.is_some_and(has_called)
+        };
         active.map(|(body, _)| body).filter(is_silent).collect()
     }
 

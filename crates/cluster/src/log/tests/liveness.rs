@@ -31,7 +31,11 @@ impl Rig {
             self.witness.tell_all(
                 Address::Gate(GateId(gate)),
                 SHARD,
-                Heard { bodies: vec![(body, 0)] }.into(),
+                Heard {
+                    bodies: vec![(body, quayside_wire::PlayerId(body.0.into()), 0)],
+                    callers: Vec::new(),
+                }
+                .into(),
             );
             self.run_for(every);
         }

@@ -33,8 +33,10 @@ pub struct Submitted {
 /// A gate to every replica of a shard, a few times a second: the players that it has lately had a packet from.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heard {
-    /// Each with how many milliseconds ago.
-    pub bodies: Vec<(BodyId, u16)>,
+    /// Each with its player, and how many milliseconds ago.
+    pub bodies: Vec<(BodyId, PlayerId, u16)>,
+    /// Those who have shown a good ticket, and have no seat. The gate cannot tell which bodies are theirs.
+    pub callers: Vec<(PlayerId, u16)>,
 }
 
 /// A shard to a gate. Each of these is committed.

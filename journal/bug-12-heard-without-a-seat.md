@@ -1,0 +1,18 @@
+# Bug 12: an intent ended while its player was heard
+
+**How it showed.** With the control group away for 6 s, nearly every held key was ended, although gates read those players' hellos ten times a second. So were a few of far players who
+redialled just as a gate began to drain.
+
+**Cause.** A gate told the shards only of seated players. A resume waits for the control group, and a draining gate refused one without reading its ticket.
+
+**The fix.** A gate reports a caller by their player's number as soon as the ticket is checked: a resume, a partner's hello or a standby, also at a draining gate. It reports seated players with
+both numbers, so each replica knows whose a body is. A replica that has started since does not know, and ends no such intent while the control group is away.
+
+Naming the body in the hello would have changed the players' protocol, and let any ticket keep any body moving. Ending no intent while the control group is away would not have mended drains.
+
+**Tests.** `a_held_key_walks_on_after_the_control_group_was_away`, and `the_shards_are_told_of_a_player_whose_resume_waits_or_is_refused_for_a_drain`. The simulator's oracle now
+judges lapses by every packet, and under faults.
+
+**Cost.** Up to 10 bytes more for each player in each report to a shard (inner protocol 6). A draining gate checks tickets before it refuses them.
+
+**Not covered.** A gate that has not heard the control group since it started cannot check a ticket, and so hears nobody.

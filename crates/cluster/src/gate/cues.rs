@@ -31,6 +31,8 @@ pub struct CueCursor {
     broke_off: CueNumber,
     repeats: u8,
     next_repeat: Time,
+    /// Under a lower budget, when the last page has been paid for. A repeat waits as long again.
+    may_send: [Time; 2],
     /// The latest of their own cues that was passed on.
     given: u64,
 }
@@ -58,7 +60,9 @@ impl CueCursor {
             return false;
         }
         let is_news = self.offered < sheet.last();
-        if !has_two_gates {
+        if now < self.may_send[usize::from(!is_news)] {
+            return false;
+        } else if !has_two_gates {
             return is_news || now >= self.next_repeat;
         }
         // Full pages from two gates would leave final ticks no room (P4). So news waits to go as the next quick
@@ -71,39 +75,45 @@ impl CueCursor {
     }
 
     /// Until the player has said what they have, they are taken to lack only what is still to come. If they lack
-    /// more, their reply says so.
-    fn next_page(&mut self, now: Time, present: Tick, sheet: &CueSheet) -> CueDown {
-        let is_news = std::mem::replace(&mut self.offered, sheet.last()) < sheet.last();
-        self.repeats = if is_news { 0 } else { self.repeats.saturating_add(1) };
-
+    /// more, their reply says so. Returns the page with the last cue that it stands for, and its bytes.
+    fn next_page(&self, present: Tick, sheet: &CueSheet) -> (CueDown, CueNumber, usize) {
         let to_come = sheet.posted().iter().find(|it| it.cue.says.tick >= present);
         let after = self.heard.unwrap_or(to_come.map_or(sheet.last(), |it| CueNumber(it.cue.number.0 - 1)));
-        let after = after.max(std::mem::take(&mut self.broke_off));
+        let after = after.max(self.broke_off);
         let (mut bytes, mut through, mut cues) = (CueDown::EMPTY_BYTES, sheet.last(), Vec::new());
         for posted in sheet.posted().iter().filter(|it| it.cue.number > after && it.ends >= self.came) {
-            bytes += posted.cue.bytes();
-            if bytes > MAX_DATAGRAM {
+            if bytes + posted.cue.bytes() > MAX_DATAGRAM {
                 through = CueNumber(posted.cue.number.0 - 1);
-                self.broke_off = through;
                 break;
             }
+            bytes += posted.cue.bytes();
             cues.push(posted.cue.clone());
         }
+        (CueDown::Cues { after, through, cues }, through, bytes)
+    }
+
+    /// A page has gone, which takes so long to pay for.
+    fn note_sent(&mut self, now: Time, through: CueNumber, costs: Duration, sheet: &CueSheet) {
+        let is_news = std::mem::replace(&mut self.offered, sheet.last()) < sheet.last();
+        self.repeats = if is_news { 0 } else { self.repeats.saturating_add(1) };
+        self.broke_off = if through < sheet.last() { through } else { CueNumber::default() };
         self.next_repeat =
             now + if self.repeats < QUICK_REPEATS { REPEAT_EVERY } else { REPEAT_SLOWLY_EVERY };
-        CueDown::Cues { after, through, cues }
+        self.may_send = [now + costs, now + 2 * costs];
     }
 }
 
 /// What a partner that has stepped in spends on cues in a tick. It hears no reply, so it repeats all that are to come.
-pub fn partners_bytes(present: Tick, sheet: &CueSheet, overhead: usize) -> usize {
+pub fn partners_bytes(present: Tick, sheet: &CueSheet, player: &Player) -> usize {
     let page = sheet.posted().iter().skip_while(|it| it.cue.says.tick < present).map(|it| it.cue.bytes());
     let Some(bytes) = page.reduce(|a, b| a + b) else { return 0 };
     let repeats = 1_000 / REPEAT_EVERY.as_millis() as usize;
-    repeats * (MAX_DATAGRAM.min(CueDown::EMPTY_BYTES + bytes) + overhead) / TICKS_PER_SECOND as usize
+    let in_a_second =
+        repeats * (MAX_DATAGRAM.min(CueDown::EMPTY_BYTES + bytes) + player.outlet.carrier.overhead());
+    in_a_second.min(player.traffic.for_cues(true).unwrap_or(usize::MAX)) / TICKS_PER_SECOND as usize
 }
 
-/// Sends the player the cues that they are not known to have, if that is due.
+/// Sends the player the cues that they are not known to have, if that is due. Returns whether they wait for room.
 #[inline]
 pub fn offer(
     now: Time,
@@ -111,14 +121,20 @@ pub fn offer(
     sheet: &CueSheet,
     player: &mut Player,
     outgoing: &mut Outgoing,
-) {
-    if player.cues.is_due(now, sheet, player.traffic.is_shared(now)) {
-        let page = player.cues.next_page(now, present(), sheet);
-        // A partner hears no reply, so it has no use for a page that only asks for one.
-        if !(player.is_covered_only() && matches!(&page, CueDown::Cues { cues, .. } if cues.is_empty())) {
-            player.send(now, Down::Cue(page), outgoing);
-        }
+) -> bool {
+    if !player.cues.is_due(now, sheet, player.traffic.is_shared(now)) {
+        return false;
     }
+    let (page, through, bytes) = player.cues.next_page(present(), sheet);
+    // A partner hears no reply, so it has no use for a page that only asks for one.
+    let is_needless = player.is_covered_only() && bytes == CueDown::EMPTY_BYTES;
+    if !is_needless && !player.try_send(now, Down::Cue(page), outgoing) {
+        return true;
+    }
+    let micros = 1_000_000 * (bytes + player.outlet.carrier.overhead());
+    let costs = player.traffic.for_cues(player.is_covered_only()).map_or(0, |pace| micros / pace);
+    player.cues.note_sent(now, through, Duration::from_micros(costs as u64), sheet);
+    false
 }
 
 /// Performers' cues on their way to the control group. Each performer repeats theirs until it has a verdict.

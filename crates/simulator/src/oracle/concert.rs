@@ -52,7 +52,8 @@ impl Concert {
     pub fn told(&mut self, client: usize, present: Tick, event: &Told) -> Result<(), Breach> {
         let listener = self.listeners.entry(client).or_default();
         match event {
-            Told::Joined(_) => listener.came = Some(present),
+            // A client's clock may be wrong, and no cue is owed that ended before its body began.
+            Told::Joined(welcome) => listener.came = Some(present.max(welcome.since)),
             Told::Left(_) | Told::Ended { .. } | Told::TurnedAway { .. } => listener.came = None,
             Told::Cue(cue) => {
                 let is_new = listener.cues.last_key_value().is_none_or(|(&last, _)| last < cue.number);

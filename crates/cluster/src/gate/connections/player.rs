@@ -107,12 +107,21 @@ impl Player {
 
     /// A message that the player's traffic has no room for is lost, as any may be.
     pub fn send(&mut self, now: Time, message: Down, outgoing: &mut Outgoing) {
+        self.try_send(now, message, outgoing);
+    }
+
+    /// Returns whether there was room.
+    pub fn try_send(&mut self, now: Time, message: Down, outgoing: &mut Outgoing) -> bool {
         let is_reply = matches!(message, Down::Welcome(_) | Down::Pong(_));
         if is_reply && self.is_covered_only() && self.traffic.is_low() && !self.replies.take(now) {
-            return;
+            return false;
         }
         let overhead = self.outlet.carrier.overhead();
-        let room = self.traffic.room(now).saturating_sub(overhead);
+        // These few bytes keep final ticks coming. A player who has no replies hangs up, and the bill for a partner ends
+        // only once they have confirmed a name.
+        let is_urgent = is_reply || matches!(message, Down::Partner(_) | Down::Move { .. });
+        let room = if is_urgent { self.traffic.room_for_finals(now) } else { self.traffic.room(now) };
+        let room = room.saturating_sub(overhead);
         let bytes = outgoing.write(self.outlet, |out| {
             message.encode(self.seat, out);
             if out.len() > room {
@@ -122,6 +131,7 @@ impl Player {
         if bytes > 0 {
             self.traffic.spend(now, bytes + overhead);
         }
+        bytes > 0
     }
 
     #[inline]

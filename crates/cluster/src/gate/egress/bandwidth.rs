@@ -2,10 +2,12 @@
 //!
 //! The ceiling is for all gates together, and the player's own gate keeps the account. It bills each tick that their
 //! partner has sent or may be sending, and reserves room for those that it has not heard of yet.
+//!
+//! Final ticks come first (P4). Where room is short, all else leaves what the next second's will need, from both gates.
 
 use std::time::Duration;
 
-use quayside_wire::{Time, Watch};
+use quayside_wire::{TICK, Time, Watch};
 
 use crate::gate::connections::Carrier;
 
@@ -49,6 +51,8 @@ const KEPT_FREE_FOR_A_PARTNER: u16 = 650;
 /// A starved partner sends all the ticks that it still has at once, and up to 400 ms after they were billed.
 const KEPT_FREE_FOR_A_LATE_PARTNER: usize = 1_200;
 const PARTNER_MAY_BE_LATE_FOR: Duration = Duration::from_millis(1_400);
+/// Under the full budget, the player's own gate spends at most one part in so many of it on cues, and their partner in so many.
+const CUES_ONE_IN: [usize; 2] = [4, 16];
 /// Together they reach back at least 1.008 s, so packets may bunch a little on their way.
 const SLOTS: u64 = 64;
 const SLOT_MICROS: u64 = 16_000;
@@ -77,6 +81,8 @@ pub struct BandwidthBudget {
     has_partner: bool,
     /// Until then, what a partner has been billed for may still arrive in the same second as what is sent now.
     covered_until: Time,
+    /// Of the room that there is, this much will be needed for final ticks.
+    held_back: usize,
 }
 
 impl BandwidthBudget {
@@ -92,6 +98,7 @@ impl BandwidthBudget {
             kept_free,
             has_partner: false,
             covered_until: Time::default(),
+            held_back: 0,
             slots: [0; SLOTS as usize],
             latest_slot: 0,
             sum: 0,
@@ -158,6 +165,28 @@ impl BandwidthBudget {
         self.covered_until = now + PARTNER_MAY_BE_LATE_FOR;
     }
 
+    /// Holds back enough room that so many bytes can be spent in each tick of the next second. What was spent a second before
+    /// makes room as it is forgotten, but it may have been spent unevenly.
+    pub fn hold_back_for_finals(&mut self, now: Time, bytes: usize) {
+        self.slide(now);
+        let each = (bytes * SLOT_MICROS as usize / TICK.as_micros() as usize) as isize;
+        let (mut short, mut most) = (0, 0);
+        for nth in (1..SLOTS).take_while(|_| bytes > 0) {
+            short += each - self.slots[((self.latest_slot + nth) % SLOTS) as usize] as isize;
+            most = most.max(short);
+        }
+        self.held_back = (most as usize).saturating_sub(if self.is_low() { self.reserved() } else { 0 });
+    }
+
+    pub fn held_back(&self) -> usize {
+        self.held_back
+    }
+
+    /// How many bytes a second one gate may spend on cues, if the budget is so low that there is a limit.
+    pub fn for_cues(&self, is_partner: bool) -> Option<usize> {
+        (self.ceiling < CEILING).then(|| self.ceiling / CUES_ONE_IN[usize::from(is_partner)])
+    }
+
     /// How many bytes may go on the layer of finer places.
     pub fn left_for_detail(&self) -> usize {
         (self.ceiling * (100 - KEPT_FOR_THE_PATH) / 100).saturating_sub(self.sum)
@@ -212,14 +241,15 @@ impl BandwidthBudget {
     /// How many bytes may be sent at all.
     pub fn room(&mut self, now: Time) -> usize {
         self.slide(now);
-        self.ceiling.saturating_sub(self.sum + self.reserved())
+        self.ceiling.saturating_sub(self.sum + self.reserved() + self.held_back)
     }
 
     /// The same for final ticks, which are owed in time (P4). Under a low budget they may use what is only reserved, and
     /// while another gate is believed to be sending, what has been counted for it just in case.
     pub fn room_for_finals(&mut self, now: Time) -> usize {
-        match self.room(now) {
-            room if !self.is_low() => room,
+        self.slide(now);
+        match () {
+            _ if !self.is_low() => self.ceiling.saturating_sub(self.sum + self.reserved()),
             _ if now < self.covered_until => LEAST_FOR_TWO_GATES.saturating_sub(self.sum),
             _ => self.ceiling.saturating_sub(self.sum),
         }

@@ -254,7 +254,7 @@ impl SendRound {
                     let (is_ready, may_be_covered) =
                         (partnership.is_ready(), partnership.may_be_covered(now, &partners.peers));
                     let billed = partnership.bill(self.ticks, may_be_covered, &partners.peers);
-                    sender.bill(player, billed, (self.ticks - self.missed) as usize);
+                    sender.bill(player, billed, may_be_covered, (self.ticks - self.missed) as usize);
                     player.tell_partner(now, partners, sender.outgoing);
                     let had_room = sender.send_frame(player, may_be_covered);
                     // Partners step in for everyone, and could do nothing for one whom their own traffic has held back.
@@ -284,14 +284,12 @@ struct Sender<'a> {
 
 impl Sender<'_> {
     /// Counts so many ticks from the player's partner. Those beyond the `usual` number for a round are from a stall.
-    fn bill(&self, player: &mut Player, Bill { ticks, told }: Bill, usual: usize) {
+    /// Then holds back room for the final ticks that are to come.
+    fn bill(&self, player: &mut Player, Bill { ticks, told }: Bill, may_be_covered: bool, usual: usize) {
         let Visible { now, schedule, snapshots, .. } = self.show;
+        let mut partners = 0;
         if ticks + told > 0 {
-            let cues = cues::partners_bytes(
-                schedule.tick_at(now),
-                &snapshots.cues,
-                player.outlet.carrier.overhead(),
-            );
+            let cues = cues::partners_bytes(schedule.tick_at(now), &snapshots.cues, player);
             let band =
                 FrameBuilder::performers_bytes(snapshots.provisional(self.show.round).performers.len());
             let band = band >> u8::from(player.traffic.is_low());
@@ -300,7 +298,14 @@ impl Sender<'_> {
             let singles = if player.traffic.is_low() { told * bytes / 3 } else { 0 };
             let bytes = bytes.saturating_sub(player.traffic.lent_to_a_partner() / TICKS_PER_SECOND as usize);
             player.traffic.spend_for_a_partner(now, (ticks - recent) * bytes + singles, recent * bytes);
+            partners = if may_be_covered { bytes } else { 0 };
         }
+        // The full budget has room to spare while only one gate sends.
+        let is_short = may_be_covered || player.traffic.for_cues(false).is_some();
+        player.traffic.hold_back_for_finals(
+            now,
+            if is_short { FrameBuilder::cover_bytes(player) + partners } else { 0 },
+        );
     }
 
     /// Returns whether the player's traffic had room for the frame.
@@ -309,7 +314,8 @@ impl Sender<'_> {
             return true;
         }
         let Visible { now, pace, .. } = self.show;
-        self.offer_cues(player);
+        // A lower budget may never have room for a page of cues, unless provisional state gives way.
+        let gives_way = self.offer_cues(player) && player.traffic.for_cues(false).is_some();
         let ticks = pace.period().div_duration_f32(TICK).round() as usize;
         let is_low = may_be_covered && player.traffic.is_low();
         let is_narrow = (is_low || player.traffic.is_narrow()) && !pace.is_thin();
@@ -318,7 +324,11 @@ impl Sender<'_> {
         }
         // The partner may not be sending after all, so provisional state must not take the room of the next final ticks.
         let needed = FrameBuilder::cover_bytes(player) * if is_low { 8 } else { 3 };
-        if may_be_covered && player.traffic.room(now) < needed {
+        if gives_way && player.is_spectator() {
+            return true;
+        } else if gives_way
+            || (may_be_covered && player.traffic.room(now) + player.traffic.held_back() < needed)
+        {
             // One who waits for their pair must not keep the partner sending, as that takes the room of everything else.
             return self.send_finals(player, Tick(u64::MAX)) && !is_low;
         }
@@ -336,9 +346,8 @@ impl Sender<'_> {
         let chosen = player.sight.next_final;
         if let Some(in_packet) = self.finish(player, next_final) {
             viewer::fill_packet(player, now, ticks, in_packet, &self.show.snapshots.pieces, self.outgoing);
-        } else if player.traffic.is_low() && player.sight.next_final != chosen {
-            self.send_finals(player, Tick(u64::MAX));
-            return false;
+        } else if player.sight.next_final != chosen {
+            return self.send_finals(player, Tick(u64::MAX)) && !player.traffic.is_low();
         }
         player.sight.next_final == chosen
     }
@@ -369,9 +378,10 @@ impl Sender<'_> {
         true
     }
 
-    fn offer_cues(&mut self, player: &mut Player) {
+    /// Returns whether they wait for room.
+    fn offer_cues(&mut self, player: &mut Player) -> bool {
         let Visible { now, schedule, snapshots, .. } = self.show;
-        cues::offer(now, || schedule.tick_at(now), &snapshots.cues, player, self.outgoing);
+        cues::offer(now, || schedule.tick_at(now), &snapshots.cues, player, self.outgoing)
     }
 
     /// If the frame does not fit the player's traffic, its final ticks, from `next_final` on, wait for the next.

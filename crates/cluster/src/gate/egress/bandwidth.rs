@@ -39,6 +39,8 @@ const FROM_THE_OLD_GATE: usize = 1_000;
 const BOTH_GATES_SEND_FOR: Duration = Duration::from_millis(200);
 const FOR_THE_NEW_GATE: usize = 1_500;
 const MOVES_WITHIN: Duration = Duration::from_secs(3);
+/// Ticks that the player has missed are left to the new gate for this long. Much longer, and they would no longer be kept.
+const MAY_BE_MOVING_FOR: Duration = Duration::from_secs(1);
 /// What can be done without leaves this much under the ceiling, for the coarse grid and for replies.
 const KEPT_FREE: u16 = 150;
 /// A stream delivers in bunches that a gate cannot see, so there it leaves room for a frame too.
@@ -73,6 +75,8 @@ pub struct BandwidthBudget {
     /// Packets are not filled before the first of these, and leave room for another gate before the second.
     fills_from: Time,
     moves_by: Time,
+    /// Until then the player has only just been asked to move.
+    moving_until: Time,
     slots: [u16; SLOTS as usize],
     latest_slot: u64,
     /// Of all the slots.
@@ -95,6 +99,7 @@ impl BandwidthBudget {
             tally: 0,
             fills_from: now,
             moves_by: now,
+            moving_until: now,
             kept_free,
             has_partner: false,
             covered_until: Time::default(),
@@ -126,6 +131,9 @@ impl BandwidthBudget {
 
     /// The player has been asked to move. The second in which both gates send must have room for that.
     pub fn expect_a_move(&mut self, now: Time) {
+        if now >= self.moves_by {
+            self.moving_until = now + MAY_BE_MOVING_FOR;
+        }
         self.moves_by = now + MOVES_WITHIN;
     }
 
@@ -140,7 +148,7 @@ impl BandwidthBudget {
     }
 
     pub fn expects_a_move(&self, now: Time) -> bool {
-        now < self.moves_by
+        now < self.moving_until
     }
 
     pub fn is_narrow(&self) -> bool {

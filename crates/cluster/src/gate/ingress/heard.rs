@@ -25,6 +25,10 @@ impl LastHeard {
         *self = LastHeard { arrived: self.arrived.max(arrived), reports_left: REPORTS };
     }
 
+    pub fn arrived(&self) -> Time {
+        self.arrived
+    }
+
     pub fn is_reported(&self) -> bool {
         self.reports_left == 0
     }

@@ -4,12 +4,18 @@ use std::time::Duration;
 
 use quayside_wire::{Down, Reason, Time};
 
+use super::partnership::Duty;
 use super::standby::Standbys;
-use crate::gate::connections::Connections;
+use crate::gate::connections::{Connections, Player};
+use crate::gate::peers::PeerTable;
 
 /// Players are asked this often, and so many times.
 const NUDGE_EVERY: Duration = Duration::from_millis(300);
 const NUDGES: u32 = 8;
+/// One who is on their way is served for longer: from far off, each gate that turns out to be leaving too costs them 2 s.
+const MOST_NUDGES: u32 = 23;
+/// A client pings both of its gates more often than this.
+const GONE_AFTER: Duration = Duration::from_secs(2);
 pub const DRAINING: &str = "this gate is leaving; connect to another, and say hello there";
 
 #[derive(Debug, Default)]
@@ -19,13 +25,22 @@ pub struct Drain {
 }
 
 impl Drain {
-    pub fn wake(&mut self, now: Time, standbys: &mut Standbys, connections: &mut Connections) {
+    pub fn wake(
+        &mut self,
+        now: Time,
+        peers: &PeerTable,
+        standbys: &mut Standbys,
+        connections: &mut Connections,
+    ) {
         if now < self.next_nudge {
             return;
         }
         *self = Drain { nudges: self.nudges.saturating_add(1), next_nudge: now + NUDGE_EVERY };
         if self.nudges > NUDGES {
-            connections.close_players(Reason::Draining, DRAINING, |_| true);
+            let may_wait = self.nudges <= MOST_NUDGES && peers.iter().any(|peer| peer.address.is_some());
+            connections.close_players(Reason::Draining, DRAINING, |player| {
+                !(may_wait && is_on_their_way(now, player))
+            });
         }
         standbys.dismiss(connections);
         for player in connections.players.iter_mut().filter(|player| !player.is_covered_only()) {
@@ -37,4 +52,14 @@ impl Drain {
     pub fn next_wake(&self) -> Time {
         self.next_nudge
     }
+}
+
+/// Whether the player is still there, and has a client that goes where it is told.
+fn is_on_their_way(now: Time, player: &Player) -> bool {
+    let follows = match &player.duty {
+        Duty::Serve(partnership) => partnership.is_understood(),
+        Duty::Hushed { .. } | Duty::Cover(_) => true,
+        Duty::Spectate => false,
+    };
+    follows && now < player.heard.arrived() + GONE_AFTER
 }

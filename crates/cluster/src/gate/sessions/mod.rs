@@ -196,7 +196,7 @@ impl Sessions {
 
     pub fn wake_drain(&mut self, now: Time, connections: &mut Connections) {
         if let Some(drain) = &mut self.drain {
-            drain.wake(now, &mut self.standbys, connections);
+            drain.wake(now, &self.partners.peers, &mut self.standbys, connections);
         }
     }
 
@@ -226,7 +226,8 @@ impl Sessions {
         std::mem::take(&mut self.referrals.asked)
     }
 
-    /// A partner already knows the session, so it becomes the player's own gate without asking anyone.
+    /// A partner already knows the session, so it becomes the player's own gate without asking anyone. It does so even
+    /// while it drains, and then sends them on: they have been told to come, and have hushed their old gate.
     fn promote(
         &mut self,
         caller: SeatAttempt,
@@ -236,12 +237,14 @@ impl Sessions {
     ) -> bool {
         let (SeatAttempt { outlet, seat, attempt }, players) = (caller, &mut connections.players);
         let player = players.slot_at(outlet.connection, seat).and_then(|slot| players.at(slot));
-        let player = player.filter(|player| player.session.id == hello.session && self.drain.is_none());
+        let player = player.filter(|player| player.session.id == hello.session);
         let (Some(player), Purpose::Resume { last_input }) = (player, hello.purpose) else { return false };
         let Duty::Cover(former) = player.duty else { return false };
         // It goes on where the former gate says that it has got to, which is not believed of ticks that are yet to be final.
-        let unsent =
-            self.partners.peers.get(former).map(|peer| peer.sent.min(context.announcements.latest()).next());
+        // The last of those may still be on their way when the player hangs up on that gate, so they are sent again.
+        let again = if player.traffic.is_low() { 1 } else { 2 };
+        let sent = self.partners.peers.get(former).map(|peer| peer.sent.min(context.announcements.latest()));
+        let unsent = sent.map(|sent| sent.next() - again);
         player.sight.next_final = player.sight.next_final.max(unsent.or(first_timely_tick(context)));
         player.traffic.take_over(context.now);
         player.answers.resume_at(last_input);

@@ -48,6 +48,8 @@ pub struct Partnership {
     serial: u32,
     /// What the player has said of the latest.
     state: Option<PartnerState>,
+    /// Their client has shown that it knows of partners.
+    is_understood: bool,
     /// The first tick that the partner could have covered for them.
     ready_from: Tick,
     /// The player may still be connected to a former gate or partner, of whose doings we are not told.
@@ -64,12 +66,16 @@ pub struct Partnership {
 impl Partnership {
     /// For a player who has come from another gate, which may still be sending.
     pub fn taking_over() -> Partnership {
-        Partnership { has_another: true, ..Partnership::default() }
+        Partnership { has_another: true, is_understood: true, ..Partnership::default() }
     }
 
     /// The same, for one whose partner this gate was not.
     pub fn resuming(now: Time) -> Partnership {
         Partnership { has_another_until: now + OLD_GATE_SENDS_FOR, ..Partnership::default() }
+    }
+
+    pub fn is_understood(&self) -> bool {
+        self.is_understood
     }
 
     pub fn is_ready(&self) -> bool {
@@ -93,6 +99,7 @@ impl Partnership {
 
     /// `next_final` is the first tick that is yet to be announced.
     pub fn hear(&mut self, serial: u32, state: PartnerState, next_final: Tick) {
+        self.is_understood = true;
         if serial != self.serial {
             if self.state.is_none() {
                 self.has_another |= state == PartnerState::Ready;

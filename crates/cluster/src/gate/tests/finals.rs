@@ -10,9 +10,11 @@ use quayside_world::{BodyId, Tick};
 use super::crowd::Crowd;
 use super::frames::{assert_consecutive, final_ticks};
 use super::rig::{Rig, SCHEDULE, ms};
-use crate::Message;
+use super::small_venue;
+use crate::protocol::address::{DirectorId, GateId};
 use crate::protocol::ids::LotId;
-use crate::protocol::message::Lane;
+use crate::protocol::message::{Lane, Movers, Relief};
+use crate::{Address, Message};
 
 /// Two lots, side by side, and a player of the western one who stands at the cut.
 fn at_the_cut() -> (Rig, u32) {
@@ -82,4 +84,18 @@ fn a_gate_fetches_what_it_lacked_of_a_tick_once_it_can_and_sends_it_to_one_who_a
         }
         assert_consecutive(&Vec::from_iter(BTreeSet::from_iter(final_ticks(&rig, player))), 60);
     }
+}
+
+/// `Move` is sent once. It may be lost, and a newcomer who is still setting their clock ignores it.
+#[test]
+fn a_player_who_was_asked_to_move_and_has_not_is_sent_the_ticks_that_they_ask_for() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let relief = Relief { gate: GateId(1), address: "there:1".into(), who: Movers::Some };
+    rig.tell(Address::Director(DirectorId(0)), relief.into());
+    let newest = rig.tick() - 20;
+    rig.packets.clear();
+    rig.say(1, Seat(0), Up::Missed(Missed { newest, lacks: 0b11111 }));
+    rig.run(ms(2500));
+    assert_eq!(final_ticks(&rig, 1).into_iter().filter(|&tick| tick < newest).count(), 5);
 }

@@ -1,0 +1,15 @@
+# Bug 77: drains cost final ticks
+
+**How it showed, and why.**
+
+- On a line with jitter one tick came a second late. The client hangs up on the old gate at the new one's welcome, with a frame still on its way, and the new gate began after that frame.
+- With several drains in a row, far players waited up to 4 s. A partner that had begun to drain refused to become their gate, and ended their seat. Their old gate closed at 2.4 s, wherever they had got to.
+- A player who had been asked to move was sent no missed tick for 3 s, and ticks are kept for 2.1.
+
+**The fix.** A partner that becomes the player's gate begins two ticks earlier, or one under a low budget. It does so even while it drains, and sends the player on. A draining gate goes on serving and covering those who are on their way, for up
+to 7 s, if any other gate can take them. Missed ticks wait for one second only.
+
+**Tests.** `a_drain_costs_no_final_tick_on_a_line_with_jitter`, which counts a tick as it arrives; `two_drains_cost_no_final_tick`; `nor_do_three_of_five_in_a_row_cost_far_players_one`;
+`a_player_who_was_asked_to_move_and_has_not_is_sent_the_ticks_that_they_ask_for`.
+
+**Cost.** A drain can take 7 s where it took 2.4, so a part that is asked to leave is given 8 s where it had 5. Each change of gate sends two ticks twice.

@@ -31,7 +31,7 @@ const _: () = {
 
 // A shard that is sent more than it can do (P9).
 
-/// The longest that a seal waits for inputs which have reached the leader, and which it has had no time for.
+/// The longest that a seal waits for inputs which have reached the leader, and which it has had no time for, or for busy gates.
 pub const SEAL_WAITS_FOR: Duration = Duration::from_millis(30);
 /// A gate whose inputs have been left over in every wake for this long is told that the shard is backlogged, and as often again.
 pub const BACKLOGGED_AFTER: Duration = Duration::from_millis(100);

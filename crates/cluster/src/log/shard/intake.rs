@@ -113,6 +113,11 @@ impl Intake {
         self.turns.is_empty()
     }
 
+    /// Whether the last wake left any behind that could still be accepted.
+    pub fn has_stood(&self) -> bool {
+        self.gates.values().any(|queues| queues.fresh.standing.is_some())
+    }
+
     /// The share of the gate whose turn it is, out of the `room` that is left.
     pub fn take(&mut self, now: Time, room: usize) -> Option<(Address, Vec<Submitted>)> {
         let share = if self.turns.len() > 1 { room.min(INPUTS_IN_A_TURN) } else { room };

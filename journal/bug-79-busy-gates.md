@@ -1,0 +1,12 @@
+# Bug 79: busy gates made inputs miss their seal
+
+**How it showed.** With gates that ran for 3 ms in every 15, or with one slow gate of three, 1% of far players' inputs were refused though they had reached a gate in their window. The guard is 0.1%.
+
+**Cause.** A tick was sealed 8 ms after its window closed, whatever gates had yet to read.
+
+**The fix.** A leader that has had to refuse such an input waits twice as long as that one needed, up to 38 ms in all, for the next 10 s. It does not in overload, nor for an input that came later than that.
+So the first batch is still lost. Having each gate report that it has sent all would save that one, but costs a message in every tick from every gate to every shard, and makes every seal wait for a gate that has died.
+
+**Tests.** `busy_gates_bring_every_input_that_was_in_time_to_its_seal` and `one_slow_gate_costs_far_players_no_input`.
+
+**Cost.** While any gate is that busy, ticks are final up to 30 ms later, which leaves that much less of P4's 400 ms. This has not been measured with a full house.

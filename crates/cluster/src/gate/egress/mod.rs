@@ -48,6 +48,8 @@ const A_QUEUE: Duration = Duration::from_millis(8);
 const LEAST_SLICE: usize = 8;
 /// Under a low budget, frames of nothing but final ticks are at least this far apart, and so hold two.
 const PAIRS_APART: Duration = Duration::from_millis(60);
+/// A gate that has been hushed sends no final tick that is older than this, and so late already (P4).
+const HUSHED_SENDS_WITHIN: Duration = Duration::from_millis(500);
 const SORT_PLAYERS_EVERY: u64 = 30;
 /// Each new partner costs a handshake, so no more are named in a round than would give everyone one in this many.
 const NAMED_WITHIN_ROUNDS: usize = 30;
@@ -262,7 +264,12 @@ impl SendRound {
                     self.unsent = unsent.map_or(self.unsent, |it| it.min(self.unsent));
                 }
                 Duty::Spectate => _ = sender.send_frame(player, false),
-                Duty::Hushed { sends_finals: true } => _ = sender.send_finals(player, Tick(u64::MAX)),
+                Duty::Hushed { sends_finals: true } => {
+                    // A backlog is the new gate's to send. From both it would pass the ceiling.
+                    let fresh = sender.show.schedule.tick_at(now - HUSHED_SENDS_WITHIN).next();
+                    player.sight.next_final = player.sight.next_final.max(Some(fresh));
+                    sender.send_finals(player, Tick(u64::MAX));
+                }
                 _ => {}
             }
             let owed_by = player.owed_by;

@@ -65,7 +65,7 @@ class Stage:
         self.program, self.seed, self.port, self.root = options.program, options.seed, options.port, options.out / name
         self.random, self.began = random.Random(f"{options.seed} {name}"), time.monotonic()
         (self.root / "logs").mkdir()
-        lists = "calls effects surveys guests histories facts deaths lost void".split()
+        lists = "calls effects surveys guests histories facts deaths lost void waived".split()
         self.record = {"story": name, "seed": options.seed} | {key: [] for key in lists}
         self.settling_turns = 30  # For how many turns of 0.3 s a player resends on a seat whose session has ended.
         self.era, self.clusters, self.guests, self.mounts = 0, [], [], []
@@ -76,11 +76,6 @@ class Stage:
 
     def say(self, text):
         print(f"[{self.now():7.2f}] {text}", flush=True)
-
-    def waive(self, *but):
-        """Leaves out the checks that any new generation fails, so that this story's line can be read. `upgrade` and `restore` hold them."""
-        known = ["calls_are_listed", "terms_never_go_back", "an_ended_session_gets_its_answers", "a_cue_plays_once"]
-        self.record["waived"], self.settling_turns = [name for name in known if name not in but], 1
 
     def expect(self, check, what, got, want=True):
         """A promise: `got` must be `want`."""

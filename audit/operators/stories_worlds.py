@@ -94,7 +94,6 @@ async def restore(s):
 @story(40)
 async def upgrade_while_waiting(s):
     """Calls are answered while the shard has no majority, or no tick is final, or the store is away. Then kill -9 and `upgrade`."""
-    s.waive()
     c = await s.open()
     await s.furnish("a")
     for tag, victims in zip("bcd", (["shard0-0", "shard0-1"], c.named("sim"), c.named("archive"))):
@@ -109,7 +108,6 @@ async def upgrade_while_waiting(s):
 
 
 async def kill_upgrades(s, outside):
-    s.waive()
     c = await s.open(outside=outside)
     await s.furnish("a")
     await asyncio.sleep(3)
@@ -151,7 +149,6 @@ async def upgrade_killed_outside(s):
 @story(25)
 async def upgrade_after_sigterm(s):
     """Every part is sent SIGTERM at once, and ends with 0. Then `upgrade`."""
-    s.waive()
     c = await s.open()
     await s.furnish("a")
     c.signal(list(c.parts), signal.SIGTERM)
@@ -167,7 +164,6 @@ async def upgrade_after_sigterm(s):
 @story(30)
 async def upgrade_refuses(s):
     """`upgrade` refuses, and changes nothing, when it is running, lacks a majority, or has an old group. With one bad log it loses nothing."""
-    s.waive()
     c = await s.open()
     await s.furnish("a")
     ran = await c.run("upgrade", "--data", c.folder, "--anew")
@@ -205,7 +201,6 @@ async def upgrade_refuses(s):
 
 async def upgrade_short(s, group):
     """A live group would wait for the third. `upgrade` must refuse too, or lose nothing."""
-    s.waive()
     c = await s.open()
     await s.furnish("a")
     await asyncio.sleep(3)
@@ -249,7 +244,6 @@ async def upgrade_old_control_disk(s):
 @story(60)
 async def restore_twice(s):
     """A restored world runs for a while. Then its disks are lost too, with its history/, and the operator restores from the same store again."""
-    s.waive()
     first = await s.open()
     await first.archived(await s.furnish("a"))
     await first.archived((await s.doors(False)).body["tick"])
@@ -283,7 +277,6 @@ async def restore_twice(s):
 
 
 async def restore_past(s, harm):
-    s.waive()
     c = await s.open(outside=True)
     await s.furnish("a")
     await c.archived(420)
@@ -332,7 +325,6 @@ async def restore_rotten_checkpoint(s):
 @story(30)
 async def restore_new_keys(s):
     """A restore into a folder with no keys/ accepts only its new ticket key, and keeps the rest."""
-    s.waive()
     c = await s.open()
     await c.archived(await s.furnish("a"))
     s.blackout()
@@ -350,7 +342,6 @@ async def restore_new_keys(s):
 @story(40)
 async def take_over_live(s):
     """`restore --take-over` while the old cluster still runs: it is shut out, says so, and spoils nothing."""
-    s.waive()
     s.record["waived"] += ["final_ticks_never_change"]  # Two live copies each have their own.
     old = await s.open(outside=True)
     await old.archived(await s.furnish("a"))
@@ -367,7 +358,6 @@ async def take_over_live(s):
 @story(75)
 async def claim(s):
     """The runbook of worlds.md: the store is gone for good; `claim`; `upgrade --anew`; and then a restore has everything."""
-    s.waive()
     c = await s.open(outside=True)
     await c.archived(await s.furnish("a") + 300)
     c.kill(c.named("archive"))
@@ -414,7 +404,6 @@ def opened_at(store):
 @story(70)
 async def prune_live(s):
     """`prune` twice while the show runs. What is left replays, restores with everything, and upgrades."""
-    s.waive()
     c = await s.open()
     await s.furnish("a")
     await s.insist("POST", "/set-list/skip", effect=("set_list", "item", 1))
@@ -443,7 +432,6 @@ async def prune_live(s):
 @story(60)
 async def prune_killed(s):
     """`prune` is killed ever later. Each time what is left replays and restores to the same tick, and it can be run again."""
-    s.waive()
     c = await s.open()
     await c.archived(await s.furnish("a") + 300)
     s.blackout()
@@ -487,7 +475,6 @@ async def prune_killed(s):
 @story(60)
 async def set_list_goes_on(s):
     """A set list with a moment each second, through a power cut, `upgrade` and `restore`: every moment is told once. A paused one stays paused."""
-    s.waive("a_cue_plays_once")
     await s.open()
     await s.run_set_list("list", 2, 100, range(1, 40))
     beats = lambda: {cue["data"] for cue in s.guests[0].notes["cues"] if cue["topic"] == "beat"}  # noqa: E731
@@ -518,7 +505,6 @@ async def set_list_goes_on(s):
 @story(50)
 async def stewards_calls_at_upgrade(s):
     """Players who are inside are banned, removed and moved in the last moment before a power cut, an upgrade and a restore."""
-    s.waive()
     await s.open()
     for n, step in enumerate(("power cut", "upgrade", "upgrade with the shard down", "restore")):
         await s.doors(False)
@@ -552,7 +538,6 @@ async def stewards_calls_at_upgrade(s):
 @story(40)
 async def generations_in_a_row(s):
     """Upgrades and restores follow each other with no start between them, or with a start of a moment."""
-    s.waive()
     c = await s.open()
     await s.furnish("a")
     await s.cue("later", "a cue that waits", ahead_s=600)
@@ -583,7 +568,6 @@ async def generations_in_a_row(s):
 @story(150)
 async def empty_venue(s):
     """Nobody is in, so that ticks are left out of history. Calls are made between idle times, and outlast `prune`, `upgrade` and `restore`."""
-    s.waive()
     c = await s.open(guests=0, bots=False, outside=True)
 
     async def idle():
@@ -612,7 +596,6 @@ async def empty_venue(s):
 @story(110)
 async def store_rots(s):
     """The last row of the table in worlds.md, and a store that is rolled back. Each time: `claim`. At the end `upgrade --anew`, and a restore."""
-    s.waive()
     c = await s.open(outside=True)
     await c.archived(await s.furnish("a"))
     harms = {
@@ -643,7 +626,6 @@ async def store_rots(s):
 @story(60)
 async def prune_with_damage(s):
     """`prune` on copies of a store, each with one file lost or rotten. It never leaves less to restore than there was."""
-    s.waive()
     c = await s.open()
     await c.archived(await s.furnish("a") + 300)
     await s.furnish("b")
@@ -678,7 +660,6 @@ async def prune_with_damage(s):
 @story(40)
 async def backup_is_tried_out(s):
     """A copy of the folders is started beside the live cluster, with the same store. It writes nothing there, and `status` says why."""
-    s.waive()
     c = await s.open(outside=True)
     await c.archived(await s.furnish("a"))
     s.blackout()
@@ -705,7 +686,6 @@ async def backup_is_tried_out(s):
 @story(30)
 async def upgrade_deposed_leader(s):
     """The control leader is cut off, and logs calls that never commit. The others confirm a ban. Then kill -9 and `upgrade`."""
-    s.waive()
     c = await s.open(islands=[[f"control-{m}", f"director-{m}"] for m in range(3)])
     await s.furnish("a")
     for n in range(3):
@@ -728,7 +708,6 @@ async def upgrade_deposed_leader(s):
 @story(40)
 async def restore_with_parts_running(s):
     """The disks are lost, but gates, directors and sim nodes still run when the restored replicas start. Any that ends is started again."""
-    s.waive()
     c = await s.open(outside=True)
     await c.archived(await s.furnish("a"))
     c.kill(c.named("archive"))
@@ -765,7 +744,6 @@ async def restore_with_parts_running(s):
 @story(40)
 async def upgrade_on_several_machines(s):
     """The runbook: gather every machine's parts/, upgrade with --take-over (and --shards), and take each part's new folder back."""
-    s.waive()
     c = await s.prepare(outside=True)
     c.bundles = shutil.copytree(c.folder / "machines", s.root / "etc")
     await s.open()
@@ -797,7 +775,6 @@ async def upgrade_on_several_machines(s):
 @story(50)
 async def upgrade_on_a_full_disk(s):
     """`upgrade` has ever more room, until it has enough. Each time that it fails the folder is as it was, and in between the old world is started."""
-    s.waive()
     s.small_disk(s.root / "disk", 128)
     c = await s.prepare(await Cluster(s).at(s.root / "disk" / "show").init(outside=True))
     await s.open()
@@ -827,7 +804,6 @@ async def upgrade_on_a_full_disk(s):
 @story(40)
 async def upgrade_with_the_store_away(s):
     """The store outside the folder is full, or away, when `upgrade` runs. Whether it refuses or not, no history is lost."""
-    s.waive()
     c = await s.prepare(outside=True)
     s.small_disk(c.store, 8)
     await s.open()
@@ -850,7 +826,6 @@ async def upgrade_with_the_store_away(s):
 @story(50)
 async def terrain_is_kept(s):
     """The amphitheatre, with a barrier, through `prune`, `restore` and `upgrade`: a player on its upper tiers stays there."""
-    s.waive()
     if not (venue := CHECKOUT / "venues" / "amphitheatre.venue").exists():
         raise Skipped("the checkout has no venues/amphitheatre.venue")
     (s.root / "scenario.toml").write_text(f'duration_s = 9\n[venue]\nfile = "{venue}"\n[[crowd]]\nname = "x"\ncount = 1\nspawn = [60, 48, 64, 52]\n')
@@ -891,7 +866,6 @@ async def store_loses_files(s):
 @story(60)
 async def every_file_damaged(s):
     """Each file of a store of two generations is lost or rotten in turn. `restore` says if it falls short, and reuses no tick. `replay` finds it."""
-    s.waive()
     c = await s.open()
     await c.archived(await s.furnish("a") + 240)
     s.blackout()
@@ -922,7 +896,6 @@ async def every_file_damaged(s):
 @story(60)
 async def upgrade_then_archives_replaced(s):
     """The store is full during an upgrade, so the archives hold the old history's end. They are replaced one at a time before it has room."""
-    s.waive()
     c = await s.prepare(outside=True)
     s.small_disk(c.store, 8)
     await s.open()
@@ -947,7 +920,6 @@ async def upgrade_then_archives_replaced(s):
 @story(50)
 async def upgrade_with_a_store_on_each_machine(s):
     """The runbook for several machines, on a cluster as `init` makes it without --store."""
-    s.waive()
     c = await s.prepare()
     c.bundles = shutil.copytree(c.folder / "machines", s.root / "etc")
     await s.open()
@@ -967,7 +939,6 @@ async def upgrade_with_a_store_on_each_machine(s):
 @story(60)
 async def claim_of_another_store(s):
     """`claim` is run for a cluster whose `store` is another world's, and for one that a restore has shut out. The rightful history is unharmed."""
-    s.waive()
     s.record["waived"] += ["final_ticks_never_change"]  # Two live copies each have their own.
     c = await s.open(outside=True)
     other = await Cluster(s, "other").init()
@@ -1002,7 +973,6 @@ async def claim_of_another_store(s):
 @story(30)
 async def removed_as_history_ends(s):
     """A player is removed in the last three ticks that the store has. The removal is in the restored history, so it must hold."""
-    s.waive()
     c = await s.open()
     for n in range(20):
         guest = Guest(s, 100_200 + n, s.ticket_keys["first"], 12)

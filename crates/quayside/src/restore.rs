@@ -51,9 +51,14 @@ impl Options {
         }
 
         let Restored { lineage, whole_through, flaw, last_stored, opens_after, bodies, .. } = restored;
-        println!(
-            "The history is whole up to tick {whole_through}. Whatever was acknowledged after that is lost."
-        );
+        match &restored.passed_over {
+            None => print!("The history is whole up to tick {whole_through}."),
+            Some(damage) => print!(
+                "Older history cannot be replayed: {damage}. A later checkpoint has all that it led to, so the world \
+                 is whole up to tick {whole_through}."
+            ),
+        }
+        println!(" Whatever was acknowledged after that is lost.");
         if let Some(flaw) = &flaw {
             println!("The store has ticks up to {last_stored}, but they cannot be used: {flaw}.");
         }
@@ -87,6 +92,7 @@ impl Options {
         let world = lineage.world.to_string();
         let summary = serde_json::json!({
             "world": world, "whole_through": whole_through, "opens_after": opens_after, "bodies": bodies, "flaw": flaw,
+            "passed_over": restored.passed_over,
         });
         println!("{summary}");
         Ok(ExitCode::SUCCESS)

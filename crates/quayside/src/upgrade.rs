@@ -5,7 +5,7 @@ use quayside_server::generation::{Upgrade, Upgraded};
 
 /// Moves a stopped world, made by this program or an older one, to this program's rules and formats.
 ///
-/// Every body stays where it stood, and its player gets it back. If this fails or is killed, the folder is as it
+/// Every body stays where it stood, and its player stays in. If this fails or is killed, the folder is as it
 /// was. For a cluster on several machines, stop all of it, gather every machine's parts/ beside cluster.toml and
 /// keys/, upgrade that with --take-over, and take each part's new folder back to its machine.
 #[derive(clap::Args)]

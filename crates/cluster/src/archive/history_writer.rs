@@ -10,11 +10,11 @@ use std::time::Duration;
 use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
 use quayside_world::{Input, Tick};
 
+use super::history_checkpoint::HistoryCheckpoint;
 use super::{Job, Shipping, TickLog, Upload};
 use crate::control_client::ControlClient;
 use crate::protocol::address::{ArchiveId, Group, ShardId};
 use crate::protocol::control::{ClusterState, Proposal};
-use crate::protocol::finality::FullCheckpoint;
 use crate::protocol::history::{Head, SEGMENT_TICKS};
 use crate::protocol::message::{Inputs, PullInputs, Whose};
 use crate::protocol::packed::Packed;
@@ -51,7 +51,7 @@ pub(super) struct HistoryWriter {
     state: WriterState,
     /// By shard.
     sources: Vec<Source>,
-    history_checkpoint: Option<FullCheckpoint>,
+    pub history_checkpoint: HistoryCheckpoint,
     next_wake: Time,
 }
 
@@ -79,14 +79,9 @@ impl HistoryWriter {
             propose_at: Time::default(),
             state: WriterState::Standby,
             sources: vec![Source::new(layout, id.index()); layout.shards.into()],
-            history_checkpoint: None,
+            history_checkpoint: HistoryCheckpoint::default(),
             next_wake: Time::NEVER,
         }
-    }
-
-    /// Sends a full checkpoint with the next segment, if this archive writes that.
-    pub fn add_history_checkpoint(&mut self, history_checkpoint: FullCheckpoint) {
-        self.history_checkpoint = Some(history_checkpoint);
     }
 
     pub fn hear(&mut self, now: Time, from: Address, inputs: Inputs) {
@@ -153,6 +148,9 @@ impl HistoryWriter {
                 out.begin(job);
             }
             self.next_wake = next.as_ref().map_or(Time::NEVER, |(at, _)| *at);
+        }
+        if !matches!(self.state, WriterState::Standby) {
+            self.next_wake = self.next_wake.min(self.history_checkpoint.ask(now, self.layout, out));
         }
         control.keep_from(match &self.state {
             WriterState::Gathering(gathering) => gathering.next_tick_events(),

@@ -2,6 +2,7 @@
 //! venue's history, in the object store, so that the live log can stay short.
 
 mod checkpoint_store;
+mod history_checkpoint;
 mod history_writer;
 mod replayer;
 #[cfg(test)]
@@ -9,6 +10,7 @@ mod tests;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quayside_wire::Time;
 use quayside_world::{Input, Tick};
 
@@ -41,7 +43,8 @@ pub struct Upload {
     pub after: Head,
     /// Consecutive ticks: one whole segment, or several if history is behind.
     pub tick_logs: Vec<TickLog>,
-    pub history_checkpoint: Option<FullCheckpoint>,
+    /// With the bytes of its register.
+    pub history_checkpoint: Option<(FullCheckpoint, Bytes)>,
 }
 
 impl Upload {
@@ -163,6 +166,7 @@ impl Part for Archive {
             }
             Message::FetchCheckpointPart(fetch) => self.checkpoint_store.fetch_part(from, fetch, out),
             Message::Inputs(inputs) => self.history_writer.hear(now, from, inputs),
+            Message::Register(register) => self.history_writer.history_checkpoint.hear(register),
             Message::ControlUpdate(control_update) => self.control.hear(control_update),
             Message::AskOpened(ask) => self.answer_roll_call(from, ask, out),
             Message::NotLeader(hint) => self.control.redirect(hint),
@@ -186,7 +190,7 @@ impl Part for Archive {
         let cluster_state = self.control.cluster_state().cloned();
         self.checkpoint_store.wake(now, cluster_state.as_deref(), out);
         if let Some(history_checkpoint) = self.checkpoint_store.take_history_checkpoint() {
-            self.history_writer.add_history_checkpoint(history_checkpoint);
+            self.history_writer.history_checkpoint.replace(history_checkpoint);
         }
         if let Some(cluster_state) = cluster_state {
             self.history_writer.wake(now, &cluster_state, &mut self.control, out);

@@ -7,13 +7,13 @@ use quayside_wire::Schedule;
 use quayside_world::{Body, BodyId, InputNumber, Intent, MemberHash, Place, StateSum, Venue};
 
 use super::*;
-use crate::protocol::address::{DirectorId, Group, NodeId};
+use crate::protocol::address::{DirectorId, Group, NodeId, ReplicaId};
 use crate::protocol::control::{ClusterState, Proposal};
 use crate::protocol::history::SEGMENT_TICKS;
 use crate::protocol::ids::LotId;
 use crate::protocol::message::{
-    CheckpointPart, CheckpointSynced, ControlUpdate, FetchCheckpointPart, Inputs, LogIndex, SyncCheckpoint,
-    Whose,
+    CheckpointPart, CheckpointSynced, ControlUpdate, FetchCheckpointPart, Inputs, LogIndex, Register,
+    SyncCheckpoint, Whose,
 };
 
 const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 3 };
@@ -208,6 +208,8 @@ impl Rig {
                 self.cluster_state.archived = self.cluster_state.archived.max(tick);
                 return self.cluster_state.version += 1;
             }
+            (Address::Log(_, ReplicaId(0)), Message::AskRegister(_)) => return,
+            (_, Message::AskRegister(ask)) => Register { tick: ask.tick, bytes: "who".into() }.into(),
             (_, Message::PullControl(pull)) => {
                 let ticks = pull.from.into_iter().flat_map(|from| from.through(sealed).take(20));
                 let tick_events =
@@ -398,4 +400,17 @@ fn a_checkpoint_that_leaves_memory_while_it_is_being_synced_is_read_back() {
     checkpoint_store.saved(now, Tick(30), true, &mut out);
     checkpoint_store.wake(now, None, &mut out);
     assert_eq!(out.jobs, [Job::Load(Tick(30))]);
+}
+
+#[test]
+fn a_checkpoint_goes_to_history_with_its_register_though_a_control_replica_is_silent() {
+    let mut rig = Rig::new();
+    rig.run(10_500);
+    rig.offer(0, 300);
+    let shipped = (0..50).find_map(|_| {
+        rig.run(100);
+        rig.machines[0].upload.as_ref()?.history_checkpoint.clone()
+    });
+    let (full_checkpoint, register) = shipped.unwrap();
+    assert_eq!((full_checkpoint.checkpoint, register), (checkpoint(300), "who".into()));
 }

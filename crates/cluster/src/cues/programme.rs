@@ -25,7 +25,7 @@ impl Programme {
         for cue in &tick_events.cues {
             let known = self.unrecorded.iter().position(|(by, says)| (*by, says) == (cue.by, &cue.says));
             known.into_iter().for_each(|at| _ = self.unrecorded.remove(at));
-            self.sheet.post(tick_events.tick, cue.by, cue.says.clone());
+            self.sheet.post_again(tick_events.tick, cue);
         }
         if tick_events.tick.0.is_multiple_of(TICKS_PER_SECOND) {
             self.sheet.forget_stale(tick_events.tick);
@@ -43,11 +43,10 @@ impl Programme {
 
     /// For a generation that opens after `tick`. The ticks in between never happened, so the show has stood still in them.
     pub fn moved_to(self, tick: Tick) -> Programme {
-        let open = self.sheet.posted().iter().filter(|posted| posted.ends > self.sealed);
-        let cues = open.map(|posted| (posted.cue.by, posted.cue.says.clone())).chain(self.unrecorded);
-        let later = |says: CueDraft| CueDraft { tick: says.tick + tick.since(self.sealed), ..says };
-        let unrecorded = cues.map(|(by, says)| (by, later(says))).collect();
-        Programme { sealed: tick, sheet: CueSheet::default(), unrecorded, runner: self.runner }
+        let Programme { sealed, mut sheet, unrecorded, runner } = self;
+        unrecorded.into_iter().for_each(|(by, says)| _ = sheet.post(sealed, by, says));
+        sheet.move_to(tick, tick.since(sealed));
+        Programme { sealed: tick, sheet, unrecorded: Vec::new(), runner }
     }
 }
 
@@ -57,11 +56,12 @@ impl CueBook {
         Programme { sealed, sheet, unrecorded: Vec::new(), runner }
     }
 
-    /// Of a generation that opens after this tick. It gives the programme's cues again, under new numbers.
+    /// Of a generation that opens after this tick. Its history records again what holds or is to come, with the new ticks.
     pub fn opening(tick: Tick, programme: Programme) -> CueBook {
-        let Programme { unrecorded, runner, .. } = programme.moved_to(tick);
-        let mut book = CueBook { sheet: CueSheet::numbered_from(tick).into(), runner, ..CueBook::default() };
-        unrecorded.into_iter().for_each(|(by, says)| _ = book.post(tick, by, says));
+        let Programme { sheet, runner, .. } = programme.moved_to(tick);
+        let open = sheet.posted().iter().filter(|posted| posted.ends > tick);
+        let unrecorded = open.map(|posted| posted.cue.clone()).collect();
+        let mut book = CueBook { sheet: sheet.into(), runner, unrecorded, set_change: None };
         book.show_set(tick.next() + USUAL_LEAD);
         book
     }

@@ -134,6 +134,7 @@ impl Frontend {
             }
             (Ok(Up::Bye { attempt }), _) => connections.bye(connection, seat, attempt),
             (Ok(Up::Inputs { body, inputs }), None) => {
+                connections.answer_if_forgotten(connection, seat, body, &inputs);
                 if let Some(entry) = connections.entry(connection, seat) {
                     ingress.take_retired_inputs(now, entry, body, inputs, &mut sessions.retired);
                 }

@@ -4,19 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{PlayerId, Profile, Schedule, TicketKey, Time};
+use quayside_wire::{Schedule, Time};
 use quayside_world::{
-    Body, BodyId, Bounds, Digest, Input, InputNumber, MAX_MOVE, MemberHash, RULES_VERSION, StateSum, Tick,
-    Venue,
+    Body, Bounds, Digest, Input, MAX_MOVE, MemberHash, RULES_VERSION, StateSum, Tick, Venue,
 };
 
+use super::control::{Beginning, Residents};
+use super::shard::Answered;
 use super::{HardState, Unreadable, Write, check_entry, check_snapshot, control, encode, shard};
 use crate::Layout;
-use crate::cues::{CueBook, Programme};
-use crate::protocol::address::{DirectorId, Group, NodeId};
+use crate::protocol::address::{Group, NodeId};
 use crate::protocol::assignment::{Assignment, LotAssignment};
-use crate::protocol::calls::{CallRecord, TokenHash};
-use crate::protocol::control::{Admission, ClusterState};
 use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::finality::{Checkpoint, FootprintMap, FullCheckpoint, HORIZON};
 use crate::protocol::history::{Head, Link};
@@ -30,21 +28,12 @@ const OPENED_AGO: Duration = Duration::from_secs(60);
 /// The control group waits for a shard that is half as far behind it.
 const MOST_TICKS_BEHIND: u64 = 90;
 
-/// Who is in the venue, apart from their bodies, and what is being played to them.
-#[derive(Clone, Debug, Default)]
-pub struct Residents {
-    /// A body that is leaving has none.
-    pub players: BTreeMap<BodyId, PlayerId>,
-    pub profiles: BTreeMap<BodyId, Profile>,
-    /// The highest number that was answered, where that is known. A body knows only those that were accepted.
-    pub answered: BTreeMap<BodyId, InputNumber>,
-    pub last_body: BodyId,
-    pub doors_closed: bool,
-    /// Each with the call that banned them.
-    pub banned: BTreeMap<PlayerId, CallRecord>,
-    pub stewards: BTreeMap<String, TokenHash>,
-    pub ticket_keys: Vec<TicketKey>,
-    pub programme: Programme,
+/// What is known of a generation's sessions and their inputs, beyond its [`Residents`].
+#[derive(Debug, Default)]
+pub struct Legacy {
+    /// All of the control group's last state, if its log is there.
+    pub(super) control: Option<control::ControlState>,
+    pub answered: Answered,
 }
 
 /// What the logs of a stopped cluster hold.
@@ -55,6 +44,7 @@ pub struct Remains {
     pub kept: Tick,
     pub archived: (Tick, Head),
     pub residents: Residents,
+    pub legacy: Legacy,
     /// Both have at least every tick after `kept` and after `archived`.
     pub tick_events: BTreeMap<Tick, Arc<TickEvents>>,
     pub inputs: BTreeMap<Tick, Vec<Input>>,
@@ -105,30 +95,13 @@ impl Remains {
         self.unsealed =
             Some(TickEvents { member_hashes: state.member_hashes.clone(), ..state.answered_calls() })
                 .filter(|tick_events| !tick_events.calls.is_empty() || !tick_events.cues.is_empty());
-        let staying = state.bodies.iter().filter(|(_, body)| !state.leaving.contains(body));
-        self.residents.players = staying.map(|(&player, &body)| (body, player)).collect();
-        (self.residents.last_body, self.residents.doors_closed) = (state.last_body, cluster_state.closed);
-        self.residents.ticket_keys = cluster_state.admission.ticket_keys.clone();
-        self.residents.programme = state.cues.programme(state.sealed);
-        self.residents.profiles = state.profiles;
-        (self.residents.banned, self.residents.stewards) = (state.bans.banned, state.staff.stewards);
+        (self.residents, self.legacy.control) = (state.residents(), Some(state));
     }
 
     fn read_shard(&mut self, group: Group, snapshot: Option<&LogSnapshot>, entries: &[Entry]) {
-        let sealed =
-            self.seals.entry(group).or_insert(snapshot.map_or(Tick::OPENING, shard::Summary::sealed_in));
-        let answered = &mut self.residents.answered;
-        answered.extend(snapshot.into_iter().flat_map(shard::Summary::highest_in));
-        let mut note = |body, number: InputNumber| {
-            answered.entry(body).and_modify(|highest| *highest = number.max(*highest)).or_insert(number);
-        };
-        for batch in entries.iter().map(shard::Batch::of) {
-            *sealed = batch.sealed.max(*sealed);
-            batch.refused.iter().for_each(|&(body, number, _)| note(body, number));
-            for (tick, inputs) in &batch.accepted {
-                inputs.iter().for_each(|input| note(input.body, input.number));
-                self.inputs.entry(*tick).or_default().extend(inputs.iter());
-            }
+        self.seals.insert(group, self.legacy.answered.read(snapshot, entries));
+        for (tick, inputs) in entries.iter().flat_map(|entry| shard::Batch::of(entry).accepted) {
+            self.inputs.entry(tick).or_default().extend(inputs.iter());
         }
     }
 }
@@ -139,8 +112,9 @@ pub struct Genesis {
     pub full_checkpoint: FullCheckpoint,
     /// Of its opening in the store.
     pub link: Link,
-    /// Every body has a player.
+    /// Every body has a player, and every player a body.
     pub residents: Residents,
+    pub legacy: Legacy,
 }
 
 impl Genesis {
@@ -177,20 +151,18 @@ impl Genesis {
         let (summary, entries) = match group {
             Group::Control => {
                 let (state, control_entry) = self.control(now);
-                (encode(&state), vec![Entry { index: 2, term: 1, data: encode(&control_entry).into() }])
+                (encode(&state), vec![encode(&control_entry)])
             }
             Group::Shard(shard) => {
-                let is_ours = |body: &BodyId| layout.shard_of(*body) == shard;
-                let highest = self.bodies().filter(|(_, body)| is_ours(&body.id)).map(|(_, body)| {
-                    let answered = self.residents.answered.get(&body.id).copied().unwrap_or_default();
-                    (body.id, answered.max(body.last_input()))
-                });
-                let used = (1..=self.residents.last_body.0).map(BodyId).filter(is_ours);
-                let gone = used.filter(|body| !self.residents.players.contains_key(body));
-                let tick = self.full_checkpoint.checkpoint.tick;
-                (encode(&shard::Summary::opening(layout.shards, tick, highest.collect(), gone)), Vec::new())
+                let Residents { players, last_body, .. } = &self.residents;
+                let (tick, staying) = (self.full_checkpoint.checkpoint.tick, players.keys().copied());
+                let (summary, batches) =
+                    self.legacy.answered.opening((layout, shard), tick, staying, *last_body);
+                (encode(&summary), batches.iter().map(encode).collect())
             }
         };
+        let entries =
+            Vec::from_iter((2..).zip(entries).map(|(index, it)| Entry { index, term: 1, data: it.into() }));
         let hard_state =
             HardState { term: 1, commit: 1 + entries.len() as u64, recovered: true, ..HardState::default() };
         Write {
@@ -202,7 +174,8 @@ impl Genesis {
     }
 
     fn control(&self, now: Time) -> (control::ControlState, control::ControlEntry) {
-        let (kept, residents) = (self.full_checkpoint.checkpoint.clone(), &self.residents);
+        let Genesis { lineage, ref full_checkpoint, link, ref residents, ref legacy } = *self;
+        let kept = &full_checkpoint.checkpoint;
         let (tick, venue) = (kept.tick, kept.venue.clone());
         let schedule = Schedule { tick: tick.next(), starts: now - OPENED_AGO };
         // The director replaces any of these nodes that does not turn up, and finds understudies.
@@ -219,32 +192,10 @@ impl Genesis {
             tick.next().through(tick + HORIZON).map(|tick| TickEvents { tick, ..unchanged.clone() }),
         );
         (tick_events[0].rules, tick_events[0].schedule) = (Some(RULES_VERSION), Some(schedule));
-        (tick_events[0].assignment, tick_events[0].venue) = (Some(assignment.clone()), Some(venue.clone()));
-        let bans = control::Bans::carried_over(residents.banned.clone());
-        let cluster_state = ClusterState {
-            version: 1,
-            lineage: self.lineage,
-            rules: RULES_VERSION,
-            schedule,
-            venue: venue.into(),
-            assignment,
-            director: DirectorId(0),
-            kept,
-            archived: tick,
-            head: Head::at(tick, self.link),
-            overloaded: false,
-            closed: residents.doors_closed,
-            admission: Admission { sanctions: bans.count(), ticket_keys: residents.ticket_keys.clone() },
-        };
-        let members = self.bodies().map(|(lot, body)| (body.id, residents.players[&body.id], lot));
-        let mut state = control::ControlState::opening(
-            cluster_state,
-            members,
-            residents.profiles.clone(),
-            residents.last_body,
-        );
-        (state.bans, state.staff.stewards) = (bans, residents.stewards.clone());
-        state.cues = CueBook::opening(tick, residents.programme.clone());
+        (tick_events[0].assignment, tick_events[0].venue) = (Some(assignment.clone()), Some(venue));
+        let beginning = Beginning { lineage, full_checkpoint, link, schedule, assignment };
+        let earlier = legacy.control.as_ref().map(|state| control::ControlState::restore(&encode(state)));
+        let state = control::ControlState::opening(beginning, residents.clone(), earlier);
         (
             state,
             control::ControlEntry {
@@ -252,9 +203,5 @@ impl Genesis {
                 ..Default::default()
             },
         )
-    }
-
-    fn bodies(&self) -> impl Iterator<Item = (LotId, &Body)> {
-        self.full_checkpoint.lots.iter().flat_map(|(lot, bodies)| bodies.iter().map(move |body| (*lot, body)))
     }
 }

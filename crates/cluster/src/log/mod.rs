@@ -28,12 +28,13 @@ use crate::protocol::message::{HailReply, LogEnd};
 use crate::{Address, Event, Layout, Message, Outbox, Part};
 use consensus::{Consensus, Store, ToApply};
 use control::Control;
-pub use control::SEAL_EVENTS_AFTER;
+pub use control::{Residents, SEAL_EVENTS_AFTER};
 pub use disk::{Disk, Done, DurableState, HardState, Job, Write};
-pub use genesis::{Genesis, Remains, Residents};
+pub use genesis::{Genesis, Legacy, Remains};
 use marks::MarkKeeper;
 pub use memory_disk::MemoryDisk;
 pub use readable::{Unreadable, check_entry, check_snapshot};
+pub use shard::Answered;
 use shard::Shard;
 
 /// What a replica is told when it starts.

@@ -48,8 +48,15 @@ pub struct PerformersCue {
 }
 
 impl CueSheet {
-    pub(crate) fn numbered_from(opening: Tick) -> CueSheet {
-        CueSheet { last: CueNumber(opening.0 * NUMBERS_IN_A_TICK), ..CueSheet::default() }
+    /// For a generation that opens after `opening`, when so many ticks have been skipped. Each cue keeps its number, so
+    /// that nobody is told it twice. Clients know by the jump in the numbers that they should ask for the new ticks.
+    pub(crate) fn move_to(&mut self, opening: Tick, skipped: u64) {
+        self.last = self.last.max(CueNumber(opening.0 * NUMBERS_IN_A_TICK));
+        for Posted { cue, logged, ends } in &mut self.posted {
+            for tick in [&mut cue.says.tick, logged, ends] {
+                *tick = *tick + skipped;
+            }
+        }
     }
 
     pub fn last(&self) -> CueNumber {
@@ -88,6 +95,14 @@ impl CueSheet {
         let cue = Cue { number: self.last, by, says };
         self.posted.push(Posted { cue: cue.clone(), logged, ends });
         cue
+    }
+
+    /// Posts a cue that history has, under its own number, unless it is here already.
+    pub(crate) fn post_again(&mut self, logged: Tick, cue: &Cue) {
+        if cue.number > self.last {
+            self.last = CueNumber(cue.number.0 - 1);
+            self.post(logged, cue.by, cue.says.clone());
+        }
     }
 
     pub(crate) fn note_verdict(&mut self, body: BodyId, key: u64, verdict: CueVerdict) {

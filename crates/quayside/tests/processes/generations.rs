@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use quayside_rehearsal::replay;
-use quayside_server::archive::{Checkpoints, History, Kind};
+use quayside_server::archive::{Checkpoints, History, Kind, Opening};
 use quayside_server::files::Files;
 use quayside_server::keys;
 use quayside_server::launcher::Signal;
@@ -278,7 +278,9 @@ fn a_world_whose_disks_are_gone_goes_on_from_its_store_and_can_then_be_upgraded(
     assert_eq!((again.id, again.place(), again.last_input()), (then.id, then.place(), then.last_input()));
     assert!(opening > acted && again.last_input() > found.last_input());
 
-    // With a hole, it is whole only as far as that. And a store that is taken over shuts the old cluster out.
+    // With a hole and no checkpoint after it, it is whole only as far as that. And a store that is taken over shuts the
+    // old cluster out.
+    let _ = fs::remove_dir_all(store.join(Kind::Checkpoint.folder()));
     fs::remove_file(store.join(Kind::Segment.name(Tick(120)))).unwrap();
     assert!(!quayside(&lost, "replay show").status.success());
     assert_eq!(quayside(&lost, "restore --store show/history --data show").status.code(), Some(2));
@@ -353,4 +355,35 @@ fn damage_to_an_earlier_generation_or_to_the_claim_does_not_stop_a_restore() {
     assert!(
         succeed(folder, "restore --store show/history --data third --take-over").contains("with 12 bodies")
     );
+}
+
+/// The opening of the generation that is restored from `show/history`, into a new folder.
+fn restored(folder: &Path, name: &str) -> Opening {
+    succeed(folder, &format!("restore --store show/history --data {name}"));
+    History::in_folder(&folder.join(name).join("history")).unwrap().last_stretch().unwrap().opening.unwrap()
+}
+
+#[test]
+fn a_restore_needs_no_opening_that_has_rotted() {
+    let top = tempfile::tempdir().unwrap();
+    let folder = top.path();
+    unpack(PIT, folder);
+    succeed(folder, "upgrade --data show");
+    fs::write(folder.join("show/history").join(Kind::Opening.name(last_opening(folder))), "rot").unwrap();
+    let opening = restored(folder, "new");
+    assert_eq!((opening.players.len(), opening.banned.len(), opening.stewards.len()), (208, 3, 1));
+}
+
+#[test]
+fn a_second_restore_uses_no_tick_or_body_id_of_the_first_though_the_generation_had_stored_no_segment() {
+    let top = tempfile::tempdir().unwrap();
+    let folder = top.path();
+    unpack(PIT, folder);
+    succeed(folder, "upgrade --data show");
+    let (first, ran) = (restored(folder, "first"), Instant::now());
+    std::thread::sleep(Duration::from_secs(2));
+    let ticks = (ran.elapsed().as_secs_f64() * 30.0) as u64;
+    let second = restored(folder, "second");
+    assert!(second.tick > first.tick + ticks, "{} and {}", first.tick, second.tick);
+    assert!(second.last_body.0 > first.last_body.0 + 100);
 }

@@ -88,6 +88,11 @@ impl History {
         Ok(Stretch::first(first?, last, stored))
     }
 
+    /// That of the generation with this header, whose opening is lost. It can be followed from any of its checkpoints.
+    pub fn stretch_without_opening(&self, header: Header, last: Tick) -> Result<Stretch, HistoryError> {
+        Ok(Stretch::first(header, last, self.segments()?.into_iter().map(|(tick, _)| tick).collect()))
+    }
+
     fn stretch_from(&self, tick: Tick, last: Tick, stored: Arc<[Tick]>) -> Result<Stretch, HistoryError> {
         self.read(Kind::Opening, tick, |file| {
             let (header, opening) = (file.header.clone(), file.opening()?);

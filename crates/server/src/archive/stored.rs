@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::io::Read;
 
 use quayside_cluster::cues::Programme;
+use quayside_cluster::log::Residents;
 use quayside_cluster::protocol::assignment::Assignment;
 use quayside_cluster::protocol::calls::{CallRecord, TokenHash};
 use quayside_cluster::protocol::finality::FullCheckpoint;
@@ -142,7 +143,7 @@ impl StoredFile {
         // A generation's last segment may be short.
         let named = Tick(last.tick.0.next_multiple_of(SEGMENT_TICKS));
         let (file, link) =
-            StoredFile::new(Kind::Segment, named, header, &(head.link, idle, segment.columns()));
+            StoredFile::new(Kind::Segment, named, header, &encode(&(head.link, idle, segment.columns())));
         (file, head.storing(tick_events, link))
     }
 
@@ -158,18 +159,19 @@ impl StoredFile {
         }
     }
 
-    pub fn checkpoint(header: &Header, full_checkpoint: &FullCheckpoint) -> StoredFile {
-        StoredFile::new(Kind::Checkpoint, full_checkpoint.checkpoint.tick, header, full_checkpoint).0
+    /// The register follows the bodies, so that a build which knows of none reads the rest.
+    pub fn checkpoint(header: &Header, full_checkpoint: &FullCheckpoint, register: &[u8]) -> StoredFile {
+        let content = [&encode(full_checkpoint), register].concat();
+        StoredFile::new(Kind::Checkpoint, full_checkpoint.checkpoint.tick, header, &content).0
     }
 
     pub fn opening(header: &Header, opening: &Opening) -> (StoredFile, Link) {
-        StoredFile::new(Kind::Opening, opening.tick, header, opening)
+        StoredFile::new(Kind::Opening, opening.tick, header, &encode(opening))
     }
 
-    fn new(kind: Kind, tick: Tick, header: &Header, content: &impl Serialize) -> (StoredFile, Link) {
-        let (head, content) = (encode(header), encode(content));
-        let bytes = [kind.mark(), &[FORMAT][..], &compress(&[&head[..], &content].concat())].concat();
-        (StoredFile { name: kind.name(tick), bytes }, link(header, &content))
+    fn new(kind: Kind, tick: Tick, header: &Header, content: &[u8]) -> (StoredFile, Link) {
+        let bytes = [kind.mark(), &[FORMAT][..], &compress(&[&encode(header), content].concat())].concat();
+        (StoredFile { name: kind.name(tick), bytes }, link(header, content))
     }
 
     /// Two builds of one format write the same history with different headers.
@@ -212,6 +214,11 @@ impl Unpacked {
 
     pub fn full_checkpoint(&self) -> Result<FullCheckpoint, Damaged> {
         self.content(Kind::Checkpoint)
+    }
+
+    /// What is stored with a checkpoint, apart from the bodies. Build e83258b stored nothing.
+    pub fn register(&self) -> Result<(Residents, Schedule), Damaged> {
+        self.content(Kind::Checkpoint).map(|(_, register): (FullCheckpoint, _)| register)
     }
 
     /// It reads the same under any rules.

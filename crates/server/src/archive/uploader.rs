@@ -143,7 +143,7 @@ impl Uploader {
     }
 
     /// Follows each upload that has arrived. Says what older history the store has lost, unless it can be mended:
-    /// `restore` stops at a hole, and an operator must know that before it is needed.
+    /// `replay` stops at a hole, and an operator must know that before it is needed.
     pub fn survey(&mut self, history: &History) -> Option<String> {
         self.uploads_to_survey = self.uploads_to_survey.saturating_sub(1);
         if self.uploads_to_survey == 0 && self.sharing != Sharing::Scattered {
@@ -179,9 +179,11 @@ impl Uploader {
             (file, head) = StoredFile::segment_unless_idle(&header, head, &Segment::of(tick_logs));
             segments.extend(file);
         }
-        let history_checkpoint = upload.history_checkpoint.iter().filter(|it| head.wants(it));
-        let files =
-            history_checkpoint.map(|it| StoredFile::checkpoint(&header, it)).chain(segments).collect();
+        let history_checkpoint = upload.history_checkpoint.iter().filter(|(it, _)| head.wants(it));
+        let files = history_checkpoint
+            .map(|(it, register)| StoredFile::checkpoint(&header, it, register))
+            .chain(segments)
+            .collect();
         Shipment { after: (first - 1, upload.after), files, end: (upload.last(), head) }
     }
 

@@ -265,11 +265,9 @@ fn read_shard<'a>(
         }
     }
     remains.seals.insert(group, Tick(last_seal));
-    answered.sort_unstable();
-    remains
-        .residents
-        .answered
-        .extend(answered.into_iter().map(|(body, number)| (BodyId(body), InputNumber(number))));
+    for (body, number) in answered {
+        remains.legacy.answered.doubt_through(BodyId(body), InputNumber(number));
+    }
     Ok(())
 }
 
@@ -373,6 +371,7 @@ mod tests {
         let ending = Ending {
             replayer: step(&old, 30),
             residents: Residents { players: [(fan, PlayerId(7))].into(), ..Residents::default() },
+            legacy: Default::default(),
             header: Header { world: WorldId(1), generation: 1, rules: 3, build: "0b08bf4".into() },
             link: Link::default(),
             horizon: Tick(90),

@@ -1,6 +1,7 @@
 //! Opens a live world from a checkpoint and the history before it, as a new generation. `restore` and `upgrade`
 //! differ only in where they find the end of the generation before. See `docs/worlds.md`.
 
+mod archived;
 mod dates;
 mod first_format;
 mod prune;
@@ -13,15 +14,17 @@ use std::path::Path;
 
 use quayside_cluster::Address;
 use quayside_cluster::archive::Replayer;
-use quayside_cluster::log::{Disk, Genesis, Residents};
+use quayside_cluster::log::{Disk, Genesis, Legacy, Residents};
 use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Link};
 use quayside_cluster::protocol::lineage::{Lineage, StartId};
+use quayside_wire::Schedule;
 use quayside_world::{Body, Tick};
 
 pub use self::prune::{Pruned, prune};
 pub use self::restore::{Restored, restore};
 pub use self::upgrade::{Upgrade, Upgraded, check_is_current};
 use crate::Config;
+use crate::archive::stored::encode;
 use crate::archive::{Checkpoints, Header, Opening, StoredFile};
 use crate::files::Files;
 use crate::log::{EngineDisk, owner};
@@ -33,6 +36,7 @@ struct Ending {
     /// At its last tick.
     replayer: Replayer,
     residents: Residents,
+    legacy: Legacy,
     /// Whose it is, and what replays it.
     header: Header,
     /// Of its last stored file.
@@ -51,7 +55,7 @@ struct Generation {
 impl Generation {
     /// Everyone stands still where they were, until their player is back. A body without a player is left out.
     fn after(ending: Ending, build: &str) -> anyhow::Result<Generation> {
-        let Ending { replayer, mut residents, header: earlier, link, horizon, account } = ending;
+        let Ending { replayer, mut residents, legacy, header: earlier, link, horizon, account } = ending;
         let (world, tick) =
             (replayer.world(), Tick(horizon.next().0.next_multiple_of(HISTORY_CHECKPOINT_EVERY)));
         residents.players.retain(|&body, _| world.body(body).is_some());
@@ -87,8 +91,9 @@ impl Generation {
             pruned: None,
         };
         let (opening, link) = StoredFile::opening(&header, &opening);
-        let files = [StoredFile::checkpoint(&header, &full_checkpoint), opening];
-        Ok(Generation { genesis: Genesis { lineage, full_checkpoint, link, residents }, files })
+        let register = encode(&(&residents, Schedule { tick: tick.next(), starts: wall_time() }));
+        let files = [StoredFile::checkpoint(&header, &full_checkpoint, &register), opening];
+        Ok(Generation { genesis: Genesis { lineage, full_checkpoint, link, residents, legacy }, files })
     }
 
     fn tick(&self) -> Tick {

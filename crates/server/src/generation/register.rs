@@ -1,8 +1,7 @@
-//! What the tick events of a history add up to, apart from the bodies. No checkpoint holds this.
+//! What the tick events of a history add up to, apart from the bodies.
 
 use quayside_cluster::log::Residents;
 use quayside_cluster::protocol::assignment::Assignment;
-use quayside_cluster::protocol::calls::Action;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::Schedule;
 
@@ -34,28 +33,7 @@ impl Register {
     }
 
     pub fn follow(&mut self, tick_events: &TickEvents) {
-        let residents = &mut self.residents;
-        residents
-            .players
-            .extend(tick_events.joins.iter().map(|join| join.body).zip(tick_events.players.iter().copied()));
-        residents.profiles.extend(tick_events.profiles.iter().cloned());
-        for (body, _) in &tick_events.leaves {
-            residents.players.remove(body);
-            residents.profiles.remove(body);
-        }
-        residents.last_body = tick_events.joins.last().map_or(residents.last_body, |join| join.body);
-        for call in tick_events.calls.iter().filter(|call| call.refused.is_none()) {
-            match call.action {
-                Action::Ban { player, .. } => _ = residents.banned.insert(player, call.clone()),
-                Action::Unban { player } => _ = residents.banned.remove(&player),
-                Action::Doors { closed } => residents.doors_closed = closed,
-                Action::Appoint { ref name, token } => _ = residents.stewards.insert(name.clone(), token),
-                Action::Dismiss { ref name } => _ = residents.stewards.remove(name),
-                Action::TicketKeys(ref keys) => residents.ticket_keys.clone_from(keys),
-                _ => {}
-            }
-        }
-        residents.programme.follow(tick_events);
+        self.residents.follow(tick_events);
         self.schedule = tick_events.schedule.or(self.schedule);
         tick_events.assignment.iter().for_each(|assignment| self.assignment.clone_from(assignment));
     }

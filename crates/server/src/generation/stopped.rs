@@ -142,7 +142,15 @@ impl Stopped {
             ),
         };
         Ok((
-            Ending { replayer, residents: remains.residents, header, link, horizon: last, account },
+            Ending {
+                replayer,
+                residents: remains.residents,
+                legacy: remains.legacy,
+                header,
+                link,
+                horizon: last,
+                account,
+            },
             files,
             if self.lineage.is_some() { head } else { Head::at(archived, Link::default()) },
         ))

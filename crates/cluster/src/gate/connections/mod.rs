@@ -8,7 +8,7 @@ mod seat;
 
 use std::collections::BTreeSet;
 
-use quayside_wire::{Down, IDLE_AFTER, PlayerId, Pong, Reason, Seat, Time};
+use quayside_wire::{Answer, Down, IDLE_AFTER, MAX_ANSWERS, PlayerId, Pong, Reason, Seat, Stamped, Time};
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
@@ -261,6 +261,26 @@ impl Connections {
             && let Some(message) = ending.message(*attempt)
         {
             self.outgoing.send(open.outlet, seat, message);
+        }
+    }
+
+    /// The log may end a session without knowing its body, as after a restore. Its inputs still get an answer (P3).
+    pub fn answer_if_forgotten(
+        &mut self,
+        connection: ConnectionId,
+        seat: Seat,
+        body: BodyId,
+        inputs: &[Stamped],
+    ) {
+        if let Some(open) = self.by_id.get(&connection)
+            && let Some(SeatEntry { state: SeatState::Ended(ending), retired, .. }) = open.seats.get(&seat)
+            && matches!(ending, Ending::Closed(Reason::ShownOut | Reason::Banned, _))
+            && retired.is_none_or(|(had, _)| had != body)
+        {
+            let answers = Vec::from_iter(inputs.iter().map(|input| (input.number, Answer::TooOldToTell)));
+            for some in answers.chunks(MAX_ANSWERS) {
+                self.outgoing.write(open.outlet, |out| Down::encode_answers(seat, body, some, out));
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use crate::Address;
 use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::ids::SessionKey;
-use crate::protocol::message::SessionReply;
+use crate::protocol::message::{SessionEnd, SessionReply};
 
 impl Rig {
     /// Player 1 says hello on a new connection.
@@ -92,4 +92,21 @@ fn a_seat_that_the_log_calls_one_too_many_is_closed() {
             .any(|(_, it)| matches!(it, Down::Close(close) if close.reason == Reason::Displaced))
     };
     assert_eq!([1, 2].map(is_displaced), [true, false]);
+}
+
+#[test]
+fn a_session_that_the_log_does_not_know_is_told_at_once_that_its_inputs_are_too_old_to_tell() {
+    let mut rig = small_venue();
+    rig.lose =
+        Box::new(|_, message| matches!(message, crate::Message::SessionReply(it) if it.ended.is_empty()));
+    rig.connect(9, 5, 1, Purpose::Resume { last_input: InputNumber(7) });
+    rig.run(ms(100));
+    let ended = vec![(SessionKey { player: PlayerId(1), id: SessionId(5) }, SessionEnd::Unknown)];
+    let reply = SessionReply { ended, ..SessionReply::default() };
+    rig.tell(Address::Log(Group::Control, ReplicaId(0)), reply.into());
+    rig.run(ms(50));
+    let tick = rig.tick();
+    rig.say(9, Seat(0), input(1, 7, tick));
+    rig.run(ms(10));
+    assert_eq!(rig.answers_on(9), [(7, Answer::TooOldToTell)]);
 }

@@ -262,7 +262,7 @@ impl SessionManager {
     pub fn committed(&mut self, state: &ControlState, out: &mut Outbox<Job>) {
         for asker in std::mem::take(&mut self.in_flight) {
             if !self.answer(asker, state) {
-                self.tell_end(asker, SessionEnd::Unknown);
+                self.tell_end(asker, state.end_of_unknown(asker.0));
             }
         }
         for asker in std::mem::take(&mut self.forgers_in_flight) {

@@ -8,7 +8,7 @@ use crate::protocol::calls::{CallError, CallId, CallRecord, Caller, OPERATOR, To
 
 const MOST_STEWARDS: usize = 1000;
 /// Over a minute of the most calls that stewards may make, which is longer than anyone repeats one.
-const MOST_REMEMBERED: usize = 5120;
+pub const MOST_REMEMBERED: usize = 5120;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Staff {

@@ -124,6 +124,9 @@ pub struct ControlState {
     pub leaving: BTreeSet<BodyId>,
     pub last_body: BodyId,
     pub past: PastSessions,
+    /// The bodies up to this one were restored from history, which has no sessions. Theirs count as the first epoch.
+    #[serde(with = "crate::protocol::added")]
+    pub restored_through: BodyId,
     pub pending: PendingChanges,
     /// Of the cluster state's venue, once a steward has moved someone. It is slow to make.
     #[serde(skip)]
@@ -131,37 +134,13 @@ pub struct ControlState {
     pub staff: Staff,
     pub bans: Bans,
     pub cues: CueBook,
-    landings: Vec<(LotId, Bounds)>,
-    cursors: Vec<(Bounds, u64)>,
+    pub(super) landings: Vec<(LotId, Bounds)>,
+    pub(super) cursors: Vec<(Bounds, u64)>,
     #[serde(with = "crate::protocol::added")]
     pub spectators: Spectators,
 }
 
 impl ControlState {
-    /// Of a generation that opens with the cluster state's checkpoint. No session outlasts the generation before, so each
-    /// body waits for its player to begin a new one.
-    pub fn opening(
-        cluster_state: ClusterState,
-        members: impl Iterator<Item = (BodyId, PlayerId, LotId)>,
-        profiles: BTreeMap<BodyId, Profile>,
-        last_body: BodyId,
-    ) -> ControlState {
-        let (since, lots) = (cluster_state.kept.tick, &cluster_state.kept.lots);
-        let member = |(body, player, lot)| {
-            let session = SessionKey { player, id: SessionId(cluster_state.lineage.cluster.0) };
-            (body, Member { session, epoch: Epoch(0), since, lot })
-        };
-        ControlState {
-            sealed: since,
-            member_hashes: lots.iter().map(|&(_, member_hash, _)| member_hash).collect(),
-            members: members.map(member).collect(),
-            profiles,
-            last_body,
-            cluster_state: Some(cluster_state.into()),
-            ..ControlState::default()
-        }
-    }
-
     pub fn restore(summary: &[u8]) -> ControlState {
         let mut state: ControlState = decode(summary);
         state.bodies = state.members.iter().map(|(&body, member)| (member.session.player, body)).collect();
@@ -177,6 +156,12 @@ impl ControlState {
     /// Whether it has begun or been turned away, as far as that is remembered.
     pub fn has_decided(&self, session: SessionKey) -> bool {
         self.body_of(session).is_some() || self.spectators.has(session) || self.past.end_of(session).is_some()
+    }
+
+    /// How a session has ended of which there is no record. One from before a restore may still ask for its answers.
+    pub fn end_of_unknown(&self, session: SessionKey) -> SessionEnd {
+        let restored = self.bodies.get(&session.player).filter(|&&body| body <= self.restored_through);
+        restored.map_or(SessionEnd::Unknown, |&body| SessionEnd::ShownOut(body, Epoch(0)))
     }
 
     /// The last tick in which a session of this player's began or ended, as far as that is remembered.
@@ -208,8 +193,13 @@ impl ControlState {
     }
 
     pub fn apply(&mut self, control_entry: &ControlEntry) {
+        self.apply_noting_seals(control_entry, |_| {});
+    }
+
+    pub fn apply_noting_seals(&mut self, control_entry: &ControlEntry, mut note: impl FnMut(&ControlState)) {
         for tick_events in &control_entry.tick_events {
             self.seal(tick_events, &control_entry.sessions);
+            note(self);
         }
         if let Some(start) = control_entry.start {
             self.revise(|cluster_state| cluster_state.lineage.add(start));

@@ -29,7 +29,7 @@ const _: () = assert!(4 * (ANSWERS_KEPT_TICKS + SUMMARY_EVERY + MOST_TICKS_AHEAD
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Age(pub u64);
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Page {
     /// Its numbers, divided by [`PAGE_NUMBERS`].
     key: u32,
@@ -47,7 +47,7 @@ impl Page {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AnswerWindow {
     /// By key.
     pages: VecDeque<Page>,
@@ -67,6 +67,12 @@ impl AnswerWindow {
             Some((page, code @ FIRST_TICK_CODE..)) => Some(Answer::Accepted(page.tick(code))),
             Some((_, code)) => Some(Answer::Refused(REFUSALS[usize::from(code) - 1])),
         }
+    }
+
+    /// The same answers, as if a shard had given them all as it opened.
+    pub fn made_new(&self) -> AnswerWindow {
+        let pages = self.pages.iter().map(|page| Page { touched: Age(0), ..*page }).collect();
+        AnswerWindow { pages, ..*self }
     }
 
     /// Prefetches the page where the next answer will most likely go.

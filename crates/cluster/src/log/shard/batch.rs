@@ -7,6 +7,7 @@ use quayside_world::{BodyId, Input, InputNumber, Tick};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+use super::answer_window::AnswerWindow;
 use crate::log::decode;
 use crate::protocol::entry::Entry;
 use crate::protocol::ids::Epoch;
@@ -32,6 +33,9 @@ pub struct Batch {
     pub sealed: Tick,
     /// By how many ticks the shard's age advances without a seal, as it does while the venue waits.
     pub waited: u8,
+    /// In a generation's first entries: the answers of the one before.
+    #[serde(with = "crate::protocol::added")]
+    pub inherited: Vec<(BodyId, AnswerWindow)>,
 }
 
 impl Batch {

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use quayside_world::BodyId;
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::address::ShardId;
+
 /// Kept as runs of this shard's ids. Every gap between two runs holds a body that is still here, so it
 /// never takes more room than the crowd does, however many have come and gone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +20,24 @@ pub struct ClosedBodies {
 impl ClosedBodies {
     pub fn new(shards: u8) -> ClosedBodies {
         ClosedBodies { stride: shards.into(), runs: BTreeMap::new() }
+    }
+
+    /// All of a shard's bodies up to `last`, except for these, which are its own and in order.
+    pub fn all_but(
+        staying: impl Iterator<Item = BodyId>,
+        last: BodyId,
+        shards: u8,
+        shard: ShardId,
+    ) -> ClosedBodies {
+        let stride = u64::from(shards);
+        let mut next = if shard.0 == 0 { stride } else { shard.0.into() };
+        let beyond = next + (u64::from(last.0) + 1).saturating_sub(next).next_multiple_of(stride);
+        let mut closed = ClosedBodies::new(shards);
+        for open in staying.map(|body| body.0.into()).chain([beyond]) {
+            closed.runs.extend((next < open).then(|| (next as u32, (open - stride) as u32)));
+            next = open + stride;
+        }
+        closed
     }
 
     pub fn contains(&self, body: BodyId) -> bool {
@@ -37,6 +57,18 @@ impl ClosedBodies {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_generation_opens_with_the_runs_that_closing_each_body_would_have_made() {
+        for (shard, last) in (0..3).flat_map(|shard| (0..20).map(move |last| (shard, last))) {
+            let ours = (1..=last).filter(|id| id % 3 == u32::from(shard)).map(BodyId);
+            let (staying, gone): (Vec<_>, Vec<_>) = ours.partition(|body| body.0 % 5 < 2);
+            let mut closed = ClosedBodies::new(3);
+            gone.into_iter().for_each(|body| closed.insert(body));
+            let opened = ClosedBodies::all_but(staying.into_iter(), BodyId(last), 3, ShardId(shard));
+            assert_eq!(opened.runs, closed.runs);
+        }
+    }
 
     #[test]
     fn it_takes_as_much_room_as_those_who_stay_however_many_have_left() {

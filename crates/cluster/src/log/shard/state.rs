@@ -12,6 +12,7 @@ use super::answer_window::Age;
 use super::batch::{Batch, Gathering, MOST_INPUTS_IN_AN_ANSWER};
 use super::closed::ClosedBodies;
 use super::recent::Recent;
+use super::succession::Answered;
 use crate::log::bookmarks::Bookmarks;
 use crate::log::{decode, encode};
 use crate::protocol::entry::{Entry, LogSnapshot};
@@ -51,12 +52,12 @@ struct AccountSummary {
 }
 
 impl Summary {
-    /// Of a generation that opens after `sealed`. The numbers up to each body's `highest` are too old to tell.
-    pub fn opening(
-        shards: u8,
+    /// Of a generation that opens after `sealed`, with everyone at rest.
+    pub(super) fn opening(
         sealed: Tick,
-        highest: Vec<(BodyId, InputNumber)>,
-        gone: impl Iterator<Item = BodyId>,
+        highest: impl Iterator<Item = (BodyId, InputNumber)>,
+        closed: ClosedBodies,
+        fences: BTreeMap<BodyId, Fence>,
     ) -> Summary {
         let at_rest = |(body, highest)| AccountSummary {
             body,
@@ -65,22 +66,14 @@ impl Summary {
             touched_before: 0,
             active: false,
         };
-        let accounts = highest.into_iter().map(at_rest).collect();
-        let mut summary = Summary { sealed, reach: sealed, accounts, ..ShardState::new(shards).summary() };
-        gone.for_each(|body| summary.closed.insert(body));
-        summary
-    }
-
-    pub fn sealed_in(snapshot: &LogSnapshot) -> Tick {
-        decode::<Summary>(&snapshot.summary).sealed
-    }
-
-    pub fn highest_in(snapshot: &LogSnapshot) -> Vec<(BodyId, InputNumber)> {
-        decode::<Summary>(&snapshot.summary)
-            .accounts
-            .iter()
-            .map(|account| (account.body, account.highest))
-            .collect()
+        Summary {
+            sealed,
+            age: Age(0),
+            reach: sealed,
+            accounts: highest.map(at_rest).collect(),
+            closed,
+            fences,
+        }
     }
 }
 
@@ -148,6 +141,30 @@ impl ShardState {
         }
     }
 
+    /// It names every field, so that a new one cannot be forgotten.
+    pub fn hand_on(self, answered: &mut Answered) {
+        let ShardState {
+            accounts,
+            fences,
+            // The control group knows who has left.
+            closed: _,
+            // The inputs are in history, and the next generation begins a log and a clock of its own.
+            recent: _,
+            in_memory_from: _,
+            applied: _,
+            sealed: _,
+            age: _,
+            reach: _,
+            bookmarks: _,
+            summaries: _,
+            summary_is_due: _,
+        } = self;
+        for (body, Account { answer_window, reach: _, closed: _, active: _, touched: _ }) in accounts.iter() {
+            answered.windows.insert(body, answer_window.clone());
+        }
+        answered.fences.extend(fences);
+    }
+
     pub fn account(&self, body: BodyId) -> Option<&Account> {
         self.accounts.find(body).map(|account_slot| &self.accounts[account_slot])
     }
@@ -165,6 +182,10 @@ impl ShardState {
     pub fn apply(&mut self, entry: &Entry) {
         let batch = Batch::of(entry);
         self.applied = LogIndex(entry.index);
+        for (body, answer_window) in &batch.inherited {
+            let account_slot = self.open(*body);
+            self.accounts[account_slot].answer_window.clone_from(answer_window);
+        }
         let inputs = batch.accepted.iter().flat_map(|(_, inputs)| inputs.iter());
         let account_slots: Vec<_> = inputs.map(|input| self.open(input.body)).collect();
         let mut coming = &account_slots[..];

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quayside_world::{Body, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -41,4 +42,18 @@ pub struct SyncCheckpoint {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointSynced {
     pub tick: Tick,
+}
+
+/// The archive on duty to a control replica, which answers with a [`Register`] or, if it has none of this tick, not at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AskRegister {
+    pub tick: Tick,
+}
+
+/// What `restore` needs to go on from one of history's checkpoints, apart from the bodies. It is the same from every replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Register {
+    pub tick: Tick,
+    /// The residents and the schedule, which the archive stores unread.
+    pub bytes: Bytes,
 }

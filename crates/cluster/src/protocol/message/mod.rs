@@ -145,6 +145,8 @@ messages! {
     FetchCheckpointPart: Sim | Archive => Sim | Archive;
     SyncCheckpoint: Director => Archive;
     CheckpointSynced: Archive => Director;
+    AskRegister: Archive => Control;
+    Register: Control => Archive;
 
     // About the time.
     AskTime: Any => Control;

@@ -1,0 +1,230 @@
+//! The end of a generation, as its object store has it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use quayside_cluster::log::{Legacy, Residents};
+use quayside_cluster::protocol::history::Link;
+use quayside_wire::{Schedule, Time};
+use quayside_world::{BodyId, InputNumber, TICKS_PER_SECOND, Tick};
+
+use super::Ending;
+use super::register::Register;
+use crate::archive::{Entry, Header, History, HistoryError, Kind, Stretch};
+
+/// The inputs of so many of the last ticks keep their answers (P2).
+const ANSWERED_TICKS: usize = 65 * TICKS_PER_SECOND as usize;
+/// A body may have had inputs that were never stored. This is three days' worth.
+const SKIPPED_INPUT_NUMBERS: u32 = 1 << 24;
+/// The lost cluster may have gone on beyond what it stored, and so may a world that was restored from this store before,
+/// which leaves no mark in it. So ticks are skipped faster than any world can have used them.
+const SKIPPED_TICKS_A_SECOND: u64 = 10 * TICKS_PER_SECOND;
+/// And this many at once, for clocks that differ a little.
+const SKIPPED_TICKS: u64 = 10 * TICKS_PER_SECOND;
+/// Body ids could run out, so those that are skipped grow only with the square root of the seconds.
+const SKIPPED_BODY_IDS: f64 = 65_536.0;
+const SKIPPED_BODY_IDS_IN_THE_FIRST_SECOND: f64 = 8192.0;
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// A history's latest generation, read as far as it can be.
+pub struct Archived {
+    pub stretch: Stretch,
+    register: Register,
+    last: Tick,
+    link: Link,
+    /// The latest, oldest first.
+    entries: VecDeque<Entry>,
+    /// What is wrong with the history just after `last`, unless it simply ends.
+    pub flaw: Option<String>,
+    /// The first thing that is wrong with it before a checkpoint, from which it was read on.
+    pub passed_over: Option<String>,
+}
+
+/// A sound checkpoint of history that has its register.
+struct Foothold {
+    tick: Tick,
+    header: Header,
+    residents: Residents,
+    schedule: Schedule,
+}
+
+impl Archived {
+    /// Finds the latest generation, by its checkpoints if its opening is lost.
+    pub fn open(history: &History) -> Result<Archived, HistoryError> {
+        let last_of = |kind| history.ticks(kind).map(|all| all.last().map_or(Tick::OPENING, |it| it.0));
+        let opened = last_of(Kind::Opening)?;
+        let (last, named) = (last_of(Kind::Segment)?.max(opened), history.last_stretch());
+        let newest = foothold(history, checkpoints(history, opened, last)?.rev(), None)?;
+        let follows =
+            |it: &Header, earlier: &Header| it.world == earlier.world && it.generation > earlier.generation;
+        let (why, newest) = match (named, newest) {
+            (Err(error), Some(newest)) if error.is_in_the_history() => (error, newest),
+            (Ok(stretch), Some(newest)) if follows(&newest.header, &stretch.header) => (
+                HistoryError::Hole(format!("the opening of generation {}", newest.header.generation)),
+                newest,
+            ),
+            (stretch, _) => return Ok(Archived::at_start_of(stretch?)),
+        };
+        let stretch = history.stretch_without_opening(newest.header.clone(), last)?;
+        let first = foothold(history, checkpoints(history, opened, last)?, Some(&stretch.header))?;
+        let mut archived = Archived { passed_over: Some(why.to_string()), ..Archived::at_start_of(stretch) };
+        archived.step_to(history, first.unwrap_or(newest));
+        Ok(archived)
+    }
+
+    fn at_start_of(stretch: Stretch) -> Archived {
+        let (register, (last, link)) = (Register::at_start_of(&stretch), stretch.start);
+        Archived { stretch, register, last, link, entries: VecDeque::new(), flaw: None, passed_over: None }
+    }
+
+    /// Follows the segments. Where one is lost or damaged it goes on from the next sound checkpoint, if there is one.
+    pub fn read(&mut self, history: &History) -> Result<(), HistoryError> {
+        let stretch = self.stretch.clone();
+        let next_foothold =
+            |from| foothold(history, checkpoints(history, from, stretch.last)?, Some(&stretch.header));
+        // An opening lacks the record of calls. The checkpoint beside it has that.
+        if let Some(first) = stretch.opening.as_ref().map(|it| next_foothold(it.tick)).transpose()?.flatten()
+        {
+            self.step_to(history, first);
+        }
+        while let Err(error) = self.follow(history, &stretch) {
+            let next = match error {
+                _ if !error.is_in_the_history() => return Err(error),
+                // What follows a fork is not this history.
+                HistoryError::Fork(_) => None,
+                _ => next_foothold(self.last.next())?,
+            };
+            let Some(next) = next else {
+                self.flaw = Some(error.to_string());
+                return if self.last > Tick::OPENING { Ok(()) } else { Err(error) };
+            };
+            self.passed_over.get_or_insert(error.to_string());
+            self.step_to(history, next);
+        }
+        Ok(())
+    }
+
+    fn follow(&mut self, history: &History, stretch: &Stretch) -> Result<(), HistoryError> {
+        for read in history.follow(stretch, self.last) {
+            let (segment, link) = read?;
+            for entry in segment.entries {
+                self.register.follow(&entry.tick_events);
+                self.last = entry.tick_events.tick;
+                self.entries.push_back(entry);
+            }
+            self.entries.drain(..self.entries.len().saturating_sub(ANSWERED_TICKS));
+            self.link = link;
+        }
+        Ok(())
+    }
+
+    fn step_to(&mut self, history: &History, Foothold { tick, residents, schedule, .. }: Foothold) {
+        if tick > self.last {
+            self.link = history.read(Kind::Segment, tick, |file| Ok(file.link())).unwrap_or_default();
+        }
+        (self.last, self.register.residents, self.register.schedule) = (tick, residents, Some(schedule));
+    }
+
+    pub fn ending(&self, history: &History, now: Time) -> Result<Ending, HistoryError> {
+        let (last, mut residents) = (self.last, self.register.residents.clone());
+        // Only an opening that a prune by build e83258b stored can still have such players.
+        residents.players.retain(|_, player| !residents.banned.contains_key(player));
+        let replayer = history.replay_to(&self.stretch, last)?;
+
+        let mut legacy = Legacy::default();
+        for Entry { tick_events, inputs } in &self.entries {
+            let of_residents = inputs.iter().filter(|input| residents.players.contains_key(&input.body));
+            of_residents.for_each(|&input| legacy.answered.accept(tick_events.tick, input));
+        }
+        for body in replayer.world().bodies() {
+            let doubted = body.last_input().0.saturating_add(SKIPPED_INPUT_NUMBERS);
+            legacy.answered.doubt_through(body.id, InputNumber(doubted));
+        }
+
+        let (ticks, ids) = skipped(self.register.schedule.map(|it| it.start_of(last)), now);
+        residents.last_body = BodyId(residents.last_body.0.saturating_add(ids));
+        Ok(Ending {
+            replayer,
+            residents,
+            legacy,
+            header: self.stretch.header.clone(),
+            link: self.link,
+            horizon: self.stretch.last + ticks,
+            account: format!("restored from a history that went up to tick {last}; what came after is lost."),
+        })
+    }
+}
+
+/// How many ticks and body ids are passed over, for a history that `ended` then by the venue's clock. Both grow with
+/// `now`, so that of two restores from one store the later starts beyond the earlier.
+fn skipped(ended: Option<Time>, now: Time) -> (u64, u32) {
+    let seconds = match ended {
+        Some(ended) if ended <= now => now.since(ended).as_secs_f64(),
+        // A clock is wrong, or there is no date. So nobody knows how long it has been, and it is taken for over a day.
+        _ => {
+            DAY.as_secs_f64() * 2.0
+                - ended.unwrap_or(Time::NEVER).since(now).as_secs_f64() % DAY.as_secs_f64()
+        }
+    };
+    let ids = SKIPPED_BODY_IDS + SKIPPED_BODY_IDS_IN_THE_FIRST_SECOND * seconds.sqrt();
+    (SKIPPED_TICKS + (seconds * SKIPPED_TICKS_A_SECOND as f64) as u64, ids as u32)
+}
+
+fn checkpoints(
+    history: &History,
+    first: Tick,
+    last: Tick,
+) -> Result<impl DoubleEndedIterator<Item = Tick>, HistoryError> {
+    let ticks = history.checkpoints()?.into_iter().map(|(tick, _)| tick);
+    Ok(ticks.filter(move |tick| (first..=last).contains(tick)))
+}
+
+/// The first among these ticks, of any generation or of that with this header.
+fn foothold(
+    history: &History,
+    ticks: impl Iterator<Item = Tick>,
+    of: Option<&Header>,
+) -> Result<Option<Foothold>, HistoryError> {
+    for tick in ticks {
+        match history.read(Kind::Checkpoint, tick, |file| Ok((file.header.clone(), file.register()?))) {
+            Ok((header, _))
+                if of.is_some_and(|it| (it.world, it.generation) != (header.world, header.generation)) => {}
+            Ok((header, (residents, schedule))) => {
+                return Ok(Some(Foothold { tick, header, residents, schedule }));
+            }
+            Err(error) if error.is_in_the_history() => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_cluster::protocol::history::HISTORY_CHECKPOINT_EVERY;
+
+    use super::*;
+
+    const ENDED: Time = Time(1 << 51);
+
+    #[test]
+    fn a_restore_skips_every_tick_that_the_lost_cluster_or_an_earlier_restore_can_have_shown() {
+        let seconds = Duration::from_secs;
+        // The venue's clock was right, ten minutes or a year ahead, or is not known.
+        for ended in
+            [0, 600, 365 * 86_400].map(|ahead| Some(ENDED + seconds(ahead))).into_iter().chain([None])
+        {
+            for (first, ran) in [1, 30, 500].into_iter().flat_map(|first| [2, 60].map(|ran| (first, ran))) {
+                let [(ticks, ids), (more_ticks, more_ids)] =
+                    [first, first + ran].map(|it| skipped(ended, ENDED + seconds(it)));
+                assert!(ticks > first * TICKS_PER_SECOND && more_ids > ids, "{ended:?}");
+                assert!(more_ticks > ticks + HISTORY_CHECKPOINT_EVERY + ran * TICKS_PER_SECOND, "{ended:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_history_that_is_ten_years_old_leaves_most_body_ids() {
+        assert!(skipped(Some(ENDED), ENDED + DAY * 3653).1 < 1 << 28);
+    }
+}

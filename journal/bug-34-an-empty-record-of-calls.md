@@ -1,0 +1,11 @@
+# Bug 34: the record of calls was empty after `upgrade` or `restore`
+
+**How it showed.** `operate calls` and the console listed nothing from before.
+
+**Cause.** It was not among the parts of the state that a generation opened from.
+
+**Fix.** That of [bug 31](bug-31-a-key-across-generations.md). The record also outlasts `prune`, as it is in every register.
+
+**Tests.** Both of `processes/continuity.rs`, all of `log/tests/generations.rs`, and the stories' check `calls_are_listed`.
+
+**Cost.** Up to 5,120 calls in each of history's checkpoints.

@@ -297,9 +297,6 @@ impl Sessions {
     fn admit(&mut self, now: Time, arrival: Arrival, context: &Context, connections: &mut Connections) {
         let (caller, player) = (arrival.caller, arrival.ticket.player);
         let is_spectator = arrival.ticket.profile.role == PlayerRole::Spectator;
-        if !is_spectator && arrival.hello.is_none_or(|it| it.purpose != Purpose::Join) {
-            connections.identify(caller, player);
-        }
         // Only now, as a player who is sent from gate to gate is heard all the same.
         if self.drain.is_some() {
             return connections.close_seat(caller.outlet.connection, caller.seat, Reason::Draining, DRAINING);

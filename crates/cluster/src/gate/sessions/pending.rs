@@ -159,6 +159,11 @@ impl PendingSessions {
             self.checks.spend(now, 1);
             let (reason, why) = match self.tickets.check(&token, now) {
                 Ok(ticket) if connections.credit(now, ticket.player, caller.outlet.connection) => {
+                    if ticket.profile.role != PlayerRole::Spectator
+                        && hello.is_none_or(|it| it.purpose != Purpose::Join)
+                    {
+                        connections.identify(caller, ticket.player);
+                    }
                     let arrival = Arrival { caller, hello, ticket, token };
                     if context.may_serve() {
                         return Some(arrival);

@@ -93,7 +93,8 @@ impl Turn {
         Slice::of(self.elsewhere, 2, 10)
     }
 
-    /// A handshake costs as much as dozens of packets, and a crowd may want one each at the same moment.
+    /// One for all that strangers cause in a turn, on both transports. A handshake costs as much as dozens of packets,
+    /// and a crowd may want one each at the same moment.
     pub fn for_handshakes(self) -> Slice {
         Slice::of(self.elsewhere / 2, 1, 5)
     }

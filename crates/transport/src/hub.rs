@@ -11,7 +11,7 @@ use slotmap::{DefaultKey, Key, KeyData};
 use crate::allowance::Turn;
 use crate::websocket::WebSockets;
 use crate::webtransport::WebTransports;
-use crate::{Ending, Event, Identity, Pages, Port, Route, Transport, Trust};
+use crate::{Ending, Event, Identity, Listener, Pages, Port, Route, Transport, Trust};
 
 /// Names one connection of one hub. Using it after the connection has ended does nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,6 +43,21 @@ pub(crate) const TCP_LISTENER: Token = Token(2);
 /// How often timers are looked at. Nothing that a player waits for hangs on one.
 const SWEEP_EVERY: Duration = Duration::from_millis(10);
 
+/// One step of the work that strangers cause.
+#[derive(Clone, Copy)]
+enum Chore {
+    Packet,
+    QuicKnock,
+    Read,
+    TcpKnock,
+}
+
+/// They take turns, so that a flood of one kind stops no other. A handshake that has been begun needs several more steps.
+const CHORES: [Chore; 12] = {
+    use Chore::{Packet, QuicKnock, Read, TcpKnock};
+    [Packet, Packet, Packet, Read, TcpKnock, Packet, Packet, Packet, Read, TcpKnock, Read, QuicKnock]
+};
+
 /// A turn of its owner's loop is [`Hub::wait`], [`Hub::receive`], any number of [`Hub::send`], and
 /// [`Hub::flush`]. Only the first blocks, and none takes more than a few milliseconds on a peer's account.
 pub struct Hub {
@@ -54,6 +69,7 @@ pub struct Hub {
     last_received: Instant,
     longest_slice: Duration,
     next_sweep: Instant,
+    next_chore: usize,
 }
 
 impl Hub {
@@ -72,7 +88,8 @@ impl Hub {
     pub fn listening_on(port: Port, identity: &Identity, pages: Pages) -> io::Result<Hub> {
         let poll = Poll::new()?;
         let webtransports = WebTransports::listening(poll.registry(), port.udp, port.share, identity)?;
-        let websockets = WebSockets::listening(poll.registry(), port.tcp, identity, pages)?;
+        let websockets =
+            WebSockets::listening(poll.registry(), port.tcp, port.share.of.into(), identity, pages)?;
         Ok(Hub::new(poll, webtransports, websockets))
     }
 
@@ -91,10 +108,11 @@ impl Hub {
             last_received: Instant::now(),
             longest_slice: Duration::MAX,
             next_sweep: Instant::now(),
+            next_chore: 0,
         }
     }
 
-    /// For an owner who has something more urgent than its peers: reading and handshakes, on each transport,
+    /// For an owner who has something more urgent than its peers: reading, on each transport, and all strangers
     /// then take at most `span` of a turn each, even after a stall.
     pub fn keep_slices_within(&mut self, span: Duration) {
         self.longest_slice = span;
@@ -186,7 +204,7 @@ impl Hub {
     pub fn patience(&self) -> Duration {
         if self.webtransports.has_work() || self.websockets.has_work() {
             Duration::ZERO
-        } else if self.connections() == 0 {
+        } else if self.connections() == 0 && !self.websockets.must_look_again {
             Duration::MAX
         } else {
             self.next_sweep.saturating_duration_since(Instant::now())
@@ -216,7 +234,9 @@ impl Hub {
     pub fn receive(&mut self, mut listener: impl FnMut(ConnectionId, Event<'_>)) {
         let turn = Turn { elsewhere: self.last_received.elapsed().min(self.longest_slice) };
         self.webtransports.receive(turn, &mut listener);
-        self.websockets.receive(turn, self.poll.registry(), &mut listener);
+        self.websockets.receive(turn, &mut listener);
+        self.serve_strangers(turn, &mut listener);
+        self.webtransports.flush_sockets();
         let now = Instant::now();
         self.last_received = now;
         if now >= self.next_sweep {
@@ -225,6 +245,25 @@ impl Hub {
             self.websockets.sweep(now, &mut listener);
         } else if !self.webtransports.holds_acks {
             self.webtransports.sweep(now, &mut listener);
+        }
+    }
+
+    /// After the players, and for one slice in all.
+    fn serve_strangers(&mut self, turn: Turn, listener: Listener<'_>) {
+        let (slice, mut idle, mut now) = (turn.for_handshakes(), 0, Instant::now());
+        while idle < CHORES.len() {
+            let has_worked = match CHORES[self.next_chore] {
+                Chore::Packet => self.webtransports.read_a_strangers_packet(now, listener),
+                Chore::QuicKnock => self.webtransports.answer_a_knock(now),
+                Chore::Read => self.websockets.read_a_stranger(now, listener),
+                Chore::TcpKnock => self.websockets.answer_a_knock(now, self.poll.registry(), listener),
+            };
+            self.next_chore = (self.next_chore + 1) % CHORES.len();
+            idle += 1;
+            if has_worked {
+                let Some(later) = slice.now() else { return };
+                (idle, now) = (0, later);
+            }
         }
     }
 

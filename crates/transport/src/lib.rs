@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 pub use hub::{ConnectionId, Hub};
 pub use mio::Waker;
 pub use port::Port;
+pub use strangers::Prefix;
 pub use tls::{BadCertificate, CertificateHash, Identity, Trust};
 pub use websocket::{Page, Pages};
 

@@ -15,7 +15,7 @@ pub struct Lobby<Caller> {
     queues: BTreeMap<Prefix, Queue<Caller>>,
     served_last: Prefix,
     count: usize,
-    places: usize,
+    pub places: usize,
 }
 
 impl<Caller> Lobby<Caller> {

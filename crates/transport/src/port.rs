@@ -22,7 +22,7 @@ pub struct Port {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Share {
     nth: u8,
-    of: u8,
+    pub of: u8,
 }
 
 impl Port {

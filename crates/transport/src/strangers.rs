@@ -91,6 +91,8 @@ pub struct Strangers {
     debts: BTreeMap<Prefix, Instant>,
     /// The wasteful have had their handshakes up to this moment.
     wasteful_served_until: Option<Instant>,
+    /// Where each is an open file.
+    pub most_files: Option<usize>,
 }
 
 impl Strangers {
@@ -151,7 +153,8 @@ impl Strangers {
     }
 
     fn has_room_for(&self, prefix: Prefix) -> bool {
-        is_fair_to_add(self.counts.get(&prefix).copied().unwrap_or(0), self.count(), PLACES)
+        let places = self.most_files.map_or(PLACES, |files| files.min(PLACES));
+        is_fair_to_add(self.counts.get(&prefix).copied().unwrap_or(0), self.count(), places)
     }
 
     /// Says who must go. They stay members until they [`Strangers::leave`].

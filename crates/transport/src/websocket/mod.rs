@@ -28,7 +28,16 @@ const HTTP1: &[u8] = b"http/1.1";
 const READ_BYTES: usize = 128 << 10;
 /// Sockets that may wait their turn. Each is an open file.
 const MOST_WAITING: usize = 4_096;
-const ACCEPTS_IN_A_TURN: usize = 64;
+const ACCEPTS_IN_A_STEP: usize = 16;
+
+/// How many files this process may have open.
+fn open_files_allowed() -> usize {
+    #[cfg(target_os = "linux")]
+    if let Some(limit) = rustix::process::getrlimit(rustix::process::Resource::Nofile).current {
+        return limit as usize;
+    }
+    usize::MAX
+}
 
 fn connect(to: SocketAddr, from: Option<IpAddr>) -> io::Result<TcpStream> {
     let Some(from) = from else { return TcpStream::connect(to) };
@@ -42,7 +51,11 @@ fn connect(to: SocketAddr, from: Option<IpAddr>) -> io::Result<TcpStream> {
 
 pub struct WebSockets {
     door: Option<(TcpListener, Host)>,
+    /// How many threads have a door on this port.
+    doors: usize,
     knocked: bool,
+    /// A caller could not be taken, as for lack of files. The kernel's queue then fills, and nobody can knock any more.
+    pub must_look_again: bool,
     dial_with: Option<Arc<rustls::ClientConfig>>,
     connections: SlotMap<DefaultKey, Box<Connection>>,
     /// Callers are taken off the kernel's queue at once, as that one is first come, first served.
@@ -65,7 +78,9 @@ impl WebSockets {
     fn new() -> Self {
         WebSockets {
             door: None,
+            doors: 1,
             knocked: false,
+            must_look_again: false,
             dial_with: None,
             connections: SlotMap::new(),
             waiting: Lobby::new(MOST_WAITING),
@@ -84,13 +99,14 @@ impl WebSockets {
     pub fn listening(
         registry: &Registry,
         listener: std::net::TcpListener,
+        doors: usize,
         identity: &Identity,
         pages: Pages,
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, TCP_LISTENER, Interest::READABLE)?;
         let host = Host { tls: Arc::new(identity.server_config(HTTP1)), pages };
-        Ok(WebSockets { door: Some((listener, host)), ..WebSockets::new() })
+        Ok(WebSockets { door: Some((listener, host)), doors, ..WebSockets::new() })
     }
 
     pub fn dialling(trust: &Trust) -> io::Result<Self> {
@@ -173,7 +189,7 @@ impl WebSockets {
         }
     }
 
-    pub fn receive(&mut self, turn: Turn, registry: &Registry, listener: Listener<'_>) {
+    pub fn receive(&mut self, turn: Turn, listener: Listener<'_>) {
         for (key, ending) in mem::take(&mut self.broken) {
             self.remove(key, ending, listener);
         }
@@ -183,30 +199,31 @@ impl WebSockets {
         {
             self.read(now, key, listener);
         }
-        let slice = turn.for_handshakes();
-        while let Some(now) = slice.now()
-            && let Some(key) = self.strangers_to_read.pop_front()
-        {
-            self.read(now, key, listener);
-        }
+    }
+
+    /// Returns whether there was one.
+    pub fn read_a_stranger(&mut self, now: Instant, listener: Listener<'_>) -> bool {
+        self.strangers_to_read.pop_front().map(|key| self.read(now, key, listener)).is_some()
+    }
+
+    /// Takes a few callers off the kernel's queue, and begins one handshake. Returns whether it did anything.
+    pub fn answer_a_knock(&mut self, now: Instant, registry: &Registry, listener: Listener<'_>) -> bool {
         self.accept();
-        let slice = turn.for_handshakes();
-        while let Some(now) = slice.now() {
-            if let Some(key) = self.to_greet.pop_front() {
-                self.read(now, key, listener);
-            } else if let Some((prefix, socket)) =
-                self.waiting.next(now, |it| self.strangers.may_enter(now, it))
-            {
-                if let Ok(key) = self.insert(registry, Connection::accepted(now, socket, prefix)) {
-                    self.strangers.enter(now, key, prefix);
-                }
-            } else {
-                break;
+        if let Some(key) = self.to_greet.pop_front() {
+            self.read(now, key, listener);
+        } else if let Some((prefix, socket)) = self.waiting.next(now, |it| self.strangers.may_enter(now, it))
+        {
+            if let Ok(key) = self.insert(registry, Connection::accepted(now, socket, prefix)) {
+                self.strangers.enter(now, key, prefix);
             }
+        } else {
+            return self.knocked;
         }
+        true
     }
 
     pub fn sweep(&mut self, now: Instant, listener: Listener<'_>) {
+        self.knocked |= mem::take(&mut self.must_look_again);
         self.waiting.refuse_stale(now, |_| true);
         for (key, verdict) in self.strangers.review(now, |key| self.connections[key].standing()) {
             let Some(connection) = self.touch(key) else { continue };
@@ -243,12 +260,18 @@ impl WebSockets {
 
     fn accept(&mut self) {
         let Some((listener, _)) = self.door.as_ref().filter(|_| self.knocked) else { return };
-        for _ in 0..ACCEPTS_IN_A_TURN {
+        // Strangers may have half of the process's files: a quarter while they wait, and a quarter once they are in.
+        let files = open_files_allowed() / self.doors / 4;
+        self.waiting.places = MOST_WAITING.min(files);
+        self.strangers.most_files = Some(files);
+        for _ in 0..ACCEPTS_IN_A_STEP {
             match listener.accept() {
                 Ok((socket, peer)) => drop(self.waiting.enter(Instant::now(), peer.into(), socket)),
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
-                // Nobody waits, or there are no files left to open. The next to knock makes us look again.
-                Err(_) => return self.knocked = false,
+                Err(error) => {
+                    (self.knocked, self.must_look_again) = (false, error.kind() != io::ErrorKind::WouldBlock);
+                    return;
+                }
             }
         }
     }

@@ -9,14 +9,16 @@ use crate::{Ending, PATH, Route};
 /// A datagram starts with a quarter of its session's stream id, and the only request is stream 0.
 pub const DATAGRAM_PREFIX: u8 = 0;
 pub const NO_ERROR: u32 = 0x100;
-/// The most that may be waiting to be understood on the request's stream.
-const MOST_UNREAD: usize = 8 << 10;
+/// On the request's stream, in all. A request and the reason for closing take a few hundred bytes, and the work of reading
+/// a host's name, or many empty frames, grows with the square of their length.
+const MOST_BYTES: usize = 2 << 10;
 
 pub struct Http3 {
     /// What a player has yet to ask.
     request: Option<Box<ConnectRequest>>,
     /// What has come on the request's stream and is not yet a whole frame.
     unread: Vec<u8>,
+    received: usize,
     open: bool,
 }
 
@@ -26,7 +28,7 @@ fn session_stream() -> StreamId {
 
 impl Http3 {
     pub fn answering() -> Http3 {
-        Http3 { request: None, unread: Vec::new(), open: false }
+        Http3 { request: None, unread: Vec::new(), received: 0, open: false }
     }
 
     pub fn asking(route: &Route) -> Result<Http3, url::ParseError> {
@@ -94,13 +96,16 @@ impl Http3 {
         let Ok(mut chunks) = stream.read(true) else { return Ok(false) };
         let finished = loop {
             match chunks.next(usize::MAX) {
-                Ok(Some(chunk)) => self.unread.extend_from_slice(&chunk.bytes),
+                Ok(Some(chunk)) => {
+                    self.received += chunk.bytes.len();
+                    self.unread.extend_from_slice(&chunk.bytes);
+                }
                 Err(quinn_proto::ReadError::Blocked) => break false,
                 Ok(None) | Err(quinn_proto::ReadError::Reset(_)) => break true,
             }
         };
         let _ = chunks.finalize();
-        if self.unread.len() > MOST_UNREAD {
+        if self.received > MOST_BYTES {
             return Err(Ending::because("the request is too long"));
         }
         Ok(finished)

@@ -37,6 +37,9 @@ use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, T
 /// With more strangers than this, a newcomer must first show that its address is its own. That costs it
 /// a round trip, and keeps forged addresses from taking the places of real players.
 const ASK_PROOF_ABOVE: usize = 1_024;
+/// Strangers' packets that may wait their turn.
+const MOST_STRANGERS_PACKETS: usize = 8_192;
+const REFUSALS_IN_A_STEP: usize = 8;
 const IP_AND_UDP_BYTES: usize = 28;
 
 pub struct WebTransports {
@@ -57,6 +60,8 @@ pub struct WebTransports {
     strangers: Strangers,
     packets: Vec<Packet>,
     routed: VecDeque<Routed>,
+    /// Apart, so that no player's packet waits behind a handshake, or behind whatever a stranger asks.
+    strangers_packets: Lobby<Routed>,
     /// Messages that wait for the next flush, so that their connections are read only then.
     outbox: Outbox,
     buffer: Vec<u8>,
@@ -110,6 +115,7 @@ impl WebTransports {
             strangers: Strangers::default(),
             packets: Vec::new(),
             routed: VecDeque::new(),
+            strangers_packets: Lobby::new(MOST_STRANGERS_PACKETS),
             outbox: Outbox::default(),
             buffer: Vec::new(),
         }
@@ -180,6 +186,7 @@ impl WebTransports {
 
     pub fn has_work(&self) -> bool {
         self.has_unread()
+            || self.strangers_packets.count() > 0
             || !(self.to_flush.is_empty() && self.outbox.is_empty())
             || self.waiting.has_next(|prefix| self.strangers.may_enter(Instant::now(), prefix))
     }
@@ -200,15 +207,25 @@ impl WebTransports {
             let mut routed = mem::take(&mut self.routed);
             while let Some(packet) = routed.pop_front() {
                 self.look_ahead(routed.iter().map(|later| later.key)).prefetch();
-                self.on_packet(now, packet, listener);
+                let connection = &self.connections[packet.key];
+                match connection.caller.filter(|_| connection.allowance.is_stranger()) {
+                    // One that finds no place is lost, as any packet may be.
+                    Some(prefix) => drop(self.strangers_packets.enter(now, prefix, packet)),
+                    None => self.on_packet(now, packet, listener),
+                }
             }
             self.routed = routed;
         }
         self.packets = packets;
-        if self.waiting.count() > 0 {
-            self.shake_hands(turn);
+    }
+
+    /// Returns whether there was one.
+    pub fn read_a_strangers_packet(&mut self, now: Instant, listener: Listener<'_>) -> bool {
+        let Some((_, packet)) = self.strangers_packets.next(now, |_| true) else { return false };
+        if self.connections.contains_key(packet.key) {
+            self.on_packet(now, packet, listener);
         }
-        self.flush_sockets();
+        true
     }
 
     pub fn sweep(&mut self, now: Instant, listener: Listener<'_>) {
@@ -267,7 +284,7 @@ impl WebTransports {
         later.next().flatten().map(|after| Region::of::<Connection>(after)).unwrap_or_default()
     }
 
-    fn flush_sockets(&mut self) {
+    pub fn flush_sockets(&mut self) {
         self.sockets.iter_mut().flatten().for_each(Udp::flush);
     }
 
@@ -351,31 +368,31 @@ impl WebTransports {
         }
     }
 
-    fn shake_hands(&mut self, turn: Turn) {
-        let slice = turn.for_handshakes();
-        self.waiting.refuse_stale(Instant::now(), |stale| {
+    /// Refuses a few who have waited too long, and begins one handshake. Returns whether it did anything.
+    pub fn answer_a_knock(&mut self, now: Instant) -> bool {
+        let mut refused = 0;
+        self.waiting.refuse_stale(now, |stale| {
             self.buffer.clear();
             let transmit = self.endpoint.refuse(stale, &mut self.buffer);
             send(&mut self.sockets, &transmit, &mut self.buffer);
-            slice.now().is_some()
+            refused += 1;
+            refused < REFUSALS_IN_A_STEP
         });
-        // A slice of its own, or a flood of those would keep everyone out.
-        let slice = turn.for_handshakes();
-        while let Some(now) = slice.now()
-            && let Some((prefix, incoming)) = self.waiting.next(now, |it| self.strangers.may_enter(now, it))
-        {
-            self.buffer.clear();
-            match self.endpoint.accept(incoming, now, &mut self.buffer, None) {
-                Ok((handle, quic)) => {
-                    let key = self.insert(Connection::new(now, handle, quic, Http3::answering()));
-                    self.strangers.enter(now, key, prefix);
-                    self.transmit(now, key);
-                }
-                Err(refusal) => {
-                    refusal.response.inspect(|transmit| send(&mut self.sockets, transmit, &mut self.buffer));
-                }
+        let Some((prefix, incoming)) = self.waiting.next(now, |it| self.strangers.may_enter(now, it)) else {
+            return refused > 0;
+        };
+        self.buffer.clear();
+        match self.endpoint.accept(incoming, now, &mut self.buffer, None) {
+            Ok((handle, quic)) => {
+                let key = self.insert(Connection::new(now, handle, quic, Http3::answering()));
+                self.strangers.enter(now, key, prefix);
+                self.transmit(now, key);
+            }
+            Err(refusal) => {
+                refusal.response.inspect(|transmit| send(&mut self.sockets, transmit, &mut self.buffer));
             }
         }
+        true
     }
 
     fn insert(&mut self, connection: Connection) -> DefaultKey {

@@ -3,6 +3,7 @@
 //! Connections share a thread, so one that is idle or slow keeps nobody waiting. A [`Route`] may block, and runs on a
 //! thread of its own.
 
+mod places;
 mod server;
 
 use std::sync::Weak;

@@ -1,0 +1,11 @@
+# Bug 51: idle connections locked out stewards and Prometheus
+
+**How it showed.** Beside 1,500 idle connections a second, 3 of 20 bans and none of 20 scrapes got through.
+
+**Cause.** With 128 connections open, the HTTP server closed the oldest, whatever it was doing.
+
+**Fix.** Those that have sent nothing have 512 places, and those that have spoken 192 others. In each, the one to go is the oldest of the network that holds most. One that is being answered never goes.
+
+**Test.** `a_flood_of_silent_callers_cuts_off_no_request_that_is_being_answered`.
+
+**Cost.** Up to 752 open files for each server, in place of 128. A flood from a steward's own network, of thousands of connections a second that each send something, can still cut their handshake short.

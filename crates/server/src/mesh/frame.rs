@@ -3,6 +3,8 @@
 
 use std::hash::BuildHasher;
 
+use postcard::de_flavors::{Flavor, Slice};
+use quayside_cluster::permissions::Denial;
 use quayside_cluster::protocol::lineage::{Lineage, LineageMismatch};
 use quayside_cluster::protocol::message::MessageTag;
 use quayside_cluster::{Address, Layout, Message};
@@ -16,6 +18,11 @@ use crate::membership::Provenance;
 const PROTOCOL_VERSION: u32 = 6;
 /// Room for a snapshot of a full house's shard, several times over.
 pub const MAX_FRAME: usize = 256 << 20;
+/// In one message from a gate. A byte on the wire can be twenty in memory, so its length is no bound. The largest
+/// honest ones name 80,000 players, with two or three numbers each.
+const MOST_NUMBERS_FROM_A_GATE: usize = 1 << 18;
+/// A gate proposes only a performer's cue.
+const LONGEST_PROPOSAL_FROM_A_GATE: usize = 1 << 10;
 const HEADER: usize = 4;
 /// A buffer that grew beyond this for one large frame is given back.
 const BUFFER_KEPT: usize = 256 << 10;
@@ -32,8 +39,8 @@ pub enum Flaw {
     Version { what: &'static str, theirs: u32, ours: u32 },
     #[error("its layout is {theirs:?} and ours is {ours:?}; give every part the same configuration file")]
     Layout { theirs: Layout, ours: Layout },
-    #[error("it sent a halo, and is no sim node; its key may have been stolen")]
-    StrangersHalo,
+    #[error(transparent)]
+    Denied(#[from] Denial),
     #[error("it says that it is {0}, and its certificate does not")]
     Impostor(Address),
     #[error("another {0} runs where the cluster's file says, so this one has been replaced; stop it")]
@@ -120,12 +127,49 @@ pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Flaw> {
     Ok(postcard::from_bytes(frame)?)
 }
 
-/// A halo is compressed, and may be a great deal of work to read. So its sender is checked first, and not with the others'.
+/// A few bytes may be a great deal of work to read, and of memory. So the kind is checked against its sender first.
 pub fn decode_message(from: Address, frame: &[u8]) -> Result<Message, Flaw> {
-    if !matches!(from, Address::Sim(_)) && decode::<MessageTag>(frame)? == MessageTag::Halo {
-        return Err(Flaw::StrangersHalo);
+    let tag: MessageTag = decode(frame)?;
+    if !tag.may_come_from(from) {
+        return Err(Denial::Forbidden(tag.name()).into());
+    } else if !matches!(from, Address::Gate(_)) {
+        return decode(frame);
+    } else if tag == MessageTag::Proposal && frame.len() > LONGEST_PROPOSAL_FROM_A_GATE {
+        return Err(Denial::Excessive(tag.name()).into());
     }
-    decode(frame)
+    let metered = Metered { bytes: Slice::new(frame), numbers_left: MOST_NUMBERS_FROM_A_GATE };
+    let mut reader = postcard::Deserializer::from_flavor(metered);
+    match (Message::deserialize(&mut reader), reader.finalize()?) {
+        (Err(_), 0) => Err(Denial::Excessive(tag.name()).into()),
+        (message, _) => Ok(message?),
+    }
+}
+
+/// Ends a frame early, once so many numbers have been read from it. Every item of a list has at least one.
+struct Metered<'a> {
+    bytes: Slice<'a>,
+    numbers_left: usize,
+}
+
+impl<'a> Flavor<'a> for Metered<'a> {
+    type Remainder = usize;
+    type Source = &'a [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        let byte = self.bytes.pop()?;
+        // All bytes of a number but its last have their top bit set.
+        let left = self.numbers_left.checked_sub(usize::from(byte < 0x80));
+        self.numbers_left = left.ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        Ok(byte)
+    }
+
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
+        self.bytes.try_take_n(count)
+    }
+
+    fn finalize(self) -> postcard::Result<usize> {
+        Ok(self.numbers_left)
+    }
 }
 
 /// Cuts a stream into frames. It holds only bytes that have really come, whatever a header claims.

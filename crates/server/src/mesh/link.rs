@@ -11,12 +11,15 @@ use socket2::{SockRef, TcpKeepalive};
 
 use super::Route;
 use super::backlog::Backlog;
+use super::callers::Origin;
 use super::frame::{self, Deframer, Flaw, Hello};
 use crate::keys::{Credentials, server_name};
 use crate::membership::Provenance;
 
 /// The most that is read from one connection, or written to it, before the part gets its turn.
 const TURN: usize = 512 << 10;
+/// Likewise, as a message of five bytes takes hundreds in memory.
+const MESSAGES_IN_A_TURN: usize = 4096;
 /// TCP doubles its wait after each loss, so after a cut of seconds it would stay silent for seconds more.
 /// A connection that gets nothing through for this long is given up, and dialled afresh.
 const UNACKNOWLEDGED: Duration = Duration::from_millis(700);
@@ -44,6 +47,7 @@ pub struct Link {
     tls: Connection,
     /// Known from the start if we dialled, and otherwise from the peer's hello.
     pub route: Option<Route>,
+    pub origin: Origin,
     /// The peer has proved who it is, and has our versions.
     pub greeted: bool,
     /// What the peer has said of itself, even if it was then refused for that.
@@ -65,8 +69,16 @@ impl Link {
         Link::new(stream, tls.into(), Some(route), Hello { channel: route.channel, ..hello })
     }
 
-    pub fn answer(stream: TcpStream, keys: &Credentials, hello: Hello) -> Result<Link, Breakage> {
-        Link::new(stream, ServerConnection::new(keys.server.clone())?.into(), None, hello)
+    pub fn answer(
+        stream: TcpStream,
+        origin: Origin,
+        keys: &Credentials,
+        hello: Hello,
+    ) -> Result<Link, Breakage> {
+        Ok(Link {
+            origin,
+            ..Link::new(stream, ServerConnection::new(keys.server.clone())?.into(), None, hello)?
+        })
     }
 
     fn new(
@@ -88,6 +100,7 @@ impl Link {
             stream,
             tls,
             route,
+            origin: Origin::Cluster,
             greeted: false,
             provenance: None,
             place: 0,
@@ -111,6 +124,7 @@ impl Link {
         scratch: &mut [u8],
         inbox: &mut Vec<(Address, Message)>,
     ) -> Result<bool, Breakage> {
+        let enough = inbox.len() + MESSAGES_IN_A_TURN;
         for _ in 0..TURN / scratch.len() {
             let count = match self.stream.read(scratch) {
                 Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
@@ -122,6 +136,8 @@ impl Link {
             // A short read has emptied the socket, which saves asking again only to be told so.
             if count < scratch.len() && !self.closing {
                 return Ok(false);
+            } else if !self.greeted || inbox.len() > enough {
+                break;
             }
         }
         Ok(true)

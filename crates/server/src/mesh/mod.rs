@@ -4,6 +4,7 @@
 //! drops what has gone stale. It runs on the part's own thread, so a message costs one wake-up.
 
 mod backlog;
+mod callers;
 mod directory;
 pub mod frame;
 mod link;
@@ -15,12 +16,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
-use mio::net::{TcpListener, TcpStream};
+use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use quayside_cluster::permissions::Denial;
 use quayside_cluster::{Address, Message};
 use slab::Slab;
 
 use self::backlog::Backlog;
+use self::callers::{Callers, Origin};
 use self::directory::Directory;
 use self::frame::{Channel, Flaw, Hello, MAX_FRAME, fingerprint};
 use self::link::{Breakage, Link};
@@ -35,8 +38,10 @@ const LISTENER: Token = Token(usize::MAX - 1);
 
 /// Two milliseconds of a gigabit line.
 const BULK_FROM: usize = 256 << 10;
-/// Callers that have yet to prove themselves. Beyond this many, the one that has waited longest goes.
+/// Callers that have yet to prove themselves. Beyond this many, the one that has waited longest goes, a stranger first.
 const MAX_UNGREETED: usize = 1024;
+/// For all their handshakes, in one turn of the part's loop.
+const CALLERS_SLICE: Duration = Duration::from_millis(1);
 /// Two parts may dial each other at once, and a link of an earlier life may not be known to be dead.
 const MAX_LINKS_OF_A_ROUTE: usize = 4;
 const FIRST_REDIAL: Duration = Duration::from_millis(5);
@@ -62,7 +67,7 @@ pub struct Mesh {
     keys: Credentials,
     directory: Directory,
     registry: Registry,
-    listener: TcpListener,
+    callers: Callers,
     links: Slab<Link>,
     outlets: BTreeMap<Route, Outlet>,
     /// Routes with a backlog.
@@ -71,6 +76,7 @@ pub struct Mesh {
     unread: BTreeSet<usize>,
     unwritten: BTreeSet<usize>,
     met: Vec<(Address, Provenance)>,
+    denied: Vec<(Address, Denial)>,
     complained: Option<Instant>,
     encoded: Vec<u8>,
     scratch: Box<[u8]>,
@@ -87,12 +93,14 @@ impl Mesh {
         let hello = Hello { place: fingerprint(inner), ..hello };
         let mut listener = listen(inner, &format!("parts.{}.inner", hello.from))?;
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        let directory = Directory::new(config);
+        let hosts = config.parts.keys().filter_map(|&part| Some(directory.find(part)?.ip())).collect();
         Ok(Mesh {
             hello,
             keys: Credentials::load(&config.keys_folder(), hello.from)?,
-            directory: Directory::new(config),
+            directory,
             registry: registry.try_clone()?,
-            listener,
+            callers: Callers::new(listener, hosts),
             links: Slab::new(),
             outlets: BTreeMap::new(),
             waiting: BTreeSet::new(),
@@ -100,6 +108,7 @@ impl Mesh {
             unread: BTreeSet::new(),
             unwritten: BTreeSet::new(),
             met: Vec::new(),
+            denied: Vec::new(),
             complained: None,
             encoded: Vec::new(),
             scratch: vec![0; 64 << 10].into(),
@@ -110,7 +119,7 @@ impl Mesh {
     pub fn handle_event(&mut self, event: &mio::event::Event) {
         let slot = event.token().0 - FIRST_TOKEN;
         if event.token() == LISTENER {
-            self.accept();
+            self.callers.on_knock();
         } else if let Some(link) = self.links.get_mut(slot) {
             link.closing |= event.is_read_closed() || event.is_error();
             if event.is_readable() || link.closing {
@@ -121,28 +130,68 @@ impl Mesh {
     }
 
     pub fn receive(&mut self, inbox: &mut Vec<(Address, Message)>) {
-        for slot in std::mem::take(&mut self.unread) {
-            let Some(link) = self.links.get_mut(slot) else { continue };
-            let heard_before = inbox.len();
-            let (was_greeted, read) = (link.greeted, link.read(&self.hello, &mut self.scratch, inbox));
-            if !was_greeted && let Some((route, theirs)) = link.route.zip(link.provenance) {
+        let (parts, callers): (Vec<_>, Vec<_>) =
+            self.unread.iter().partition(|&&slot| self.links[slot].route.is_some());
+        parts.into_iter().for_each(|slot| self.read(slot, inbox));
+        self.serve_callers(callers, inbox);
+    }
+
+    /// Reads those who have yet to prove themselves, and answers new ones, for one slice. The cluster's hosts come first.
+    fn serve_callers(&mut self, mut unread: Vec<usize>, inbox: &mut Vec<(Address, Message)>) {
+        self.callers.accept();
+        let ends = Instant::now() + CALLERS_SLICE;
+        unread.retain(|&slot| self.links.contains(slot));
+        unread.sort_by_key(|&slot| self.links[slot].opened);
+        let (ours, others): (Vec<_>, Vec<_>) =
+            unread.into_iter().partition(|&slot| self.links[slot].origin == Origin::Cluster);
+        for (origin, unread) in [(Origin::Cluster, ours), (Origin::Elsewhere, others)] {
+            for slot in unread {
+                self.read(slot, inbox);
+                if Instant::now() >= ends {
+                    return;
+                }
+            }
+            while let Some(stream) = self.callers.next(origin) {
+                self.answer(stream, origin);
+                if Instant::now() >= ends {
+                    return;
+                }
+            }
+        }
+    }
+
+    fn read(&mut self, slot: usize, inbox: &mut Vec<(Address, Message)>) {
+        if !self.unread.remove(&slot) {
+            return;
+        }
+        let (link, heard_before) = (&mut self.links[slot], inbox.len());
+        let (was_greeted, read) = (link.greeted, link.read(&self.hello, &mut self.scratch, inbox));
+        if !was_greeted {
+            self.unwritten.insert(slot);
+            if let Some((route, theirs)) = link.route.zip(link.provenance) {
                 self.met.retain(|&(peer, _)| peer != route.peer);
                 self.met.push((route.peer, theirs));
+                self.callers.hosts.extend(link.stream.peer_addr().map(|from| from.ip()));
                 // One who is refused must get our hello, to know why.
                 let _ = read.is_err().then(|| link.write(None));
             }
-            match read {
-                Ok(more) => {
-                    self.unread.extend(more.then_some(slot));
-                    if self.links[slot].greeted && self.ungreeted.remove(&slot) {
-                        if self.refuse_the_replaced(slot) {
-                            inbox.truncate(heard_before);
-                        } else {
-                            self.adopt(slot);
-                        }
+        }
+        match read {
+            Ok(more) => {
+                self.unread.extend(more.then_some(slot));
+                if self.links[slot].greeted && self.ungreeted.remove(&slot) {
+                    if self.refuse_the_replaced(slot) {
+                        inbox.truncate(heard_before);
+                    } else {
+                        self.adopt(slot);
                     }
                 }
-                Err(breakage) => self.close(slot, &breakage),
+            }
+            Err(breakage) => {
+                if let (Some(route), Breakage::Flawed(Flaw::Denied(denial))) = (link.route, &breakage) {
+                    self.denied.push((route.peer, *denial));
+                }
+                self.close(slot, &breakage);
             }
         }
     }
@@ -176,12 +225,20 @@ impl Mesh {
         }
         let outlets = self.waiting.iter().map(|route| &self.outlets[route]);
         let redials = outlets.filter(|outlet| outlet.link.is_none()).map(|outlet| outlet.redial_at);
-        redials.chain(self.longest_ungreeted().map(|slot| self.links[slot].deadline())).min()
+        redials
+            .chain(self.callers.next_wake())
+            .chain(self.longest_ungreeted().map(|slot| self.links[slot].deadline()))
+            .min()
     }
 
     /// What peers have said of themselves since the last call, those who were refused for it too.
     pub fn take_met(&mut self) -> Vec<(Address, Provenance)> {
         std::mem::take(&mut self.met)
+    }
+
+    /// The frames that were refused unread since the last call.
+    pub fn take_denied(&mut self) -> Vec<(Address, Denial)> {
+        std::mem::take(&mut self.denied)
     }
 
     /// Changes what this part says of itself, and hangs up on those whom it could then no longer have greeted.
@@ -255,16 +312,17 @@ impl Mesh {
         }
     }
 
-    fn accept(&mut self) {
-        while let Ok((stream, _)) = self.listener.accept() {
-            if self.ungreeted.len() >= MAX_UNGREETED
-                && let Some(slot) = self.longest_ungreeted()
-            {
-                self.close(slot, &io::Error::other("too many callers").into());
-            }
-            if let Ok(link) = Link::answer(stream, &self.keys, self.hello) {
-                self.enrol(link);
-            }
+    fn answer(&mut self, stream: TcpStream, origin: Origin) {
+        if self.ungreeted.len() >= MAX_UNGREETED {
+            let claim = |&slot: &usize| {
+                let link = &self.links[slot];
+                (link.route.is_some(), link.origin == Origin::Cluster, link.opened)
+            };
+            let least = self.ungreeted.iter().copied().min_by_key(claim).expect("there are many");
+            self.close(least, &io::Error::other("too many callers").into());
+        }
+        if let Ok(link) = Link::answer(stream, origin, &self.keys, self.hello) {
+            self.enrol(link);
         }
     }
 

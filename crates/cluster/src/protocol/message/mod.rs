@@ -21,6 +21,7 @@ pub(crate) use self::route::{Kind, Route};
 pub use self::scene::*;
 pub use self::sim::*;
 pub use self::survey::*;
+use crate::protocol::address::Address;
 use crate::protocol::calls::{
     AskPosition, Call, CallAttempt, CallReply, Conditions, LogPosition, PullSanctions, Sanctions,
 };
@@ -38,6 +39,20 @@ macro_rules! messages {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
         pub enum MessageTag {
             $($kind,)*
+        }
+
+        impl MessageTag {
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(MessageTag::$kind => stringify!($kind),)*
+                }
+            }
+
+            pub fn may_come_from(self, part: Address) -> bool {
+                match self {
+                    $(MessageTag::$kind => $(Kind::$from.includes(part))||+,)*
+                }
+            }
         }
 
         impl Message {

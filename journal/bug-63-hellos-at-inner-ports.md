@@ -1,0 +1,11 @@
+# Bug 63: TLS hellos with no key put finality seconds behind
+
+**How it showed.** 10,000 hellos a second at a shard's inner ports put finality 0.9 s behind, and 20,000 put it 6.8 s behind.
+
+**Cause.** The mesh took every caller and shook hands with each, on the part's own thread, before the part had its turn.
+
+**Fix.** Callers wait in `mesh::callers`, and get 1 ms of each turn, after the parts' own links have been read. Those at the cluster's hosts come first. A link that this part has dialled never waits for them.
+
+**Test.** `a_rush_of_callers_with_no_key_takes_a_millisecond_of_each_turn`.
+
+**Cost.** When hundreds of parts call at once, their handshakes are spread over more turns. A flood still keeps the part's core busy.

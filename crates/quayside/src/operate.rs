@@ -76,6 +76,9 @@ enum Call {
     /// Print a token for the HTTP API with all the operator's rights there. It cannot drain or stop a part
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml pass")]
     Pass,
+    /// After a theft: dismiss every steward, and accept only the tickets of keys/tickets.pub
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml revoke")]
+    Revoke,
     #[command(flatten)]
     Stewarding(stewarding::Call),
 }
@@ -108,6 +111,10 @@ impl Options {
             Call::CloseDoors => operator.set_doors(true).map(|()| "The doors are closed.".into()),
             Call::OpenDoors => operator.set_doors(false).map(|()| "The doors are open.".into()),
             Call::Pass => Ok(api_pass(&operator.token)),
+            Call::Revoke => operator.revoke().map(|stewards| {
+                let lines = stewards.iter().map(|name| format!("\nThe steward {name} is dismissed."));
+                format!("Only tickets of keys/tickets.pub are accepted.{}", String::from_iter(lines))
+            }),
             Call::Stewarding(call) => call.make(&operator.api),
             Call::Barriers => list_blocks(&operator),
             Call::AddBarrier { rect, height } => rebuild(Rebuild::Add { rect: rect.corners, height }),

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use quayside_cluster::protocol::calls::CALLS_REMEMBERED;
 use quayside_server::api::replies::{Player, Record};
 use quayside_server::api::{ApiClient, token_hash};
 use quayside_server::{keys, misuse};
@@ -49,13 +50,12 @@ pub enum Call {
     /// List the stewards
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml stewards")]
     Stewards,
-    /// From now on accept tickets of just these one or two keys, in place of keys/tickets.pub
+    /// From now on accept tickets of just these one or two keys, in place of keys/tickets.pub. With none, list those that are accepted
     #[command(
         after_help = "Example:\n  quayside operate --config show/cluster.toml ticket-keys old.pub new.pub"
     )]
     TicketKeys {
         /// Ed25519 public keys, as `openssl pkey -pubout` writes them
-        #[arg(required = true)]
         files: Vec<PathBuf>,
     },
 }
@@ -101,9 +101,11 @@ impl Call {
             }
             Call::Unban { player } => act("DELETE", format!("bans/{player}"), json!({})),
             Call::Bans => all_bans(api).map(|bans| list(&bans, "Nobody is banned.")),
-            Call::Calls => {
-                api.call::<Vec<_>>("GET", "calls", "").map(|calls| list(&calls, "No call has been made."))
-            }
+            Call::Calls => api.call::<Vec<_>>("GET", "calls?all", "").map(|calls| {
+                let older = "\nThere may be older calls. `quayside replay DIR --calls` lists them all.";
+                list(&calls, "No call has been made.")
+                    + if calls.len() == CALLS_REMEMBERED { older } else { "" }
+            }),
             Call::Appoint { name } => {
                 let token = keys::new_token()?;
                 let hash = String::from_iter(token_hash(&token).0.map(|byte| format!("{byte:02x}")));
@@ -112,6 +114,14 @@ impl Call {
             }
             Call::Dismiss { name } => act("DELETE", format!("stewards/{}", escaped(&name)), json!({})),
             Call::Stewards => api.call::<Vec<String>>("GET", "stewards", "").map(|names| names.join("\n")),
+            Call::TicketKeys { files } if files.is_empty() => {
+                let keys: Vec<String> = api.call("GET", "ticket-keys", "")?;
+                Ok(if keys.is_empty() {
+                    "No call has set a key, so keys/tickets.pub holds.".into()
+                } else {
+                    keys.join("\n")
+                })
+            }
             Call::TicketKeys { files } => {
                 let read = |path: &PathBuf| {
                     fs::read_to_string(path).with_context(|| misuse!("cannot read {}", path.display()))

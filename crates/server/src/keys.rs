@@ -137,6 +137,11 @@ pub fn ticket_issuer(config: &Config) -> anyhow::Result<TicketIssuer> {
     Ok(TicketIssuer::from_pem(&read_key(config, TICKET_ISSUER)?)?.for_audience(config.audience.clone()))
 }
 
+/// As PEM.
+pub fn public_ticket_key(config: &Config) -> anyhow::Result<String> {
+    read_key(config, TICKET_CHECKER)
+}
+
 pub fn ticket_checker(config: &Config) -> anyhow::Result<TicketChecker> {
     Ok(TicketChecker::from_pem(&read_key(config, TICKET_CHECKER)?)?.for_audience(config.audience.clone()))
 }

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use quayside_cluster::Address;
+use quayside_cluster::protocol::address::MachineId;
 use quayside_cluster::protocol::calls::venue_version;
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::message::{CheckpointPart, Survey};
@@ -21,12 +22,14 @@ use serde_json::json;
 use crate::api::ApiClient;
 use crate::api::replies::{CurrentVenue, Record};
 use crate::monitor::access::viewer_token;
-use crate::monitor::{Monitors, Refused, Status, StatusReport};
+use crate::monitor::{CLAIM_LASTS, Monitors, Refused, Status, StatusReport};
 use crate::{Config, Misuse, keys};
 
 /// A dead machine takes a time-out to find, so many parts are asked at once.
 const ASKERS: usize = 16;
 const SETTLES_WITHIN: Duration = Duration::from_secs(10);
+/// For operators who have claimed parts at the same moment, to draw lots.
+const RIVALS_SETTLE_WITHIN: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const USUAL_HEIGHT_M: f64 = 1.2;
 
@@ -100,6 +103,18 @@ impl Operator {
         self.api.call::<Record>("PUT", "doors", &json!({ "closed": closed }).to_string()).map(drop)
     }
 
+    /// Takes back all access that calls have given: it dismisses every steward, and accepts only the tickets of
+    /// keys/tickets.pub. Returns who was dismissed.
+    pub fn revoke(&self) -> anyhow::Result<Vec<String>> {
+        let keys = json!({ "keys": [keys::public_ticket_key(&self.config)?] }).to_string();
+        self.api.call::<Record>("PUT", "ticket-keys", &keys)?;
+        let stewards: Vec<String> = self.api.call("GET", "stewards", "")?;
+        for name in &stewards {
+            self.api.call::<Record>("DELETE", &format!("stewards/{name}"), "")?;
+        }
+        Ok(stewards)
+    }
+
     /// As the log has it now, without its terrain, and its version.
     pub fn venue(&self) -> anyhow::Result<(Venue, String)> {
         let CurrentVenue { version, toml } = self.api.call("GET", "venue", "")?;
@@ -130,31 +145,79 @@ impl Operator {
     /// The part hands its work over, and then idles. If it ended, whatever supervises it would start it again,
     /// and it would get its work back. Returns once a sim node is out of the assignment, or a leader is none.
     pub fn drain(&self, part: Address) -> anyhow::Result<()> {
-        let stands_in = |other| match (part, other) {
-            (Address::Log(group, _), Address::Log(theirs, _)) => group == theirs,
-            _ => discriminant(&part) == discriminant(&other),
-        };
-        self.status(part).with_context(|| format!("{part} did not take the call"))?;
-        let can_take_over = |other| stands_in(other) && self.status(other).is_ok_and(|status| status.ready);
-        let others = self.ask_all(|other| other != part && can_take_over(other));
-        let ready = others.into_iter().filter(|&(_, can)| can).map(|(other, _)| other);
-        let machines = BTreeSet::from_iter(ready.map(|other| self.config.parts[&other].machine));
-        // Every lot needs an owner, and an understudy on another machine.
-        if machines.len() < if matches!(part, Address::Sim(_)) { 2 } else { 1 } {
-            bail!("too few other parts are ready to take over from {part}; add or restart one first");
-        }
-        self.post(part, "/drain", "drain")?;
-        settle(&format!("{part} is draining, but nobody has taken its work yet"), || match part {
-            Address::Sim(node) => {
-                Ok(self.cluster_state()?.assignment.lots().all(|(_, assigned)| !assigned.has(node)))
-            }
-            _ => self.status(part).map(|status| status.draining && !status.leads),
-        })
+        self.take_out(part, Deed::Drain)?;
+        settle(&format!("{part} is draining, but nobody has taken its work yet"), || {
+            let status = self.status(part)?;
+            Ok(status.draining
+                && match part {
+                    Address::Sim(node) => {
+                        self.cluster_state()?.assignment.lots().all(|(_, assigned)| !assigned.has(node))
+                    }
+                    _ => !status.leads,
+                })
+        })?;
+        self.release(part);
+        Ok(())
     }
 
     /// Like SIGTERM. Whatever supervises the part starts it again, which is also how a drain is ended.
     pub fn restart(&self, part: Address) -> anyhow::Result<()> {
-        self.post(part, "/leave", "restart")
+        self.take_out(part, Deed::Restart)
+    }
+
+    /// Refuses if the show would stop. Several operators may do this at once, so each first claims their part, and only
+    /// then counts the others that nobody has claimed. Of any two, at least one sees the other's claim.
+    fn take_out(&self, part: Address, deed: Deed) -> anyhow::Result<()> {
+        self.config.post(part)?;
+        let call = |path| {
+            self.monitors
+                .call(part, &self.token, path)
+                .with_context(|| format!("{part} did not take the call"))
+        };
+        let began = Instant::now();
+        let claimed = loop {
+            let claimed = Instant::now();
+            call("/claim")?;
+            let peers =
+                self.ask_all(|other| are_peers(part, other).then(|| self.status(other).ok()).flatten());
+            let can_spare = |counts: fn(&Status) -> bool| {
+                let others = peers.iter().filter(|&(&other, _)| other != part);
+                let others = others
+                    .filter_map(|(other, status)| Some((self.config.parts[other].machine, status.as_ref()?)));
+                let others = others.filter(|(_, status)| counts(status));
+                peers[&part]
+                    .as_ref()
+                    .is_some_and(|own| deed.can_spare(part, own, others, self.config.layout.replicas))
+            };
+            if can_spare(|status| !status.going) {
+                break claimed;
+            }
+            self.release(part);
+            if !can_spare(|_| true) || began.elapsed() > RIVALS_SETTLE_WITHIN {
+                bail!(
+                    "too few other parts are ready to take over from {part}; add or start one first, and see \
+                     `quayside status`"
+                );
+            }
+            thread::sleep(LOOK_EVERY * fastrand::u32(1..6));
+        };
+        let (words, path) = if deed == Deed::Drain { ("drain", "/drain") } else { ("restart", "/leave") };
+        // The call is made even if the log cannot record it, as it may be what mends the log.
+        let note = json!({ "text": format!("{words} {part}") }).to_string();
+        if let Err(error) = self.api.call::<Record>("POST", "notes", &note) {
+            tracing::warn!("only the log file of {part} will record this call: {error:#}");
+        }
+        ensure!(
+            claimed.elapsed() < CLAIM_LASTS - SETTLES_WITHIN,
+            "the other parts were too slow to answer; try again"
+        );
+        call(path)
+    }
+
+    fn release(&self, part: Address) {
+        if let Err(error) = self.monitors.call(part, &self.token, "/release") {
+            tracing::warn!("for half a minute {part} will not be counted on to take over: {error:#}");
+        }
     }
 
     /// A director that is cut off has an old cluster state.
@@ -170,15 +233,44 @@ impl Operator {
         let bytes = self.monitors.ask(part, &viewer_token(&self.token), &format!("GET {path}"))?;
         postcard::from_bytes(&bytes).context("its answer cannot be read; run the same build as the cluster")
     }
+}
 
-    /// The call is made even if the log cannot record it, as it may be what mends the log.
-    fn post(&self, part: Address, path: &str, deed: &str) -> anyhow::Result<()> {
-        self.config.post(part)?;
-        let note = json!({ "text": format!("{deed} {part}") }).to_string();
-        if let Err(error) = self.api.call::<Record>("POST", "notes", &note) {
-            tracing::warn!("only the log file of {part} will record this call: {error:#}");
+#[derive(Clone, Copy, PartialEq)]
+enum Deed {
+    Drain,
+    Restart,
+}
+
+impl Deed {
+    /// Whether the show goes on with only the `others` of the part's kind, or of its group.
+    fn can_spare<'a>(
+        self,
+        part: Address,
+        own: &Status,
+        others: impl Iterator<Item = (MachineId, &'a Status)>,
+        replicas: u8,
+    ) -> bool {
+        // A replica that has been drained still votes. One that has just started does not, until it has heard the others.
+        let votes = |status: &Status| status.healthy && !status.unproven && !status.disk_refuses;
+        if let (Deed::Restart, Address::Log(..)) = (self, part) {
+            return own.unproven || 2 * others.filter(|(_, status)| votes(status)).count() > replicas.into();
         }
-        self.monitors.call(part, &self.token, path).with_context(|| format!("{part} did not take the call"))
+        let machines =
+            BTreeSet::from_iter(others.filter(|(_, status)| status.ready).map(|(machine, _)| machine));
+        match (self, part) {
+            // Every lot needs an owner, and an understudy on another machine.
+            (Deed::Drain, Address::Sim(_)) => machines.len() >= 2,
+            (Deed::Restart, Address::Archive(_)) => true,
+            (Deed::Restart, _) if !own.ready => true,
+            _ => !machines.is_empty(),
+        }
+    }
+}
+
+fn are_peers(one: Address, other: Address) -> bool {
+    match (one, other) {
+        (Address::Log(group, _), Address::Log(theirs, _)) => group == theirs,
+        _ => discriminant(&one) == discriminant(&other),
     }
 }
 

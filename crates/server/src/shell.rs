@@ -257,7 +257,9 @@ impl Shell {
         }
         self.heed_signals();
         self.heed_calls();
+        self.asked_to_leave.inspect(|_| self.monitor.note_leaving());
         self.receive();
+        self.mesh.take_denied().into_iter().for_each(|(from, denial)| self.monitor.note_denial(from, denial));
         self.membership.check().map_err(io::Error::other)?;
         self.mesh.introduce_as(self.membership.provenance());
         // The timekeepers take the time from any other part that has outlived them, but not from a gate.

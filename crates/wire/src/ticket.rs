@@ -100,6 +100,10 @@ impl TicketKey {
     pub fn from_pem(pem: &str) -> Result<TicketKey, BadKey> {
         TicketChecker::from_pem(pem).map(|checker| TicketKey(checker.keys[0].to_bytes()))
     }
+
+    pub fn to_bytes(self) -> [u8; 32] {
+        self.0
+    }
 }
 
 /// Its first bytes, which are enough to tell it from another.

@@ -22,6 +22,8 @@ pub const OPERATOR: &str = "operator";
 pub const MAX_NAME_BYTES: usize = 32;
 /// For a reason or a note.
 pub const MAX_TEXT_BYTES: usize = 200;
+/// The log remembers at least so many of the latest calls. History has them all.
+pub const CALLS_REMEMBERED: usize = 5120;
 
 /// Chosen at random by the caller. A call that is sent again gets its first answer, and has no second effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -283,6 +285,9 @@ pub enum Query {
     Stewards,
     Cues,
     Venue,
+    /// Like `Calls`, but as many as the log is sure to remember.
+    AllCalls,
+    TicketKeys,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -313,6 +318,8 @@ pub enum Reply {
     Cues(Tick, Arc<CueSheet>),
     /// Without its terrain.
     Venue(Venue),
+    /// None, unless a call has set them.
+    TicketKeys(Vec<TicketKey>),
 }
 
 /// A player who is in the venue.

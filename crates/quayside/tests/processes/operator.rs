@@ -159,3 +159,29 @@ fn a_drained_node_leaves_the_assignment_until_it_is_restarted_and_the_last_two_c
         assert!(lot().has(drained) && !lot().has(last));
     });
 }
+
+#[test]
+fn drains_and_restarts_that_would_stop_the_show_are_refused_also_when_they_come_at_once() {
+    with_nodes(3, async |up| {
+        let (operator, config) = (operator(up), &up.config);
+        let gates = Vec::from_iter(config.parts.keys().filter(|part| matches!(part, Address::Gate(_))));
+        let together = std::sync::Barrier::new(gates.len());
+        std::thread::scope(|scope| {
+            for &&gate in &gates {
+                let (operator, together) = (&operator, &together);
+                scope.spawn(move || (together.wait(), operator.drain(gate).is_ok()));
+            }
+        });
+        let is_drained = |&&gate: &&Address| operator.status(gate).is_ok_and(|it| it.draining);
+        assert!(!gates.iter().all(is_drained), "every gate has been drained");
+
+        // Another operator is about to restart control-0.
+        let other = "control-0".parse().unwrap();
+        wait_until("it is claimed", || operator.monitors.call(other, &operator.token, "/claim").is_ok());
+        wait_until("control-1 votes", || {
+            operator.status("control-1".parse().unwrap()).is_ok_and(|it| it.ready)
+        });
+        operator.monitors.call(other, &operator.token, "/claim").ok();
+        assert!(operate(config, "restart control-1").is_err());
+    });
+}

@@ -13,7 +13,7 @@ use serde_json::Value;
 use crate::faults::SAFETY;
 use crate::generations::{run, succeed};
 use crate::operator::operate;
-use crate::players::with_venue;
+use crate::players::{with_nodes, with_venue};
 use crate::up::{Up, act, final_state};
 use crate::worlds::{archived, copy};
 use crate::{quayside, take_turn, wait_until};
@@ -200,4 +200,21 @@ fn a_scenarios_bans_are_made_and_hold_against_new_tickets() {
     assert!(SAFETY.iter().all(|promise| report["violations"][promise] == 0), "{said:?}");
     // Were a ban not to hold, its player would be served until the end.
     assert!(report["show"]["ban_ms"]["max"].as_f64().unwrap() < 3900.0, "{said:?}");
+}
+
+#[test]
+fn revoke_takes_back_the_stewards_and_ticket_keys_that_a_thief_has_left() {
+    with_nodes(3, async |up| {
+        let operate = |call: &str| operate(&up.config, call).unwrap();
+        operate("revoke");
+        let ours = operate("ticket-keys");
+        let theirs = TicketIssuer::from_secret([9; 32]).checker().to_pem();
+        fs::write(up.config.beside("thief.pub"), theirs).unwrap();
+        operate("ticket-keys thief.pub");
+        operate("appoint thief");
+        assert_ne!(operate("ticket-keys"), ours);
+
+        assert!(operate("revoke").contains("thief is dismissed"));
+        assert_eq!((operate("ticket-keys"), operate("stewards").trim()), (ours, ""));
+    });
 }

@@ -114,6 +114,8 @@ paths:
       tags: [stewards]
       operationId: listCalls
       summary: The latest actions, newest first. History has them all
+      parameters:
+        - { name: all, in: query, description: "With any value: up to 5,120 of them", schema: { type: string } }
       responses: *records
   /stewards:
     get:
@@ -191,10 +193,19 @@ paths:
         content: { application/toml: { schema: { type: string, description: A venue file } } }
       responses: *acted
   /ticket-keys:
-    parameters: [$ref: "#/components/parameters/Key"]
+    get:
+      tags: [stewards]
+      operationId: listTicketKeys
+      summary: The keys whose tickets are accepted
+      responses:
+        "200":
+          description: Each as 32 bytes in hexadecimal. None if no call has set any, and keys/tickets.pub holds
+          content: { application/json: { schema: { type: array, items: { type: string } } } }
+        default: { $ref: "#/components/responses/Refusal" }
     put:
       tags: [operator]
       operationId: setTicketKeys
+      parameters: [$ref: "#/components/parameters/Key"]
       summary: From now on accept tickets of just these keys, in place of keys/tickets.pub. Those who are seated stay
       requestBody:
         required: true

@@ -75,6 +75,9 @@ pub(super) fn write(reply: calls::Reply) -> Reply {
             version: calls::venue_version(&venue).to_string(),
             toml: venue.to_toml(),
         }),
+        calls::Reply::TicketKeys(keys) => {
+            Reply::json(&Vec::from_iter(keys.iter().map(|key| hex::encode(key.to_bytes()))))
+        }
         calls::Reply::Stewards(names) => Reply::json(&names),
     }
 }

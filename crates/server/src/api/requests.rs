@@ -84,7 +84,8 @@ pub fn read(path: &str, request: &Request, caller: Caller) -> Result<calls::Requ
             return ask(Query::Bans { from: player(&request.parameter("from").unwrap_or("0".into()))? });
         }
         ("GET", ["cues"]) => return ask(Query::Cues),
-        ("GET", ["calls"]) => return ask(Query::Calls),
+        ("GET", ["calls"]) => return ask(request.parameter("all").map_or(Query::Calls, |_| Query::AllCalls)),
+        ("GET", ["ticket-keys"]) => return ask(Query::TicketKeys),
         ("GET", ["stewards"]) => return ask(Query::Stewards),
         ("GET", ["venue"]) => return ask(Query::Venue),
 

@@ -13,7 +13,7 @@ mod vitals;
 
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::Waker;
 use quayside_cluster::permissions::Denial;
@@ -34,6 +34,8 @@ use crate::api::Relay;
 use crate::gate::certificate;
 use crate::{Launch, http, keys};
 
+/// An operator's claim on a part ends by itself, in case they never come back.
+pub(crate) const CLAIM_LASTS: Duration = Duration::from_secs(30);
 const MOST_CALLS_WAITING: usize = 256;
 /// Clocks that are further apart than this are complained of.
 const CLOCKS_APART_US: i64 = 60_000_000;
@@ -169,6 +171,21 @@ impl Monitor {
             let lag = vitals.note(now.unwrap_or_default(), event);
             self.metrics.count(event, lag);
         }
+    }
+
+    pub fn note_leaving(&self) {
+        self.vitals().status.going = true;
+    }
+
+    fn claim(&self) {
+        let (mut vitals, now) = (self.vitals(), Instant::now());
+        vitals.claims.retain(|&ends| now < ends);
+        vitals.claims.push_back(now + CLAIM_LASTS);
+    }
+
+    /// The oldest goes, so that every other operator's lasts at least as long as they think.
+    fn release(&self) {
+        self.vitals().claims.pop_front();
     }
 
     fn status(&self) -> Status {

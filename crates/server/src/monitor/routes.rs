@@ -41,6 +41,14 @@ impl Route for Routes {
             _ if !self.is_allowed(request) => {
                 Reply::text(401, if request.is_post() { NOT_THE_OPERATOR } else { NOT_A_VIEWER })
             }
+            "/claim" if request.is_post() => {
+                self.monitor.claim();
+                verdict(true)
+            }
+            "/release" if request.is_post() => {
+                self.monitor.release();
+                verdict(true)
+            }
             "/drain" if request.is_post() => self.pass_on(Call::Drain),
             "/leave" if request.is_post() => self.pass_on(Call::Leave),
             _ => tell(request, &self.monitor),

@@ -33,6 +33,8 @@ pub struct Status {
     pub unproven: bool,
     /// It has been asked to hand its work over.
     pub draining: bool,
+    /// It is about to end, or an operator is about to drain or restart it. So nobody counts on it to take over.
+    pub going: bool,
     /// It leads its Raft group, or places the islands.
     pub leads: bool,
     /// The last that it sealed, stepped, announced or heard to be final, whichever is its job.
@@ -83,6 +85,8 @@ pub(super) struct Vitals {
     pub clocks_apart: [bool; 2],
     /// When the part's loop last turned, and the venue's time then.
     pub turned: Option<(Instant, Option<Time>)>,
+    /// For each operator who is about to drain or restart it, when their claim runs out.
+    pub claims: VecDeque<Instant>,
     /// When each recent tick became final, and its lag.
     lags: VecDeque<(Time, Duration)>,
     /// Each lot's bodies, and when it was last stepped as its owner.
@@ -139,6 +143,7 @@ impl Vitals {
         let cluster_state = self.console_cache.cluster_state.as_deref();
         Status {
             healthy,
+            going: self.status.going || self.claims.back().is_some_and(|&ends| Instant::now() < ends),
             awaited_ms: awaited.map(|awaited| awaited.as_micros() as f64 / 1000.0),
             cut_off: self.touch.as_ref().and_then(lack).or(has_expired.then(|| EXPIRED.into())),
             ticket_time,

@@ -6,7 +6,8 @@ use quayside_world::{BodyId, Ground, Lattice};
 use super::session_manager::bounds;
 use super::state::{ControlState, Departure};
 use crate::protocol::calls::{
-    Action, Call, CallError, CallRecord, Caller, Found, Query, Reply, Request, Sanction, Search,
+    Action, CALLS_REMEMBERED, Call, CallError, CallRecord, Caller, Found, Query, Reply, Request, Sanction,
+    Search,
 };
 
 /// In one answer.
@@ -128,6 +129,8 @@ impl ControlState {
                 self.bans.banned.range(from..).take(MOST_CALLS).map(|(_, it)| it.clone()).collect(),
             ),
             Query::Calls => Reply::Calls(self.staff.latest().take(MOST_CALLS).cloned().collect()),
+            Query::AllCalls => Reply::Calls(self.staff.latest().take(CALLS_REMEMBERED).cloned().collect()),
+            Query::TicketKeys => Reply::TicketKeys(self.open_cluster_state().admission.ticket_keys.clone()),
             Query::Cues => Reply::Cues(self.sealed, self.cues.sheet().clone()),
             Query::Venue => Reply::Venue(self.open_cluster_state().venue.without_terrain()),
             Query::Stewards => Reply::Stewards(self.staff.stewards.keys().cloned().collect()),

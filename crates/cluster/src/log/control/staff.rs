@@ -2,19 +2,34 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use quayside_world::TICKS_PER_SECOND;
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::calls::{CallError, CallId, CallRecord, Caller, OPERATOR, TokenHash};
+use crate::protocol::calls::{CALLS_REMEMBERED, CallError, CallId, CallRecord, Caller, OPERATOR, TokenHash};
 
 const MOST_STEWARDS: usize = 1000;
-/// Over a minute of the most calls that stewards may make, which is longer than anyone repeats one.
-pub const MOST_REMEMBERED: usize = 5120;
+/// Each call is remembered for this long, so that a retry gets its first answer. It is counted in seals, as ticks jump
+/// when a generation opens, and has room for a burst of them.
+pub const REMEMBERED_FOR_SEALS: u64 = 45 * TICKS_PER_SECOND;
+/// With so many that are too young to be forgotten, further calls wait. The last tenth is the operator's.
+const MOST_REMEMBERED: usize = 100_000;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Staff {
     pub stewards: BTreeMap<String, TokenHash>,
     /// Oldest first.
     calls: VecDeque<CallRecord>,
+    #[serde(with = "crate::protocol::added")]
+    index: Index,
+}
+
+/// Of the newest calls: all but those that came from a log of the second format.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Index {
+    calls: u64,
+    seals: u64,
+    /// How many calls and seals there had been before each.
+    before: BTreeMap<CallId, (u64, u64)>,
 }
 
 impl Staff {
@@ -34,15 +49,34 @@ impl Staff {
         Ok(())
     }
 
+    pub fn has_room_for(&self, caller: Caller) -> bool {
+        self.calls.len() < if caller == Caller::Operator { MOST_REMEMBERED } else { MOST_REMEMBERED / 10 * 9 }
+    }
+
     pub fn record(&mut self, call: CallRecord) {
-        if self.calls.len() == MOST_REMEMBERED {
-            self.calls.pop_front();
-        }
+        self.index.before.insert(call.id, (self.index.calls, self.index.seals));
+        self.index.calls += 1;
         self.calls.push_back(call);
     }
 
+    pub fn note_seal(&mut self) {
+        self.index.seals += 1;
+        while self.calls.len() > CALLS_REMEMBERED {
+            let oldest = self.calls[0].id;
+            let sealed_before = self.index.before.get(&oldest).map_or(0, |&(_, seals)| seals);
+            if self.index.seals - sealed_before < REMEMBERED_FOR_SEALS {
+                break;
+            }
+            self.index.before.remove(&oldest);
+            self.calls.pop_front();
+        }
+    }
+
     pub fn record_of(&self, id: CallId) -> Option<&CallRecord> {
-        self.latest().find(|call| call.id == id)
+        match self.index.before.get(&id) {
+            Some(&(before, _)) => self.latest().nth((self.index.calls - before - 1) as usize),
+            None => self.calls.range(..self.calls.len() - self.index.before.len()).find(|call| call.id == id),
+        }
     }
 
     pub fn latest(&self) -> impl Iterator<Item = &CallRecord> {

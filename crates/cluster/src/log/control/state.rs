@@ -290,6 +290,7 @@ impl ControlState {
             self.bodies.remove(&member.session.player);
             self.profiles.remove(body);
         }
+        self.staff.note_seal();
         self.past.forget_old(tick_events.tick);
         self.cues.seal(tick_events.tick, &tick_events.cues, tick_events.leaves.iter().map(|&(body, _)| body));
     }

@@ -10,12 +10,12 @@ use quayside_world::{BodyId, RULES_VERSION};
 use serde::{Deserialize, Serialize};
 
 use super::bans::Bans;
-use super::staff::{MOST_REMEMBERED, Staff};
+use super::staff::{REMEMBERED_FOR_SEALS, Staff};
 use super::state::{ControlState, Member, PendingChanges};
 use crate::cues::{CueBook, Programme};
 use crate::protocol::address::DirectorId;
 use crate::protocol::assignment::Assignment;
-use crate::protocol::calls::{Action, CallRecord, TokenHash};
+use crate::protocol::calls::{Action, CALLS_REMEMBERED, CallRecord, TokenHash};
 use crate::protocol::control::{Admission, ClusterState};
 use crate::protocol::finality::FullCheckpoint;
 use crate::protocol::history::{Head, Link};
@@ -59,7 +59,9 @@ impl Residents {
 
     fn follow_call(&mut self, call: &CallRecord) {
         self.calls.push_back(call.clone());
-        self.calls.drain(..self.calls.len().saturating_sub(MOST_REMEMBERED));
+        while self.calls.len() > CALLS_REMEMBERED && self.calls[0].tick + REMEMBERED_FOR_SEALS < call.tick {
+            self.calls.pop_front();
+        }
         match call.action {
             _ if call.refused.is_some() => {}
             // The body goes some ticks later, which history may lack.

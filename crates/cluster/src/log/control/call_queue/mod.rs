@@ -74,7 +74,10 @@ impl CallQueue {
             Request::Ask(_) => self.searches.take(now.time),
             Request::Act(_) => self.actions.take(now.time),
         };
-        if is_paid && self.waiting.len() < MOST_WAITING {
+        let has_room = call.request.to_log().is_none()
+            || state.staff.has_room_for(call.caller)
+            || state.reply_to(&call).is_some();
+        if is_paid && has_room && self.waiting.len() < MOST_WAITING {
             self.waiting.push(Waiter { director, call, conditions, refusal: None });
         }
     }

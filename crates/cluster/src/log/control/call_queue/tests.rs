@@ -141,3 +141,21 @@ fn strangers_cost_a_log_that_is_sealing_no_entry() {
     leader.hear(Caller::Steward(TokenHash([9; 32])), Request::Ask(Query::Me), Conditions::default());
     assert_eq!((leader.replies(), leader.queue.due()), (vec![Err(CallError::UnknownCaller)], Time::NEVER));
 }
+
+#[test]
+fn a_retry_has_no_second_effect_for_thirty_seconds_however_many_calls_come_between() {
+    let mut leader = Leader::new();
+    let first = leader.act(BAN, Conditions::default());
+    leader.act(UNBAN, Conditions::default());
+    for _ in 0..30 {
+        (0..200).for_each(|_| _ = leader.act(Action::Note(String::new()), Conditions::default()));
+        leader.seal(30);
+    }
+    leader.calls = 0;
+    assert_eq!(leader.act(BAN, Conditions::default()), first);
+    assert!(!leader.state.bans.has(SEVEN));
+
+    leader.seal(60 * 30);
+    assert_eq!(leader.state.staff.latest().count(), 5120);
+    assert!(leader.state.staff.latest().all(|call| leader.state.staff.record_of(call.id) == Some(call)));
+}

@@ -12,7 +12,7 @@ namespace Quayside
     public enum EventKind : uint
     {
         Connected, Reconnecting, Accepted, Refused, Unknown, Cue, Person, Friend, Renew,
-        Left, TurnedAway, Ended, Panicked,
+        Left, TurnedAway, Ended, Panicked, CueMoved,
     }
 
     public enum Layer : byte { Own, Near, Far }

@@ -63,6 +63,8 @@ enum QuaysideEventKind
   QUAYSIDE_EVENT_KIND_ENDED,
   // The last event: the library met a bug of its own, which `text` describes.
   QUAYSIDE_EVENT_KIND_PANICKED,
+  // The world has been restored or upgraded, and the cue `number` starts at a later `tick` than it did. Its fields are a cue's.
+  QUAYSIDE_EVENT_KIND_CUE_MOVED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L

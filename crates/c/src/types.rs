@@ -183,6 +183,8 @@ pub enum EventKind {
     Ended,
     /// The last event: the library met a bug of its own, which `text` describes.
     Panicked,
+    /// The world has been restored or upgraded, and the cue `number` starts at a later `tick` than it did. Its fields are a cue's.
+    CueMoved,
 }
 
 /// Its kind says which fields it uses. The rest are zero. It holds no pointer, so it can be kept.

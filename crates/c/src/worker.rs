@@ -8,7 +8,7 @@ use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quayside_client::{Admission, Client, Error, Figure, Update};
-use quayside_wire::{Answer, CueDraft, Person, PlayerId, Refusal, Watch};
+use quayside_wire::{Answer, Cue, CueDraft, Person, PlayerId, Refusal, Watch};
 use quayside_world::{BodyId, Intent, Place, TICKS_PER_SECOND, Tick};
 use tokio::sync::{Notify, mpsc::Receiver};
 use tokio::time::{Instant as TimerInstant, sleep_until};
@@ -205,16 +205,20 @@ impl Worker {
                 self.stage.see(self.now(), tick, tier, &views);
             }
             Update::Grid { .. } => {}
-            Update::Cue(cue) => {
-                let CueDraft { tick: Tick(tick), lasts, elapsed, topic, data } = cue.says;
-                let (number, body) = (cue.number.0, cue.by.unwrap_or_default().0);
-                let event = Event { number, body, tick, lasts, elapsed, ..Event::new(EventKind::Cue) };
-                self.tell(event.named(&topic).saying(data));
-            }
+            Update::Cue(cue) => self.tell_cue(EventKind::Cue, cue),
+            Update::CueMoved(cue) => self.tell_cue(EventKind::CueMoved, cue),
             Update::Following(friends) => friends.into_iter().for_each(|(PlayerId(number), body)| {
                 self.tell(Event { number, body: body.unwrap_or_default().0, ..Event::new(EventKind::Friend) })
             }),
         }
+    }
+
+    fn tell_cue(&mut self, kind: EventKind, cue: Cue) {
+        let CueDraft { tick: Tick(tick), lasts, elapsed, topic, data } = cue.says;
+        let (number, body) = (cue.number.0, cue.by.unwrap_or_default().0);
+        self.tell(
+            Event { number, body, tick, lasts, elapsed, ..Event::new(kind) }.named(&topic).saying(data),
+        );
     }
 
     /// Returns when to draw again unasked.

@@ -345,7 +345,8 @@ export class Client {
       return this.#publish({ ...event, kind: "connected", gate, transport: transport! });
     }
     if (event.kind === "cue") this.#programme.add(event.cue, this.tick() ?? 0);
-    if (event.kind === "cue" && !this.#tellsCues) return;
+    if (event.kind === "cueMoved") this.#programme.move(event.cue, this.tick() ?? 0);
+    if ((event.kind === "cue" || event.kind === "cueMoved") && !this.#tellsCues) return;
     const isRefused = event.kind === "ended" && event.reason === "BadTicket";
     if (isRefused && this.#renew && this.#renewal.onRefused(performance.now()))
       return this.#stepOut(Infinity);

@@ -29,6 +29,14 @@ export class Programme {
     kept.slice(-MOST_CUES).forEach((it) => this.#keep(it));
   }
 
+  /** Takes a cue in place of the one of its number. */
+  move(cue: Cue, present: number): void {
+    const entries = this.#topics.get(cue.topic) ?? [];
+    const at = entries.findIndex((it) => it.cue.number === cue.number);
+    if (at < 0) this.add(cue, present);
+    else entries[at] = { cue, told: present };
+  }
+
   holding(topic: string, tick: number): Cue | undefined {
     const latest = this.#latest(topic, tick);
     return latest && tick < latest.tick + latest.lasts ? latest : undefined;

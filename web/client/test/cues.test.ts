@@ -1,5 +1,6 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { Client, type Cue, Programme, UNTIL_REPLACED } from "../src/index.js";
+import { Cues } from "../src/session/cues.js";
 import { unsigned } from "../src/wire/bytes.js";
 import { ADMISSION, Gates, message, pass } from "./gates.js";
 
@@ -29,6 +30,20 @@ test("a cue that has ended still replaces one for an earlier tick that is told a
   for (let number = 2; number < 200; number++) programme.add(cueOf(number, 300, "lights", 0), 2_000);
   programme.add(cueOf(200, 190, "song", UNTIL_REPLACED), 2_000);
   expect(programme.holding("song", 2_000)).toBeUndefined();
+});
+
+test("a cue that a new generation has moved is asked for again, and holds by its new tick", () => {
+  const [cues, programme] = [new Cues(), new Programme()];
+  const hear = (after: number, through: number, ...page: Cue[]) =>
+    cues.hear(0, { kind: "Cues", after, through, cues: page }).map((it) => it.kind);
+  const [song, moved] = [cueOf(1, 100, "song", 50), cueOf(1, 400, "song", 50)];
+  expect(hear(0, 1, song)).toEqual(["cue"]);
+  expect(hear(1, 300_000)).toEqual([]);
+  expect(cues.takeDue(0, 1)).toEqual([{ kind: "CuesHeard", through: 0 }]);
+  expect(hear(0, 300_000, moved, cueOf(2, 420, "jump", 0))).toEqual(["cueMoved", "cue"]);
+  programme.add(song, 90);
+  programme.move(moved, 390);
+  expect([120, 420].map((tick) => programme.holding("song", tick))).toEqual([undefined, moved]);
 });
 
 test.each([0, 3_000])(

@@ -236,6 +236,7 @@ impl Driver {
             Event::Frame(frame) => frame.sections().for_each(|section| self.publish(owned(section))),
             Event::Venue(venue) => self.publish(Update::Venue(venue)),
             Event::Cue(cue) => self.publish(Update::Cue(cue)),
+            Event::CueMoved(cue) => self.publish(Update::CueMoved(cue)),
             Event::Following(friends) => self.publish(Update::Following(friends)),
             Event::CueJudged { key, verdict } => {
                 let asker = shared.verdicts.remove(&key);

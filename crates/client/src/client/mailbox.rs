@@ -28,7 +28,8 @@ impl Mailbox {
     pub fn post(&self, update: Update) {
         let updates = &mut self.contents().updates;
         let is_alike = |other: &Update| discriminant(other) == discriminant(&update);
-        if !matches!(update, Update::Cue(_)) && updates.iter().filter(|other| is_alike(other)).count() == KEPT
+        if !matches!(update, Update::Cue(_) | Update::CueMoved(_))
+            && updates.iter().filter(|other| is_alike(other)).count() == KEPT
         {
             updates.remove(updates.iter().position(is_alike).expect("there are many"));
         }

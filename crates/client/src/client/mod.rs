@@ -55,6 +55,8 @@ pub enum Update {
     },
     /// Each comes once, however far behind the caller is. [`Client::start_of`] says when its tick starts.
     Cue(Cue),
+    /// The world has been restored or upgraded, and the cue of this number has a later tick than it had.
+    CueMoved(Cue),
     /// Each friend with their body, if they are in the venue.
     Following(Vec<(PlayerId, Option<BodyId>)>),
 }

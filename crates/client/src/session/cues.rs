@@ -14,11 +14,17 @@ const REPLY_WITHIN: Duration = Duration::from_millis(40);
 const GIVE_AGAIN_AFTER: Duration = Duration::from_millis(150);
 /// Cues are given one at a time, so that they reach the log in order.
 const MOST_UNJUDGED: usize = 16;
+/// The numbers jump by more than this when a world is restored or upgraded, which moves its cues to later ticks.
+const NUMBERS_JUMP: u64 = 10_000;
 
 #[derive(Debug, Default)]
 pub struct Cues {
     /// The player has had all that matter, up to this one.
     heard: CueNumber,
+    /// The same, but it stays when `heard` starts again.
+    told: CueNumber,
+    /// The highest number that any gate has named.
+    highest: CueNumber,
     reply_due: Option<Duration>,
     /// Each with its key.
     unjudged: VecDeque<(u64, CueDraft)>,
@@ -42,9 +48,15 @@ impl Cues {
         match message {
             CueDown::Cues { after, through, cues } => {
                 self.reply_due.get_or_insert(now + REPLY_WITHIN);
+                if through.0.saturating_sub(self.highest.0) > NUMBERS_JUMP {
+                    self.heard = CueNumber(0);
+                }
+                self.highest = self.highest.max(through);
                 if after <= self.heard {
-                    cues.into_iter().filter(|cue| cue.number > self.heard).map(Event::Cue).for_each(tell);
-                    self.heard = self.heard.max(through);
+                    for cue in cues.into_iter().filter(|cue| cue.number > self.heard) {
+                        tell(if cue.number > self.told { Event::Cue(cue) } else { Event::CueMoved(cue) });
+                    }
+                    (self.heard, self.told) = (self.heard.max(through), self.told.max(through));
                 }
             }
             CueDown::Verdict { key, verdict } => {
@@ -78,5 +90,35 @@ impl Cues {
             self.give_due = now + GIVE_AGAIN_AFTER;
             Up::Cue(CueUp::Give { body, key: *key, draft: draft.clone() }).encode(seat, out);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::Cue;
+    use quayside_world::Tick;
+
+    use super::*;
+
+    #[test]
+    fn a_cue_that_a_new_generation_has_moved_is_asked_for_again_and_not_told_as_a_new_one() {
+        let cue = |number, tick| Cue {
+            number: CueNumber(number),
+            by: None,
+            says: CueDraft { tick: Tick(tick), ..CueDraft::default() },
+        };
+        let (mut cues, mut told) = (Cues::default(), Vec::new());
+        let mut hear = |after, through, page: &[Cue]| {
+            let page =
+                CueDown::Cues { after: CueNumber(after), through: CueNumber(through), cues: page.into() };
+            cues.hear(Duration::ZERO, page, &mut |event| told.push(event));
+            cues.heard.0
+        };
+        assert_eq!(hear(0, 1, &[cue(1, 100)]), 1);
+        assert_eq!(hear(1, 300_000, &[cue(2, 420)]), 0);
+        for _ in 0..2 {
+            assert_eq!(hear(0, 300_000, &[cue(1, 400), cue(2, 420)]), 300_000);
+        }
+        assert_eq!(told, [Event::Cue(cue(1, 100)), Event::CueMoved(cue(1, 400)), Event::Cue(cue(2, 420))]);
     }
 }

@@ -44,6 +44,8 @@ pub enum Event<'a> {
     Venue(Venue),
     /// Each comes once, in order of number, and nearly always ahead of its tick. A latecomer gets those that hold.
     Cue(Cue),
+    /// The world has been restored or upgraded, and the cue of this number has a later tick than it had.
+    CueMoved(Cue),
     /// What became of the player's own cue. If the session ended first, that is not known.
     CueJudged {
         key: u64,

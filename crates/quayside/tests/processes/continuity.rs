@@ -33,6 +33,7 @@ struct Player {
     ended: Option<Reason>,
     answers: Vec<(Stamped, Answer)>,
     cues: Vec<Cue>,
+    moved: Vec<Cue>,
 }
 
 impl Player {
@@ -49,6 +50,7 @@ impl Player {
             ended: None,
             answers: Vec::new(),
             cues: Vec::new(),
+            moved: Vec::new(),
         };
         player.have_an_input_accepted();
         player
@@ -67,7 +69,7 @@ impl Player {
     }
 
     fn turn(&mut self) {
-        let Player { session, hub, line, is_deaf, ended, answers, cues, .. } = self;
+        let Player { session, hub, line, is_deaf, ended, answers, cues, moved, .. } = self;
         let (now, mut is_turned_away) = (self.origin.elapsed(), false);
         hub.receive(|id, event| match event {
             _ if Some(id) != *line => {}
@@ -80,6 +82,7 @@ impl Player {
                     Event::Ended { reason, .. } => *ended = Some(reason),
                     Event::Answered { input, answer } => answers.push((input, answer)),
                     Event::Cue(cue) => cues.push(cue),
+                    Event::CueMoved(cue) => moved.push(cue),
                     _ => {}
                 };
                 session.receive(now, packet, note).unwrap();
@@ -190,6 +193,8 @@ fn interrupt_a_show(go_on: impl FnOnce(&Path) -> &'static str) -> Player {
     operate(&up.config, "cue marker").unwrap();
     player.until("the next cue is told", |it| !it.told("marker").is_empty());
     assert_eq!(player.told("fireworks").len(), 1);
+    let [was, is] = [&player.cues[0], &player.moved[0]];
+    assert!(is.number == was.number && is.says.tick > was.says.tick, "{was:?} and {is:?}");
     up.stop(Signal::INT);
     player
 }

@@ -9,15 +9,24 @@ const REPLY_WITHIN = 40 * MS;
 const GIVE_AGAIN_AFTER = 150 * MS;
 /** Cues are given one at a time, so that they reach the log in order. */
 const MOST_UNJUDGED = 16;
+/** The numbers jump by more than this when a world is restored or upgraded, which moves its cues to later ticks. */
+const NUMBERS_JUMP = 10_000;
 
 export type CueEvent =
   /** Each comes once, in order of number, and nearly always ahead of its tick. A latecomer gets those that hold. */
-  { kind: "cue"; cue: Cue } | { kind: "cueJudged"; key: number; number: number; refusal?: CueRefusal };
+  | { kind: "cue"; cue: Cue }
+  /** The world has been restored or upgraded, and the cue of this number has a later tick than it had. */
+  | { kind: "cueMoved"; cue: Cue }
+  | { kind: "cueJudged"; key: number; number: number; refusal?: CueRefusal };
 
 /** Takes each cue once, and gives a performer's own. */
 export class Cues {
   /** The player has had all that matter, up to this one. */
   #heard = 0;
+  /** The same, but it stays when `#heard` starts again. */
+  #told = 0;
+  /** The highest number that any gate has named. */
+  #highest = 0;
   #replyDue = NEVER;
   #unjudged: (CueDraft & { key: number })[] = [];
   #lastKey = 0;
@@ -43,11 +52,15 @@ export class Cues {
       this.#giveDue = now;
       return [{ ...message, kind: "cueJudged" }];
     }
-    const heard = this.#heard;
+    if (message.through - this.#highest > NUMBERS_JUMP) this.#heard = 0;
+    this.#highest = Math.max(this.#highest, message.through);
+    const [heard, told] = [this.#heard, this.#told];
     this.#replyDue = Math.min(this.#replyDue, now + REPLY_WITHIN);
     if (message.after > heard) return [];
     this.#heard = Math.max(heard, message.through);
-    return message.cues.filter((cue) => cue.number > heard).map((cue) => ({ kind: "cue", cue }));
+    this.#told = Math.max(told, message.through);
+    const cues = message.cues.filter((cue) => cue.number > heard);
+    return cues.map((cue) => ({ kind: cue.number > told ? "cue" : "cueMoved", cue }));
   }
 
   /** The body has gone, and its verdicts with it. */

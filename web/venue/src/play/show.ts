@@ -44,6 +44,15 @@ export class Show {
 
   add(cue: Cue, now: number): void {
     this.#programme.add(cue, now);
+    this.#noteJump(cue, now);
+  }
+
+  move(cue: Cue, now: number): void {
+    this.#programme.move(cue, now);
+    if (cue.tick > now) this.#noteJump(cue, now);
+  }
+
+  #noteJump(cue: Cue, now: number): void {
     if (cue.topic === "jump") this.#jumps = [...this.#jumps.filter((it) => it > now), cue.tick];
   }
 

@@ -68,6 +68,7 @@ export class World {
     if (news.kind === "frame") news.sections.forEach((section) => this.#see(section, now));
     if (news.kind === "crowd") this.farCrowd.add(news.showing);
     if (news.kind === "cue") this.show.add(news.cue, now);
+    if (news.kind === "cueMoved") this.show.move(news.cue, now);
     if (news.kind === "connected" && (!news.resumed || news.body !== this.#body)) {
       [this.#body, this.#prediction, this.me] = [news.body, new Prediction(), undefined];
     }

@@ -73,6 +73,8 @@ fn concert(stage: &mut Stage, keys: &mut Vec<u64>, rng: &mut fastrand::Rng) {
             let after = rng.u64(..=through);
             let cue = |number| Cue { number: CueNumber(number), by: None, says: Default::default() };
             let cues = (after + 1..=through).take(3).map(cue).collect();
+            // Late in the conversation the numbers jump, as in a new generation.
+            let through = if now.as_secs() >= 12 { through + 300_000 } else { through };
             Down::Cue(CueDown::Cues { after: CueNumber(after), through: CueNumber(through), cues })
         }
     };

@@ -120,6 +120,7 @@ fn name(event: &Event) -> String {
         Event::TurnedAway { .. } => " turnedAway".into(),
         Event::Ended { reason, .. } => format!(" ended:{reason:?}"),
         Event::Cue(cue) => format!(" cue:{}", cue.number.0),
+        Event::CueMoved(_) => " cueMoved".into(),
         Event::CueJudged { verdict: Some(_), .. } => " cueJudged".into(),
         Event::Person { .. } => " person".into(),
         Event::Following(_) => " following".into(),

@@ -1,0 +1,16 @@
+# Bug 35: a cue was told twice across `upgrade` or `restore`
+
+**How it showed.** A client that stayed open was told a pending cue again, under a new number and for a later tick, and could play it twice.
+
+**Cause.** A new generation skips ticks, so its cues must move. `CueBook::opening` gave them anew, as that was the only way to tell a client of another tick.
+
+**Fix.** The cue sheet is carried over whole, with performers' verdicts, and each cue keeps its number. The next number jumps, as it did. A client that sees the jump asks for
+all cues again, and tells those that it had as `CueMoved`, with their new ticks. No message has changed.
+
+**Tests.** Both of `processes/continuity.rs`; `a_cue_that_a_new_generation_has_moved_...` in the Rust client, and its twin in `cues.test.ts`; the stories `upgrade`, `restore` and `set-list-goes-on`.
+
+**Cost.** One more kind of update in each client, which a program that plays cues should heed. A client that does not know the rule is told nothing twice, but keeps the old tick.
+
+**What cannot be mended.** A set list's cue that was given after the end of a restored history is given again, with a new number, when the list gets there. The store is the same whether the lost cluster
+gave it or not, so it must be given; and its old number may have gone to another lost cue, so a client that had that would miss it. We also thought of leaving cues at their ticks across `upgrade`:
+then up to ten seconds of the show would be jumped over.

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use quayside_rehearsal::replay;
 use quayside_server::archive::{History, Sharing, StorePlace};
 use quayside_server::config::{Ports, Size};
-use quayside_server::generation::{self, Restored};
+use quayside_server::generation::{self, Restored, RestoredKeys};
 use quayside_server::launcher::Home;
 use quayside_server::{Config, keys, misuse};
 
@@ -44,7 +44,8 @@ impl Options {
         }
         let _lock = home.occupy()?;
         let named_store = Config::load(&home.config()).ok().map(|config| config.store);
-        let (config, had_keys) = (self.plan(&home, &place)?, home.0.join("keys").exists());
+        let config = self.plan(&home, &place)?;
+        let had_keys = home.0.join("keys").exists() || config.keys_folder().exists();
         let restored = generation::restore(&place, self.take_over, &config, &home, crate::BUILD)?;
         if !had_keys {
             keys::make_missing(&config)?;
@@ -76,11 +77,15 @@ impl Options {
         if !had_keys {
             println!("It has new keys. To keep your tickets, put your own keys/ there in their place.");
         }
-        if restored.had_rotated {
-            let advice = match had_keys {
-                true => "Those still hold, in place of keys/tickets.pub",
-                false => "Those no longer hold, so bring back no keys/tickets.pub that they replaced",
-            };
+        let advice = match restored.ticket_keys {
+            RestoredKeys::NoneWereSet => None,
+            RestoredKeys::Hold => Some("Those still hold, in place of keys/tickets.pub"),
+            RestoredKeys::Dropped => {
+                Some("Those no longer hold, so bring back no keys/tickets.pub that they replaced")
+            }
+            RestoredKeys::Replaced => Some("keys/tickets.pub has a newer one, so only that one holds"),
+        };
+        if let Some(advice) = advice {
             println!("Its ticket keys had been set by `operate ticket-keys`. {advice}.");
         }
         if restored.doors_closed {

@@ -26,7 +26,7 @@ const AUTHORITY: &str = "authority.pem";
 const AUTHORITY_KEY: &str = "authority.key";
 /// Only needed to issue tickets. A gate has just the public half.
 const TICKET_ISSUER: &str = "tickets.key";
-const TICKET_CHECKER: &str = "tickets.pub";
+pub(crate) const TICKET_CHECKER: &str = "tickets.pub";
 const OPERATOR_TOKEN: &str = "operator.token";
 /// These two follow from the operator's token. Parts have only the first.
 const OPERATOR_VERIFIER: &str = "operator.pub";

@@ -117,6 +117,7 @@ impl std::fmt::Display for TicketKey {
 #[derive(Clone, Debug)]
 pub struct TicketChecker {
     keys: Vec<VerifyingKey>,
+    key_in_file: TicketKey,
     audience: Option<String>,
     wall_offset_us: i64,
 }
@@ -158,12 +159,22 @@ impl TicketIssuer {
 
 impl TicketChecker {
     fn new(key: VerifyingKey) -> TicketChecker {
-        TicketChecker { keys: vec![key], audience: None, wall_offset_us: 0 }
+        TicketChecker {
+            keys: vec![key],
+            key_in_file: TicketKey(key.to_bytes()),
+            audience: None,
+            wall_offset_us: 0,
+        }
     }
 
     /// Every ticket's `aud` must name it. Without one no ticket may have an `aud`, as RFC 7519 has it.
     pub fn for_audience(self, audience: Option<String>) -> TicketChecker {
         TicketChecker { audience, ..self }
+    }
+
+    /// The key that it was made with, whatever it has been rotated to since.
+    pub fn key_in_file(&self) -> TicketKey {
+        self.key_in_file
     }
 
     /// Accepts these keys from now on and no other, unless there are none. Returns whether that is a change.

@@ -151,6 +151,8 @@ pub enum Action {
     Note(String),
     /// The record of a [`Query::Find`].
     Find(Search),
+    /// No call, but the last record of a tick in which one sets the ticket keys: the key that `tickets.pub` had.
+    KeyInFile(TicketKey),
 }
 
 /// How the record has a change to the venue, and how it begins that of a set list.
@@ -263,6 +265,7 @@ impl fmt::Display for Action {
             Action::Set(SetCommand::Resume) => write!(f, "resume the set list"),
             Action::Set(SetCommand::Skip) => write!(f, "skip to the next item of the set list"),
             Action::Set(SetCommand::Stop) => write!(f, "stop the set list"),
+            Action::KeyInFile(key) => write!(f, "had the key {key} in tickets.pub"),
             Action::Note(text) => write!(f, "{text}"),
             Action::Find(Search::Name(name)) => write!(f, "look for the name {name:?}"),
             Action::Find(Search::Player(player)) => write!(f, "look up player {}", player.0),

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use quayside_client::{Client, Error};
+use quayside_server::archive::History;
 use quayside_server::launcher::Signal;
 use quayside_server::{Config, Operator, gate, keys};
 use quayside_wire::{Area, PlayerId, Profile, Reason, Ticket, TicketIssuer, Time};
@@ -186,6 +187,37 @@ fn a_restore_brings_back_no_ticket_key_or_steward_that_was_put_away_and_opens_no
     assert_eq!(refusal(&stolen).and_then(reason), Some(Reason::BadTicket));
     assert!(refusal(&new).is_some_and(|it| it.to_string().contains("closed")));
     up.stop(Signal::INT);
+}
+
+#[test]
+fn a_restore_takes_the_ticket_key_of_history_or_of_the_file_whichever_is_newer() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 2);
+    let [set, later] = [8, 9].map(|secret| TicketIssuer::from_secret([secret; 32]).checker());
+    fs::write(up.config.beside("set.pub"), set.to_pem()).unwrap();
+    let said = operate(&up.config, "ticket-keys set.pub").unwrap();
+    let tick = Tick(said.split(' ').nth(1).unwrap().parse().unwrap());
+    wait_until("it is in history", || archived(&up.config) > tick);
+    let config = up.config.clone();
+    up.stop(Signal::KILL);
+
+    let restored = |name: &str, keys: &str| {
+        let folder = top.path().join(name);
+        copy(&config.keys_folder(), &folder.join("keys"));
+        Config { path: folder.join("cluster.toml"), keys: keys.into(), ..config.clone() }.save().unwrap();
+        succeed(top.path(), &format!("restore --store show/history --data {name}"));
+        History::in_folder(&folder.join("history"))
+            .unwrap()
+            .last_stretch()
+            .unwrap()
+            .opening
+            .unwrap()
+            .ticket_keys
+    };
+    assert_eq!(restored("plain", "keys"), [set.key_in_file()]);
+    assert_eq!(restored("for-kubernetes", "/nowhere/quayside-keys"), [set.key_in_file()]);
+    fs::write(config.keys_folder().join("tickets.pub"), later.to_pem()).unwrap();
+    assert_eq!(restored("rotated-again", "keys"), [later.key_in_file()]);
 }
 
 #[test]

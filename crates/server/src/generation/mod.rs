@@ -21,7 +21,7 @@ use quayside_wire::Schedule;
 use quayside_world::{Body, Tick};
 
 pub use self::prune::{Pruned, prune};
-pub use self::restore::{Restored, restore};
+pub use self::restore::{Restored, RestoredKeys, restore};
 pub use self::upgrade::{Upgrade, Upgraded, check_is_current};
 use crate::Config;
 use crate::archive::stored::encode;

@@ -2,8 +2,11 @@
 
 use std::fs;
 
+use anyhow::Context;
 use quayside_cluster::Address;
+use quayside_cluster::log::Residents;
 use quayside_cluster::protocol::lineage::Lineage;
+use quayside_wire::TicketKey;
 use quayside_world::Tick;
 
 use super::Generation;
@@ -12,7 +15,7 @@ use crate::archive::{Damaged, History, HistoryError, Kind, Outbox, Sharing, Stor
 use crate::files::Files;
 use crate::launcher::Home;
 use crate::recorder::wall_time;
-use crate::{Config, misuse};
+use crate::{Config, keys, misuse};
 
 pub struct Restored {
     pub lineage: Lineage,
@@ -26,12 +29,22 @@ pub struct Restored {
     pub opens_after: Tick,
     pub bodies: usize,
     pub doors_closed: bool,
-    /// A call had set ticket keys in place of those in the cluster's files.
-    pub had_rotated: bool,
+    pub ticket_keys: RestoredKeys,
+}
+
+/// What has become of ticket keys that a call had set in place of `tickets.pub`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum RestoredKeys {
+    NoneWereSet,
+    Hold,
+    /// The folder is to get new keys.
+    Dropped,
+    /// By the key in `tickets.pub`, which is newer.
+    Replaced,
 }
 
 /// Prepares the disks of `config`'s parts in `home`, and its store. Unless that is `place`, which is then
-/// taken over, `place` is only read. A folder without keys is to get new ones, so no rotated ticket keys hold in it.
+/// taken over, `place` is only read.
 pub fn restore(
     place: &StorePlace,
     take_over: bool,
@@ -52,11 +65,8 @@ pub fn restore(
     }
     archived.read(&source).map_err(unusable)?;
     let mut ending = archived.ending(&source, wall_time()).map_err(unusable)?;
-    let (doors_closed, had_rotated) =
-        (ending.residents.doors_closed, !ending.residents.ticket_keys.is_empty());
-    if !config.keys_folder().exists() {
-        ending.residents.ticket_keys.clear();
-    }
+    let doors_closed = ending.residents.doors_closed;
+    let ticket_keys = choose_ticket_keys(&mut ending.residents, config, home)?;
     let whole_through = ending.replayer.world().tick();
     let generation = Generation::after(ending, build)?;
     let lineage = generation.genesis.lineage;
@@ -90,8 +100,44 @@ pub fn restore(
         opens_after,
         bodies,
         doors_closed,
-        had_rotated,
+        ticket_keys,
     })
+}
+
+/// A key that has been put away must not come back, whether it is history or `tickets.pub` that still has it.
+fn choose_ticket_keys(
+    residents: &mut Residents,
+    config: &Config,
+    home: &Home,
+) -> anyhow::Result<RestoredKeys> {
+    let (own, named) = (home.0.join("keys"), config.keys_folder());
+    let file =
+        [&named, &own].map(|folder| folder.join(keys::TICKET_CHECKER)).into_iter().find(|it| it.exists());
+    let file = match file {
+        _ if residents.ticket_keys.is_empty() => return Ok(RestoredKeys::NoneWereSet),
+        Some(file) => file,
+        None if named == own && !own.exists() => {
+            residents.ticket_keys.clear();
+            return Ok(RestoredKeys::Dropped);
+        }
+        // The cluster's machines have a file that is not here.
+        None => return Ok(RestoredKeys::Hold),
+    };
+    let read = || anyhow::Ok(TicketKey::from_pem(&fs::read_to_string(&file)?)?);
+    let in_file = read().with_context(|| misuse!("cannot use {}", file.display()))?;
+    match residents.known_keys.are_behind(&residents.ticket_keys, in_file) {
+        Some(false) => Ok(RestoredKeys::Hold),
+        Some(true) => {
+            residents.ticket_keys = vec![in_file];
+            Ok(RestoredKeys::Replaced)
+        }
+        None => Err(misuse!(
+            "`operate ticket-keys` had set other keys than the one in {}, and this history does not say which are newer. \
+             Put the key that was set there. If that has been put away too, restore into a folder without keys/",
+            file.display()
+        )
+        .into()),
+    }
 }
 
 /// All but the checkpoints that are damaged, which history can do without.

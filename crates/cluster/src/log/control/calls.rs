@@ -106,6 +106,7 @@ impl ControlState {
                 record.cue = self.cues.sheet().posted().last().map(|posted| (number, posted.cue.says.tick));
             }
             Action::Set(ref command) => self.cues.command(self.sealed, command)?,
+            Action::KeyInFile(_) => return Err(CallError::NotAllowed),
             Action::Find(_) | Action::Note(_) => {}
         }
         Ok(())

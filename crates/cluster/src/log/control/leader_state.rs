@@ -61,7 +61,7 @@ impl LeaderState {
         if let Some(due) = due {
             let first = match state.cluster_state {
                 None => opening(settings),
-                Some(_) => self.next_tick_events(state, settings.capacity, &mut control_entry),
+                Some(_) => self.next_tick_events(state, settings, &mut control_entry),
             };
             let unchanged = TickEvents {
                 plan: first.plan,
@@ -89,7 +89,7 @@ impl LeaderState {
     fn next_tick_events(
         &mut self,
         state: &ControlState,
-        capacity: u32,
+        settings: &Settings,
         control_entry: &mut ControlEntry,
     ) -> TickEvents {
         let (cluster_state, gone) =
@@ -101,7 +101,9 @@ impl LeaderState {
             announced: state.pending.announced.clone(),
             ..state.answered_calls()
         };
-        self.session_manager.admit(state, capacity, control_entry, &mut tick_events);
+        let in_force = &cluster_state.admission.ticket_keys;
+        state.known_keys.record_in(&mut tick_events, in_force, settings.tickets.key_in_file());
+        self.session_manager.admit(state, settings.capacity, control_entry, &mut tick_events);
         tick_events.players = control_entry.sessions.iter().map(|session| session.player).collect();
         tick_events.member_hashes = member_hashes_after(
             &tick_events,

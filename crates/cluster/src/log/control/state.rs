@@ -8,6 +8,7 @@ use quayside_world::{BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Pl
 use serde::{Deserialize, Serialize};
 
 use super::bans::Bans;
+use super::known_keys::KnownKeys;
 use super::sessions::PastSessions;
 use super::spectators::Spectators;
 use super::staff::Staff;
@@ -133,6 +134,8 @@ pub struct ControlState {
     pub ground: Option<Arc<Ground>>,
     pub staff: Staff,
     pub bans: Bans,
+    #[serde(with = "crate::protocol::added")]
+    pub known_keys: KnownKeys,
     pub cues: CueBook,
     pub(super) landings: Vec<(LotId, Bounds)>,
     pub(super) cursors: Vec<(Bounds, u64)>,
@@ -292,6 +295,9 @@ impl ControlState {
         }
         self.staff.note_seal();
         self.past.forget_old(tick_events.tick);
+        if let Some(cluster_state) = &self.cluster_state {
+            self.known_keys.follow(tick_events, &cluster_state.admission.ticket_keys);
+        }
         self.cues.seal(tick_events.tick, &tick_events.cues, tick_events.leaves.iter().map(|&(body, _)| body));
     }
 

@@ -10,6 +10,7 @@ use quayside_world::{BodyId, RULES_VERSION};
 use serde::{Deserialize, Serialize};
 
 use super::bans::Bans;
+use super::known_keys::KnownKeys;
 use super::staff::{REMEMBERED_FOR_SEALS, Staff};
 use super::state::{ControlState, Member, PendingChanges};
 use crate::cues::{CueBook, Programme};
@@ -42,6 +43,7 @@ pub struct Residents {
     /// The latest, oldest first.
     pub calls: VecDeque<CallRecord>,
     pub ticket_keys: Vec<TicketKey>,
+    pub known_keys: KnownKeys,
     pub programme: Programme,
 }
 
@@ -54,10 +56,14 @@ impl Residents {
         self.last_body = tick_events.joins.last().map_or(self.last_body, |join| join.body);
         tick_events.leaves.iter().for_each(|(body, _)| self.part_with(body));
         tick_events.calls.iter().for_each(|call| self.follow_call(call));
+        self.known_keys.follow(tick_events, &self.ticket_keys);
         self.programme.follow(tick_events);
     }
 
     fn follow_call(&mut self, call: &CallRecord) {
+        if matches!(call.action, Action::KeyInFile(_)) && call.refused.is_none() {
+            return;
+        }
         self.calls.push_back(call.clone());
         while self.calls.len() > CALLS_REMEMBERED && self.calls[0].tick + REMEMBERED_FOR_SEALS < call.tick {
             self.calls.pop_front();
@@ -81,6 +87,7 @@ impl Residents {
             | Action::Cue(_)
             | Action::Set(_)
             | Action::Note(_)
+            | Action::KeyInFile(_)
             | Action::Find(_) => {}
         }
     }
@@ -112,6 +119,7 @@ impl ControlState {
             last_body,
             staff,
             bans,
+            known_keys,
             cues,
             // History has no sessions.
             past: _,
@@ -143,6 +151,7 @@ impl ControlState {
             stewards: staff.stewards.clone(),
             calls: calls.into(),
             ticket_keys: ticket_keys.clone(),
+            known_keys: known_keys.clone(),
             programme: cues.programme(*sealed),
         }
     }
@@ -165,6 +174,7 @@ impl ControlState {
             stewards,
             calls,
             ticket_keys,
+            known_keys,
             programme,
         } = residents;
         let ControlState {
@@ -180,6 +190,7 @@ impl ControlState {
             profiles: _,
             leaving: _,
             last_body: _,
+            known_keys: _,
             cues: _,
             // These follow from the rest, or from the checkpoint.
             sealed: _,
@@ -240,6 +251,7 @@ impl ControlState {
             ground: None,
             staff,
             bans,
+            known_keys,
             cues: CueBook::opening(tick, programme),
             landings: Vec::new(),
             cursors,

@@ -1,0 +1,104 @@
+//! The ticket keys that a world has had, so that `restore` can tell whether `tickets.pub` is older or newer than history.
+
+use quayside_wire::TicketKey;
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::calls::{Action, CallId, CallRecord, OPERATOR};
+use crate::protocol::tick_events::TickEvents;
+
+const MOST_KNOWN: usize = 1024;
+
+/// First the key that was last seen in `tickets.pub`, and then the others, oldest first. None until a call has set any.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KnownKeys(Vec<TicketKey>);
+
+impl KnownKeys {
+    /// Has a tick in which a call sets the keys also record which key the file had. So does the first tick of a generation
+    /// that opens with keys which have no such record.
+    pub(super) fn record_in(&self, tick_events: &mut TickEvents, in_force: &[TicketKey], in_file: TicketKey) {
+        if set_in(tick_events).next().is_some() || in_force.iter().any(|key| !self.0.contains(key)) {
+            let (tick, by, action) = (tick_events.tick, OPERATOR.into(), Action::KeyInFile(in_file));
+            let record = CallRecord { id: CallId(0), tick, by, action, body: None, cue: None, refused: None };
+            tick_events.calls.push(record);
+        }
+    }
+
+    /// `in_force` are the keys after this tick.
+    pub(super) fn follow(&mut self, tick_events: &TickEvents, in_force: &[TicketKey]) {
+        let Some(&CallRecord { action: Action::KeyInFile(in_file), refused: None, .. }) =
+            tick_events.calls.last()
+        else {
+            return;
+        };
+        self.0.retain(|&key| key != in_file);
+        self.0.insert(0, in_file);
+        for key in set_in(tick_events).chain(in_force) {
+            if !self.0.contains(key) {
+                self.0.push(*key);
+            }
+        }
+        self.0.drain(1..1 + self.0.len().saturating_sub(MOST_KNOWN));
+    }
+
+    /// Whether the file has been given a key since history ended, or the newer of the two `in_force`. That is the last step of a
+    /// rotation, so the call that put the other keys away has been lost. None if history cannot tell.
+    pub fn are_behind(&self, in_force: &[TicketKey], in_file: TicketKey) -> Option<bool> {
+        let rank = |key| self.0.iter().position(|&known| known == key);
+        match rank(in_file) {
+            _ if in_force.is_empty() => Some(false),
+            _ if in_force.contains(&in_file) => Some(in_force.iter().any(|&key| rank(key) < rank(in_file))),
+            known => (!self.0.is_empty()).then_some(known.is_none()),
+        }
+    }
+}
+
+fn set_in(tick_events: &TickEvents) -> impl Iterator<Item = &TicketKey> {
+    tick_events.calls.iter().flat_map(|call| match (&call.action, call.refused) {
+        (Action::TicketKeys(keys), None) => &keys[..],
+        _ => &[],
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::TicketIssuer;
+
+    use super::*;
+
+    fn key(number: u8) -> TicketKey {
+        TicketIssuer::from_secret([number; 32]).checker().key_in_file()
+    }
+
+    /// History has these calls, which were made while the file had key 0.
+    fn are_behind(calls: &[&[u8]], in_file: u8) -> Option<bool> {
+        let (mut known, mut in_force) = (KnownKeys::default(), Vec::new());
+        for keys in calls {
+            in_force = keys.iter().copied().map(key).collect();
+            let (tick, by, action) =
+                (Default::default(), OPERATOR.into(), Action::TicketKeys(in_force.clone()));
+            let call = CallRecord { id: CallId(1), tick, by, action, body: None, cue: None, refused: None };
+            let mut tick_events = TickEvents { calls: vec![call], ..TickEvents::default() };
+            known.record_in(&mut tick_events, &in_force, key(0));
+            known.follow(&tick_events, &in_force);
+        }
+        known.are_behind(&in_force, key(in_file))
+    }
+
+    #[test]
+    fn wherever_history_ends_in_a_rotation_the_later_of_it_and_the_file_counts() {
+        let rotations: [&[u8]; 4] = [&[0, 1], &[1], &[1, 2], &[2]];
+        let by_file =
+            |calls: usize| [0, 1, 2].map(|in_file| are_behind(&rotations[..calls], in_file).unwrap());
+        assert_eq!(by_file(0), [false, false, false]);
+        assert_eq!(by_file(1), [false, true, true]);
+        assert_eq!(by_file(2), [false, false, true]);
+        assert_eq!(by_file(3), [false, false, true]);
+        assert_eq!(by_file(4), [false, false, false]);
+    }
+
+    #[test]
+    fn a_history_without_the_record_cannot_tell_unless_it_has_the_files_key() {
+        let told = [1, 2].map(|in_file| KnownKeys::default().are_behind(&[key(1)], key(in_file)));
+        assert_eq!(told, [Some(false), None]);
+    }
+}

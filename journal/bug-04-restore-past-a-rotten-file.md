@@ -11,7 +11,7 @@ The register follows the bodies in the same file, so the format is still the sec
 **Tests.** `a_restore_keeps_answers_calls_and_cues_though_the_first_segment_has_rotted`, `a_restore_needs_no_opening_that_has_rotted`, `a_history_that_ends_in_any_tick_has_the_residents_that_the_control_group_had`,
 and the stories `restore-hole` and `restore-rotten-segment`.
 
-**Cost.** Two inner messages. Each control replica encodes the register every 10 s, on the thread that seals. A checkpoint grows by its players' names, the bans and up to 5,120 calls. None of that was measured in a full house.
+**Cost.** Two inner messages. Each control replica encodes the register every 10 s, on the thread that seals. A checkpoint grows by its players' names, the bans and the record of calls. None of that was measured in a full house.
 
 **What we did not do.** The archive could have kept the register itself, by following what it writes. But one that takes over may be unable to read what came before: after a hole, or with a store on each machine.
 Damage after the last sound checkpoint still ends the history there, at most ten seconds early, and `restore` says so.

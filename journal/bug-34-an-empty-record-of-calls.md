@@ -8,4 +8,4 @@
 
 **Tests.** Both of `processes/continuity.rs`, all of `log/tests/generations.rs`, and the stories' check `calls_are_listed`.
 
-**Cost.** Up to 5,120 calls in each of history's checkpoints.
+**Cost.** The record is in each of history's checkpoints.

@@ -1,3 +1,4 @@
+use std::fs::File;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
@@ -59,6 +60,12 @@ impl Up {
         self.process.signal(signal);
         wait_until("`up` has ended", || self.process.ended().is_some());
         wait_until("its parts have ended", || processes_in(self.config.path.parent().unwrap()) == 0);
+        // A process that is killed loses its command line before it lets go of its files.
+        for part in self.config.parts.keys() {
+            if let Ok(log) = File::open(self.config.beside(format!("parts/{part}/log"))) {
+                log.lock().and_then(|()| log.unlock()).unwrap();
+            }
+        }
     }
 }
 

@@ -96,6 +96,9 @@ fn an_upgrade_keeps_every_session_call_and_answer_also_with_other_shards() {
         let ControlState { members, past, spectators, staff, bans, profiles, last_body, .. } =
             remains.legacy.control.as_ref().unwrap();
         let members = Vec::from_iter(members.iter().map(|(body, it)| (body, it.session, it.epoch, it.since)));
+        // Without its count of seals, which goes on.
+        let staff =
+            (&staff.stewards, Vec::from_iter(staff.latest().map(|call| (call, staff.record_of(call.id)))));
         format!("{members:?} {past:?} {spectators:?} {staff:?} {bans:?} {profiles:?} {last_body:?}")
     };
     assert_eq!(kept(&new), kept(&old));

@@ -13,7 +13,7 @@
 A director or a console also drops a request whose caller has hung up, as when it wakes from a pause.
 
 **Tests.** `a_call_that_its_director_has_given_up_is_never_logged`, `a_call_that_was_held_up_does_not_undo_one_that_was_confirmed_meanwhile` and
-`an_actions_deadline_is_on_the_leaders_clock_and_ends_before_the_director_gives_up`.
+`an_actions_deadline_is_on_the_leaders_clock_and_ends_before_the_director_gives_up`. In the simulator, `a_call_that_was_held_up_never_undoes_a_confirmed_ban`.
 
 **Cost.** The inner protocol is now 6. Nothing that is stored has changed. A call takes two commits in place of one. Of two contrary calls that both wait out an election, one may be refused.
 

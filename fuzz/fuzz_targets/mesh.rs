@@ -2,9 +2,9 @@
 
 #![no_main]
 
-use quayside_cluster::protocol::address::NodeId;
+use quayside_cluster::protocol::address::{GateId, NodeId};
 use quayside_cluster::{Address, Layout, Message};
-use quayside_server::mesh::frame::{Deframer, Hello, decode, encode};
+use quayside_server::mesh::frame::{Deframer, Hello, decode, decode_message, encode};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     // As one frame too, or most inputs would die at the header.
@@ -26,6 +26,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
 fn read(frame: &[u8]) {
     let layout = Layout { shards: 1, replicas: 3, directors: 3, archives: 3 };
     let _ = Hello::new(layout, Address::Sim(NodeId(0))).meet(frame);
+    let _ = decode_message(Address::Gate(GateId(0)), frame);
     if let Ok(message) = decode::<Message>(frame) {
         let (mut once, mut twice) = (Vec::new(), Vec::new());
         encode(&message, &mut once);

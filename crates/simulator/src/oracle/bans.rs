@@ -19,6 +19,8 @@ pub struct Bans {
     /// When each was called for and when confirmed, until its unban is called for.
     in_force: BTreeMap<PlayerId, (Duration, Duration)>,
     unbanned: BTreeMap<PlayerId, CallId>,
+    /// Calls that would undo a newer one, which has been confirmed.
+    pub overtaken: BTreeSet<CallId>,
     /// The longest from a call to a gate's last serving its player.
     slowest: Duration,
 }
@@ -85,6 +87,8 @@ impl Bans {
         let (mut logged, mut banned) = (BTreeMap::new(), BTreeSet::new());
         let (mut expelled, mut inside) = (BTreeSet::new(), BTreeMap::new());
         for tick_events in tick_events {
+            let late = tick_events.calls.iter().find(|call| self.overtaken.contains(&call.id));
+            promise!(10, late.is_none(), "{late:?} was held up, and has undone a confirmed call");
             for call in tick_events.calls.iter().filter(|call| self.called.contains_key(&call.id)) {
                 promise!(10, logged.insert(call.id, call).is_none(), "{call:?} was logged twice");
                 match call.action {

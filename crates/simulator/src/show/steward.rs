@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::{DirectorId, Group};
-use quayside_cluster::protocol::calls::{Action, Call, CallId, CallReply, Caller, Request, TokenHash};
+use quayside_cluster::protocol::calls::{
+    Action, Call, CallAttempt, CallId, CallReply, Caller, Conditions, Reply, Request, TokenHash,
+};
 use quayside_cluster::{Address, Message};
 use quayside_wire::{Area, PlayerId};
 use rand::RngExt;
@@ -17,6 +19,7 @@ use crate::event_queue::SimEvent;
 /// As often as a director sends a call again.
 const TURN: Duration = Duration::from_millis(100);
 const BAN_LASTS: Duration = Duration::from_millis(2500);
+const HELD_UP_FOR: Duration = Duration::from_secs(2);
 const TOKEN: TokenHash = TokenHash([7; 32]);
 
 #[derive(Default)]
@@ -24,6 +27,8 @@ pub struct Steward {
     turns: u64,
     calls: u64,
     waiting: Option<Call>,
+    /// Made before the ban that has just been confirmed.
+    held_up: Option<CallAttempt>,
     /// Each with when they may come back.
     banned: VecDeque<(PlayerId, Duration)>,
     pub is_finishing: bool,
@@ -31,8 +36,18 @@ pub struct Steward {
 
 impl Steward {
     pub fn hear(&mut self, message: &Message) {
-        if let Message::CallReply(CallReply { id, .. }) = message {
-            self.waiting.take_if(|call| call.id == *id);
+        let Message::CallReply(CallReply { id, result, at }) = message else { return };
+        if self.waiting.take_if(|call| call.id == *id).is_some()
+            && let Ok(Reply::Done(record)) = result
+            && let Action::Ban { player, .. } = record.action
+        {
+            // Either its director has given it up, or it still waits and knows how old the call is.
+            let conditions = match id.0 % 2 {
+                0 => Conditions { deadline: Some(*at), ..Conditions::default() },
+                _ => Conditions { made: Some(at.time - HELD_UP_FOR), ..Conditions::default() },
+            };
+            let call = Call::by_operator(u64::MAX - id.0, Action::Unban { player });
+            self.held_up = Some(CallAttempt { call, conditions });
         }
     }
 
@@ -47,6 +62,13 @@ impl Show {
         self.steward.turns += 1;
         if self.script.steward {
             self.crash_a_gate(self.steward.turns);
+        }
+        if let Some(attempt) = self.steward.held_up.take().filter(|_| self.script.held_up_calls) {
+            self.narrate(format_args!("HELD UP {attempt:?}"));
+            self.oracle.overtaken(attempt.call.id);
+            for replica in self.script.layout.replicas_of(Group::Control) {
+                self.send(Address::Director(DirectorId(0)), replica, attempt.clone().into());
+            }
         }
         if self.steward.waiting.is_none()
             && let Some(action) = self.next_action()

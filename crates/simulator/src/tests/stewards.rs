@@ -68,3 +68,13 @@ fn a_gate_that_stops_serving_for_want_of_the_ban_list_costs_no_final_tick() {
         assert!(is_on_time && received.covered > 0, "seed {seed}: {received:?}");
     });
 }
+
+#[test]
+fn a_call_that_was_held_up_never_undoes_a_confirmed_ban() {
+    let shows = (0..4).into_par_iter().map(|seed| {
+        let script =
+            Script { steward: true, held_up_calls: true, ..Script::with_profile(FaultProfile::Calm, seed) };
+        play(&script).unwrap_or_else(|breach| panic!("seed {seed}: {breach}")).bans
+    });
+    assert!(shows.sum::<u64>() > 8, "the danger did not arise");
+}

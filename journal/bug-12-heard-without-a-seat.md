@@ -7,10 +7,11 @@ redialled just as a gate began to drain.
 
 **The fix.** A gate reports a caller by their player's number as soon as the ticket is checked: a resume, a partner's hello or a standby, also at a draining gate. It reports seated players with
 both numbers, so each replica knows whose a body is. A replica that has started since does not know, and ends no such intent while the control group is away.
+Both clients take only a seated gate's pong as proof of being heard, and so make their intent again after a long wait for a seat.
 
 Naming the body in the hello would have changed the players' protocol, and let any ticket keep any body moving. Ending no intent while the control group is away would not have mended drains.
 
-**Tests.** `a_held_key_walks_on_after_the_control_group_was_away`, and `the_shards_are_told_of_a_player_whose_resume_waits_or_is_refused_for_a_drain`. The simulator's oracle now
+**Tests.** `a_held_key_walks_on_after_the_control_group_was_away`, `an_intent_is_made_again_after_a_long_wait_for_a_seat` and `the_shards_are_told_of_a_player_whose_resume_waits_or_is_refused_for_a_drain`. The simulator's oracle now
 judges lapses by every packet, and under faults.
 
 **Cost.** Up to 10 bytes more for each player in each report to a shard (inner protocol 6). A draining gate checks tickets before it refuses them.

@@ -300,9 +300,9 @@ impl Inputs {
             self.due = now;
         } else {
             let overdue = (oldest + round_trip + OVERDUE_AFTER).max(now + backoff);
-            // With a partner, the last chance is its copy's.
+            // With a partner, the last chance is its copy's. But that partner may have stalled, so a line that loses packets has both.
             self.repeat_at = Some(std::mem::replace(&mut self.last_chance, NEVER))
-                .filter(|_| !has_partner)
+                .filter(|_| !has_partner || now < self.wary_until)
                 .unwrap_or(NEVER);
             self.due = overdue.min(self.repeat_at).max(soonest);
         }

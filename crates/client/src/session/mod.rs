@@ -91,6 +91,8 @@ pub struct Session {
     inputs: Option<Inputs>,
     /// The last body that the player has left. No welcome to it is believed.
     gone: Option<BodyId>,
+    /// The session and body of the last welcome, whose `finals` these are.
+    welcomed: Option<(SessionId, BodyId)>,
     finals: Finals,
     questions: Questions,
     cues: Cues,
@@ -152,6 +154,7 @@ impl Session {
             old_seat: None,
             inputs: None,
             gone: None,
+            welcomed: None,
             finals: Finals::after(Tick::OPENING),
             questions: Questions::default(),
             cues: Cues::default(),

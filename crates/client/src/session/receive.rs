@@ -110,7 +110,8 @@ impl Session {
                     self.standby.on_path(now, round_trip);
                 }
                 self.on_terms(pong.terms);
-                self.inputs.iter_mut().for_each(|inputs| inputs.on_pong(now));
+                // A gate returns pings before it has read the ticket, and tells the log nothing of those.
+                self.inputs.iter_mut().filter(|_| !greeting).for_each(|inputs| inputs.on_pong(now));
                 if greeting {
                     self.watch.on_first_word(now);
                 }
@@ -119,8 +120,10 @@ impl Session {
             Down::Welcome(welcome) if welcome.attempt == self.attempt && self.gone != Some(welcome.body) => {
                 self.on_terms(welcome.terms);
                 if let Line::Greeting { welcome: kept, .. } = &mut self.line {
-                    let is_first = kept.replace(Box::new(welcome)).is_none();
-                    if is_first && self.body() != Some(welcome.body) {
+                    *kept = Some(Box::new(welcome));
+                    // A newcomer who changes gate before they have read the clock keeps the ticks that they have had.
+                    let stay = (self.id, welcome.body);
+                    if self.welcomed.replace(stay) != Some(stay) {
                         self.finals = Finals::after(welcome.since - 1);
                     }
                 }

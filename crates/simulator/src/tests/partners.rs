@@ -8,7 +8,7 @@ use quayside_cluster::protocol::address::GateId;
 use quayside_world::{Place, Venue};
 use rayon::prelude::*;
 
-use crate::{Fault, FaultProfile, Harm, Script, Summary, Victim, play};
+use crate::{Fault, FaultProfile, Harm, Received, Script, Summary, Victim, play};
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -66,6 +66,9 @@ fn a_gate_that_stalls_costs_no_final_tick_and_hardly_an_input() {
         let (more, refused) = (sum(|it| it.in_time_at_stalled_gates), sum(|it| it.refused_at_stalled_gates));
         println!("{stall_ms} ms: {refused} of {more} refused");
         assert!(more > 100 && refused * 10 <= more, "{stall_ms} ms: {refused} of {more}");
+        // The guard, which one gate's stall does not waive.
+        let (refused_in_time, accepted) = (sum(|it| it.refused_in_time), sum(|it| it.accepted));
+        assert!(refused_in_time * 1000 <= accepted, "{stall_ms} ms: {refused_in_time} against {accepted}");
         (in_time, lost) = (in_time + more, lost + refused);
     }
     assert!(lost * 100 <= in_time, "{lost} of {in_time}");
@@ -136,7 +139,8 @@ fn both_of_a_players_gates_are_drained_without_a_lost_tick_or_input_and_under_th
 #[test]
 fn in_a_calm_show_no_partner_sends_anything() {
     for show in shows(10, |seed| steady(seed, Vec::new())) {
-        assert_eq!((show.received.doubled, show.received.skipped), (0, 0));
+        let Received { doubled, repeated_unasked, skipped, .. } = show.received;
+        assert_eq!((doubled, repeated_unasked, skipped), (0, 0, 0));
     }
 }
 

@@ -208,8 +208,11 @@ export class Inputs {
       this.#due = now;
     } else {
       const overdue = Math.max(oldest + roundTrip + OVERDUE_AFTER, now + backoff);
-      // With a partner, the last chance is its copy's.
-      [this.#repeatAt, this.#lastChance] = [hasPartner ? NEVER : this.#lastChance, NEVER];
+      // With a partner, the last chance is its copy's. But that partner may have stalled, so a line that loses packets has both.
+      [this.#repeatAt, this.#lastChance] = [
+        hasPartner && now >= this.#waryUntil ? NEVER : this.#lastChance,
+        NEVER,
+      ];
       this.#due = Math.max(Math.min(overdue, this.#repeatAt), soonest);
     }
     return this.#message(sent);

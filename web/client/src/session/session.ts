@@ -90,6 +90,8 @@ export class Session {
   #askedToMove: number | undefined;
   #oldSeat: { attempt: number; hushDue: number } | undefined;
   #inputs: Inputs | undefined;
+  /** The session and body of the last welcome, whose `#finals` these are. */
+  #welcomed: { id: bigint; body: number } | undefined;
   #finals = new Finals(0);
   /** The last body that the player has left. No welcome to it is believed. */
   #gone: number | undefined;
@@ -387,13 +389,18 @@ export class Session {
         if (!this.#clock.isSettled) this.#hurryPing(now);
         if (line.is === "seated") this.standby.onPath(now, this.#clock.quickestRoundTrip!);
         if (line.is === "greeting") this.#watch.onFirstWord(now);
-        this.#inputs?.onPong(now);
+        // A gate returns pings before it has read the ticket, and tells the log nothing of those.
+        else this.#inputs?.onPong(now);
         return this.#onTerms(now, message.terms);
       case "Welcome":
         if (!isOurs || message.body === this.#gone) return [];
-        if (line.is === "greeting" && !line.welcome && message.body !== this.body)
-          this.#finals = new Finals(Math.max(message.since - 1, 0));
-        if (line.is === "greeting") line.welcome = message;
+        if (line.is === "greeting") {
+          line.welcome = message;
+          // A newcomer who changes gate before they have read the clock keeps the ticks that they have had.
+          if (this.#welcomed?.id !== this.id || this.#welcomed.body !== message.body)
+            this.#finals = new Finals(Math.max(message.since - 1, 0));
+          this.#welcomed = { id: this.id, body: message.body };
+        }
         return this.#onTerms(now, message.terms);
       case "TurnedAway":
         if (!isOurs || line.is !== "greeting") return [];

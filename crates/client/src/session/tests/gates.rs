@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use quayside_wire::{
-    Down, FrameWriter, Partner, PlayerId, Pong, Purpose, Reason, Seat, SessionId, Tier, Welcome,
+    Answer, Down, FrameWriter, Partner, PlayerId, Pong, Purpose, Reason, Seat, SessionId, Tier, Welcome,
 };
-use quayside_world::{InputNumber, Tick};
+use quayside_world::{InputNumber, Intent, Stance, Tick};
 
 use super::stage::{Ailment, BODY, Link, Stage, ms};
 use super::{seconds, usual};
@@ -270,4 +270,57 @@ fn a_newcomer_whom_a_partner_covers_leaves_only_a_gate_that_has_shown_them_nothi
         session.receive_from_standby(ms(620), &partners, |_| {}).unwrap();
         assert_eq!(session.connection_action(ms(620)), action);
     }
+}
+
+#[test]
+fn a_newcomer_who_is_welcomed_twice_asks_for_no_tick_that_they_have() {
+    let (terms, last_input) = (Stage::arriving(0, usual(300)).terms, InputNumber(0));
+    let mut session = Session::new("", SessionId(1));
+    for (attempt, ticks) in [(1, 1..20), (2, 20..22)] {
+        let (now, mut packet) = (ms(ticks.start * 33), Vec::new());
+        session.connected(now);
+        let welcome = Welcome { attempt, player: PlayerId(1), body: BODY, since: Tick(1), last_input, terms };
+        Down::Welcome(welcome).encode(Seat(0), &mut packet);
+        for tick in ticks {
+            FrameWriter::write_blank(
+                Seat(0),
+                [(Tick(tick), Tier::Final { digest: Default::default() })],
+                &mut packet,
+            );
+        }
+        session.receive(now, &packet, |_| {}).unwrap();
+    }
+    assert_eq!(session.finals.due(), Duration::MAX);
+}
+
+/// No shard may have been told of the pings that were returned meanwhile.
+#[test]
+fn an_intent_is_made_again_after_a_long_wait_for_a_seat() {
+    let (terms, last_input) = (Stage::arriving(0, usual(15)).terms, InputNumber(0));
+    let mut session = Session::new("", SessionId(1));
+    let hear = |session: &mut Session, now: Duration, message: Down| {
+        let mut packet = Vec::new();
+        message.encode(Seat(0), &mut packet);
+        session.receive(now, &packet, |_| {}).unwrap();
+    };
+    let pong = |now: Duration| {
+        let time = terms.schedule.starts + seconds(10) + now;
+        Down::Pong(Pong { echo: (now - ms(30)).as_micros() as u64, received: time, sent: time, terms })
+    };
+    let mut acted = Vec::new();
+    for attempt in [1, 2] {
+        let from = seconds(3) * (attempt - 1);
+        session.connected(from);
+        (1..=29).map(|nth| from + ms(100 * nth)).for_each(|now| hear(&mut session, now, pong(now)));
+        let now = from + seconds(3);
+        let welcome = Welcome { attempt, player: PlayerId(1), body: BODY, since: Tick(1), last_input, terms };
+        hear(&mut session, now, Down::Welcome(welcome));
+        hear(&mut session, now, pong(now));
+        let walk = Intent::new(Stance::Walk, 0, 50);
+        let made = if attempt == 1 { session.act(now, walk).ok() } else { session.act_again(now) };
+        let input = made.expect("the intent may have lapsed").input;
+        hear(&mut session, now, Down::Answers(BODY, vec![(input.number, Answer::Accepted(input.tick))]));
+        acted.push(input.intent);
+    }
+    assert_eq!(acted[0], acted[1]);
 }

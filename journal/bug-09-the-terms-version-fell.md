@@ -6,6 +6,6 @@
 
 **Fix.** It begins at 4,096 times its first tick, or above the old version if that is higher. Ticks only rise ([bug 30](bug-30-ticks-used-twice.md)), so this is also above whatever a lost cluster had reached.
 
-**Tests.** Both of `processes/continuity.rs`, both that open a generation in `log/tests/generations.rs`, and the stories' check `terms_never_go_back`.
+**Tests.** All of `processes/continuity.rs`, both that open a generation in `log/tests/generations.rs`, and the stories' check `terms_never_go_back`.
 
 **Cost.** A few bytes in each inner message that names the version.

@@ -10,9 +10,12 @@ somebody says what becomes of it. Sessions, epochs and fences go on, so players 
 History has no sessions, so `restore` ends them all. It rebuilds the answers of the last 65 s from the accepted inputs, and the control group lets a lost session ask for its body's. Any other input is
 `TooOldToTell`, at once, as is every input of a session that is not known at all.
 
-**Tests.** Both of `processes/continuity.rs`; `log/tests/generations.rs`; `a_session_that_the_log_does_not_know_...` in the gate; the stories `upgrade` and `restore`.
+**Tests.** All of `processes/continuity.rs`; `log/tests/generations.rs`; `a_session_that_the_log_does_not_know_...` in the gate; the stories `upgrade` and `restore`.
 
 **Cost.** One byte in each entry of a shard, and the third format of folders. A new shard's log begins with about 3 bytes for each input of the last minute. `restore` holds that minute's inputs in memory, and
 skips 2^24 of each body's input numbers.
+
+**What failed.** At first a lost session's numbers were doubted only up to a margin, and refused as `Absent` beyond it. The story `restore-twice` has numbers beyond any margin, so now a gate tells such a session of no refusal.
+And only the latest generation's inputs were read, which lost the answers of a `restore` just after an `upgrade`.
 
 **What is left.** History has no refusals, so after a `restore` an input that was refused is `TooOldToTell`.

@@ -6,6 +6,6 @@
 
 **Fix.** `upgrade` carries the record over with the rest of the state ([bug 10](bug-10-answers-across-generations.md)), and `restore` has it from the register and the tick events ([bug 4](bug-04-restore-past-a-rotten-file.md)).
 
-**Tests.** Both of `processes/continuity.rs`, and the story `retry-with-a-key`.
+**Tests.** All of `processes/continuity.rs`, and the story `retry-with-a-key`.
 
 **Cost.** None of its own.

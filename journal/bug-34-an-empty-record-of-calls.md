@@ -6,6 +6,6 @@
 
 **Fix.** That of [bug 31](bug-31-a-key-across-generations.md). The record also outlasts `prune`, as it is in every register.
 
-**Tests.** Both of `processes/continuity.rs`, all of `log/tests/generations.rs`, and the stories' check `calls_are_listed`.
+**Tests.** All of `processes/continuity.rs`, all of `log/tests/generations.rs`, and the stories' check `calls_are_listed`.
 
 **Cost.** The record is in each of history's checkpoints.

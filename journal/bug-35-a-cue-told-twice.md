@@ -7,7 +7,7 @@
 **Fix.** The cue sheet is carried over whole, with performers' verdicts, and each cue keeps its number. The next number jumps, as it did. A client that sees the jump asks for
 all cues again, and tells those that it had as `CueMoved`, with their new ticks. No message has changed.
 
-**Tests.** Both of `processes/continuity.rs`; `a_cue_that_a_new_generation_has_moved_...` in the Rust client, and its twin in `cues.test.ts`; the stories `upgrade`, `restore` and `set-list-goes-on`.
+**Tests.** All of `processes/continuity.rs`; `a_cue_that_a_new_generation_has_moved_...` in the Rust client, and its twin in `cues.test.ts`; the stories `upgrade`, `restore` and `set-list-goes-on`.
 
 **Cost.** One more kind of update in each client, which a program that plays cues should heed. A client that does not know the rule is told nothing twice, but keeps the old tick.
 

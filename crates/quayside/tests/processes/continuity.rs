@@ -222,3 +222,13 @@ fn a_restore_keeps_answers_calls_and_cues_though_the_first_segment_has_rotted() 
     });
     assert_eq!(player.ended, Some(Reason::ShownOut));
 }
+
+#[test]
+fn a_restore_just_after_an_upgrade_keeps_the_answers_from_before_both() {
+    interrupt_a_show(|folder| {
+        succeed(folder, "upgrade --data show --anew");
+        copy(&folder.join("show/keys"), &folder.join("new/show/keys"));
+        succeed(folder, "restore --store show/history --data new/show");
+        "new"
+    });
+}

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayside_cluster::log::{Legacy, Residents};
-use quayside_cluster::protocol::history::Link;
+use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
 use quayside_wire::{Schedule, Time};
 use quayside_world::{BodyId, InputNumber, TICKS_PER_SECOND, Tick};
 
@@ -125,6 +125,20 @@ impl Archived {
         (self.last, self.register.residents, self.register.schedule) = (tick, residents, Some(schedule));
     }
 
+    /// If this generation is young: the last ticks of those before, as far as they can be read. It had inherited their answers.
+    fn earlier_entries(&self, history: &History) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        let mut wanted = (ANSWERED_TICKS as u64).saturating_sub(self.last.since(self.stretch.start.0));
+        let stretches = if wanted > 0 { history.stretches().unwrap_or_default() } else { Vec::new() };
+        for stretch in stretches.iter().rev().skip(1) {
+            let after = Tick((stretch.last - wanted).0.next_multiple_of(SEGMENT_TICKS)).max(stretch.start.0);
+            let segments = history.follow(stretch, after).map_while(Result::ok);
+            entries.splice(..0, segments.flat_map(|(segment, _)| segment.entries));
+            wanted = wanted.saturating_sub(stretch.last.since(stretch.start.0));
+        }
+        entries
+    }
+
     pub fn ending(&self, history: &History, now: Time) -> Result<Ending, HistoryError> {
         let (last, mut residents) = (self.last, self.register.residents.clone());
         // Only an opening that a prune by build e83258b stored can still have such players.
@@ -132,7 +146,7 @@ impl Archived {
         let replayer = history.replay_to(&self.stretch, last)?;
 
         let mut legacy = Legacy::default();
-        for Entry { tick_events, inputs } in &self.entries {
+        for Entry { tick_events, inputs } in self.earlier_entries(history).iter().chain(&self.entries) {
             let of_residents = inputs.iter().filter(|input| residents.players.contains_key(&input.body));
             of_residents.for_each(|&input| legacy.answered.accept(tick_events.tick, input));
         }

@@ -388,12 +388,12 @@ impl Sessions {
             SessionEnd::Replaced(..) => closed(Reason::Replaced),
             SessionEnd::Removed(..) => closed(Reason::Removed),
             SessionEnd::Banned(_) => closed(Reason::Banned),
-            SessionEnd::ShownOut(..) | SessionEnd::Unknown => closed(Reason::ShownOut),
+            SessionEnd::ShownOut(..) | SessionEnd::Unknown | SessionEnd::Lost(_) => closed(Reason::ShownOut),
         };
         connections.end_seat(outlet.connection, seat, ending);
         if let (Some(had), Some(entry)) = (end.body(), connections.entry(outlet.connection, seat)) {
             (entry.former, entry.retired) = (Some(had.0), Some(had));
-            self.retired.seat(had, player, outlet, seat);
+            self.retired.seat(had, player, outlet, seat, matches!(end, SessionEnd::Lost(_)));
         }
     }
 }

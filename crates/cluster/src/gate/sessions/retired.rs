@@ -27,12 +27,21 @@ struct Session {
     seat: Seat,
     player: PlayerId,
     silent: u8,
+    /// To a restore. What the log does not have of it may have been accepted all the same.
+    is_lost: bool,
 }
 
 impl Retired {
     /// Its answers go to this seat from now on.
-    pub fn seat(&mut self, session: (BodyId, Epoch), player: PlayerId, outlet: Outlet, seat: Seat) {
-        self.sessions.insert(session, Session { outlet, seat, player, silent: 0 });
+    pub fn seat(
+        &mut self,
+        session: (BodyId, Epoch),
+        player: PlayerId,
+        outlet: Outlet,
+        seat: Seat,
+        is_lost: bool,
+    ) {
+        self.sessions.insert(session, Session { outlet, seat, player, silent: 0, is_lost });
     }
 
     /// Whether one more of its inputs may be passed on to the log.
@@ -46,7 +55,9 @@ impl Retired {
     }
 
     pub fn owe(&mut self, session: (BodyId, Epoch), number: InputNumber, answer: Answer) {
-        if self.sessions.contains_key(&session) {
+        if let Some(&Session { is_lost, .. }) = self.sessions.get(&session) {
+            let answer =
+                if is_lost && matches!(answer, Answer::Refused(_)) { Answer::TooOldToTell } else { answer };
             self.owed.entry(session).or_default().push((number, answer));
         }
     }

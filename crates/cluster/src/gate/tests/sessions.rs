@@ -96,17 +96,21 @@ fn a_seat_that_the_log_calls_one_too_many_is_closed() {
 
 #[test]
 fn a_session_that_the_log_does_not_know_is_told_at_once_that_its_inputs_are_too_old_to_tell() {
-    let mut rig = small_venue();
-    rig.lose =
-        Box::new(|_, message| matches!(message, crate::Message::SessionReply(it) if it.ended.is_empty()));
-    rig.connect(9, 5, 1, Purpose::Resume { last_input: InputNumber(7) });
-    rig.run(ms(100));
-    let ended = vec![(SessionKey { player: PlayerId(1), id: SessionId(5) }, SessionEnd::Unknown)];
-    let reply = SessionReply { ended, ..SessionReply::default() };
-    rig.tell(Address::Log(Group::Control, ReplicaId(0)), reply.into());
-    rig.run(ms(50));
-    let tick = rig.tick();
-    rig.say(9, Seat(0), input(1, 7, tick));
-    rig.run(ms(10));
-    assert_eq!(rig.answers_on(9), [(7, Answer::TooOldToTell)]);
+    for end in [SessionEnd::Unknown, SessionEnd::Lost(BodyId(1)), SessionEnd::Lost(BodyId(2))] {
+        let mut rig = small_venue();
+        rig.lose =
+            Box::new(|_, message| matches!(message, crate::Message::SessionReply(it) if it.ended.is_empty()));
+        rig.connect(9, 5, 1, Purpose::Resume { last_input: InputNumber(7) });
+        rig.run(ms(100));
+        let ended = vec![(SessionKey { player: PlayerId(1), id: SessionId(5) }, end)];
+        rig.tell(
+            Address::Log(Group::Control, ReplicaId(0)),
+            SessionReply { ended, ..SessionReply::default() }.into(),
+        );
+        rig.run(ms(50));
+        let tick = rig.tick();
+        rig.say(9, Seat(0), input(1, 7, tick));
+        rig.run(ms(100));
+        assert_eq!(rig.answers_on(9), [(7, Answer::TooOldToTell)], "{end:?}");
+    }
 }

@@ -164,7 +164,7 @@ impl ControlState {
     /// How a session has ended of which there is no record. One from before a restore may still ask for its answers.
     pub fn end_of_unknown(&self, session: SessionKey) -> SessionEnd {
         let restored = self.bodies.get(&session.player).filter(|&&body| body <= self.restored_through);
-        restored.map_or(SessionEnd::Unknown, |&body| SessionEnd::ShownOut(body, Epoch(0)))
+        restored.map_or(SessionEnd::Unknown, |&body| SessionEnd::Lost(body))
     }
 
     /// The last tick in which a session of this player's began or ended, as far as that is remembered.

@@ -8,7 +8,7 @@ use crate::cues::{CueBook, Programme};
 use crate::log::control::{ControlEntry, ControlState};
 use crate::log::{Disk, Genesis, Legacy, Remains, Residents};
 use crate::protocol::calls::{Action, Call, TokenHash};
-use crate::protocol::ids::{Epoch, SessionKey};
+use crate::protocol::ids::SessionKey;
 use crate::protocol::message::SessionEnd;
 
 const OPENING: Tick = Tick(600);
@@ -153,7 +153,7 @@ fn a_restore_keeps_the_residents_raises_the_version_and_lets_a_lost_session_ask_
     assert!(after.open_cluster_state().version > before.open_cluster_state().version);
     let end =
         |state: &ControlState| state.end_of_unknown(SessionKey { player: PlayerId(3), id: SessionId(77) });
-    assert_eq!([before, after].map(end), [SessionEnd::Unknown, SessionEnd::ShownOut(body, Epoch(0))]);
+    assert_eq!([before, after].map(end), [SessionEnd::Unknown, SessionEnd::Lost(body)]);
     for (&(_, number), sending) in
         rig.witness.sendings.range((body, InputNumber(0))..(BodyId(body.0 + 1), InputNumber(0)))
     {

@@ -134,6 +134,8 @@ pub enum SessionEnd {
     Banned(Option<(BodyId, Epoch)>),
     /// It ended too long ago to tell how, or never asked to join.
     Unknown,
+    /// It was from before a restore, which has kept its player's body.
+    Lost(BodyId),
 }
 
 impl SessionEnd {
@@ -145,6 +147,7 @@ impl SessionEnd {
             | Self::Replaced(body, epoch)
             | Self::Removed(body, epoch) => Some((body, epoch)),
             Self::Banned(had) => had,
+            Self::Lost(body) => Some((body, Epoch(0))),
             Self::TurnedAway(_) | Self::BadTicket | Self::Unknown => None,
         };
         had.filter(|&(body, _)| body != NO_BODY)

@@ -108,7 +108,7 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations:
-          summary: "The object store has lost a file of history, and a restore would stop there"
+          summary: "The object store has lost a file of history, and a replay would stop there"
           runbook: docs/worlds.md#the-store-has-one-live-cluster
 
       - alert: QuaysideOverloaded

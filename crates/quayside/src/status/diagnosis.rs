@@ -67,7 +67,7 @@ impl Diagnosis<'_> {
     fn hole(&self) -> Option<String> {
         let hole = self.running(|_| true).find_map(|(_, status)| status.store_hole.as_ref())?;
         Some(format!(
-            "{hole}, and `restore` would stop there; put it back, or accept that with `quayside claim`"
+            "{hole}, and `replay` would stop there; put it back, or accept that with `quayside claim`"
         ))
     }
 
@@ -280,7 +280,7 @@ mod tests {
                 "gate-1: hears nothing",
             ),
             (&[("gate", |it| it.strained = true)], "is strained"),
-            (&[("archive-1", |it| it.store_hole = Some("a hole".into()))], "`restore` would stop there"),
+            (&[("archive-1", |it| it.store_hole = Some("a hole".into()))], "`replay` would stop there"),
             (&[("director", |it| it.overloaded = true)], "overloaded"),
         ];
         for (changes, cause) in cases {

@@ -82,13 +82,17 @@ pub fn restore(
         config.layout.archives().try_for_each(fill)?;
     }
     if take_over {
-        target.add_claim(&lineage, Tick::OPENING)?;
+        target.add_claim(&lineage, whole_through)?;
     } else {
         copy(&source, &target, whole_through)?;
     }
     generation.files.chunks(1).try_for_each(|file| target.put(file))?;
     config.save()?;
     Files::real().rename(&draft, &home.disks())?;
+    // A claim accepts the holes that have been passed over. A copy gets it last, so that one which is cut short can be made again.
+    if !take_over && archived.passed_over.is_some() {
+        target.add_claim(&lineage, whole_through)?;
+    }
 
     let (opens_after, bodies) = (generation.tick(), generation.genesis.residents.players.len());
     Ok(Restored {

@@ -9,6 +9,9 @@ zone, which take one lookup. Nobody feels for corners inside a solid. So a move 
 
 Version 4 keeps its bits, but finds blocks and zones along a way with one lookup too, and walks only the part that has terrain. So `upgrade` gets through the ticks on which a world was stuck.
 
-**Tests.** `a_step_stays_quick_…` and `a_crowd_that_earlier_rules_left_under_a_block_…`, in `tests/closing.rs` of `quayside-world`. They count lookups, and read no clock.
+A pile costs too, whatever its size: 256 blocks on 1,500 people took 244 ms a step, and 16 take 8. So the API refuses a change that would leave more than 16 near one place (`Venue::clutter`), unless the venue had as many.
+It is refused there and not by the log's state machine, which must go on reading old entries as they were meant.
 
-**Cost.** New rules. Someone may be eased toward a wall of the terrain that is over 32 m off, and turn only in front of it.
+**Tests.** `a_pile_of_blocks_that_would_make_ticks_late_…` in `quayside-server`. `a_step_stays_quick_…` and `a_crowd_that_earlier_rules_left_under_a_block_…`, in `tests/closing.rs` of `quayside-world`. They count lookups, and read no clock.
+
+**Cost.** New rules. Piles that were taken are now refused. The venue that a world opens with is not held to the limit, and a world that opened with a pile may move it. Someone may be eased toward a wall of the terrain that is over 32 m off, and turn only in front of it.

@@ -44,6 +44,11 @@ impl Strips {
         &self.bits[self.strip(at) * self.words_a_strip..][..self.words_a_strip]
     }
 
+    /// The bits of each strip.
+    pub fn all(&self) -> impl Iterator<Item = &[u64]> {
+        self.bits.chunks(self.words_a_strip.max(1))
+    }
+
     #[inline]
     fn strip(&self, at: i32) -> usize {
         (at.min(self.length).max(0) >> self.shift) as usize

@@ -178,7 +178,7 @@ fn json<T: DeserializeOwned>(request: &Request) -> Result<T, Reply> {
     serde_json::from_slice(if request.body.is_empty() { b"{}" } else { &request.body }).map_err(bad)
 }
 
-fn bad(flaw: impl Display) -> Reply {
+pub fn bad(flaw: impl Display) -> Reply {
     Reply::text(400, &format!("change the request: {flaw}"))
 }
 

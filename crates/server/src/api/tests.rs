@@ -23,6 +23,9 @@ fn make(token: &str, method: &str, path: &str, body: &[u8]) -> (u16, Option<Call
             let result = match attempt.call.request {
                 _ if !known.contains(&attempt.call.caller) => Err(CallError::UnknownCaller),
                 calls::Request::Ask(Query::Me) => Ok(calls::Reply::Me(String::new())),
+                calls::Request::Ask(Query::Venue) => {
+                    Ok(calls::Reply::Venue(Venue::from_toml("", &pile(20)).unwrap()))
+                }
                 _ => Err(CallError::NotAllowed),
             };
             if attempt.call.request.to_log().is_some() {
@@ -52,6 +55,21 @@ fn only_the_operator_can_put_anything_large_before_the_log() {
         let bytes = |token| postcard::to_stdvec(&put(token, path, &body).call).unwrap().len();
         assert!(bytes(OPERATOR) > 40_000 && bytes("ada") < 100, "{}", bytes("ada"));
     }
+}
+
+/// A venue with so many blocks on one spot.
+fn pile(count: usize) -> String {
+    format!("blocks = [{}]", "{ rect = [1, 1, 90, 90], height = 1 },".repeat(count))
+}
+
+#[test]
+fn a_pile_of_blocks_that_would_make_ticks_late_never_reaches_the_log_but_a_world_may_keep_its_own() {
+    let is_logged = |count| {
+        let (status, sent) = make(OPERATOR, "PUT", "venue", pile(count).as_bytes());
+        assert_eq!(status == 400, sent.is_none());
+        sent.is_some()
+    };
+    assert_eq!([16, 20, 21, 500].map(is_logged), [true, true, false, false]);
 }
 
 #[test]

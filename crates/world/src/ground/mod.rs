@@ -3,6 +3,7 @@
 //! They are hard: a move that would end inside one is turned aside, or not made. As a body moves less
 //! than its own radius at a time, no force can carry it through a wall, however thin.
 
+mod clutter;
 mod slabs;
 mod solid;
 mod walk;

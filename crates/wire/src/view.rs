@@ -112,3 +112,17 @@ impl Record {
         [both as u64, (both >> 64) as u64]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 91: a client cannot tell, so it draws both full grown.
+    #[test]
+    #[should_panic(expected = "the same view")]
+    fn a_view_tells_a_speck_from_a_grown_body() {
+        let [speck, grown] =
+            [Body::arrive, Body::grown].map(|make| View::of(&make(BodyId(1), Place::default())));
+        assert_ne!(speck, grown, "they have the same view");
+    }
+}

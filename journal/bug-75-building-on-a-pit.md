@@ -16,3 +16,5 @@ what is built, and 7.3 cm for the terrace. A whole pit that shoves at once went 
 
 **What failed.** Easing as a force that fades with squeeze left 12 to 24 cm, and fans inside the zone. Shrinking only those on top of a heap left 10 cm, and only those who bear or are borne 8.2.
 A kick of 1.2 m/s flung the rim of 300 who joined on one spot at 4.8 m/s.
+
+**What is left.** On about one random building site in 100, two bodies of which one is under 4 cm across still change sides. `not_even_specks_go_through_each_other` is expected to fail. Letting the crushed shrink further did not help.

@@ -114,8 +114,12 @@ impl Ground {
         let is_inside = self.around(disc).next().is_some();
         let exit = if is_inside { self.side_exit(disc) } else { None };
         let is_fifth = self.rules >= Rules::Fifth;
+        let is_built_on = || is_fifth && (body.barred & Body::EASED != 0 || self.depth(body) > BUILT_ON);
         let step = if is_inside {
             exit.map(|(out, _)| out.map(|share| share * EASE))
+        } else if is_built_on() && self.is_pinched(body, disc) {
+            // To be eased toward the widest part of a pocket would keep it from the way out.
+            None
         } else {
             let step = self.slide(disc, wanted, (self.depth(disc) - EASE).max(0), most);
             step.filter(|&step| self.is_clear(disc, disc.moved(step).centre))
@@ -129,7 +133,7 @@ impl Ground {
         let wedged = step.unwrap_or([0, 0]) == [0, 0]
             && self.walls(body).any(|wall| wall.depth > SLOP && wall.has_a_top());
         if step.is_none() && !is_inside && !wedged && self.depth(body) > SLOP {
-            return self.squeeze_along(body, wanted, most);
+            return self.squeeze_along(body, wanted, most, is_built_on());
         }
         let step = step.unwrap_or([0, 0]);
         let mut floor = if wedged { body.z + EASE } else { self.floor(body.moved(step)) };
@@ -143,8 +147,13 @@ impl Ground {
         }
         // A way that it has turned from stays barred, or it would turn back as soon as that wall was out of sight.
         let turned_from = exit.map_or(0, |(_, shorter)| shorter);
-        let is_eased = step != [0, 0] && (body.barred & Body::EASED != 0 || self.depth(body) > BUILT_ON);
+        let is_eased = step != [0, 0] && is_built_on();
         Walk { inside: is_inside, barred: turned_from | if is_eased { Body::EASED } else { 0 }, ..walk }
+    }
+
+    /// Whether it is between walls that have no top, with no room close by.
+    fn is_pinched(&self, body: Disc, disc: Disc) -> bool {
+        self.walls(body).all(|wall| !wall.has_a_top()) && self.slide(disc, [0, 0], 0, i32::MAX).is_none()
     }
 
     /// They may have been walled in too, so they climb whatever they walk into, if it has a top.
@@ -159,10 +168,12 @@ impl Ground {
     }
 
     /// Whoever is caught between two walls that have no top can still go along them. The depth that they are allowed
-    /// goes by notches, so that rounding cannot add up and take them through.
-    fn squeeze_along(&self, body: Disc, wanted: [i32; 2], most: i32) -> Walk {
+    /// goes by notches, so that rounding cannot add up and take them through. A speck also gets through a
+    /// neck that is narrower than where it was caught.
+    fn squeeze_along(&self, body: Disc, wanted: [i32; 2], most: i32, as_a_speck: bool) -> Walk {
         const NOTCH: i32 = 4 * SLOP;
-        let allowed = (self.depth(body) - SLOP + NOTCH - 1) / NOTCH * NOTCH;
+        let least = if as_a_speck { body.radius - EASE } else { 0 };
+        let allowed = ((self.depth(body) - SLOP + NOTCH - 1) / NOTCH * NOTCH).max(least);
         // Each wall may turn a slide into the other.
         let step = self.slide(body, wanted, allowed, most).or_else(|| {
             let ([x, y], [east, north]) = (wanted.map(|part| part as f32), self.deepest(body)?.out);
@@ -171,7 +182,8 @@ impl Ground {
             (self.depth(body.moved(step)) - allowed <= SLOP).then_some(step)
         });
         let step = step.filter(|&step| self.is_clear(body, body.moved(step).centre)).unwrap_or([0, 0]);
-        Walk::buried(step, self.floor(body.moved(step)))
+        let barred = if as_a_speck { Body::EASED } else { 0 };
+        Walk { barred, ..Walk::buried(step, self.floor(body.moved(step))) }
     }
 
     /// For a disc whose centre is inside solids: the direction of the shortest straight way out of them all that
@@ -264,9 +276,9 @@ impl Ground {
 /// Whether a solid stands in a straight way, and is not one that the disc's centre is in.
 #[inline]
 fn is_wall(solid: &Solid, disc: Disc, [from, to]: [Place; 2]) -> bool {
-    solid.meets(from, to)
-        && !solid.admits(disc.role)
-        && solid.highest_along(from, to) > disc.z.saturating_add(STEP)
+    !solid.admits(disc.role)
         && !solid.contains(disc.centre)
+        && solid.meets(from, to)
+        && solid.highest_along(from, to) > disc.z.saturating_add(STEP)
         && !disc.is_leaving(solid)
 }

@@ -1,0 +1,15 @@
+# Bug 92: a body could be left stuck in a pocket
+
+**How it showed.** Five random building sites of 2,000 left someone between zones and walls, unable to move.
+
+**Cause.** There were two. A way out was checked as a line, so it could end where there was no room. And whoever was caught between walls with no top could go along them, but never through a neck that was narrower than where they stood.
+
+**Fix,** in version 5 of the rules. A way out must end with room. Whoever is caught becomes a speck, and can slip through any gap of 5 cm; their centre still enters nothing. The ground takes a small body for its full size,
+so it falls into no crack that it would then grow into.
+
+**Tests.** `whoever_is_caught_in_a_pocket_gets_out_by_its_neck`, and the five sites, in `tests/building_sites.rs` of `quayside-world`. New rules play the sites otherwise, so only the first is proof. A speck is inside
+nothing, so the sites' check now counts a body as free only once it is grown again, or has come a metre.
+
+**Cost.** New rules. Someone who is caught can leave by a gap that nobody else fits through.
+
+**What no fix can do.** Zones and walls that leave no gap are a fence. The only ways out are through a wall or a closed zone, which the guard on bodies and `admits` forbid, or a steward's move.

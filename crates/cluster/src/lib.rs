@@ -11,6 +11,7 @@ pub mod control_client;
 pub mod cues;
 pub mod director;
 pub mod gate;
+mod hails;
 pub mod log;
 mod lookahead;
 pub mod part;

@@ -189,7 +189,7 @@ const _: () = {
     );
 };
 
-// A leader that gates cannot hear (`gate::hails`).
+// A leader that gates cannot hear (`crate::hails`).
 
 /// A gate hails a replica that has said nothing for this long after a call, then so often, and until so long after its last call.
 pub const HAIL_AFTER: Duration = Duration::from_millis(100);

@@ -30,6 +30,7 @@ use self::relief::Gates;
 use self::succession::Succession;
 use self::tally::{Alarm, Tally};
 use crate::control_client::ControlClient;
+use crate::hails::Hails;
 use crate::placement::{PlanInput, Planner, Sizing};
 use crate::protocol::address::{DirectorId, Group, NodeId};
 use crate::protocol::control::{ClusterState, Plan, Proposal};
@@ -53,6 +54,7 @@ pub struct Director {
     me: DirectorId,
     layout: Layout,
     control: ControlClient,
+    hails: Hails,
     /// From the first cluster state on.
     tally: Option<Tally>,
     alarmed: bool,
@@ -82,6 +84,7 @@ impl Director {
         Director {
             me,
             layout,
+            hails: Hails::default(),
             control: ControlClient::new(layout, me.index()),
             tally: None,
             alarmed: false,
@@ -240,8 +243,11 @@ impl Director {
         others.filter(|_| since.is_some()).for_each(|other| out.send(other, heartbeat));
         if self.leads {
             // The control group seals only so far beyond the last final tick. It also learns from this if its
-            // leader alone cannot hear this director's plans.
-            self.layout.replicas_of(Group::Control).for_each(|replica| out.send(replica, heartbeat));
+            // leader alone cannot hear this director's plans, or cannot be heard when it answers a call.
+            for replica in self.layout.replicas_of(Group::Control) {
+                out.send(replica, heartbeat);
+                self.hails.call(now, replica);
+            }
         }
         self.gates.forget_unheard_since(now - ANNOUNCEMENTS_SENT_FOR);
 
@@ -273,6 +279,7 @@ impl Part for Director {
 
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<PlanInput>) {
         let last_final = self.last_final();
+        self.hails.hear(from);
         match (from, message) {
             (Address::Log(Group::Control, _), Message::ControlUpdate(control_update)) => {
                 self.control.hear(control_update)
@@ -329,6 +336,7 @@ impl Part for Director {
             self.lead_or_stand_by(now, &cluster_state, out);
         }
         self.control.wake(now, out);
+        self.hails.wake(now, out);
         self.next_wake = self.stalls.expect(now, self.control.next_wake().min(now + ROUND));
     }
 

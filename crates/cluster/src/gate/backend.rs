@@ -9,11 +9,11 @@ use quayside_world::Tick;
 
 use super::Out;
 use super::batcher::Batcher;
-use super::hails::Hails;
 use super::peers::{Own, PeerTable, Peers};
 use super::sessions::SanctionFeed;
 use super::view::{CrowdView, Snapshot};
 use crate::control_client::ControlClient;
+use crate::hails::Hails;
 use crate::protocol::address::{GateId, MachineId};
 use crate::protocol::calls::Sanctions;
 use crate::protocol::control::ClusterState;

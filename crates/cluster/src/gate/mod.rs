@@ -17,7 +17,6 @@ mod context;
 mod cues;
 mod egress;
 mod frontend;
-mod hails;
 mod ingress;
 mod inline;
 mod lookups;

@@ -1,4 +1,7 @@
-//! Shows in which gates can reach only some of the log's replicas, or only one way.
+//! Shows in which gates or directors can reach only some of the log's replicas, or only one way.
+
+use quayside_cluster::Address;
+use quayside_cluster::protocol::address::DirectorId;
 
 use super::gates::{assert_none_late, control, groups_of_three, ms, shard, shows, story, sum};
 use crate::{Harm, Script};
@@ -38,4 +41,13 @@ fn newcomers_are_let_in_within_2_s_when_no_gate_hears_the_control_leader() {
     let shows = shows(0..4, |seed| groups_of_three(story(seed, &blows)));
     let never = shows.iter().flat_map(|show| &show.received.late).filter(|it| it.2.is_none()).count();
     assert!(never == 0, "{never} final ticks of players who had a body were never sent");
+}
+
+/// The cut begins before the first ban, and lasts until the show ends.
+#[test]
+fn calls_are_answered_when_no_director_hears_the_control_leader() {
+    let blows = [0, 1, 2].map(|id| (Harm::DeafTo(control(0)), Address::Director(DirectorId(id)), 500, 9000));
+    for show in shows(0..2, |seed| Script { steward: true, ..groups_of_three(story(seed, &blows)) }) {
+        assert!(show.bans > 10, "only {} bans were made", show.bans);
+    }
 }

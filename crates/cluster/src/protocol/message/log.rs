@@ -59,10 +59,10 @@ pub struct NotLeader {
     pub leader: Option<ReplicaId>,
 }
 
-/// A gate to a replica that it has called, and has not heard since. See `gate::hails`.
+/// A gate or a director to a replica that it has called, and has not heard since. See `crate::hails`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hail {
-    /// By the gate's clock. It tells one silence from another.
+    /// By the sender's clock. It tells one silence from another.
     pub silent_since: Time,
 }
 

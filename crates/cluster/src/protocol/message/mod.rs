@@ -169,6 +169,6 @@ messages! {
     WallOffset: Any => Any;
 
     // About links that work only one way.
-    Hail: Gate => Control | Shard;
-    HailReply: Control | Shard => Gate;
+    Hail: Gate | Director => Control | Shard;
+    HailReply: Control | Shard => Gate | Director;
 }

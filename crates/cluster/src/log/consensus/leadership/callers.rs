@@ -2,7 +2,7 @@
 //!
 //! A *caller* is a gate or a director that has sent this replica something meant for the leader. One that gets no
 //! answer tries every replica. Followers pass their callers on to the leader, which so learns of those that it cannot
-//! hear. A gate that cannot hear a replica keeps hailing it (`gate::hails`), and counts as one that the replica misses.
+//! hear. One that cannot hear a replica keeps hailing it (`crate::hails`), and counts as one that the replica misses.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,7 +27,7 @@ pub struct Callers {
     cut_off_until: Time,
 }
 
-/// A gate's hails over one silence. Each was answered.
+/// A caller's hails over one silence. Each was answered.
 #[derive(Debug)]
 struct Hails {
     silent_since: Time,

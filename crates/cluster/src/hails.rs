@@ -1,4 +1,4 @@
-//! Lets a replica of the log find out that this gate cannot hear it.
+//! Lets a replica of the log find out that a gate or a director cannot hear it.
 //!
 //! Silence alone shows nothing: a leader may be slow, or have nothing to say. So a replica that has been called and has
 //! said nothing since is *hailed*, and it answers a hail at once. One that is hailed again and again over the same
@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 
 use quayside_wire::Time;
 
-use super::Out;
-use crate::Address;
 use crate::protocol::message::Hail;
 use crate::timeouts::{HAIL_AFTER, HAIL_EVERY, HAILED_FOR};
+use crate::{Address, Outbox};
 
 #[derive(Debug, Default)]
 pub struct Hails(BTreeMap<Address, Silence>);
@@ -34,7 +33,7 @@ impl Hails {
         self.0.remove(&from);
     }
 
-    pub fn wake(&mut self, now: Time, out: &mut Out) {
+    pub fn wake<Job>(&mut self, now: Time, out: &mut Outbox<Job>) {
         self.0.retain(|_, silence| now < silence.last_call + HAILED_FOR);
         for (&replica, silence) in self.0.iter_mut().filter(|(_, silence)| now >= silence.next_hail) {
             silence.next_hail = now + HAIL_EVERY;

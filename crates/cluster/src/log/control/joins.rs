@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{Area, Profile, SessionId, TicketChecker, Time};
+use quayside_wire::{Area, PlayerId, Profile, SessionId, TicketChecker, Time};
 use quayside_world::Place;
 
 use crate::Address;
@@ -19,6 +19,8 @@ const MOST_OF_ONE_PLAYER: usize = 4;
 const MOST_UNCHECKED_OF_A_GATE: usize = 2048;
 /// A gate may think that a ticket has begun a moment before the leader does.
 const CLOCKS_DIFFER_BY: Duration = Duration::from_millis(500);
+/// In one tick. Any number may be waiting for room, and each takes most of a microsecond to put off again.
+const MOST_OFFERED: usize = 4096;
 const EXPIRE_EVERY: Duration = Duration::from_secs(1);
 /// A signature takes about 50 microseconds to check, on the thread that seals. So a seal waits 0.4 ms at most,
 /// and up to 10,000 are checked in a second.
@@ -36,6 +38,8 @@ pub struct Joiner {
     /// Those that have asked.
     pub gates: BTreeSet<Address>,
     pub crowded: bool,
+    /// Counts up, in the order in which they came.
+    number: u64,
     asked: Time,
     ticket: Arc<str>,
 }
@@ -54,6 +58,7 @@ pub struct JoinQueue {
     /// Each in the order in which they first came.
     unchecked: VecDeque<(SessionKey, Address)>,
     checked: VecDeque<SessionKey>,
+    came: u64,
     next_check: Time,
     next_expiry: Time,
 }
@@ -109,6 +114,7 @@ impl JoinQueue {
                 Ok(ticket) if ticket.player == session.player => {
                     let joiner = self.joiners.entry(session).or_insert_with(|| {
                         self.checked.push_back(session);
+                        self.came += 1;
                         Joiner {
                             session,
                             area: ticket.area,
@@ -116,6 +122,7 @@ impl JoinQueue {
                             beside: ticket.beside.and(*beside),
                             gates: BTreeSet::new(),
                             crowded: false,
+                            number: self.came,
                             asked: Time(0),
                             ticket: token.clone(),
                         }
@@ -138,10 +145,20 @@ impl JoinQueue {
         if self.unchecked.is_empty() { Time::NEVER } else { self.next_check }
     }
 
-    /// Offers each whose ticket is good, in turn. Those for whom `decide` returns true leave the queue.
+    /// Offers those whose tickets are good, in turn. Those for whom `decide` returns true leave the queue.
     pub fn decide(&mut self, mut decide: impl FnMut(&Joiner) -> bool) {
-        self.checked
-            .retain(|session| !decide(&self.joiners[session]) || self.joiners.remove(session).is_none());
+        for _ in 0..self.checked.len().min(MOST_OFFERED) {
+            let session = self.checked.pop_front().expect("they were counted");
+            let joiner = &self.joiners[&session];
+            // Or a session that its player has given up could take the body from the next.
+            let is_first =
+                sessions_of(session.player, &self.joiners).all(|other| other.number >= joiner.number);
+            if is_first && decide(joiner) {
+                self.joiners.remove(&session);
+            } else {
+                self.checked.push_back(session);
+            }
+        }
     }
 
     /// Next time this one is offered first, and those who are now before it last.
@@ -165,18 +182,63 @@ impl JoinQueue {
 
 /// In a table that may hold `most`.
 fn has_room_for<T>(session: SessionKey, table: &BTreeMap<SessionKey, T>, most: usize) -> bool {
-    let [first, last] = [0, u64::MAX].map(|id| SessionKey { id: SessionId(id), ..session });
     table.contains_key(&session)
-        || (table.len() < most && table.range(first..=last).count() < MOST_OF_ONE_PLAYER)
+        || (table.len() < most && sessions_of(session.player, table).count() < MOST_OF_ONE_PLAYER)
+}
+
+fn sessions_of<T>(player: PlayerId, table: &BTreeMap<SessionKey, T>) -> impl Iterator<Item = &T> {
+    let [first, last] = [0, u64::MAX].map(|id| SessionKey { player, id: SessionId(id) });
+    table.range(first..=last).map(|(_, it)| it)
 }
 
 #[cfg(test)]
 mod tests {
-    use quayside_wire::{PlayerId, Ticket};
+    use quayside_wire::Ticket;
 
     use super::*;
     use crate::log::tests::issuer;
     use crate::protocol::address::GateId;
+
+    fn queue_of(sessions: impl Iterator<Item = (u64, u64)>) -> JoinQueue {
+        let (mut queue, tickets, mut now) = (JoinQueue::default(), issuer().checker(), Time(1 << 50));
+        for (player, id) in sessions {
+            let session = SessionKey { player: PlayerId(player), id: SessionId(id) };
+            let ticket = issuer().issue(&Ticket::new(session.player, Area::Anywhere, Time::NEVER)).into();
+            queue.push(
+                now,
+                Address::Gate(GateId(0)),
+                JoinRequest { session, ticket, asked: now, beside: None },
+                false,
+            );
+            queue.check(now, &tickets);
+            now = now + CHECK_EVERY;
+        }
+        queue
+    }
+
+    fn offered(queue: &mut JoinQueue, takes: bool) -> Vec<SessionKey> {
+        let mut offered = Vec::new();
+        queue.decide(|joiner| {
+            offered.push(joiner.session);
+            takes
+        });
+        offered
+    }
+
+    #[test]
+    fn a_long_queue_is_offered_a_part_in_each_tick_and_nobody_is_passed_over() {
+        let mut queue = queue_of((0..5000).map(|player| (player, 0)));
+        let ticks = [(); 2].map(|()| offered(&mut queue, false));
+        assert_eq!((ticks[0].len(), BTreeSet::from_iter(ticks.concat()).len()), (MOST_OFFERED, 5000));
+    }
+
+    #[test]
+    fn a_players_sessions_are_decided_in_the_order_in_which_they_came() {
+        let mut queue = queue_of([(1, 9), (1, 2)].into_iter());
+        queue.go_on_from(SessionKey { player: PlayerId(1), id: SessionId(2) });
+        let order = [(); 2].map(|()| offered(&mut queue, true)).concat();
+        assert_eq!(Vec::from_iter(order.iter().map(|session| session.id.0)), [9, 2]);
+    }
 
     /// The thief has no ticket. They name other sessions of their victims, and also the very ones that ask to join.
     #[test]

@@ -30,6 +30,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(1);
 const MOST_JOINING: usize = 16_384;
 const SESSION_REQUEST_EVERY: Duration = Duration::from_millis(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// A client repeats its hello several times a second. One that has stopped must not be given seats long afterwards (P11).
+const RESUME_WANTED_FOR: Duration = Duration::from_secs(2);
 /// How long a join waits to learn where the friend that its ticket names is.
 const LOOK_FOR_A_FRIEND: Duration = Duration::from_millis(300);
 
@@ -258,6 +260,7 @@ impl PendingSessions {
             }
             let Some(greeted) = connections.waiting_since(*caller) else { continue };
             match purpose {
+                Purpose::Resume { .. } | Purpose::Partner { .. } if now > greeted + RESUME_WANTED_FOR => {}
                 Purpose::Resume { .. } | Purpose::Partner { .. } => session_request.resumes.push(*session),
                 Purpose::Join => session_request.joins.push(JoinRequest {
                     session: *session,

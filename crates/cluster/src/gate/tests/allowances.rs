@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use quayside_wire::{CueDraft, CueUp, Down, Missed, Seat, TICK, Up, WhoDown, WhoUp};
-use quayside_world::BodyId;
+use quayside_wire::{
+    CueDraft, CueUp, Down, Missed, Purpose, Seat, SessionId, TICK, Up, VERSION, WhoDown, WhoUp,
+};
+use quayside_world::{BodyId, InputNumber};
 
 use super::crowd::Crowd;
-use super::rig::{Rig, SCHEDULE, ms};
+use super::rig::{Rig, SCHEDULE, ms, ticket};
 use super::small_venue;
 use crate::Message;
+use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::control::Proposal;
 
 /// Each round takes half a tick. One more player asks for a single tick, a second after the others have begun.
@@ -88,4 +91,22 @@ fn saying_hello_again_earns_a_performer_no_more_cues() {
     let (control, renewed) = (passed_on(false), passed_on(true));
     assert!(control <= 17, "without the hellos: {control}");
     assert!(renewed <= 17, "{renewed} went to the log in 2 s, and {control} without the hellos");
+}
+
+/// Or a ticket that has had too many seats would go on being given more, each time that its ration allowed.
+#[test]
+fn a_resume_that_is_not_repeated_is_not_asked_for_again_and_again() {
+    let mut rig = small_venue();
+    let (ticket, purpose) = (&ticket(1), Purpose::Resume { last_input: InputNumber(0) });
+    let hello = || Up::Hello { version: VERSION, attempt: 1, session: SessionId(0), purpose, ticket };
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
+    rig.lose = Box::new(|_, message| matches!(message, Message::SessionReply(_)));
+    rig.say(1, Seat(0), hello());
+    rig.run(ms(3000));
+    rig.lose = Box::new(|_, _| false);
+    rig.run(ms(1000));
+    assert_eq!(rig.gate.players(), 0);
+    rig.say(1, Seat(0), hello());
+    rig.run(ms(300));
+    assert_eq!(rig.gate.players(), 1);
 }

@@ -7,7 +7,8 @@ unanswered, or late after a takeover. And a key that was let go and pressed agai
 session took the body to be at rest. And a stop wiped out the silence that would have shown a lapse.
 
 **Fix.** `Inputs` keeps the player's latest intent apart from the last input, and `act_again` makes it as soon as it can. `Holding` begins
-as unknown. Silence counts for as long as an active intent is believed to hold, or an active input may yet be accepted.
+as unknown. Silence counts for as long as an active intent is believed to hold, or an active input may yet be accepted. A pong from a gate
+that has not seated the player no longer ends a silence, which is the clients' half of bug 12.
 
 **Tests.** `session::tests::intents` in `crates/client`, and `web/client/test/intents.test.ts`.
 

@@ -3,7 +3,7 @@
 use quayside_wire::{Answer, Reason};
 use quayside_world::{InputNumber, Intent, Tick};
 
-use super::stage::{Link, Stage, ms};
+use super::stage::{Ailment, Link, Stage, ms};
 use super::{seconds, usual};
 use crate::Session;
 
@@ -82,4 +82,18 @@ fn a_refused_stop_is_made_again_after_a_takeover() {
     act(&mut stage, Intent::default());
     stage.play(seconds(10), 0);
     assert!(holds(&stage).is_some());
+}
+
+#[test]
+fn a_key_that_is_held_walks_on_after_gates_have_returned_pings_and_seated_nobody() {
+    let mut stage = walking();
+    let was_seated = stage.terms.schedule.tick_at(stage.venue_time());
+    stage.drop_line();
+    for _ in 0..3_000 {
+        stage.play(ms(1), 0);
+        stage.afflict_all(Some(Ailment::CutOff));
+    }
+    stage.afflict_all(None);
+    stage.play(seconds(10), 0);
+    assert!(holds(&stage).is_some_and(|(intent, tick)| intent == WALK && tick > was_seated));
 }

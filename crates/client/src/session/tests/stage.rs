@@ -219,6 +219,11 @@ impl Stage {
         self.roles[0].into_iter().for_each(|call| self.calls[call].ailment = Some(ailment));
     }
 
+    /// Of every gate that has been dialled.
+    pub fn afflict_all(&mut self, ailment: Option<Ailment>) {
+        self.calls.iter_mut().for_each(|call| call.ailment = ailment);
+    }
+
     pub fn kill_standby(&mut self) {
         self.roles[1].into_iter().for_each(|call| self.calls[call].ailment = Some(Ailment::Dead));
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quayside_wire::{Pong, Time};
+use quayside_wire::{Answer, Pong, Refusal, Time};
 
 use super::distance::{Distance, NEAR, Noise};
 use super::offset::{Offset, Trips};
@@ -24,7 +24,7 @@ pub struct Sample {
     /// How long after it was due the session's owner asked for it.
     tardiness: i64,
     /// By how much a queue made the way up longer than the way down, or 0.
-    skew: i64,
+    pub skew: i64,
 }
 
 impl Sample {
@@ -68,6 +68,12 @@ pub struct Clock {
     offset: Option<Offset>,
     /// How many samples in a row have met a queue on the way up.
     queued_up: usize,
+    /// The quickest round trip ever, and of how many.
+    floor: Option<(i64, usize)>,
+    /// Since when inputs that were answered promptly have all been refused as late.
+    late_since: Option<Duration>,
+    /// That has gone on for too long, so what is known must be wrong.
+    starts_afresh: bool,
     estimate: Option<Estimate>,
 }
 
@@ -82,6 +88,12 @@ impl Clock {
     const NEW_PATH_AFTER: usize = 3;
     /// How far two good clocks drift apart while the samples are kept.
     const DRIFT_US: i64 = 3_000;
+    /// More than jitter could take off the quickest of enough round trips.
+    const PLAIN_STEP_US: i64 = 60_000;
+    /// Longer than it takes to follow a path that has turned slow.
+    const AFRESH_AFTER: Duration = Duration::from_secs(5);
+    /// Beyond the round trip. An input whose answer took longer may have been held up, and says nothing of the clock.
+    const PROMPT_WITHIN: Duration = Duration::from_millis(500);
     /// A newcomer who may be far waits up to this long to be sure, or their first inputs would be late.
     const SURE_WITHIN: Duration = Duration::from_millis(1_500);
     const MOST_FOR_A_BUSY_GATE_US: i64 = 66_000;
@@ -129,6 +141,20 @@ impl Clock {
         }
     }
 
+    /// Only the log knows whether stamps are good, so it has the last word. But a player whose pings have proved them
+    /// near stays so: it may be their own computer that is late.
+    pub fn on_verdict(&mut self, now: Duration, acted: Duration, answer: Answer) {
+        let is_prompt = self.estimate.is_some_and(|path| now < acted + path.round_trip + Self::PROMPT_WITHIN);
+        match answer {
+            Answer::Accepted(_) => self.late_since = None,
+            Answer::Refused(Refusal::Late) if is_prompt => {
+                self.starts_afresh |= now >= *self.late_since.get_or_insert(now) + Self::AFRESH_AFTER
+                    && self.distance.as_ref().is_some_and(Distance::is_unproven);
+            }
+            _ => {}
+        }
+    }
+
     pub fn is_settled(&self) -> bool {
         let in_doubt = self.distance.as_ref().is_some_and(Distance::is_in_doubt);
         self.on_this_path >= Self::ENOUGH
@@ -159,8 +185,14 @@ impl Clock {
         let tardiness = tardy.map_or(0, |it| micros(it.1.as_micros() as u64));
         let sample = Sample { up, down, wait, tardiness, skew: 0 };
 
-        // No trip can take a negative time. If these samples imply one, one of the clocks has jumped in between.
-        self.samples.retain(|old| (old.up + sample.down).min(sample.up + old.down) >= -Self::DRIFT_US);
+        if self.starts_afresh {
+            *self =
+                Clock { estimate: self.estimate, tardy: std::mem::take(&mut self.tardy), ..Clock::default() };
+        }
+        // One sample's way up and another's way down make a round trip too. If that is quicker than any can be, one of
+        // the clocks has stepped in between, and together they would make a far player seem near.
+        let least = self.least_possible(sample);
+        self.samples.retain(|old| (old.up + sample.down).min(sample.up + old.down) >= least);
         if self.samples.len() == Self::KEPT {
             self.samples.pop_front();
         }
@@ -183,6 +215,17 @@ impl Clock {
         if self.estimate.is_some() || now >= *self.first_heard.get_or_insert(now) + first_after {
             self.estimate = Some(self.reckon(offset, is_far));
         }
+    }
+
+    /// The least that a round trip can take, now that this sample has come.
+    fn least_possible(&mut self, sample: Sample) -> i64 {
+        let (floor, count) = self.floor.unwrap_or((i64::MAX, 0));
+        let (floor, count) = *self.floor.insert((floor.min(sample.round_trip()), count.saturating_add(1)));
+        let mut trips = Vec::from_iter(self.samples.iter().chain([&sample]).map(|it| it.round_trip()));
+        trips.sort_unstable();
+        let noise = trips[trips.len() / 2] - floor;
+        let plain = (count > Self::ENOUGH).then_some(floor - noise - Self::PLAIN_STEP_US);
+        plain.unwrap_or(i64::MIN).max(-Self::DRIFT_US)
     }
 
     /// Newest first.

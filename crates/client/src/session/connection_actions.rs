@@ -177,7 +177,10 @@ impl Session {
                     for (number, answer) in answers {
                         let inputs = self.inputs.as_mut().filter(|inputs| inputs.body == body);
                         let input = inputs.and_then(|inputs| inputs.answer(now, number, answer));
-                        input.into_iter().for_each(|(input, _)| tell(Event::Answered { input, answer }));
+                        if let Some((input, acted)) = input {
+                            self.clock.on_verdict(now, acted, answer);
+                            tell(Event::Answered { input, answer });
+                        }
                     }
                 }
                 _ => {}

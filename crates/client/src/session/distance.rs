@@ -85,6 +85,8 @@ pub struct Distance {
     way: i64,
     since: Duration,
     count: i64,
+    /// The quickest round trip of one ping on this path.
+    quickest_ping: i64,
     /// The present stretch, and the one before it.
     stretches: [Stretch; 2],
     /// The latest samples, for as long as each was plainly slower both ways.
@@ -99,11 +101,26 @@ impl Distance {
     pub fn new(now: Duration) -> Distance {
         let stretches = [Stretch::new(now); 2];
         let (count, rise, jitter, last_heard, is_far) = Default::default();
-        Distance { way: i64::MAX, since: now, count, stretches, rise, jitter, last_heard, is_far }
+        Distance {
+            way: i64::MAX,
+            since: now,
+            quickest_ping: i64::MAX,
+            count,
+            stretches,
+            rise,
+            jitter,
+            last_heard,
+            is_far,
+        }
     }
 
     pub fn is_far(&self) -> bool {
         self.is_far
+    }
+
+    /// Whether no one ping has been nearly as quick as the path is taken to be. A step of a clock may be why.
+    pub fn is_unproven(&self) -> bool {
+        self.way < (self.quickest_ping - PLAIN_RISE_US) / 2
     }
 
     pub fn is_rising(&self) -> bool {
@@ -149,12 +166,16 @@ impl Distance {
                 self.end_stretch(now, noise);
             }
         }
+        self.quickest_ping = self.quickest_ping.min(sample.round_trip() - sample.skew);
         // Hysteresis: it takes more evidence to become far than to stay so.
         let doubt = if self.is_far { noise.luck(3, self.count) } else { noise.doubt(self.count) };
         self.is_far = self.way - doubt >= NEAR_US && now >= self.since + FAR_AFTER;
     }
 
     fn begin_path(&mut self, first: Stretch, noise: Noise) {
+        if first.way(noise) > self.way {
+            self.quickest_ping = i64::MAX;
+        }
         (self.way, self.since, self.count) = (first.way(noise), first.began, first.count);
         (self.stretches, self.rise) = ([first; 2], None);
     }

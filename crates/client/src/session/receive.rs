@@ -208,6 +208,7 @@ impl Session {
             return;
         };
         self.clock.on_answer(now, acted);
+        self.clock.on_verdict(now, acted, answer);
         if matches!(self.line, Line::Seated) {
             self.watch.on_answer(now);
         }

@@ -1,3 +1,4 @@
+import type { Answer } from "../wire/down.js";
 import { Distance, LEAST_JITTER, NEAR } from "./distance.js";
 import { Offset } from "./offset.js";
 import { divide, MS } from "./units.js";
@@ -25,6 +26,12 @@ const ENOUGH = 8;
 const NEW_PATH_AFTER = 3;
 /** How far two good clocks drift apart while the samples are kept. */
 const DRIFT = 3 * MS;
+/** More than jitter could take off the quickest of enough round trips. */
+const PLAIN_STEP = 60 * MS;
+/** Longer than it takes to follow a path that has turned slow. */
+const AFRESH_AFTER = 5000 * MS;
+/** Beyond the round trip. An input whose answer took longer may have been held up, and says nothing of the clock. */
+const PROMPT_WITHIN = 500 * MS;
 const MOST_FOR_A_BUSY_GATE = 66 * MS;
 /** For how long one quick frame or answer outweighs the pings. */
 const QUICK_COUNTS_FOR = 300 * MS;
@@ -48,11 +55,17 @@ export class Clock {
   #recent: Sample[] = [];
   #tardy: { asked: number; tardiness: number }[] = [];
   #distance: Distance | undefined;
-  readonly #offset = new Offset();
+  #offset = new Offset();
   #firstHeard: number | undefined;
   #nearUntil = 0;
   /** How many samples in a row have met a queue on the way up. */
   #queuedUp = 0;
+  /** The quickest round trip ever, and of how many. */
+  #floor = { trip: Infinity, count: 0 };
+  /** Since when inputs that were answered promptly have all been refused as late. */
+  #lateSince: number | undefined;
+  /** That has gone on for too long, so what is known must be wrong. */
+  #startsAfresh = false;
 
   get isSettled(): boolean {
     return this.#recent.length >= ENOUGH && !this.#distance!.isInDoubt && !this.#offset.isInDoubt;
@@ -90,6 +103,17 @@ export class Clock {
     if (now < acted + (this.#hasQueueUp ? NEAR : 2 * NEAR)) this.#nearUntil = now + QUICK_COUNTS_FOR;
   }
 
+  /**
+   * Only the log knows whether stamps are good, so it has the last word. But a player whose pings have proved them near
+   * stays so: it may be their own computer that is late.
+   */
+  onVerdict(now: number, acted: number, { answer }: Answer): void {
+    if (answer === "Accepted") this.#lateSince = undefined;
+    if (answer !== "Late" || !this.path || now >= acted + this.path.roundTrip + PROMPT_WITHIN) return;
+    if (now >= (this.#lateSince ??= now) + AFRESH_AFTER && this.#distance!.isUnproven)
+      this.#startsAfresh = true;
+  }
+
   /** Gives the echo for a ping that is sent `now`. */
   ping(now: number, tardiness: number): bigint {
     if (tardiness > 0) this.#tardy = [{ asked: now, tardiness }, ...this.#tardy].slice(0, KEPT);
@@ -101,8 +125,11 @@ export class Clock {
     const tardiness = this.#tardy.find((it) => it.asked === asked)?.tardiness ?? 0;
     const [up, down, wait] = [received - asked, now - sent, Math.max(0, sent - received)];
     const sample = { up, down, wait, tardiness, skew: 0 };
-    // No trip takes less than no time. If these would, one of the clocks has jumped in between.
-    const agrees = (old: Sample) => Math.min(old.up + down, up + old.down) >= -DRIFT;
+    if (this.#startsAfresh) this.#forget();
+    // One sample's way up and another's way down make a round trip too. If that is quicker than any can be, one of
+    // the clocks has stepped in between, and together they would make a far player seem near.
+    const leastPossible = this.#leastPossible(sample);
+    const agrees = (old: Sample) => Math.min(old.up + down, up + old.down) >= leastPossible;
     this.#samples = [...this.#samples.filter(agrees), sample].slice(-KEPT);
     this.#recent = this.#samples.slice(-this.#recent.length - 1);
     if (this.#pathHasChanged()) this.#recent = this.#recent.slice(-NEW_PATH_AFTER);
@@ -119,6 +146,21 @@ export class Clock {
     this.#distance.learn(now, { ...sample, down: evenedDown(sample) }, jitter, busy);
     const firstAfter = this.#distance.isInDoubt ? SURE_WITHIN : FIRST_AFTER;
     if (this.path || now >= (this.#firstHeard ??= now) + firstAfter) this.path = this.#reckon();
+  }
+
+  #forget(): void {
+    [this.#samples, this.#recent, this.#distance, this.#offset] = [[], [], undefined, new Offset()];
+    [this.#nearUntil, this.#queuedUp, this.#floor] = [0, 0, { trip: Infinity, count: 0 }];
+    [this.#lateSince, this.#startsAfresh] = [undefined, false];
+  }
+
+  /** The least that a round trip can take, now that this sample has come. */
+  #leastPossible(sample: Sample): number {
+    const [trip, count] = [Math.min(this.#floor.trip, roundTrip(sample)), this.#floor.count + 1];
+    this.#floor = { trip, count };
+    const trips = [...this.#samples, sample].map(roundTrip).sort((a, b) => a - b);
+    const noise = trips[trips.length >> 1]! - trip;
+    return Math.max(-DRIFT, count > ENOUGH ? trip - noise - PLAIN_STEP : -Infinity);
   }
 
   #pathHasChanged(): boolean {

@@ -39,6 +39,8 @@ export class Distance {
   /** The least that a trip has taken on this path, since when, and of how many. */
   #way = Infinity;
   #count = 0;
+  /** The quickest round trip of one ping on this path. */
+  #quickestPing = Infinity;
   /** The present stretch, and the one before it. */
   #stretches: [Stretch, Stretch];
   /** The latest samples, for as long as each was plainly slower both ways. */
@@ -49,6 +51,11 @@ export class Distance {
 
   constructor(private since: number) {
     this.#stretches = [stretchFrom(since), stretchFrom(since)];
+  }
+
+  /** Whether no one ping has been nearly as quick as the path is taken to be. A step of a clock may be why. */
+  get isUnproven(): boolean {
+    return this.#way < divide(this.#quickestPing - PLAIN_RISE, 2);
   }
 
   get isRising(): boolean {
@@ -94,12 +101,14 @@ export class Distance {
         this.#stretches = [stretchFrom(now), present];
       }
     }
+    this.#quickestPing = Math.min(this.#quickestPing, sample.up + sample.down - sample.skew);
     // It takes more to become far than to stay so.
     const least = this.#way - (this.isFar ? this.#luck(3, this.#count) : doubt(this.#count));
     this.isFar = least >= NEAR && now >= this.since + FAR_AFTER;
   }
 
   #beginPath(first: Stretch): void {
+    if (this.#wayOf(first) > this.#way) this.#quickestPing = Infinity;
     [this.#way, this.since, this.#count] = [this.#wayOf(first), first.began, first.count];
     [this.#stretches, this.#rise] = [[first, first], undefined];
   }

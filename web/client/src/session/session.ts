@@ -266,8 +266,11 @@ export class Session {
       }
       if (message.kind === "Cues" && inputs) return this.#cues.hear(now, message);
       if (message.kind !== "Answers" || !inputs || message.body !== inputs.body) return [];
-      const news = message.answers.filter((it) => inputs.answer(now, it) !== undefined);
-      return news.map((it) => ({ kind: "answer", ...it }));
+      return message.answers.flatMap((answer): Event[] => {
+        const acted = inputs.answer(now, answer);
+        if (acted !== undefined) this.#clock.onVerdict(now, acted, answer);
+        return acted === undefined ? [] : [{ kind: "answer", ...answer }];
+      });
     });
   }
 
@@ -460,6 +463,7 @@ export class Session {
     const acted = this.#inputs!.answer(now, answer);
     if (acted === undefined) return [];
     this.#clock.onAnswer(now, acted);
+    this.#clock.onVerdict(now, acted, answer);
     if (this.isSeated) this.#watch.onAnswer(now);
     // The leave is not sent before the last answer, so the gate's time to reply runs from then.
     if (this.#wish.to === "leave") this.#wish.since = now;

@@ -119,6 +119,40 @@ fn a_step_of_the_clock_is_followed_on_a_path_that_has_grown_longer_for_good() {
     assert!(worst_clock_error(&mut stage, 10, |_, _| {}) <= 10);
 }
 
+/// Such a step is shorter than the round trip, so no trip seems to take less than no time.
+#[test]
+fn a_far_player_still_stamps_ahead_after_the_venues_clock_has_stepped_back_and_forth() {
+    for (seed, step_ms) in (0..12).zip([150, 300, 500].into_iter().cycle()) {
+        let mut stage = Stage::joined(seed, Link { loss: 0.0, ..usual(300) });
+        stage.play(seconds(6), 8);
+        stage.epoch = stage.epoch - ms(step_ms);
+        stage.play(seconds(3), 8);
+        stage.epoch = stage.epoch + ms(step_ms);
+        stage.play(seconds(2), 8);
+        let first = stage.acted.len();
+        stage.play(seconds(10), 8);
+        assert_eq!(stage.late_share(first), 0.0, "seed {seed}, {step_ms} ms");
+    }
+}
+
+/// On a path that has grown longer, a step looks just like queues that come and go.
+#[test]
+fn a_player_whose_inputs_are_all_refused_as_late_reads_the_clock_afresh() {
+    for (seed, delay_ms) in (0..6).zip([20, 100].into_iter().cycle()) {
+        let mut stage = Stage::joined(seed, Link { loss: 0.0, ..usual(delay_ms) });
+        stage.play(seconds(3), 8);
+        stage.link.delay_ms = 300;
+        stage.play(ms(500), 8);
+        stage.epoch = stage.epoch - ms(500);
+        stage.play(seconds(20), 8);
+        stage.epoch = stage.epoch + ms(500);
+        stage.play(seconds(9), 8);
+        let first = stage.acted.len();
+        stage.play(seconds(10), 8);
+        assert_eq!(stage.late_share(first), 0.0, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_download_makes_no_near_player_far_and_no_far_player_late() {
     for (seed, delay_ms) in (0..60).zip([100, 240, 249, 260, 280, 300].into_iter().cycle()) {

@@ -103,7 +103,7 @@ test("decodes the whole crowd's keys, its deltas and its fine layer", () => {
 test("a piece of the whole crowd with any bit changed is refused, or means the same", () => {
   let held: Slice | undefined;
   const views = ({ members }: Slice) => members.map((it) => [it.body, it.column, it.row, it.height, it.pose]);
-  for (const { tick, keyHex, deltaHex } of vectors.crowd) {
+  for (const { tick, keyHex, deltaHex, fineHex } of vectors.crowd) {
     const truth = decodeSlice(tick, bytes(deltaHex || keyHex), held) as Slice;
     for (const piece of [keyHex, deltaHex].map(bytes)) {
       for (let bit = 0; bit < 8 * piece.length; bit++) {
@@ -111,6 +111,9 @@ test("a piece of the whole crowd with any bit changed is refused, or means the s
         if (typeof slice !== "string") expect(views(slice)).toEqual(views(truth));
       }
     }
+    const fine = bytes(fineHex);
+    for (let bit = 0; bit < 8 * fine.length; bit++)
+      expect(decodeFine(truth, fine.with(bit >> 3, fine[bit >> 3]! ^ (1 << (bit & 7))))).toBeUndefined();
     held = truth;
   }
 });

@@ -101,8 +101,8 @@ impl CrowdDecoder {
 }
 
 fn tell_fine(slice: &Slice, piece: &[u8], tell: &mut impl FnMut(Decoded)) {
-    let fine = Fragment::read_fine(piece).filter(|&(level, ..)| level == slice.level);
-    if let Some(fines) = fine.and_then(|(_, disc, bytes)| disc.decode(slice, bytes)) {
+    if let Some(fines) = Fragment::read_fine(piece, slice).and_then(|(disc, bytes)| disc.decode(slice, bytes))
+    {
         tell(Decoded::Fine(slice, &Vec::from_iter(fines)));
     }
 }

@@ -3,6 +3,7 @@
 use quayside_world::Tick;
 
 use super::fine::{Disc, FineLayer};
+use super::slice::Slice;
 use super::view::{Level, SLICES};
 use crate::bytes::{Field, Reader, Step, fields};
 use crate::down::CROWD;
@@ -30,12 +31,15 @@ pub struct Fragment<'a> {
 
 impl<'a> Fragment<'a> {
     pub const HEADER_BYTES: usize = 5;
-    const FINE_HEADER_BYTES: usize = 7;
+    /// Its header and its checksum.
+    const FINE_EXTRA_BYTES: usize = 7 + 4;
 
-    /// What a piece of the fine layer holds.
-    pub fn read_fine(piece: &[u8]) -> Option<(Level, Disc, &[u8])> {
-        let (&[side, shift, a, b, c, d, radius], bytes) = piece.split_first_chunk()?;
-        Some((Level(side), Disc { shift, centre: [[a, b], [c, d]].map(u16::from_le_bytes), radius }, bytes))
+    /// What a piece of the fine layer holds, unless it is damaged or was made for another showing.
+    pub fn read_fine<'piece>(piece: &'piece [u8], slice: &Slice) -> Option<(Disc, &'piece [u8])> {
+        let (checked, &checksum) = piece.split_last_chunk()?;
+        let (&[side, shift, a, b, c, d, radius], bytes) = checked.split_first_chunk()?;
+        let is_sound = Level(side) == slice.level && checksum == fine_checksum(slice.checksum(), checked);
+        is_sound.then_some((Disc { shift, centre: [[a, b], [c, d]].map(u16::from_le_bytes), radius }, bytes))
     }
 
     fn read(from: &mut Reader<'a>, newest: Tick) -> Result<Fragment<'a>, Malformed> {
@@ -56,6 +60,13 @@ impl<'a> Fragment<'a> {
             bytes: from.bytes(usize::from(rest) % (1 << LENGTH_BITS))?,
         })
     }
+}
+
+/// It goes on from the showing's own, so it also tells a piece that belongs to another.
+fn fine_checksum(of_showing: u32, piece: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(of_showing);
+    hasher.update(piece);
+    hasher.finalize().to_le_bytes()
 }
 
 /// A `Crowd` message whose fragments have been checked to fit it.
@@ -152,14 +163,16 @@ impl<'a> CrowdWriter<'a> {
 
     /// Writes a disc of the fine layer, unless it does not fit. Returns whether it did.
     pub fn fine(&mut self, tick: Tick, layer: &FineLayer, disc: Disc) -> bool {
-        let length = Fragment::FINE_HEADER_BYTES + layer.runs(disc).map(<[u8]>::len).sum::<usize>();
+        let length = Fragment::FINE_EXTRA_BYTES + layer.runs(disc).map(<[u8]>::len).sum::<usize>();
         if length > self.room() {
             return false;
         }
         self.head(tick, PieceKind::Fine, 0, true, length);
-        let [[a, b], [c, d]] = disc.centre.map(u16::to_le_bytes);
+        let (start, [[a, b], [c, d]]) = (self.out.len(), disc.centre.map(u16::to_le_bytes));
         self.out.extend_from_slice(&[layer.level().0, disc.shift, a, b, c, d, disc.radius]);
         layer.runs(disc).for_each(|run| self.out.extend_from_slice(run));
+        let checksum = fine_checksum(layer.of_showing, &self.out[start..]);
+        self.out.extend_from_slice(&checksum);
         true
     }
 

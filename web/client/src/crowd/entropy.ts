@@ -65,6 +65,8 @@ const CRC_TABLE = Int32Array.from({ length: 256 }, (_, byte) => {
   return byte;
 });
 
+export const crcByte = (crc: number, byte: number): number => (crc >>> 8) ^ CRC_TABLE[(crc ^ byte) & 0xff]!;
+
 /** Takes one little-endian word into a CRC-32, which starts at -1 and is inverted at the end. */
 export function crcWord(crc: number, word: number): number {
   crc ^= word;

@@ -1,4 +1,4 @@
-import { type Counts, countsFor, crcWord, NUMBER_CONTEXTS, RansReader } from "./entropy.js";
+import { type Counts, countsFor, crcByte, crcWord, NUMBER_CONTEXTS, RansReader } from "./entropy.js";
 import { emptyCounts, type Member, Model } from "./model.js";
 
 /** How many slices the crowd is dealt into, which is also the ticks between two showings of a body. */
@@ -39,9 +39,12 @@ export function decodeSlice(tick: number, piece: Uint8Array, held?: Slice): Slic
   return slice && checksumOf(slice) === checksum ? slice : "Damaged";
 }
 
-/** Which members a piece of the fine layer is for, by index, in the order of its `bytes`. */
-export function decodeFine({ side, members }: Slice, piece: Uint8Array) {
+/** Which members a piece of the fine layer is for, by index, in the order of its `bytes`. Nothing if it is damaged. */
+export function decodeFine(slice: Slice, checked: Uint8Array) {
+  const [{ side, members }, piece] = [slice, checked.subarray(0, -4)];
   if (piece.length < 7 || 2 * piece[0]! !== side || piece[1]! > 31) return;
+  const checksum = new DataView(checked.buffer, checked.byteOffset).getInt32(piece.length, true);
+  if (~piece.reduce(crcByte, ~checksumOf(slice)) !== checksum) return;
   const [shift, radius] = [piece[1]!, piece[6]!];
   const [column, row] = [piece[2]! + 256 * piece[3]!, piece[4]! + 256 * piece[5]!];
   const keys: number[] = [];

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use quayside_wire::{FarView, Holdings, Receipt, Seat, Up, View, Watch};
+use quayside_wire::{FarView, Fine, Holdings, Receipt, Seat, Up, View, Watch};
 use quayside_world::{Body, BodyId, Place, Tick};
 
 use super::audience::{Line, Seen, Viewer, quantile, watch};
@@ -74,6 +74,26 @@ fn damaged_pieces_and_missing_ticks_cost_only_freshness() {
     viewers[0].line.damage = 0.0;
     let [seen] = seen_after(&mut rig, &mut viewers, ms(8_000), ms(1_000));
     assert!(seen.shown_share() >= 0.99, "{:?}", seen.frames);
+}
+
+#[test]
+fn a_damaged_piece_of_the_fine_layer_is_not_believed() {
+    let mut rig = Rig::new(Crowd::scattered(1, 1, &[(3_000, [2.0, 2.0, 30.0, 30.0])]), 2);
+    let (mut viewers, mut taken) = ([Viewer::new(&mut rig, 1, Line { damage: 0.1, ..line(50) })], 0);
+    for _ in 0..10 {
+        watch(&mut rig, &mut viewers, ms(1_000), 1_000);
+        for (slice, fines) in viewers[0].session.crowd().unwrap().latest() {
+            let truth = rig.crowd.at(slice.tick);
+            let view = |nth: usize| View::of(&truth[slice.members[nth].view.body.0 as usize - 1]);
+            assert!(
+                fines.iter().all(|&(nth, fine)| fine == Fine::of(slice.level, view(nth))),
+                "{:?}",
+                slice.tick
+            );
+            taken += fines.len();
+        }
+    }
+    assert!(taken > 1_000, "{taken}");
 }
 
 #[test]

@@ -61,7 +61,7 @@ pub fn vectors() -> Value {
             .next()
             .unwrap()
             .bytes;
-        let (_, disc, bytes) = Fragment::read_fine(fine).unwrap();
+        let (disc, bytes) = Fragment::read_fine(fine, &slice).unwrap();
         let fines = disc.decode(&slice, bytes).unwrap();
         let fines: Value =
             fines.map(|(at, fine)| json!({ "body": slice.members[at].view.body, "byte": fine.0 })).collect();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quayside_wire::{Down, Malformed, Purpose, Seat, TICK, Up, VERSION, envelopes};
 
 use super::inputs::Inputs;
-use super::standby::Kind;
+use super::standby::{Kind, open_line_kept_until};
 use super::watch::{Deadlines, WORD_WITHIN};
 use super::{Event, Line, NEVER, Session, Wish};
 
@@ -260,7 +260,14 @@ impl Session {
             (_, Wish::StayOut) | (Line::Unused, _) => Deadlines::at(NEVER),
             (Line::None, _) => Deadlines::at(Duration::ZERO),
             (Line::Greeting { welcome: Some(_), .. }, _) => self.watch.for_clock(self.round_trip()),
-            (Line::Greeting { .. }, _) => self.watch.for_welcome(self.round_trip()),
+            (Line::Greeting { is_open, .. }, _) => {
+                let Deadlines { doubt, give_up } = self.watch.for_welcome(self.round_trip());
+                let cut_off_since = self.watch.cut_off_since().filter(|_| *is_open);
+                Deadlines {
+                    doubt,
+                    give_up: give_up.max(open_line_kept_until(self.round_trip(), cut_off_since)),
+                }
+            }
             (Line::Seated, wish) => {
                 let leaving = if let Wish::Leave { since, .. } = wish { Some(since) } else { None };
                 let waiting_since = self.inputs.as_ref().and_then(Inputs::waiting_since).or(leaving);

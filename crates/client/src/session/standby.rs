@@ -246,6 +246,13 @@ impl Standby {
     }
 }
 
+/// If it is the line that is down, a far player has no time for a new handshake when it is back. So through a short outage they go on
+/// greeting on a connection that is open, while the standby tries other gates.
+pub fn open_line_kept_until(round_trip: Duration, cut_off_since: Option<Duration>) -> Duration {
+    let since = cut_off_since.filter(|_| round_trip > URGENT_ABOVE);
+    since.map_or(Duration::ZERO, |since| since + SHORT_OUTAGE + round_trip + WORD_WITHIN)
+}
+
 /// The clock's last digits serve as a random number, and a seeded run still repeats exactly.
 fn a_while_after(now: Duration) -> Duration {
     let micros = (now.as_micros() as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;

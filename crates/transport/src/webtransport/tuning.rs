@@ -53,7 +53,8 @@ fn transport() -> TransportConfig {
         .stream_receive_window((8u32 << 10).into())
         .receive_window((16u32 << 10).into())
         .datagram_receive_buffer_size(Some(8 << 10))
-        .max_idle_timeout(Some(quinn_proto::VarInt::from_u32(8_000).into()))
+        // A far player needs their connection to outlast an outage of 10 s: a new one would take too long.
+        .max_idle_timeout(Some(quinn_proto::VarInt::from_u32(12_000).into()))
         // The default of 333 ms makes one lost handshake packet cost a second.
         .initial_rtt(Duration::from_millis(100))
         .initial_mtu(PACKET_BYTES)

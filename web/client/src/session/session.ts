@@ -18,7 +18,7 @@ import {
 import { Finals } from "./finals.js";
 import { Inputs } from "./inputs.js";
 import { Questions } from "./questions.js";
-import { ASK_AGAIN_AFTER, Standby } from "./standby.js";
+import { ASK_AGAIN_AFTER, openLineKeptUntil, Standby } from "./standby.js";
 import { AT_ONCE, divide, MS, NEVER, type Platform } from "./units.js";
 import { Viewing } from "./viewing.js";
 import { type Deadlines, Watch, WORD_WITHIN } from "./watch.js";
@@ -289,8 +289,12 @@ export class Session {
     const [line, wish, at] = [this.#line, this.#wish, (both: number) => ({ doubt: both, giveUp: both })];
     if (wish.to === "stayOut" || line.is === "unused") return at(NEVER);
     if (line.is === "none") return at(0);
-    if (line.is === "greeting")
-      return line.welcome ? this.#watch.forClock(this.roundTrip) : this.#watch.forWelcome(this.roundTrip);
+    if (line.is === "greeting" && line.welcome) return this.#watch.forClock(this.roundTrip);
+    if (line.is === "greeting") {
+      const { doubt, giveUp } = this.#watch.forWelcome(this.roundTrip);
+      const cutOffSince = line.isOpen ? this.#watch.cutOffSince : undefined;
+      return { doubt, giveUp: Math.max(giveUp, openLineKeptUntil(this.roundTrip, cutOffSince)) };
+    }
     const leaving = wish.to === "leave" ? wish.since : undefined;
     return this.#watch.inPlay(this.roundTrip, this.#inputs?.waitingSince ?? leaving);
   }

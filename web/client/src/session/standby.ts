@@ -211,3 +211,13 @@ function aWhileAfter(now: number): number {
   const dice = Number(BigInt.asUintN(64, BigInt(now) * 0x9e37_79b9_7f4a_7c15n) >> 32n);
   return now + DIAL_AFTER + (dice % (2 * DIAL_AFTER));
 }
+
+/**
+ * If it is the line that is down, a far player has no time for a new handshake when it is back. So through a short outage
+ * they go on greeting on a connection that is open, while the standby tries other gates.
+ */
+export function openLineKeptUntil(roundTrip: number, cutOffSince: number | undefined): number {
+  return cutOffSince !== undefined && roundTrip > URGENT_ABOVE
+    ? cutOffSince + SHORT_OUTAGE + roundTrip + WORD_WITHIN
+    : 0;
+}

@@ -2,28 +2,19 @@
 
 use std::sync::Arc;
 
-use quayside_world::{BodyId, Tick};
+use quayside_world::Tick;
 
 use super::districts::{self, DISTRICTS};
 use super::fine::FineLayer;
+use super::level::{self, Past, among};
 use super::pieces::{Held, LONGEST_LEAP, Pieces};
 use super::slice::Slice;
 use super::view::{FarView, Level, SAMPLE_EVERY, SLICES};
 use crate::{Record, View};
 
-/// A crowd that begins to jump makes one delta large, so cells grow only after two. Over this share of the limit, one is enough.
-const WILD_PERCENT: usize = 140;
-/// Under this share, a step back to finer cells will not pass the limit again.
-const ROOMY_PERCENT: usize = 94;
-const LEAST_STEP: usize = 4;
-/// 3 m. A crowd that swerves at a run needs 2.5.
-const COARSEST: Level = Level(192);
-/// About what a delta spends on one who has joined. Larger cells would not help with that.
-const JOIN_BYTES: usize = 4;
-
 #[derive(Clone, Copy, Debug)]
 pub struct CrowdLimits {
-    /// While a slice's deltas are larger than this, its cells grow.
+    /// While a slice's deltas would be larger than this, its cells grow.
     pub delta_bytes: usize,
     /// A slice that has more members is sent as districts of this many.
     pub members: usize,
@@ -81,24 +72,35 @@ impl CodedTick {
     }
 }
 
-/// Its views are a pure function of final state. Its bytes depend on a slice's last three showings as well, so two encoders
-/// that have had the same ticks for four seconds at the usual level write the same bytes, and a player can go from one to
-/// the other. While cells are larger, one that started later or missed a tick may settle at another level.
+/// Its views and their level are a pure function of final state. Its bytes depend on a slice's last three showings as well, so
+/// two encoders that have had the same ticks for some seconds write the same bytes, and a player can go from one to the other.
 #[derive(Debug, Default)]
 pub struct CrowdEncoder {
     limits: CrowdLimits,
     slices: [SliceEncoder; SLICES as usize],
+}
+
+/// A slice's views in one tick, by number.
+#[derive(Debug, Default)]
+struct Sample {
+    tick: Option<Tick>,
     views: Vec<View>,
 }
 
-type Poses = Vec<(BodyId, u8)>;
+impl Sample {
+    fn taken(&self, ticks_before: u64, tick: Tick) -> Option<&[View]> {
+        self.tick.filter(|&then| then + ticks_before == tick).map(|_| &self.views[..])
+    }
+}
 
 #[derive(Debug, Default)]
 struct SliceEncoder {
     /// One for each district.
     chains: Vec<Chain>,
-    /// 20 and 10 ticks before its next showing: the tick, and those who were jumping or had an emote, by number.
-    earlier: [(Option<Tick>, Poses); 2],
+    /// 20 and 10 ticks before its next showing.
+    earlier: [Sample; 2],
+    /// At its last two turns to be shown, newest first.
+    turns: [Sample; 2],
 }
 
 /// The showings of one slice of one district.
@@ -107,8 +109,6 @@ struct Chain {
     /// Newest first.
     showings: Vec<Arc<Slice>>,
     held: Option<Held>,
-    /// Of the last delta and the one before, unless they say nothing of how large the next will be.
-    delta_bytes: [Option<usize>; 2],
 }
 
 impl CrowdEncoder {
@@ -116,67 +116,65 @@ impl CrowdEncoder {
         CrowdEncoder { limits, ..CrowdEncoder::default() }
     }
 
-    /// Takes every body of a final tick, in any order. Ticks must rise. One that is left out costs three slices a showing.
+    /// Takes every body of a final tick, in any order. Ticks must rise. One that is left out costs three slices a showing,
+    /// and in a crowd that is large and lively it costs one of them two more.
     pub fn encode<'a>(
         &mut self,
         tick: Tick,
         everyone: impl Iterator<Item = &'a Record>,
     ) -> Option<CodedTick> {
         let [own, next, last] = [0, 1, 2].map(|nth| FarView::slice_of_tick(tick + nth * SAMPLE_EVERY));
-        let mut poses = [Vec::new(), Vec::new()];
-        self.views.clear();
+        let mut views = [Vec::new(), Vec::new(), Vec::new()];
         for record in
             everyone.filter(|record| record.body().0 % SAMPLE_EVERY as u32 == (tick.0 % SAMPLE_EVERY) as u32)
         {
-            match (record.view(), FarView::slice_of_body(record.body())) {
-                (view, slice) if slice == own => self.views.push(view),
-                (view, slice) if FarView::is_acting(view.pose) => {
-                    poses[usize::from(slice == next)].push((view.body, view.pose))
-                }
-                _ => {}
-            }
+            let slice = FarView::slice_of_body(record.body());
+            views[usize::from(slice == next) + 2 * usize::from(slice == last)].push(record.view());
         }
-        for (nth, (slice, mut poses)) in [last, next].into_iter().zip(poses).enumerate() {
-            poses.sort_unstable();
-            self.slices[slice].earlier[nth] = (Some(tick), poses);
-        }
-        self.views.sort_unstable_by_key(|view| view.body);
-        self.views.dedup_by_key(|view| view.body);
-        self.slices[own].show(tick, &self.views, self.limits)
+        let [shown, ten_before, twenty_before] = views.map(|mut views| {
+            views.sort_unstable_by_key(|view| view.body);
+            views.dedup_by_key(|view| view.body);
+            Sample { tick: Some(tick), views }
+        });
+        (self.slices[last].earlier[0], self.slices[next].earlier[1]) = (twenty_before, ten_before);
+        let slice = &mut self.slices[own];
+        let coded = slice.show(tick, &shown.views, self.limits);
+        slice.turns[1] = std::mem::replace(&mut slice.turns[0], shown);
+        coded
     }
 }
 
 impl SliceEncoder {
     fn show(&mut self, tick: Tick, views: &[View], limits: CrowdLimits) -> Option<CodedTick> {
-        let is_from = |nth: usize, ago: u64| self.earlier[nth].0.is_some_and(|then| then + ago == tick);
-        if !is_from(0, 2 * SAMPLE_EVERY) || !is_from(1, SAMPLE_EVERY) {
-            return None;
-        }
-        let mut earlier = [0, 1].map(|nth| self.earlier[nth].1.iter().peekable());
-        let poses = Vec::from_iter(views.iter().map(|view| {
-            earlier.each_mut().map(|poses| {
-                while poses.next_if(|(body, _)| *body < view.body).is_some() {}
-                poses.next_if(|(body, _)| *body == view.body).map_or(0, |&(_, pose)| pose)
-            })
-        }));
+        let earlier =
+            [self.earlier[0].taken(2 * SAMPLE_EVERY, tick)?, self.earlier[1].taken(SAMPLE_EVERY, tick)?];
+        let poses_of = |view: &View| earlier.map(|views| among(views, view).map_or(0, |it| it.pose));
+        let poses = Vec::from_iter(views.iter().map(poses_of));
         // Districts begin as copies of the whole crowd and end once they are that again, so nobody needs a key for it.
         let fits = views.len() <= limits.members;
         let first = self.chains.first().cloned().unwrap_or_default();
         let are_alike = || self.chains.iter().skip(1).all(|it| it.showings.first() == first.showings.first());
-        let (count, common_level) =
-            (if fits && are_alike() { 1 } else { DISTRICTS }, first.next_level(limits.delta_bytes));
-        self.chains.resize(count, first);
+        let count = if fits && are_alike() { 1 } else { DISTRICTS };
         let centres = if count > 1 { districts::centres(views) } else { Default::default() };
-        let show = |(chain, centre): (&mut Chain, _)| {
-            if fits {
-                return (centre, chain.show(tick, common_level, views, &poses));
-            }
-            let nearest = districts::nearest(views, centre, limits.members);
-            let (views, poses): (Vec<_>, Vec<_>) =
-                nearest.into_iter().map(|nth| (views[nth], poses[nth])).unzip();
-            (centre, chain.show(tick, chain.next_level(limits.delta_bytes), &views, &poses))
+        let members = |&centre: &[u32; 2]| -> (Vec<View>, Vec<[u8; 2]>) {
+            districts::nearest(views, centre, limits.members)
+                .into_iter()
+                .map(|nth| (views[nth], poses[nth]))
+                .unzip()
         };
-        Some(CodedTick { districts: self.chains.iter_mut().zip(centres).map(show).collect() })
+        let members = Vec::from_iter(centres[..count].iter().map(members));
+
+        // One level for all districts, which overlap: that of the liveliest.
+        let showings = self.turns[0].taken(SLICES, tick).zip(self.turns[1].taken(2 * SLICES, tick));
+        let past = Past { twenty_ticks_ago: earlier[0], showings: showings.map(<[_; 2]>::from) };
+        let level = members.iter().try_fold(Level::USUAL, |level, (views, _)| {
+            Some(level.max(level::needed(tick, views, past, limits.delta_bytes)?))
+        })?;
+        self.chains.resize(count, first);
+        let chains = self.chains.iter_mut().zip(centres).zip(&members);
+        let districts =
+            chains.map(|((chain, centre), (views, poses))| (centre, chain.show(tick, level, views, poses)));
+        Some(CodedTick { districts: districts.collect() })
     }
 }
 
@@ -185,38 +183,16 @@ impl Chain {
         self.showings.retain(|old| old.tick < tick && tick.since(old.tick) <= LONGEST_LEAP as u64 * SLICES);
         let far_views =
             Vec::from_iter(views.iter().zip(poses).map(|(&view, &poses)| FarView::of(level, view, poses)));
-        let (slice, usual, bytes) = match self.showings.first().zip(self.held) {
+        let (slice, usual) = match self.showings.first().zip(self.held) {
             Some((base, held)) => {
                 let (slice, delta) = base.encode_next(held.forgets(tick), tick, level, &far_views);
-                // A change of level or a short history makes one delta large.
-                let is_telling = held.is_full() && (base.level, base.tick + SLICES) == (level, tick);
-                let for_joins = JOIN_BYTES * slice.members.len().saturating_sub(base.members.len());
-                let bytes = is_telling.then_some(delta.len().saturating_sub(for_joins));
-                (slice, Some((held, delta)), bytes)
+                (slice, Some((held, delta)))
             }
-            None => (Slice::first(tick, level, &far_views), None, None),
+            None => (Slice::first(tick, level, &far_views), None),
         };
         self.held = Some(usual.as_ref().map_or(Held::without_history(tick), |(held, _)| held.next(tick)));
-        self.delta_bytes = [bytes, self.delta_bytes[0]];
         let (fine, slice, earlier) = (FineLayer::new(&slice, views), Arc::new(slice), self.showings.clone());
         self.showings.insert(0, slice.clone());
         Pieces { slice, earlier, usual, others: Default::default(), fine }
-    }
-
-    /// Cells twice as wide save about a third of the bytes, so they change by at least as much as the bytes must.
-    fn next_level(&self, most: usize) -> Level {
-        let side = usize::from(self.showings.first().map_or(Level::USUAL, |last| last.level).0);
-        let side = match self.delta_bytes {
-            [Some(last), _] if last > most * WILD_PERCENT / 100 => side * last * last / (most * most),
-            [Some(last), Some(before)] if last.min(before) > most => {
-                (side * last / most).max(side + LEAST_STEP)
-            }
-            [Some(last), _] if last < most * ROOMY_PERCENT / 100 => {
-                (side * last / most).min(side - LEAST_STEP)
-            }
-            _ => side,
-        };
-        // In whole steps, so that encoders which began at different times come to the same level.
-        Level(((side / LEAST_STEP * LEAST_STEP).min(COARSEST.0.into()) as u8).max(Level::USUAL.0))
     }
 }

@@ -12,6 +12,7 @@ mod districts;
 mod encoder;
 mod entropy;
 mod fine;
+mod level;
 mod message;
 mod model;
 mod pieces;

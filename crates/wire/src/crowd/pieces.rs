@@ -31,10 +31,6 @@ impl Held {
         Held { tick, history: 0 }
     }
 
-    pub(super) fn is_full(self) -> bool {
-        self.history == FULL_HISTORY
-    }
-
     /// Whether the next delta, to `tick`, has no history to use.
     pub(super) fn forgets(self, tick: Tick) -> bool {
         self.history == 0 || self.tick + SLICES != tick

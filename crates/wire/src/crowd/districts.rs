@@ -37,3 +37,26 @@ pub fn nearest(views: &[View], centre: [u32; 2], most: usize) -> Vec<usize> {
     let edge = (most < ranks.len()).then(|| *ranks.select_nth_unstable(most).1);
     (0..views.len()).filter(|&nth| edge.is_none_or(|edge| rank(nth) < edge)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{CrowdLimits, SLICES, STEPS_PER_METRE};
+
+    /// Bug 93 is open. One slice of 2,400 stands for a crowd of 72,000, spread evenly over the plaza.
+    #[test]
+    #[should_panic(expected = "of their nearest")]
+    fn wherever_a_player_stands_their_district_holds_their_nearest_40_000() {
+        let at = |x: u32, y: u32| [x, y].map(|metres| metres * STEPS_PER_METRE);
+        let place = |nth: u32| at(4 + nth % 60 * 3, 16 + nth / 60 * 7 / 2);
+        let views = Vec::from_iter((0..2_400).map(place).map(|[x, y]| View { x, y, ..View::default() }));
+        for player in (0..2_400).step_by(37).map(place) {
+            let centre =
+                centres(&views).into_iter().min_by_key(|&centre| square_between(centre, player)).unwrap();
+            let district = nearest(&views, centre, CrowdLimits::default().members);
+            let owed = nearest(&views, player, 40_000 / SLICES as usize);
+            let held = owed.iter().filter(|nth| district.binary_search(nth).is_ok()).count();
+            assert!(100 * held >= 99 * owed.len(), "a player has {held} of their nearest {}", owed.len());
+        }
+    }
+}

@@ -2,48 +2,87 @@
 
 use quayside_world::Tick;
 
-use crate::bytes::fields;
+use crate::Malformed;
+use crate::bytes::{Field, Reader};
+
+const OLDER_WORDS: usize = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Missed {
     /// The latest final tick that the player has.
     pub newest: Tick,
-    /// Bit `n` stands for tick `newest - 1 - n`.
-    pub lacks: u64,
+    /// Bit `n` of word `w` stands for tick `newest - 1 - 64 w - n`.
+    pub lacks: [u64; 1 + OLDER_WORDS],
 }
 
-fields! { Missed { newest, lacks } }
+/// The older words are sent only if they say anything.
+impl Field for Missed {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.newest.put(out);
+        let words = if self.lacks[1..] == [0; OLDER_WORDS] { &self.lacks[..1] } else { &self.lacks[..] };
+        words.iter().for_each(|word| word.put(out));
+    }
+
+    fn get(from: &mut Reader) -> Result<Missed, Malformed> {
+        let mut missed = Missed::of(from.get()?, from.get()?);
+        if !from.0.is_empty() {
+            missed.lacks[1..].copy_from_slice(&[from.get()?, from.get()?, from.get()?]);
+        }
+        Ok(missed)
+    }
+}
 
 impl Missed {
-    /// How far back it reaches, in ticks. A gate keeps as many.
-    pub const REACH: u64 = u64::BITS as u64;
+    /// How far back it reaches, in ticks. A gate keeps as many. A queue that a download builds takes a gate several of its
+    /// long round trips to tell from one of its own, and it skips frames until then.
+    pub const REACH: u64 = 64 * (1 + OLDER_WORDS as u64);
+
+    /// Of one who lacks none but those of the last 64 ticks that these bits stand for.
+    pub fn of(newest: Tick, lacks: u64) -> Missed {
+        Missed { newest, lacks: [lacks, 0, 0, 0] }
+    }
+
+    #[inline]
+    pub fn count(&self) -> u32 {
+        self.lacks.iter().map(|word| word.count_ones()).sum()
+    }
 
     /// This tick has come. Any between it and the newest so far are lacking.
     #[inline]
     pub fn receive(&mut self, tick: Tick) {
-        let bit = |nth: u64| 1u64.unbounded_shl(nth.min(Self::REACH) as u32);
-        if tick > self.newest {
-            let ahead = tick.since(std::mem::replace(&mut self.newest, tick));
-            self.lacks = self.lacks.wrapping_mul(bit(ahead)) | bit(ahead - 1).wrapping_sub(1);
-        } else if tick < self.newest {
-            self.lacks &= !bit(self.newest.since(tick) - 1);
-        }
+        self.advance(tick, true);
+        self.bit_of(tick).into_iter().for_each(|(word, bit)| self.lacks[word] &= !bit);
     }
 
     /// This tick is lacking too, unless it is out of reach.
     pub fn add(&mut self, tick: Tick) {
-        let ahead = tick.next().since(self.newest);
-        self.newest = self.newest.max(tick.next());
-        let shifted = |bits: u64, by: u64| bits.unbounded_shl(by.min(Self::REACH) as u32);
-        self.lacks = shifted(self.lacks, ahead) | shifted(1, self.newest.since(tick) - 1);
+        self.advance(tick.next(), false);
+        self.bit_of(tick).into_iter().for_each(|(word, bit)| self.lacks[word] |= bit);
+    }
+
+    /// Makes this tick the newest, if it is newer.
+    #[inline]
+    fn advance(&mut self, tick: Tick, lacks_those_between: bool) {
+        for nth in 0..tick.since(self.newest).min(Self::REACH + 1) {
+            let mut carry = u64::from(nth > 0 && lacks_those_between);
+            self.lacks.iter_mut().for_each(|word| (*word, carry) = (*word << 1 | carry, *word >> 63));
+        }
+        self.newest = self.newest.max(tick);
+    }
+
+    #[inline]
+    fn bit_of(&self, tick: Tick) -> Option<(usize, u64)> {
+        let nth = self.newest.since(tick).checked_sub(1).filter(|&nth| nth < Self::REACH)?;
+        Some((nth as usize / 64, 1 << (nth % 64)))
     }
 
     /// Crosses off the oldest that is lacking.
     #[inline]
     pub fn take_oldest(&mut self) -> Option<Tick> {
-        let nth = self.lacks.checked_ilog2()?;
-        self.lacks ^= 1 << nth;
-        Some(self.newest - u64::from(nth + 1))
+        let word = self.lacks.iter().rposition(|&word| word != 0)?;
+        let nth = self.lacks[word].ilog2();
+        self.lacks[word] ^= 1 << nth;
+        Some(self.newest - (64 * word as u64 + u64::from(nth) + 1))
     }
 }
 
@@ -52,16 +91,17 @@ mod tests {
     use super::*;
 
     fn lacking(received: &[u64]) -> Vec<u64> {
-        let mut missed = Missed { newest: Tick(100), lacks: 0 };
+        let mut missed = Missed::of(Tick(100), 0);
         received.iter().for_each(|&tick| missed.receive(Tick(tick)));
         std::iter::from_fn(|| missed.take_oldest()).map(|tick| tick.0).collect()
     }
 
     #[test]
-    fn it_holds_the_gaps_of_the_last_64_ticks_in_whatever_order_ticks_come() {
+    fn it_holds_the_gaps_of_the_last_256_ticks_in_whatever_order_ticks_come() {
         assert_eq!(lacking(&[101, 101, 103, 102, 7]), [0; 0]);
         assert_eq!(lacking(&[102, 106, 104]), [101, 103, 105]);
         assert_eq!(lacking(&[165]), Vec::from_iter(101..165));
-        assert_eq!(lacking(&[102, 1000, 936]), Vec::from_iter(937..1000));
+        assert_eq!(lacking(&[357]), Vec::from_iter(101..357));
+        assert_eq!(lacking(&[102, 1000, 744]), Vec::from_iter(745..1000));
     }
 }

@@ -25,14 +25,14 @@ pub struct Finals {
 impl Finals {
     /// The player is to have every tick after this one.
     pub fn after(newest: Tick) -> Finals {
-        Finals { missed: Missed { newest, lacks: 0 }, ask_from: NEVER, awaited_until: Duration::ZERO }
+        Finals { missed: Missed::of(newest, 0), ask_from: NEVER, awaited_until: Duration::ZERO }
     }
 
     /// Only a frame leads to a question, so a venue that has stopped is not asked over and over.
     pub fn on_frame(&mut self, now: Duration, frame: Frame) {
         let newest = self.missed.newest;
         frame.scenes().filter(|scene| scene.is_final()).for_each(|scene| self.missed.receive(scene.tick));
-        if self.missed.lacks == 0 {
+        if self.missed.count() == 0 {
             (self.ask_from, self.awaited_until) = (NEVER, Duration::ZERO);
         } else if self.missed.newest > newest {
             self.ask_from = self.ask_from.min(self.awaited_until.max(now + ASK_AFTER));
@@ -41,7 +41,7 @@ impl Finals {
 
     /// It knows nothing of what an earlier one was asked for.
     pub fn on_new_gate(&mut self) {
-        if self.missed.lacks != 0 {
+        if self.missed.count() != 0 {
             self.ask_from = AT_ONCE;
         }
     }
@@ -54,7 +54,7 @@ impl Finals {
     pub fn write(&mut self, now: Duration, replied_by: Duration, seat: Seat, out: &mut Vec<u8>) {
         if now >= self.ask_from {
             self.ask_from = NEVER;
-            self.awaited_until = replied_by + FRAME_EVERY * (self.missed.lacks.count_ones() / 2);
+            self.awaited_until = replied_by + FRAME_EVERY * (self.missed.count() / 2);
             Up::Missed(self.missed).encode(seat, out);
         }
     }

@@ -63,9 +63,10 @@ enum Probe {
     Resting {
         until: Option<Instant>,
     },
-    /// `full` is the round trip with a full window.
+    /// `full` is the round trip with a full window, which has been halved `since` then.
     Draining {
         full: Duration,
+        since: Instant,
     },
     /// It stays `halved` while more packets could share an acknowledgement with the probe, and so delay it.
     Sent {
@@ -119,9 +120,11 @@ impl Controller for FreshWindow {
         if bytes <= Self::LONGEST_BARE_ACK {
             return;
         }
-        if self.gauges.lets_one_through.load(Ordering::Relaxed) {
-            self.gauges.lets_one_through.store(false, Ordering::Relaxed);
-        } else if let Probe::Draining { full } = self.probe {
+        // On a long path the trickle alone fills half a window, so after a round trip one of its packets is the probe.
+        let is_trickle = self.gauges.lets_one_through.swap(false, Ordering::Relaxed);
+        if let Probe::Draining { full, since } = self.probe
+            && (!is_trickle || now >= since + full)
+        {
             self.probe = Probe::Sent { full, at: now, halved: true };
         }
         if let Probe::Sent { at, halved, .. } = &mut self.probe {
@@ -146,7 +149,7 @@ impl Controller for FreshWindow {
             Probe::Resting { until } => {
                 let was_full = in_flight + bytes + u64::from(PACKET_BYTES) >= self.whole();
                 if was_full && allowed > self.least_round_trip + Self::LEAST_GROWTH && Some(now) > until {
-                    self.probe = Probe::Draining { full: round_trip };
+                    self.probe = Probe::Draining { full: round_trip, since: now };
                 }
             }
             Probe::Sent { full, at, .. } if now >= at + round_trip => {
@@ -157,7 +160,7 @@ impl Controller for FreshWindow {
                 self.probe = Probe::Resting { until: (!is_the_path).then(|| now + Self::PROBE_REST) };
             }
             // These were still sent into the full window, and later than those before them.
-            Probe::Draining { ref mut full } | Probe::Sent { ref mut full, .. } => {
+            Probe::Draining { ref mut full, .. } | Probe::Sent { ref mut full, .. } => {
                 *full = round_trip.max(*full)
             }
         }

@@ -8,7 +8,7 @@ const ASK_AFTER = 70 * MS;
 const RIDES_FOR = 100 * MS;
 const FRAME_EVERY = 33 * MS;
 /** A gate keeps so many ticks. */
-const REACH = 64;
+const REACH = 256;
 
 /**
  * Which final ticks have come, from any gate, and asking for those that have not. It does not matter why one is

@@ -82,7 +82,7 @@ function contents(message: Up): number[] {
     case "Partnered":
       return [...unsigned(4, message.serial), PARTNER_STATES.indexOf(message.state)];
     case "Missed":
-      return [...unsigned(8, message.newest), ...unsigned(8, message.lacks)];
+      return [...unsigned(8, message.newest), ...unsigned(message.lacks >> 64n ? 32 : 8, message.lacks)];
     case "Watch":
       return watchContents(message);
     case "StandBy":

@@ -215,7 +215,9 @@ impl Visible<'_> {
             add_final(player, drawn, frame, found);
         }
         // In a move they would take the room that is left for the new gate, which will be asked for them anyway.
-        if player.sight.missed.lacks != 0 && !self.pace.is_thin() && !player.traffic.expects_a_move(self.now)
+        if player.sight.missed.count() != 0
+            && !self.pace.is_thin()
+            && !player.traffic.expects_a_move(self.now)
         {
             self.choose_missed(player, frame, found);
         }

@@ -26,10 +26,10 @@ fn players_who_ask_for_every_old_tick_add_at_most_a_quarter_to_a_busy_threads_se
     rig.packets.clear();
     let began = rig.now;
     for frame in 0..FRAMES {
-        let all = Missed { newest: rig.tick() - 20, lacks: u64::MAX };
+        let all = Missed::of(rig.tick() - 20, u64::MAX);
         (1..=PLAYERS).for_each(|player| rig.say(player, Seat(0), Up::Missed(all)));
         if frame == FRAMES / 2 {
-            rig.say(PLAYERS + 1, Seat(0), Up::Missed(Missed { lacks: 1, ..all }));
+            rig.say(PLAYERS + 1, Seat(0), Up::Missed(Missed::of(all.newest, 1)));
         }
         rig.run(TICK);
     }

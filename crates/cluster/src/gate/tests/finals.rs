@@ -78,7 +78,7 @@ fn a_gate_fetches_what_it_lacked_of_a_tick_once_it_can_and_sends_it_to_one_who_a
         for _ in 0..5 {
             rig.run(ms(250));
             let had = final_ticks(&rig, player);
-            let mut missed = Missed { newest: had[0], lacks: 0 };
+            let mut missed = Missed::of(had[0], 0);
             had.into_iter().for_each(|tick| missed.receive(tick));
             rig.say(player, Seat(0), Up::Missed(missed));
         }
@@ -95,7 +95,7 @@ fn a_player_who_was_asked_to_move_and_has_not_is_sent_the_ticks_that_they_ask_fo
     rig.tell(Address::Director(DirectorId(0)), relief.into());
     let newest = rig.tick() - 20;
     rig.packets.clear();
-    rig.say(1, Seat(0), Up::Missed(Missed { newest, lacks: 0b11111 }));
+    rig.say(1, Seat(0), Up::Missed(Missed::of(newest, 0b11111)));
     rig.run(ms(2500));
     assert_eq!(final_ticks(&rig, 1).into_iter().filter(|&tick| tick < newest).count(), 5);
 }

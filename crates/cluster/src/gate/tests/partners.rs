@@ -70,8 +70,8 @@ fn a_player_is_sent_the_final_ticks_that_they_ask_for_in_the_packets_that_they_g
     let before = finals(&rig, 1);
     let newest = before.last().unwrap().0;
     rig.packets.clear();
-    rig.say(1, Seat(0), Up::Missed(Missed { newest, lacks: 1 << 60 | 0b1_0110 }));
-    rig.say(2, Seat(0), Up::Missed(Missed { newest: Tick(u64::MAX), lacks: u64::MAX }));
+    rig.say(1, Seat(0), Up::Missed(Missed::of(newest, 1 << 60 | 0b1_0110)));
+    rig.say(2, Seat(0), Up::Missed(Missed::of(Tick(u64::MAX), u64::MAX)));
     rig.run(ms(500));
 
     let again = Vec::from_iter(finals(&rig, 1).into_iter().filter(|(tick, _)| *tick <= newest));
@@ -87,6 +87,19 @@ fn a_player_is_sent_the_final_ticks_that_they_ask_for_in_the_packets_that_they_g
     assert_eq!((packets(1), finals(&rig, 1).len()), (packets(2), finals(&rig, 2).len() + 4));
 }
 
+/// A download in the house makes a gate skip frames for some seconds, and the player learns of it later still.
+#[test]
+fn a_final_tick_can_still_be_had_after_eight_seconds() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.run(ms(9_000));
+    let newest = rig.tick() - 12;
+    rig.packets.clear();
+    rig.say(1, Seat(0), Up::Missed(Missed { newest, lacks: [0, 0, 0, 1 << 47] }));
+    rig.run(ms(500));
+    assert!(rig.scenes(1).any(|(_, scene)| scene.is_final() && scene.tick == newest - 240));
+}
+
 /// Both gates send during a move, and the old one has to leave room for that.
 #[test]
 fn a_gate_that_has_asked_a_player_to_move_leaves_their_missed_ticks_to_the_next() {
@@ -96,7 +109,7 @@ fn a_gate_that_has_asked_a_player_to_move_leaves_their_missed_ticks_to_the_next(
     rig.gate.drain();
     rig.run(ms(10));
     rig.packets.clear();
-    rig.say(1, Seat(0), Up::Missed(Missed { newest, lacks: 0xff }));
+    rig.say(1, Seat(0), Up::Missed(Missed::of(newest, 0xff)));
     rig.run(ms(500));
     let finals = rig.scenes(1).filter(|(_, scene)| scene.is_final()).map(|(_, scene)| scene.tick);
     assert!(finals.min().is_some_and(|oldest| oldest > newest));
@@ -111,7 +124,7 @@ fn a_player_who_asks_for_every_old_tick_in_every_packet_gets_two_whole_gaps_and_
     let mut repeats_in = |frames| {
         rig.packets.clear();
         for _ in 0..frames {
-            rig.say(1, Seat(0), Up::Missed(Missed { newest: rig.tick() - 20, lacks: u64::MAX }));
+            rig.say(1, Seat(0), Up::Missed(Missed::of(rig.tick() - 20, u64::MAX)));
             rig.run(TICK);
         }
         let is_old = |at: Time, tick| at.since(SCHEDULE.start_of(tick)) > ms(500);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{Missed, Record, Time};
+use quayside_wire::{Record, Time};
 use quayside_world::{Digest, Tick};
 
 use super::announcements::{Announcements, forget_before};
@@ -32,8 +32,10 @@ const SCENE_PATIENCE: Duration = Duration::from_millis(60);
 const GAP_PATIENCE: Duration = Duration::from_millis(100);
 /// Fresh ticks must not wait for old ones, so a gate or a player that is further behind than this skips some.
 pub const MOST_FINALS_BEHIND: u64 = 12;
+/// In ticks: for how long one that was passed over is still made whole.
+const MENDED_WITHIN: u64 = 64;
 /// Lanes cannot run further ahead of the announcements than the horizon, so this is only a bound on memory.
-const MOST_UNSHOWN: usize = Missed::REACH as usize + 32;
+const MOST_UNSHOWN: usize = MENDED_WITHIN as usize + 32;
 
 /// One announced tick, as it is shown.
 #[derive(Debug, Default)]
@@ -108,7 +110,7 @@ impl Finals {
                 break;
             }
         }
-        let (next, oldest) = (self.next?, self.latest() - Missed::REACH);
+        let (next, oldest) = (self.next?, self.latest() - MENDED_WITHIN);
         self.passed_over.extend((first.max(oldest).0..next.0).map(Tick));
         self.passed_over.retain(|&tick| tick >= oldest);
         forget_before(&mut self.scenes, oldest);

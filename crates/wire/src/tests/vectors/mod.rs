@@ -118,7 +118,13 @@ fn up(message: Up) -> Value {
             "receipt": it.receipt.map(|it| json!({ "serial": it.serial, "waited_ms": it.waited_ms, "heard": wide(it.heard) })),
             "holdings": it.holdings.map(|it| json!({ "newest": wide(it.newest.0), "ages": it.ages })),
         }),
-        Up::Missed(it) => json!({ "kind": "Missed", "newest": wide(it.newest.0), "lacks": wide(it.lacks) }),
+        Up::Missed(it) => {
+            let lacks = match it.lacks {
+                [word, 0, 0, 0] => word.to_string(),
+                [a, b, c, d] => format!("0x{d:x}{c:016x}{b:016x}{a:016x}"),
+            };
+            json!({ "kind": "Missed", "newest": wide(it.newest.0), "lacks": lacks })
+        }
         Up::Hush { attempt } => json!({ "kind": "Hush", "attempt": attempt }),
         Up::Partnered { serial, state } => {
             json!({ "kind": "Partnered", "serial": serial, "state": format!("{state:?}") })

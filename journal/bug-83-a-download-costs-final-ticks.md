@@ -1,0 +1,16 @@
+# Bug 83: a download cost a third of all final ticks
+
+**How it showed.** A download that added 1.5 s to the way down, within a second, cost a third of a player's final ticks for as long as it lasted. One of 1 s cost 13 to 27.
+
+**Cause.** A full window is halved, to see whether the queue is the gate's own. On so long a path the trickle that keeps a connection alive filled the halved window by itself, and was never
+counted as the probe, so the window stayed halved. And even a probe that works takes several of those long round trips, while a player could ask only for the last 64 ticks.
+
+**Fix.** After a round trip, a packet of the trickle is the probe. `Missed` reaches back 256 ticks, in both clients, and a gate keeps as many. Its old form of 16 bytes is still valid, and is
+still the one that is sent while nothing older is lacking.
+
+**Tests.** `a_download_that_builds_a_queue_costs_no_final_tick` in `crates/transport`, and `a_final_tick_can_still_be_had_after_eight_seconds` in `gate::tests::partners`.
+
+**Cost.** A gate holds 256 final ticks of the crowd, not 64: by arithmetic, 200 to 300 MB more at a full house. `Missed` has a longer form, which an older gate refuses.
+
+**Still open.** A queue of 1.5 s that comes all at once skips more than the 128 ticks that a player may ask for at once, and 14 never come. That limit protects other players (P11), so it
+stays. Probing a quarter sooner left 7. Probing sooner still took a narrow line's own queue for a longer path. `nor_one_of_a_second_and_a_half` is expected to fail.

@@ -7,7 +7,7 @@
 **Fix.** The program keeps the rules that it replaces. `Rules` names a version, the `Ground` carries it, and the few places where versions 4 and 5 differ ask. `upgrade`, `restore` and `replay`
 step each tick by the version that its history names. A world of a version that the program lacks is refused. Bodies also keep their size, and the ways out that are barred to them, as a generation opens.
 
-**Tests.** `a_world_of_e83258b_goes_on_with_its_history_bans_and_keys_and_no_final_tick_changed`, `the_history_of_e83258b_is_replayed_and_restored_by_the_rules_that_made_it`, and the `pinned` tests,
+**Tests.** `the_ticks_of_e83258b_are_replayed_restored_and_upgraded_by_the_rules_that_made_them`, on a world with a block on its crowd, as both versions step a plain pit alike. And the `pinned` tests,
 whose digests for version 4 were taken before the step was touched.
 
 **Cost.** Each later change to the step must leave the old one selectable, for as long as its worlds are to be upgraded.

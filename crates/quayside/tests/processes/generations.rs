@@ -169,14 +169,20 @@ fn a_world_of_e83258b_goes_on_with_its_history_bans_and_keys_and_no_final_tick_c
     up.stop(Signal::INT);
 }
 
-/// Each tick is held to the digest that e83258b announced.
+/// Twenty walkers were being eased out of a block when that build's `up` was stopped, 12 ticks after a checkpoint. Later
+/// rules do that otherwise. The digest is the one that its own `upgrade --anew` came to.
 #[test]
-fn the_history_of_e83258b_is_replayed_and_restored_by_the_rules_that_made_it() {
+fn the_ticks_of_e83258b_are_replayed_restored_and_upgraded_by_the_rules_that_made_them() {
     let top = tempfile::tempdir().unwrap();
-    unpack(PIT, top.path());
-    let replayed = succeed(top.path(), "replay show --pieces 3");
+    let folder = top.path();
+    unpack(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/built-on-e83258b.tar.zst"), folder);
+    let replayed = succeed(folder, "replay show --pieces 3");
     assert!(replayed.contains(r#""mismatches":0"#) && !replayed.contains("replays them"), "{replayed}");
-    succeed(top.path(), "restore --store show/history --data restored");
+    succeed(folder, "restore --store show/history --data restored");
+
+    succeed(folder, "upgrade --data show");
+    let opening = History::in_folder(&folder.join("show/history")).unwrap().checkpoint(last_opening(folder));
+    assert_eq!(opening.unwrap().checkpoint.digest.to_string(), "85909a82743a65bb");
 }
 
 /// Bug 11, as far as it is open: the rules of that build are not kept. Its pit of 300 was pressing.

@@ -17,6 +17,7 @@ use quayside_cluster::clock::{Clock, Local};
 use quayside_cluster::permissions::Permissions;
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::lineage::ClusterId;
+use quayside_cluster::protocol::message::AskOpened;
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::Time;
 
@@ -38,6 +39,7 @@ const NUDGE: Token = Token(FIRST_TOKEN - 1);
 pub const DRAIN_WITHIN: Duration = Duration::from_secs(8);
 /// A process that was stopped for this long throws away what piled up for it meanwhile.
 const LONG_ABSENCE: Duration = Duration::from_secs(1);
+const GREET_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const TRY_FOR_SPACE_EVERY: Duration = Duration::from_millis(250);
 
 /// What `quayside run` was told.
@@ -94,10 +96,43 @@ impl Shell {
             shell.dispatch(&mut Outbox::<()>::default());
             shell.sleep(Duration::MAX)?;
         }
+        if !shell.wait_to_be_vouched_for()? {
+            return Ok(None);
+        }
         let stamper = shell.membership.stamper();
         let Some(stamper) = shell.wait_for_space(stamper)? else { return Ok(None) };
         shell.membership.keep_stamped(stamper);
         Ok(Some(shell))
+    }
+
+    /// Keeps a log replica from its log for as long as its folder may be another cluster's. Returns false if the process is
+    /// told to stop before that.
+    fn wait_to_be_vouched_for(&mut self) -> io::Result<bool> {
+        let Address::Log(group, _) = self.launch.me else { return Ok(true) };
+        let (mut out, mut greeted, mut has_said) = (Outbox::<()>::default(), None::<Instant>, false);
+        while let Some(doubt) = self.membership.doubt() {
+            if self.asked_to_leave.is_some() {
+                return Ok(false);
+            }
+            if greeted.is_none_or(|then| then.elapsed() > GREET_AGAIN_AFTER) {
+                // Only a hello says what a peer knows, and it may have learnt more since its last.
+                if greeted.replace(Instant::now()).is_some() {
+                    self.mesh.hang_up();
+                    out.events
+                        .extend((!std::mem::replace(&mut has_said, true)).then_some(Event::Waits(doubt)));
+                }
+                let layout = self.launch.config.layout;
+                let peers = layout.replicas_of(Group::Control).chain(layout.replicas_of(group));
+                // Any word would do, to have the mesh dial them.
+                peers
+                    .filter(|&peer| peer != self.launch.me)
+                    .for_each(|peer| out.send(peer, AskOpened { nonce: 0 }));
+            }
+            self.arrivals.clear();
+            self.dispatch(&mut out);
+            self.sleep(GREET_AGAIN_AFTER)?;
+        }
+        Ok(true)
     }
 
     /// Tries something that a part cannot start without, until the disk has room for it. Gives none if the

@@ -1,8 +1,12 @@
 use quayside_cluster::Address;
+use quayside_cluster::protocol::lineage::{Start, StartId};
 use quayside_server::config::Size;
+use quayside_server::files::Files;
+use quayside_server::membership::Stamp;
 
 use crate::show::Show;
 use crate::wait_until;
+use crate::worlds::contents;
 
 fn part(name: &str) -> Address {
     name.parse().unwrap()
@@ -66,5 +70,33 @@ fn a_new_disk_that_is_full_is_waited_for() {
         show.set_disk_full(part, false);
         wait_until(&format!("{part} is ready"), || show.status(part).ready);
     }
+    show.close();
+}
+
+/// Such a folder takes itself for the original, and has one start more than the live world.
+#[test]
+fn a_disk_of_a_copy_of_whole_machines_is_kept_from_its_group() {
+    let (mut show, _) =
+        Show::open(Size { nodes: 2, gates: 1, gate_threads: Some(2), shards: 1, machines: 3 }, &[]);
+    let (replica, operator) = (part("shard0-1"), show.operator());
+    let (folder, mut logged) = (show.launcher.home.disk(replica), None);
+    show.launcher.kill(replica);
+    wait_until("the lineage is told", || {
+        logged = operator.cluster_state().ok().map(|cluster_state| cluster_state.lineage);
+        logged.is_some()
+    });
+    let mut stamp = Stamp::new(logged.unwrap());
+    stamp.lineage.add(Start { id: StartId(1), copy_of: None });
+    stamp.settled = stamp.lineage.starts;
+    stamp.write(&Files::real(), &folder).unwrap();
+    let before = contents(&folder);
+
+    show.launcher.start(replica).unwrap();
+    wait_for_words(&show, replica, "has gone its own way", 1);
+    show.play_on();
+    show.launcher.kill(replica);
+    assert!(contents(&folder) == before);
+    std::fs::remove_dir_all(folder).unwrap();
+    show.start(replica);
     show.close();
 }

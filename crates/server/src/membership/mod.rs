@@ -15,8 +15,8 @@ use quayside_cluster::protocol::lineage::{ClusterId, Lineage, LineageMismatch};
 use quayside_cluster::{Address, Layout};
 use serde::{Deserialize, Serialize};
 
-use self::stamp::Stamper;
 pub use self::stamp::{FOLDER_FORMAT, Found, Stamp};
+use self::stamp::{Source, Stamper};
 use crate::files::Files;
 use crate::log::owner;
 use crate::{Launch, Misuse, misuse};
@@ -66,6 +66,9 @@ pub(crate) struct Membership {
     /// Control replicas that were last heard to be of another world or course.
     strangers: BTreeMap<Address, (LineageMismatch, Lineage)>,
     contradiction: Option<(LineageMismatch, Lineage)>,
+    /// How many of the starts in its folder's stamp the cluster must know of, and the replicas that do.
+    settled: u64,
+    vouching: BTreeSet<Address>,
 }
 
 struct Disk {
@@ -93,12 +96,23 @@ impl Membership {
             Provenance { lineage: stamp.lineage, folder }
         });
         let disk = me.has_disk().then(|| Disk { folder: data.clone(), host, stamper: None });
-        Ok(Membership::new(*me, config.layout, provenance, disk))
+        let settled = stamp.map_or(0, |stamp| stamp.settled);
+        Ok(Membership { settled, ..Membership::new(*me, config.layout, provenance, disk) })
     }
 
     fn new(me: Address, layout: Layout, provenance: Provenance, disk: Option<Disk>) -> Membership {
         let (copies, strangers) = Default::default();
-        Membership { me, layout, provenance, disk, copies, strangers, contradiction: None }
+        Membership {
+            me,
+            layout,
+            provenance,
+            disk,
+            copies,
+            strangers,
+            contradiction: None,
+            settled: 0,
+            vouching: [me].into(),
+        }
     }
 
     pub fn provenance(&self) -> Provenance {
@@ -115,7 +129,7 @@ impl Membership {
         if let Some(disk) = &mut self.disk {
             disk.stamper = stamper;
         }
-        self.restamp();
+        self.restamp(Source::Folder);
     }
 
     /// Takes in a peer's hello, whether or not the mesh has refused it.
@@ -126,12 +140,13 @@ impl Membership {
             Err(_) => {}
             Ok(()) => {
                 self.strangers.remove(&peer);
+                self.vouching.extend((theirs.lineage.starts >= self.settled).then_some(peer));
                 self.copies.extend((is_control && theirs.folder == Folder::Copy).then_some(peer));
                 if peer.has_disk()
                     && (self.provenance.folder, theirs.folder) == (Folder::Copy, Folder::Original)
                 {
                     self.provenance.folder = Folder::Original;
-                    self.restamp();
+                    self.restamp(Source::Folder);
                 }
             }
         }
@@ -148,7 +163,7 @@ impl Membership {
                 *folder = Folder::Original;
             }
             *lineage = *logged;
-            self.restamp();
+            self.restamp(Source::ControlGroup);
         }
         self.contradiction.is_none()
     }
@@ -157,6 +172,25 @@ impl Membership {
     pub fn copy_of(&self) -> Option<ClusterId> {
         let is_copy = self.provenance.folder == Folder::Copy && self.is_majority(1 + self.copies.len());
         is_copy.then_some(self.provenance.lineage.cluster)
+    }
+
+    /// Why a replica must not open its log yet, if it must not. A copy that was made of whole machines takes its folders
+    /// for the originals, and shows only by having started where this cluster has not. Its logs have later terms, and
+    /// would win an election.
+    pub fn doubt(&self) -> Option<String> {
+        let vouches = |group| {
+            self.is_majority(self.layout.replicas_of(group).filter(|it| self.vouching.contains(it)).count())
+        };
+        let mut groups = [Group::Control].into_iter().chain(self.layout.shards().map(Group::Shard));
+        (self.settled > 0 && !groups.any(vouches)).then(|| {
+            format!(
+                "this replica's folder holds {}, and no majority of any group has said that it knows of that start. \
+                 Start the others. If they run, it is of {}: give the replica its own folder, or move this one away \
+                 so that it starts empty",
+                self.provenance.lineage,
+                LineageMismatch::Fork
+            )
+        })
     }
 
     /// Fails if this part does not belong with the control group, and must end.
@@ -178,15 +212,15 @@ impl Membership {
         })
     }
 
-    fn is_majority(&self, control_replicas: usize) -> bool {
-        2 * control_replicas > self.layout.replicas.into()
+    fn is_majority(&self, replicas: usize) -> bool {
+        2 * replicas > self.layout.replicas.into()
     }
 
     /// Stamps the folder again, unless it is a copy: that keeps its original's stamp, by which it is known to be one.
-    fn restamp(&self) {
+    fn restamp(&self, source: Source) {
         let stamper = self.disk.as_ref().and_then(|disk| disk.stamper.as_ref());
         if let Some(stamper) = stamper.filter(|_| self.provenance.folder != Folder::Copy) {
-            stamper.stamp(self.provenance.lineage);
+            stamper.stamp(self.provenance.lineage, source);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::Duration;
 
 use quayside_cluster::protocol::lineage::Lineage;
@@ -14,6 +14,8 @@ use crate::files::Files;
 
 pub(super) const FILE: &str = "world";
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// Every part that runs has long stamped a start by then.
+const SETTLES_AFTER: Duration = Duration::from_millis(500);
 
 /// Of logs and checkpoints. Raise it when a released program could no longer read them, and teach `upgrade` the
 /// one before. The first had no stamp.
@@ -24,6 +26,10 @@ pub struct Stamp {
     pub format: u32,
     pub rules: u32,
     pub lineage: Lineage,
+    /// How many of its starts the rest of the cluster must know of. A power cut may have left a later one in this stamp
+    /// alone.
+    #[serde(default)]
+    pub settled: u64,
     /// None in a folder that has been prepared for a part, which may then be taken to any machine.
     location: Option<Location>,
 }
@@ -40,7 +46,7 @@ pub enum Found {
 
 impl Stamp {
     pub fn new(lineage: Lineage) -> Stamp {
-        Stamp { format: FOLDER_FORMAT, rules: RULES_VERSION, lineage, location: None }
+        Stamp { format: FOLDER_FORMAT, rules: RULES_VERSION, lineage, settled: 0, location: None }
     }
 
     pub fn read(folder: &Path) -> io::Result<Found> {
@@ -94,7 +100,13 @@ impl Stamp {
 }
 
 /// Keeps a folder's stamp up to date from a thread of its own, so that the part never waits for it.
-pub(crate) struct Stamper(Sender<Lineage>);
+pub(crate) struct Stamper(Sender<(Lineage, Source)>);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Source {
+    Folder,
+    ControlGroup,
+}
 
 impl Stamper {
     /// Stamps the folder at once if it has no stamp, as a log without one would look like the first format's.
@@ -104,27 +116,37 @@ impl Stamper {
         if !folder.join(FILE).exists() {
             Stamp::new(Lineage::default()).write(&files, folder)?;
         }
+        let mut settled = Stamp::under_any_rules(folder).map_or(0, |stamp| stamp.settled);
         let (folder, location) = (folder.to_owned(), Some(Location::of(folder, host)?));
-        let is_written = move |lineage| {
-            let stamp = Stamp { location, ..Stamp::new(lineage) };
+        let is_written = move |lineage, settled| {
+            let stamp = Stamp { location, settled, ..Stamp::new(lineage) };
             Stamp::read(&folder).is_ok_and(|found| found == Found::Stamp(stamp))
                 || stamp.write(&files, &folder).is_ok()
         };
         let (send, lineages) = mpsc::channel();
         std::thread::Builder::new().name("stamper".into()).spawn(move || {
-            while let Ok(mut lineage) = lineages.recv() {
+            let mut next = lineages.recv().ok();
+            while let Some((lineage, source)) = next {
                 // A full disk is the part's own to report.
-                while !is_written(lineage) {
+                next = if !is_written(lineage, settled) {
                     std::thread::sleep(TRY_AGAIN_AFTER);
-                    lineage = lineages.try_iter().last().unwrap_or(lineage);
-                }
+                    lineages.try_iter().last().or(next)
+                } else if source == Source::ControlGroup && settled < lineage.starts {
+                    let later = lineages.recv_timeout(SETTLES_AFTER);
+                    if later == Err(RecvTimeoutError::Timeout) {
+                        settled = lineage.starts;
+                    }
+                    later.ok().or(next.filter(|_| settled == lineage.starts))
+                } else {
+                    lineages.recv().ok()
+                };
             }
         })?;
         Ok(Stamper(send))
     }
 
-    pub(super) fn stamp(&self, lineage: Lineage) {
-        self.0.send(lineage).expect("its thread lives as long as it does");
+    pub(super) fn stamp(&self, lineage: Lineage, source: Source) {
+        self.0.send((lineage, source)).expect("its thread lives as long as it does");
     }
 }
 

@@ -1,4 +1,4 @@
-use quayside_cluster::protocol::address::ReplicaId;
+use quayside_cluster::protocol::address::{ReplicaId, ShardId};
 use quayside_cluster::protocol::lineage::{Start, StartId};
 
 use super::*;
@@ -65,5 +65,33 @@ fn a_damaged_stamp_is_never_read_as_another_world() {
         flipped[at] ^= 1;
         std::fs::write(&path, flipped).unwrap();
         assert!([Found::Nothing, sound.clone()].contains(&Stamp::read(folder.path()).unwrap()));
+    }
+}
+
+/// The copy was made of whole machines, so its folders are originals too, and the live world has not started since.
+#[test]
+fn a_folder_with_a_start_that_no_majority_knows_of_stays_in_doubt() {
+    let (live, copy) = (says(Folder::Original, &[1, 2]), says(Folder::Original, &[1, 2, 3]));
+    let shard = |replica| Address::Log(Group::Shard(ShardId(0)), ReplicaId(replica));
+    let mut part = Membership { settled: 3, ..replica(copy) };
+    [control(1), control(2), shard(1), shard(2)].into_iter().for_each(|peer| part.meet(peer, &live));
+    part.meet(shard(0), &copy);
+    assert!(part.doubt().is_some_and(|why| why.contains("gone its own way")));
+
+    // So it is the other control replicas whose disks are old.
+    part.meet(shard(1), &copy);
+    assert_eq!(part.doubt(), None);
+}
+
+#[test]
+fn a_start_settles_only_once_the_control_group_has_told_of_it() {
+    let (folder, lineage) = (tempfile::tempdir().unwrap(), says(Folder::Blank, &[1, 2]).lineage);
+    let stamper = Stamper::start(folder.path(), "host").unwrap();
+    for (source, settled) in [(Source::Folder, 0), (Source::ControlGroup, 2)] {
+        stamper.stamp(lineage, source);
+        let is_stamped =
+            |found| matches!(found, Found::Stamp(it) if (it.lineage, it.settled) == (lineage, settled));
+        let mut looks = (0..6000).inspect(|_| std::thread::sleep(std::time::Duration::from_millis(10)));
+        assert!(looks.any(|_| is_stamped(Stamp::read(folder.path()).unwrap())));
     }
 }

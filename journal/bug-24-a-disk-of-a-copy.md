@@ -1,0 +1,16 @@
+# Bug 24: one disk of a copy that had run changed sealed ticks
+
+**How it showed.** A cluster was copied by snapshots of its machines, and the copy was run. One of its disks was then put in the live cluster, whose control group had not started since. Its log had a later term, so it won, and sealed ticks changed or the shard stopped.
+
+**Cause.** Such a folder takes itself for the original. Its lineage was the live one with one more start, and hellos take a longer chain for the same course.
+
+**Fix.** A log replica does not open its log until a majority of some group, itself counted, have shown in their hellos that they know of its folder's starts. A whole machine of the copy brings one replica of each group, which is no majority.
+Meanwhile it waits and says why, and it ends with code 2 as soon as the live world logs another start.
+
+A power cut can leave a true start in one stamp alone, and a replica must not wait for ever for that. So a stamp says how many of its starts are *settled*: it has run for half a second since the control group told of them. Only those are asked for.
+
+**What is left.** A copy that was stopped within half a second of its start has none that is settled. Its disk is stopped by the marks of [bug 22](bug-22-most-disks-are-old.md), but only once it has won.
+
+**Tests.** `a_folder_with_a_start_that_no_majority_knows_of_stays_in_doubt`, and on real processes `a_disk_of_a_copy_of_whole_machines_is_kept_from_its_group`.
+
+**Cost.** A field in the stamp, which is written once more after each start of a control leader. A replica needs the hellos of a majority before it reads its log.

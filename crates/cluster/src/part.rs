@@ -38,6 +38,9 @@ pub trait Part {
     /// The last wake used this much of a processor. Only a part that is spoken for while busy is told.
     fn worked(&mut self, _: Duration) {}
 
+    /// That part's machine has answered that it does not run. Silence is no sign that it does.
+    fn refused_by(&mut self, _: Address) {}
+
     /// Asks the part to leave in good order: to hand its work to others.
     fn drain(&mut self) {}
 

@@ -27,6 +27,7 @@ pub fn drive<P: Part>(
     let mut draining = false;
     loop {
         let now = shell.now();
+        shell.refusals().for_each(|peer| part.refused_by(peer));
         shell.arrivals().for_each(|(from, message)| part.handle(now, from, message, &mut out));
         worker_thread.finished().for_each(|done| part.finish(now, done, &mut out));
         if shell.is_draining() && !std::mem::replace(&mut draining, true) {

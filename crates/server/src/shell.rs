@@ -229,6 +229,11 @@ impl Shell {
         self.arrivals.drain(..)
     }
 
+    /// The parts that have lately been dialled, and found not to run.
+    pub fn refusals(&mut self) -> impl Iterator<Item = Address> {
+        self.mesh.take_refusing().into_iter()
+    }
+
     /// Sends the messages and records the events. Jobs are left in the outbox. Call it in every turn.
     pub fn dispatch<Job>(&mut self, out: &mut Outbox<Job>) {
         let local = self.local();

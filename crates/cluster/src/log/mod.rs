@@ -256,6 +256,10 @@ impl Part for Replica {
         self.log.next_wake().min(self.machine_due)
     }
 
+    fn refused_by(&mut self, peer: Address) {
+        self.log.refused_by(peer);
+    }
+
     fn drain(&mut self) {
         self.log.drain();
     }

@@ -77,6 +77,7 @@ pub struct Mesh {
     unwritten: BTreeSet<usize>,
     met: Vec<(Address, Provenance)>,
     denied: Vec<(Address, Denial)>,
+    refusing: BTreeSet<Address>,
     complained: Option<Instant>,
     encoded: Vec<u8>,
     scratch: Box<[u8]>,
@@ -109,6 +110,7 @@ impl Mesh {
             unwritten: BTreeSet::new(),
             met: Vec::new(),
             denied: Vec::new(),
+            refusing: BTreeSet::new(),
             complained: None,
             encoded: Vec::new(),
             scratch: vec![0; 64 << 10].into(),
@@ -241,6 +243,11 @@ impl Mesh {
         std::mem::take(&mut self.denied)
     }
 
+    /// The peers at whose addresses nothing has listened since the last call.
+    pub fn take_refusing(&mut self) -> BTreeSet<Address> {
+        std::mem::take(&mut self.refusing)
+    }
+
     /// Changes what this part says of itself, and hangs up on those whom it could then no longer have greeted.
     pub fn introduce_as(&mut self, provenance: Provenance) {
         if std::mem::replace(&mut self.hello.provenance, provenance) == provenance {
@@ -304,7 +311,11 @@ impl Mesh {
     }
 
     fn dial(&mut self, now: Instant, route: Route) {
-        let stream = self.directory.find(route.peer).and_then(|address| TcpStream::connect(address).ok());
+        let stream = self.directory.find(route.peer).map(TcpStream::connect);
+        if matches!(&stream, Some(Err(error)) if error.kind() == ErrorKind::ConnectionRefused) {
+            self.refusing.insert(route.peer);
+        }
+        let stream = stream.and_then(Result::ok);
         let link = stream.and_then(|stream| Link::dial(stream, route, &self.keys, self.hello).ok());
         match link.and_then(|link| self.enrol(link)) {
             Some(slot) => self.outlet(route).link = Some(slot),
@@ -384,6 +395,9 @@ impl Mesh {
         let now = Instant::now();
         if let Some(route) = link.route.filter(|route| self.outlet(*route).link == Some(slot)) {
             self.back_off(now, route);
+        }
+        if matches!(breakage, Breakage::Lost(error) if error.kind() == ErrorKind::ConnectionRefused) {
+            self.refusing.extend(link.route.map(|route| route.peer));
         }
         let part = link.route.map(|route| tracing::field::display(route.peer));
         if matches!(breakage, Breakage::Lost(_)) {

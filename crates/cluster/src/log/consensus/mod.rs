@@ -300,13 +300,17 @@ impl Consensus {
             _ if recovery.unheard().next().is_none() => {
                 let others = if self.group == Group::Control { "a shard" } else { "the control group" };
                 format!(
-                    "this replica cannot know that its group's disks are not old; start a majority of {others}"
+                    "this replica cannot know that its group's disks are not old; see that they can all talk, and \
+                     start a majority of {others}"
                 )
             }
             _ => {
                 let unheard = recovery.unheard().map(|other| Address::Log(self.group, other).to_string());
                 let unheard = unheard.collect::<Vec<_>>().join(" and ");
-                format!("this replica cannot know that its disk is not old; start {unheard}")
+                format!(
+                    "this replica cannot know that its disk is not old. A replica whose machine is gone for good can be \
+                     started on another, with an empty folder; start {unheard}"
+                )
             }
         }
     }

@@ -8,6 +8,7 @@ use quayside_world::{BodyId, InputNumber, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
+use crate::protocol::address::ReplicaId;
 use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::ids::Epoch;
 
@@ -73,6 +74,11 @@ pub struct RecoveryReport {
     pub trusted: bool,
     /// It has been trusted on this disk, now or in an earlier incarnation.
     pub recovered: bool,
+    /// Every other replica has shown that it knows this incarnation.
+    pub is_known: bool,
+    /// Of a group of three, one has been evicted, and the sender's term and log cover all that the other has promised. So
+    /// it is witness enough.
+    pub suffices: bool,
 }
 
 /// How well a replica would lead.
@@ -86,6 +92,8 @@ pub struct Fitness {
     pub may_seal: Tick,
     /// It lately led, and did not hear gates or directors that a follower did.
     pub missed_callers: bool,
+    /// The replica that it takes for dead, and would evict.
+    pub misses: Option<ReplicaId>,
     /// Its disk has only a reserve left.
     pub is_nearly_full: bool,
 }

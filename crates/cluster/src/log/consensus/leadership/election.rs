@@ -10,6 +10,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
+use super::eviction::Silence;
 use super::transfer::LeaderTerm;
 use crate::log::Job;
 use crate::log::consensus::Consensus;
@@ -52,6 +53,7 @@ pub struct PeerReplica {
     pub recovered: bool,
     /// When it last answered us as a follower.
     pub last_answer: Time,
+    pub silence: Silence,
     /// When we last sent it a snapshot.
     pub snapshot_sent: Time,
     /// Its latest list of callers, and when that came.
@@ -180,6 +182,7 @@ impl Consensus {
                 self.tell_status(now);
             }
             self.callers.forget_old(now);
+            self.watch_for_death(now);
             self.lead(now);
         }
         if self.is_suspect() {

@@ -25,6 +25,7 @@ impl Consensus {
         if group != self.group {
             return;
         }
+        self.election.peers[from.index()].silence = Default::default();
         let restarted = self.raft.merge(from, &envelope.vector);
         for &other in restarted.iter().filter(|&&other| other != self.me) {
             self.round_trips.forget(other);
@@ -93,6 +94,7 @@ impl Consensus {
             last_sync: self.lag.last_sync(),
             may_seal: self.election.may_seal,
             missed_callers: self.callers.was_cut_off(now),
+            misses: self.missed(),
             is_nearly_full: self.space.is_nearly_full(),
         };
         PeerMessage::Status(ReplicaStatus { recovery_report: self.raft.recovery_report(), fitness })

@@ -3,6 +3,7 @@
 
 mod callers;
 mod election;
+mod eviction;
 mod hearing;
 mod hold_off;
 mod lag;

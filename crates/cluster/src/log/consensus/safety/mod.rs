@@ -171,6 +171,15 @@ impl RaftNode {
         restarted
     }
 
+    /// Keeps another replica from being counted until it has recovered again. Returns whether that is news.
+    pub fn evict(&mut self, other: ReplicaId) -> bool {
+        let is_news = self.recovery.evict(other);
+        if is_news {
+            self.disregard_past_of(other);
+        }
+        is_news
+    }
+
     /// Forgets what a restarted replica promised. Its new incarnation may not hold what the old one acknowledged, nor
     /// know whom that voted for. Unsent messages to or from the old incarnation are dropped too.
     fn disregard_past_of(&mut self, replica: ReplicaId) {
@@ -201,6 +210,7 @@ impl RaftNode {
     }
 
     fn hear_witness(&mut self, from: ReplicaId, vector: &[Incarnation], recovery_report: RecoveryReport) {
+        self.recovery.compare(from, vector, recovery_report, self.recovery_report());
         let Some(term) = self.recovery.hear(from, vector, recovery_report) else { return };
         let raft = &mut self.node.raft;
         raft.become_follower(term.max(raft.term), INVALID_ID);

@@ -8,6 +8,10 @@
 use crate::protocol::address::ReplicaId;
 use crate::protocol::message::{Incarnation, LogEnd, RecoveryReport};
 
+/// No start draws this nonce. In a crash vector it stands for a replica that has been evicted, and outranks every start with
+/// the same count.
+const EVICTED: u64 = u64::MAX;
+
 /// One replica's way from suspect to trusted, and the crash vector by which it tells incarnations apart.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Recovery {
@@ -25,6 +29,8 @@ pub struct Recovery {
     is_first_boot: bool,
     /// Where some witness's log must reach, by what other groups know. None while they have not said.
     mark: Option<LogEnd>,
+    /// While this one stays evicted, this replica is witness enough for the one that is left.
+    suffices_without: Option<ReplicaId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,7 +52,7 @@ impl Recovery {
     pub fn new(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool) -> Recovery {
         let replicas = usize::from(replicas);
         let mut vector = vec![Incarnation::default(); replicas];
-        vector[me.index()] = Incarnation { count: 1, nonce };
+        vector[me.index()] = Incarnation { count: 1, nonce: nonce.min(EVICTED - 1) };
         Recovery {
             me,
             vector,
@@ -56,6 +62,7 @@ impl Recovery {
             recovered,
             is_first_boot: false,
             mark: Some(LogEnd::default()),
+            suffices_without: None,
         }
     }
 
@@ -73,7 +80,9 @@ impl Recovery {
 
     /// What this replica tells the others, given where Raft stands.
     pub fn report(&self, term: u64, last: LogEnd) -> RecoveryReport {
-        RecoveryReport { term, last, trusted: self.phase == Phase::Trusted, recovered: self.recovered }
+        let (trusted, suffices) = (self.phase == Phase::Trusted, self.suffices_without.is_some());
+        let is_known = self.replicas().all(|other| other == self.me || self.knows_me[other.index()]);
+        RecoveryReport { term, last, trusted, recovered: self.recovered, is_known, suffices }
     }
 
     /// The `recovered` flag for the hard state, in a write that saves everything that is in memory.
@@ -102,9 +111,41 @@ impl Recovery {
                 self.knows_me[replica.index()] = false;
             }
             self.recovery_reports.fill(None);
+            self.suffices_without.take_if(|&mut evicted| [evicted, self.me].contains(&replica));
         }
         self.knows_me[from.index()] |= self.is_current(from, theirs);
         restarted
+    }
+
+    /// Rule 8. Outranks another replica of three, as if it had restarted. Returns whether that is news. The caller must then
+    /// forget what it has promised.
+    pub fn evict(&mut self, other: ReplicaId) -> bool {
+        let evicts = self.vector.len() == 3 && self.phase == Phase::Trusted && self.evicted().is_none();
+        if evicts {
+            (self.vector[other.index()].nonce, self.knows_me[other.index()]) = (EVICTED, false);
+        }
+        evicts
+    }
+
+    /// Rule 8. A trusted replica that knows of an eviction promises nothing more to the evicted. So once `ours` covers its
+    /// report, all that it has promised, or will, is known here.
+    pub fn compare(
+        &mut self,
+        from: ReplicaId,
+        theirs: &[Incarnation],
+        report: RecoveryReport,
+        ours: RecoveryReport,
+    ) {
+        let is_covered =
+            report.trusted && ours.trusted && report.term <= ours.term && report.last <= ours.last;
+        if is_covered && theirs == self.vector {
+            self.suffices_without =
+                self.suffices_without.or(self.evicted().filter(|&evicted| evicted != from));
+        }
+    }
+
+    fn evicted(&self) -> Option<ReplicaId> {
+        self.replicas().find(|replica| self.vector[replica.index()].nonce == EVICTED)
     }
 
     /// Rule 2, for the receiver: a message counts only between the present incarnations of both ends.
@@ -206,14 +247,16 @@ impl Recovery {
     }
 
     /// Rule 3. Reports from enough other replicas that one of them must still hold whatever a majority once held:
-    /// from a majority of the group who are trusted, or else from all the others.
+    /// from a majority of the group who are trusted, or from one that suffices, or else from all the others.
     fn witnesses(&self) -> Option<Vec<RecoveryReport>> {
         let heard = self.recovery_reports.iter().flatten().copied();
         let trusted = heard.clone().filter(|other| other.trusted);
-        if trusted.clone().count() > self.vector.len() / 2 {
+        if trusted.clone().count() > self.vector.len() / 2 || trusted.clone().any(|other| other.suffices) {
             return Some(trusted.collect());
         }
-        let is_everyone = self.unheard().next().is_none();
+        // Of three, a replica may recover with one witness, and then outranks only those of its past that the witness knew.
+        let counts = |other: RecoveryReport| other.trusted || other.is_known || self.vector.len() > 3;
+        let is_everyone = self.unheard().next().is_none() && heard.clone().all(counts);
         let is_whole = self.blank_majority().is_none() && self.mark.is_some() && !self.falls_short_of_mark();
         (is_everyone && (self.is_first_boot || is_whole)).then(|| heard.collect())
     }

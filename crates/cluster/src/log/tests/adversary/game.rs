@@ -57,6 +57,8 @@ pub struct Game {
     /// The chances that a mover is slow, and that a word is lost, doubled or overtaken.
     pub slowness: f64,
     pub mischief: f64,
+    /// Replicas evict each other at any time, and for no reason.
+    pub evicts: bool,
     compacts: bool,
     /// Each with the latest term that anyone had when it was first learnt.
     pub committed: Vec<(Entry, u64)>,

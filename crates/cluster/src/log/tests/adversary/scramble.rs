@@ -2,6 +2,7 @@
 //! own speed, which may be a thousandth of another's, and a link outlives its sender.
 
 use super::game::{Game, Mover};
+use crate::protocol::address::ReplicaId;
 
 impl Game {
     pub fn scramble(&mut self) {
@@ -18,6 +19,10 @@ impl Game {
                 self.speeds.retain(|_, _| self.rng.f64() < some);
             }
             let victim = self.rng.usize(..all);
+            if self.evicts && self.rng.f64() < faults {
+                let node = &mut self.nodes[(victim + self.rng.usize(1..all)) % all];
+                node.log.evict(node.now, ReplicaId(victim as u8));
+            }
             if self.rng.f64() < faults * heat {
                 let (ages, fills) = (self.rng.f64() < ages, self.rng.u8(..16) == 0);
                 let nonce = self.rng.u64(..);

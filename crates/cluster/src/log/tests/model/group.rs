@@ -48,6 +48,8 @@ pub struct Bounds {
     pub holders: u8,
     /// In this order. Each may come at any step.
     pub restarts: Vec<Restart>,
+    /// So often, at any step, a trusted replica may evict one of these.
+    pub evictions: (u8, &'static [u8]),
     pub most_old_disks: usize,
     pub terms: u8,
     pub proposals: u8,
@@ -86,6 +88,7 @@ pub enum Step {
     Sync(u8),
     Propose(u8),
     Campaign(u8),
+    Evict(u8, u8),
     Restart { replica: u8, fault: Fault, nonce: u64 },
 }
 
@@ -94,6 +97,7 @@ pub struct State<R: Rules> {
     pub nodes: Vec<Shared<Node<R>>>,
     delayed: Vec<Packet>,
     restarts: u8,
+    evictions: u8,
     proposals: u8,
     delays: u8,
     /// The longest log that anyone has known to be committed. Its last entry is of the term in which it was.
@@ -230,6 +234,7 @@ impl<R: Rules> Model for Group<R> {
             nodes: (0..replicas).map(start).collect(),
             delayed: Vec::new(),
             restarts: 0,
+            evictions: 0,
             proposals: 0,
             delays: 0,
             committed: if holders > replicas / 2 { self.first_disk(0).log } else { Log::default() },
@@ -263,6 +268,11 @@ impl<R: Rules> Model for Group<R> {
             steps.extend(may_campaign.then_some(Step::Campaign(node.me)));
             steps.extend((leads && state.proposals < bounds.proposals).then_some(Step::Propose(node.me)));
             steps.extend((!node.is_synced()).then_some(Step::Sync(node.me)));
+            if state.evictions < bounds.evictions.0 {
+                let others =
+                    bounds.evictions.1.iter().filter(|&&other| other != node.me && other < bounds.replicas);
+                steps.extend(others.map(|&other| Step::Evict(node.me, other)));
+            }
         }
         steps.extend((0..state.delayed.len()).map(Step::Arrive));
         self.restarts(state, steps);
@@ -284,6 +294,10 @@ impl<R: Rules> Model for Group<R> {
             Step::Meet(one, other) => self.meet(&mut state, one, other),
             Step::Sync(replica) => self.change(&mut state, replica, Node::sync),
             Step::Campaign(replica) => self.change(&mut state, replica, Node::campaign),
+            Step::Evict(replica, other) => {
+                self.change(&mut state, replica, |node| node.evict(other));
+                state.evictions += u8::from(state != *before);
+            }
             Step::Propose(replica) => {
                 state.proposals += 1;
                 self.change(&mut state, replica, Node::propose);

@@ -35,6 +35,7 @@ fn group_of(replicas: u8) -> Bounds {
         replicas,
         holders: 0,
         restarts: Vec::new(),
+        evictions: (0, &[]),
         most_old_disks: usize::from(replicas / 2),
         terms: 1,
         proposals: 0,
@@ -274,6 +275,68 @@ fn anything(replicas: u8) -> Bounds {
 #[test]
 fn three_and_five_survive_samples_of_anything() {
     [3, 5].into_iter().for_each(|replicas| assert_safe_in_samples(anything(replicas), 200_000));
+}
+
+#[test]
+fn one_witness_suffices_after_an_eviction_only_if_its_log_covers_the_other_s() {
+    let restarts = vec![Restart(&[0, 1], &[Rewind], &[Lower])];
+    let bounds = Bounds { restarts, evictions: (1, &[2]), meets: true, counting: &[], ..lively(3, 2, 1) };
+    assert_eq!(with(Flaw::SufficesWithAShorterLog, bounds.clone()), Some(SAVED));
+    assert_safe(bounds);
+}
+
+/// Or a dead incarnation, of which only the evicted replica had heard, outranks the living one and lets the evicted back in.
+#[test]
+fn a_witness_that_is_not_trusted_must_be_known_to_the_third() {
+    let restarts = [&[2], &[2], &[0]].map(|victim| Restart(victim, &[Rewind], &[Lower])).into();
+    let bounds = Bounds { restarts, evictions: (2, &[1, 2]), proposals: 1, meets: true, ..group_of(3) };
+    assert_eq!(with(Flaw::WitnessesNeedNotBeKnown, bounds.clone()), Some(SAVED));
+    assert_safe(bounds);
+}
+
+#[test]
+fn three_survive_samples_of_anything_with_evictions() {
+    assert_safe_in_samples(Bounds { evictions: (4, ANYONE), ..anything(3) }, 200_000);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_survive_any_eviction_and_any_restart_amid_an_election() {
+    assert_safe(Bounds {
+        restarts: vec![ANY_RESTART],
+        evictions: (1, ANYONE),
+        counting: &[],
+        ..lively(3, 2, 1)
+    });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_survive_two_evictions_and_any_three_restarts() {
+    let restarts = vec![Restart(ANYONE, &[Crash, Rewind], &[Lower]); 3];
+    let bounds = Bounds { restarts, evictions: (2, ANYONE), proposals: 1, meets: true, ..group_of(3) };
+    assert_safe(bounds);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_survive_two_evictions_and_two_restarts_with_statuses_one_at_a_time() {
+    let restarts = vec![Restart(&[0, 2], &[Rewind], &[Lower]); 2];
+    assert_safe(Bounds { restarts, evictions: (2, &[1, 2]), proposals: 1, ..group_of(3) });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_survive_an_eviction_a_restart_and_any_one_delayed_message() {
+    let restarts = vec![Restart(ANYONE, &[Rewind], ANY_NONCE)];
+    let bounds = Bounds { restarts, evictions: (1, ANYONE), proposals: 1, ..group_of(3) };
+    assert_safe(Bounds { delays: 1, delays_statuses: true, ..bounds });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_survive_samples_of_anything_with_evictions() {
+    assert_safe_in_samples(Bounds { evictions: (4, ANYONE), ..anything(3) }, 5_000_000);
 }
 
 #[test]

@@ -82,6 +82,8 @@ pub enum Flaw {
     WitnessesNeedNotAgree,
     EarlierTermCounts,
     DropsEntriesWithinATerm,
+    SufficesWithAShorterLog,
+    WitnessesNeedNotBeKnown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -165,22 +167,37 @@ impl<R: Rules> Node<R> {
         self.memory.log.0[self.memory.log.len()] = self.memory.term;
     }
 
+    pub fn evict(&mut self, other: u8) {
+        if self.rules.evict(ReplicaId(other)) {
+            self.disregard_past_of(ReplicaId(other));
+        }
+    }
+
+    fn disregard_past_of(&mut self, restarted: ReplicaId) {
+        self.acknowledged.forget(restarted);
+        self.has_granted &= restarted.0 != self.me && Some(restarted.0) != self.memory.vote;
+        if restarted.0 == self.me || matches!(self.role, Role::Candidate(_)) {
+            self.role = Role::Follower;
+        }
+    }
+
     pub fn receive(&mut self, from: u8, vector: &[Incarnation], body: Body, flaw: Option<Flaw>) {
         let sender = ReplicaId(from);
         for restarted in self.rules.merge(sender, vector) {
-            self.acknowledged.forget(restarted);
-            self.has_granted &= restarted.0 != self.me && Some(restarted.0) != self.memory.vote;
-            if restarted.0 == self.me || matches!(self.role, Role::Candidate(_)) {
-                self.role = Role::Follower;
-            }
+            self.disregard_past_of(restarted);
         }
         if !self.rules.is_current(sender, vector) {
             return;
         }
         match body {
-            Body::Status(recovery_report) => {
+            Body::Status(mut recovery_report) => {
+                recovery_report.is_known |= flaw == Some(Flaw::WitnessesNeedNotBeKnown);
                 let own = self.rules.vector().to_vec();
                 let vector = if flaw == Some(Flaw::WitnessesNeedNotAgree) { &own } else { vector };
+                let is_blind = flaw == Some(Flaw::SufficesWithAShorterLog);
+                let last = if is_blind { recovery_report.last } else { self.memory.log.end() };
+                let ours = self.rules.report(self.memory.term.into(), last);
+                self.rules.compare(sender, vector, recovery_report, ours);
                 if let Some(term) = self.rules.hear(sender, vector, recovery_report) {
                     self.follow(term as u8);
                     (self.memory.vote, self.has_granted) = (Some(self.me), false);

@@ -27,6 +27,10 @@ pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     /// All that is in memory is on the disk.
     fn synced(&mut self);
     fn set_mark(&mut self, _mark: LogEnd, _last: LogEnd) {}
+    fn evict(&mut self, _: ReplicaId) -> bool {
+        false
+    }
+    fn compare(&mut self, _: ReplicaId, _: &[Incarnation], _theirs: RecoveryReport, _ours: RecoveryReport) {}
     const TRANSFERS_STATE: bool;
 }
 
@@ -73,6 +77,18 @@ impl Rules for Recovery {
     }
     fn set_mark(&mut self, mark: LogEnd, last: LogEnd) {
         self.set_mark(Some(mark), last);
+    }
+    fn evict(&mut self, other: ReplicaId) -> bool {
+        self.evict(other)
+    }
+    fn compare(
+        &mut self,
+        from: ReplicaId,
+        vector: &[Incarnation],
+        theirs: RecoveryReport,
+        ours: RecoveryReport,
+    ) {
+        self.compare(from, vector, theirs, ours);
     }
 }
 
@@ -125,7 +141,14 @@ impl Rules for OldRules {
         self.phase == Phase::Trusted || matches!(self.phase, Phase::CatchingUp { bar } if log >= bar)
     }
     fn report(&self, term: u64, last: LogEnd) -> RecoveryReport {
-        RecoveryReport { term, last, trusted: self.phase == Phase::Trusted, recovered: true }
+        RecoveryReport {
+            term,
+            last,
+            trusted: self.phase == Phase::Trusted,
+            recovered: true,
+            is_known: true,
+            suffices: false,
+        }
     }
     fn hear(&mut self, from: ReplicaId, _: &[Incarnation], recovery_report: RecoveryReport) -> Option<u64> {
         if self.phase == Phase::Trusted {

@@ -27,7 +27,7 @@ impl<R: Rules> Chooser<Group<R>> for Weighted {
     fn choose_action(&self, (rng, group): &mut Self::State, state: &State<R>, steps: &[Step]) -> usize {
         let chance = |step: &Step| match step {
             Step::Restart { .. } => 0.005,
-            Step::Delay(..) | Step::Campaign(_) => 0.02,
+            Step::Delay(..) | Step::Campaign(_) | Step::Evict(..) => 0.02,
             Step::Send(.., super::node::Body::TimeoutNow { .. }) => 0.02,
             Step::Arrive(_) | Step::Propose(_) => 0.1,
             Step::Send(..) | Step::Meet(..) | Step::Sync(_) => 1.0,

@@ -1,0 +1,23 @@
+# Bug 45: one replica was down and another restarted, and the venue stopped
+
+**How it showed.** Two of three replicas ran, on sound disks, and waited until the third was back. So did a cluster after a power cut in which one machine did not boot.
+
+**Cause.** A replica that starts may have an old disk, and needed both others as witnesses: its last promises might have gone to the missing one alone.
+
+**Fix.** Rule 8 of [recovery](../docs/recovery.md). Two replicas that both miss the third *evict* it in the crash vector, so that it counts for nothing until it has recovered again. Once one of them holds all that the other had by then, it is witness
+enough for that other, however often that restarts and with whatever disk.
+
+**What failed.** The model broke the first rule, with two evictions and three restarts. A replica that recovers with one witness outranks only those of its past incarnations that this witness knew. One that only the evicted replica had met could outrank the living,
+and be the evicted one's witness. So a witness that is not trusted now counts only once both others have named it.
+
+**Checked.** The model evicts anybody at any step. It visits every state with one eviction and any restart amid an election (16 million), with two evictions and any three restarts (20 million), and with an eviction, a restart and a delayed message (8 million).
+The adversary evicts at random too. With the comparison of logs left out, the model loses an entry.
+
+**Cost.** An evicted replica needs both others to come back. One that had died needed them anyway, so it is evicted after a third of a second of refused connections. One that is paused or cut off did not: it could have taken the place of a second that died.
+No rule gives both. If the third may go on with X alone, then Y, which cannot tell that it has not, is no witness for X. So mere silence is borne for 10 s, and after a longer pause or cut the third no longer stands in for another
+until it has met both. Three fields were added to the replicas' statuses.
+
+**What is left.** A machine that is lost in the same power cut, or less than 10 s before the restart. No fix exists while a disk may be old. Let A and B boot with equal logs. Either nothing is lost, or B and the missing C had committed more, and B's disk has
+gone back, which P10 says is survived. A and B see the same in both cases, and the other groups' marks may lag. So they must wait. `status` now says that an empty replica can take C's place, which is the operator's word that no other disk is old.
+
+**Tests.** `two_replicas_of_three_go_on_though_either_restarts_after_the_third_has_died` and the three after it in `log::tests::old_disks`, of which the last is expected to fail.

@@ -28,6 +28,7 @@ pub mod shell;
 mod signals;
 #[cfg(test)]
 mod tests;
+mod uptime;
 
 pub use config::Config;
 pub use drive::drive;

@@ -30,6 +30,7 @@ use crate::monitor::{Call, Monitor};
 use crate::recorder::{Recorder, wall_time};
 use crate::sabotage::{Sabotage, throttle_worker};
 use crate::signals::Signals;
+use crate::uptime::Uptime;
 use crate::{Config, misuse};
 
 /// For the waker, the alarm and signals. None needs more than to end the wait.
@@ -66,7 +67,7 @@ pub struct Shell {
     membership: Membership,
     permissions: Permissions,
     clock: Clock,
-    started: Instant,
+    uptime: Uptime,
     recorder: Option<Recorder>,
     monitor: Monitor,
     calls: Receiver<Call>,
@@ -84,11 +85,11 @@ impl Shell {
         let mut shell = Shell::new(launch)?;
         shell.read_sabotage();
         let mut complain_at = Duration::from_secs(3);
-        while shell.clock.now(shell.started.elapsed()).is_none() {
+        while shell.clock.now(shell.uptime.now()).is_none() {
             if shell.asked_to_leave.is_some() {
                 return Ok(None);
             }
-            if shell.started.elapsed() > complain_at {
+            if shell.uptime.now() > complain_at {
                 complain_at *= 2;
                 tracing::warn!("waiting for a majority of the control replicas, to learn the time");
             }
@@ -186,7 +187,7 @@ impl Shell {
             membership,
             permissions: Permissions::new(launch.me),
             clock: Clock::new(launch.config.layout, launch.me, wall_time().0),
-            started: Instant::now(),
+            uptime: Uptime::start(),
             recorder: recorder.transpose()?,
             monitor,
             calls,
@@ -202,12 +203,12 @@ impl Shell {
 
     /// The venue's clock.
     pub fn now(&self) -> Time {
-        self.time_at(Instant::now())
+        self.clock.now(self.uptime.now()).expect("an open shell has the time")
     }
 
     /// What the venue's clock said a moment ago.
     pub fn time_at(&self, moment: Instant) -> Time {
-        self.clock.now(moment.saturating_duration_since(self.started)).expect("an open shell has the time")
+        self.clock.now(self.uptime.at(moment)).expect("an open shell has the time")
     }
 
     /// For sockets of the part's own, which only end a wait. Their tokens count up from 0.
@@ -283,7 +284,7 @@ impl Shell {
     fn sleep(&mut self, span: Duration) -> io::Result<()> {
         let now = Instant::now();
         let span = if self.arrivals.is_empty() { span.min(LONG_ABSENCE) } else { Duration::ZERO };
-        let until = (now + span).min(self.started + self.clock.next_wake());
+        let until = now + span.min(self.clock.next_wake().saturating_sub(self.uptime.now()));
         let until = self.mesh.next_wake().map_or(until, |mesh| mesh.min(until));
         let timeout =
             if until > now { self.alarm.set(now, until).map(|()| None)? } else { Some(Duration::ZERO) };
@@ -381,7 +382,7 @@ impl Shell {
             }
         }
         events.iter().for_each(log);
-        self.monitor.turn(self.clock.now(self.started.elapsed()), self.is_draining(), events);
+        self.monitor.turn(self.clock.now(self.uptime.now()), self.is_draining(), events);
         match &self.recorder {
             Some(recorder) if !events.is_empty() => recorder.record(self.now(), events.drain(..)),
             _ => events.clear(),
@@ -389,7 +390,7 @@ impl Shell {
     }
 
     fn local(&self) -> Local {
-        Local { uptime: self.started.elapsed(), wall: self.sabotage.skewed(wall_time()) }
+        Local { uptime: self.uptime.now(), wall: self.sabotage.skewed(wall_time()) }
     }
 }
 

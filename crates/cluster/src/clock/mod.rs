@@ -51,7 +51,7 @@ const WALLS_APART: Duration = Duration::from_secs(5);
 /// A machine's two clocks, read together.
 #[derive(Clone, Copy, Debug)]
 pub struct Local {
-    /// Monotonic. It goes on while the process is paused.
+    /// Monotonic, and not slewed with the wall clock. It goes on while the process is paused.
     pub uptime: Duration,
     pub wall: Time,
 }

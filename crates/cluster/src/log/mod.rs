@@ -26,6 +26,7 @@ use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::lineage::ClusterId;
 use crate::protocol::message::{HailReply, LogEnd};
 use crate::{Address, Event, Layout, Message, Outbox, Part};
+pub use consensus::safety::roll_call::STOPPED_FOR_LOSS;
 use consensus::{Consensus, Store, ToApply};
 use control::Control;
 pub use control::{Residents, SEAL_EVENTS_AFTER};

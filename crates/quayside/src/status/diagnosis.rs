@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayside_cluster::Address;
+use quayside_cluster::log::STOPPED_FOR_LOSS;
 use quayside_cluster::protocol::address::Group;
 use quayside_server::Config;
 use quayside_server::monitor::Status;
@@ -107,6 +108,11 @@ impl Diagnosis<'_> {
             )
         } else if unseen == 0 && !self.running(is_member).any(|(_, status)| status.leads) {
             format!("{group} has no leader")
+        } else if self
+            .running(is_member)
+            .any(|(_, it)| it.waits.as_ref().is_some_and(|why| why.starts_with(STOPPED_FOR_LOSS)))
+        {
+            format!("{group} commits nothing")
         } else {
             return None;
         };
@@ -260,6 +266,10 @@ mod tests {
             (&[("director", |it| it.worst_lag_ms = Some(450.0))], "up to 450 ms"),
             (&[STOPPED, gone("shard0-0"), gone("shard0-1")], "shard0 has no majority: 1 of its 3"),
             (&[STOPPED, lost], "shard0-2: it may have lost entries"),
+            (
+                &[STOPPED, ("shard0-0", |it| it.waits = Some(STOPPED_FOR_LOSS.into()))],
+                "from shard0-0: this group may",
+            ),
             (&[STOPPED, ("control", |it| it.leads = false)], "control has no leader"),
             (&[STOPPED, ("shard0", |it| it.disk_refuses = true)], "full or failing at shard0-0, shard0-1"),
             (&[gone("director")], "no director runs"),

@@ -14,6 +14,8 @@ use crate::protocol::message::{AskOpened, TellOpened};
 use crate::{Address, Layout, Outbox};
 
 const ASK_EVERY: Duration = Duration::from_millis(20);
+/// How the complaint of a group that may have lost entries begins.
+pub const STOPPED_FOR_LOSS: &str = "this group may have lost acknowledged entries, and has stopped";
 
 #[derive(Debug)]
 pub struct RollCall {
@@ -105,7 +107,7 @@ impl RollCall {
 /// What to tell an operator of a group that may have lost entries.
 pub fn stopped(why: &str) -> String {
     format!(
-        "this group may have lost acknowledged entries, and has stopped: {why}. Stop its replicas and put their \
+        "{STOPPED_FOR_LOSS}: {why}. Stop its replicas and put their \
          folders back as they last were; or else go on from the world's history, in new folders, with \
          `quayside restore --store PLACE --data DIR`. Keep every log that was set aside. A new world needs a new \
          folder for every part, and an empty store"

@@ -5,7 +5,7 @@
 **Cause.** Inside the group nothing can tell. From outside, a shard was doubted only when it was 2 s behind the control group, and only by a leader, whose election had already spoilt the third disk.
 
 **Fix.** Rule 7 of [recovery](../docs/recovery.md). The control group and the shards keep marks of each other's last committed entries, in memory and on their disks. When most of a group have restarted, they stay suspect until
-some log reaches the mark. So nothing is written, and the right folders can still be put back. A leader that hears of a mark later, from a replica that was away, stops then. A control leader also stops if a director knows of a later final tick.
+some log reaches the mark. So nothing is written, and the right folders can still be put back. A leader that hears of a mark later, from a replica that was away, stops then. A control leader also stops if a director knows of a later final tick. And `upgrade` refuses logs that end before any disk's mark.
 
 A leader sends its marks in the same turn as its answers, and before them, so no gate knows more than a running control replica. Gates are not asked, since one stolen gate's key could then stop any shard.
 

@@ -4,8 +4,13 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use quayside_cluster::log::{Disk, Write};
+use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::message::LogEnd;
 use quayside_server::archive::History;
+use quayside_server::files::Files;
 use quayside_server::launcher::{Home, Launcher, Signal};
+use quayside_server::log::EngineDisk;
 use quayside_server::{Config, Operator};
 
 use crate::generations::{PIT, succeed, unpack};
@@ -185,4 +190,17 @@ fn a_world_that_is_restored_for_several_machines_says_where_its_store_is_and_can
     wait_until("history is stored", || stored() > 0);
     drop(machines);
     succeed(folder, "restore --store new/history --data again");
+}
+
+/// Too little is missing for the seals or the store to show it.
+#[test]
+fn upgrade_refuses_a_group_that_another_knows_to_have_committed_more() {
+    let top = old_world();
+    succeed(top.path(), "upgrade --data show");
+    let mut disk = EngineDisk::open(&Files::real(), &top.path().join("show/parts/shard0-1/log")).unwrap();
+    let hard_state = disk.durable_state().unwrap().hard_state;
+    let marks = vec![(Group::Control, LogEnd { term: hard_state.term, index: 1000 })];
+    disk.write(&Write { hard_state, marks, ..Write::default() }).unwrap();
+    drop(disk);
+    assert!(refused(top.path(), "upgrade --data show --anew").contains("the folders of control are older"));
 }

@@ -1,5 +1,6 @@
 //! The end of a generation, as the disks of its stopped cluster have it.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -13,6 +14,7 @@ use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::history::{Head, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{Lineage, WorldId};
+use quayside_cluster::protocol::message::LogEnd;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::{Address, Layout};
 use quayside_world::{Input, RULES_VERSION, Rules, Tick};
@@ -40,6 +42,8 @@ pub struct Stopped {
 pub struct Log {
     pub snapshot: Option<LogSnapshot>,
     pub entries: Vec<Entry>,
+    /// How far other groups are known to have committed.
+    marks: Vec<(Group, LogEnd)>,
 }
 
 impl Stopped {
@@ -67,8 +71,11 @@ impl Stopped {
     /// With the segments that the store lacks, and how what it had been given ends. Logs are opened in `scratch`, as opening one may mend it.
     pub fn read(&self, store: &History, scratch: &Path) -> anyhow::Result<(Ending, Vec<StoredFile>, Head)> {
         let (mut remains, mut old) = (Remains::default(), first_format::Tail::default());
+        let (mut ends, mut marks) = (BTreeMap::new(), Vec::new());
         for group in [Group::Control].into_iter().chain(self.layout.shards().map(Group::Shard)) {
             let log = self.longest_log(group, scratch)?;
+            ends.insert(group, log.end());
+            marks.extend_from_slice(&log.marks);
             let read = match self.lineage {
                 Some(_) => self.take_in(&mut remains, group, &log),
                 None => old.read(group, &log, &mut remains),
@@ -79,7 +86,8 @@ impl Stopped {
         }
         let sealed =
             *remains.tick_events.keys().next_back().ok_or_else(|| misuse!("no world has opened here"))?;
-        if let Some(group) = remains.left_behind() {
+        let unmet = marks.iter().find(|(group, mark)| ends.get(group) < Some(&(mark.term, mark.index)));
+        if let Some(group) = remains.left_behind().or(unmet.map(|&(group, _)| group)) {
             return Err(misuse!(
                 "the folders of {group} are older than the others in {}, so acknowledged inputs would be lost. Put \
                  that group's latest folders there, or use `quayside restore`",
@@ -180,7 +188,8 @@ impl Stopped {
         if let Some(stamped) = self.lineage.filter(|_| group == Group::Control) {
             self.check_start_was_committed(&stamped, &logs)?;
         }
-        Ok(logs.into_iter().max_by_key(Log::end).expect("there is a majority"))
+        let marks = logs.iter().flat_map(|log| log.marks.clone()).collect();
+        Ok(Log { marks, ..logs.into_iter().max_by_key(Log::end).expect("there is a majority") })
     }
 
     /// As after a restart of a whole group, every replica must be a witness, and most must have a log. A majority
@@ -279,14 +288,14 @@ impl Stopped {
 impl Log {
     fn read(folder: &Path, copy: &Path) -> io::Result<Log> {
         if !folder.try_exists()? {
-            return Ok(Log { snapshot: None, entries: Vec::new() });
+            return Ok(Log { snapshot: None, entries: Vec::new(), marks: Vec::new() });
         }
         fs::create_dir_all(copy)?;
         for file in Files::real().list(folder)? {
             fs::copy(&file, copy.join(file.file_name().expect("it was listed")))?;
         }
         let mut disk = EngineDisk::open(&Files::real(), copy)?;
-        let mut log = Log { snapshot: disk.snapshot()?, entries: Vec::new() };
+        let mut log = Log { snapshot: disk.snapshot()?, entries: Vec::new(), marks: disk.marks()? };
         while let entries @ [_, ..] = &disk.read(log.end().1 + 1, READ_BYTES)?[..] {
             log.entries.extend_from_slice(entries);
         }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use quayside_cluster::log::{Disk, DurableState, Write};
+use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
+use quayside_cluster::protocol::message::LogEnd;
 use raft::eraftpb;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use rustix::fs::{StatVfs, fstatvfs, statvfs};
@@ -147,6 +149,11 @@ impl EngineDisk {
         self.get(SNAPSHOT_KEY)
     }
 
+    /// An earlier format has none.
+    pub(crate) fn marks(&self) -> io::Result<Vec<(Group, LogEnd)>> {
+        Ok(self.get(MARKS_KEY)?.unwrap_or_default())
+    }
+
     fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
         let value = self.engine.get(GROUP, key).map(|bytes| postcard::from_bytes(&bytes));
         value.transpose().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
@@ -223,7 +230,7 @@ impl Disk for EngineDisk {
         Ok(DurableState {
             snapshot: self.get(SNAPSHOT_KEY)?,
             hard_state: self.get(HARD_STATE_KEY)?.unwrap_or_default(),
-            marks: self.get(MARKS_KEY)?.unwrap_or_default(),
+            marks: self.marks()?,
             set_aside: self.set_aside,
         })
     }

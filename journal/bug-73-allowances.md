@@ -6,7 +6,7 @@
 
 **Fix.** The buckets are in `PlayerMeter`. A thread whose rounds take a third of a tick or more searches for one old tick in five frames, and those who have had fewest go first (`egress::resends`).
 
-A thread with time to spare is not held to that. After an outage every honest player may lack 30 ticks, which a gate keeps for only 2 s, and a fixed share would lose half of them though nobody gained by it.
+A thread with time to spare is not held to that. After an outage every honest player may lack dozens of ticks, which a gate keeps for only a few seconds. A fixed share would delay or lose them, though nobody gained by it.
 So the greedy can still lengthen a round to a third of a tick, and no further.
 
 **Tests.** `gate::tests::allowances`.

@@ -404,13 +404,10 @@ fn log(event: &Event) {
         Event::StoreRefused(None) => tracing::info!("history reaches the object store again"),
         Event::Trusted => tracing::info!("this replica lacks nothing, and is trusted"),
         Event::Waits(what) => tracing::warn!("the venue waits: {what}"),
-        Event::Unconfirmed { tick, lots } => {
-            tracing::warn!(
-                tick = tick.0,
-                ?lots,
-                "no second lane has caught up, so this checkpoint rests on one"
-            )
+        Event::OneMachine(true) => {
+            tracing::warn!("sim nodes run on one machine only, so ticks rest on one lane")
         }
+        Event::OneMachine(false) => tracing::info!("sim nodes run on two machines again"),
         Event::Restored { tick, lot } => tracing::info!(tick = tick.0, lot = lot.0, "restored a lot"),
         _ => tracing::trace!(?event),
     }

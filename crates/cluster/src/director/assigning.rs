@@ -3,6 +3,7 @@
 //! It never lets go of a lane that works before another has caught up. So replacing a slow node, draining
 //! one, and spreading work onto a new one are all the same two moves: add an understudy, and later drop one.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::protocol::address::{MachineId, NodeId};
@@ -14,6 +15,9 @@ use crate::protocol::ids::{AssignmentId, LotId};
 /// up on the few nodes that own nothing.
 const OWNING: u32 = 3;
 const UNDERSTUDYING: u32 = 1;
+
+/// How many machines step each lot, if there are so many. Two must agree, so with three one may be dead or slow.
+const LANES: usize = 3;
 
 /// A live sim node that could be given a lane.
 pub struct Candidate<'a> {
@@ -28,6 +32,8 @@ pub struct Candidate<'a> {
     pub dormant: bool,
     /// The lots for which it has a lane that has caught up.
     pub ready: &'a BTreeSet<LotId>,
+    /// The lots that it has had long enough to have said so.
+    pub due: BTreeSet<LotId>,
 }
 
 /// The next assignment, if it should change. `nodes` are those alive. Lots from `in_use` on are empty.
@@ -82,49 +88,76 @@ impl Assigner<'_> {
 
         let old_owner = old.map(|assigned| assigned.owner);
         let burden = |node| (self.owned(node), Some(node) != old_owner, self.load(node));
-        let owner = chosen.iter().copied().min_by_key(|&node| (self.rank(lot, node), burden(node)))?;
+        // Lanes that start together catch up together. A change of owner costs frames, and the order of their
+        // heartbeats is no reason for one.
+        let is_starting = |node| {
+            let Candidate { fit, ref due, .. } = self.nodes[&node];
+            Some(node) == old_owner && fit && !due.contains(&lot)
+        };
+        let rank = |node| if is_starting(node) { Default::default() } else { self.rank(lot, node) };
+        let owner = chosen.iter().copied().min_by_key(|&node| (rank(node), burden(node)))?;
 
-        // Keep the best understudy, and also healthy ones that are still catching up, since they may soon be better.
+        // Keep the best understudies, and also healthy ones that are still catching up, since they may soon be better.
         chosen.retain(|&node| node != owner);
-        let beside_owner = |node| self.machine(node) == self.machine(owner);
-        chosen.sort_by_key(|&node| (beside_owner(node), self.rank(lot, node), self.load(node)));
-        let mut understudies: Vec<NodeId> = chosen.first().copied().into_iter().collect();
-        let others =
-            chosen.iter().skip(1).filter(|&&node| self.nodes[&node].fit && !self.is_ready(lot, node));
-        understudies.extend(others.take(if self.nodes[&owner].fit { 1 } else { 2 }));
+        let is_coming = |node: &NodeId| self.nodes[node].fit && !self.is_ready(lot, *node);
+        let mut best = vec![owner];
+        while best.len() < LANES {
+            let is_beside = |node| best.iter().any(|&other| self.machine(other) == self.machine(node));
+            // A third lane is only for speed, so an unfit node has one only until it is relieved.
+            let may_be_third =
+                |node| !is_beside(node) && (self.nodes[&node].fit || chosen.iter().any(is_coming));
+            let others = chosen.iter().copied().filter(|node| !best.contains(node));
+            let others = others.filter(|&node| best.len() == 1 || may_be_third(node));
+            let Some(next) =
+                others.min_by_key(|&node| (is_beside(node), self.rank(lot, node), self.load(node)))
+            else {
+                break;
+            };
+            best.push(next);
+        }
+        let (mut understudies, others): (Vec<_>, Vec<_>) =
+            chosen.iter().partition(|node| best.contains(node));
+        understudies
+            .extend(others.into_iter().filter(is_coming).take(LANES - usize::from(self.nodes[&owner].fit)));
 
         // A busy node may be about to deliver what everyone is waiting for.
         let mut assigned = LotAssignment { owner, understudies };
-        if assigned.nodes().filter(|&node| self.is_ready(lot, node) && !self.nodes[&node].busy).count() < 2 {
+        if assigned.nodes().filter(|&node| self.is_ready(lot, node) && !self.nodes[&node].busy).count()
+            < LANES
+        {
             chosen.retain(|&node| self.nodes[&node].busy && !assigned.has(node));
             assigned.understudies.extend(chosen);
         }
         Some(assigned)
     }
 
-    /// A node to add, until the lot has fit nodes on two machines; or, failing that, any nodes on two machines.
+    /// A node to add, until the lot has fit nodes on three machines; or, failing that, any nodes on two machines.
     fn recruit(&self, chosen: &[NodeId]) -> Option<NodeId> {
-        [true, false].into_iter().find_map(|must_be_fit| {
+        [(true, LANES), (false, 2)].into_iter().find_map(|(must_be_fit, wanted)| {
             let counts = |node: &&NodeId| self.nodes[*node].fit || !must_be_fit;
             let machines: BTreeSet<_> =
                 chosen.iter().filter(counts).map(|&node| self.machine(node)).collect();
             let others =
                 self.nodes.keys().filter(counts).filter(|&&node| !machines.contains(&self.machine(node)));
-            (machines.len() < 2).then(|| self.idlest(others.copied()))?
+            (machines.len() < wanted).then(|| self.idlest(others.copied()))?
         })
     }
 
-    /// A node that would do the owner's or the understudy's work at less cost to the rest of the assignment.
+    /// A node that would do the owner's or an understudy's work at less cost to the rest of the assignment.
     fn relief(&self, assigned: &LotAssignment) -> Option<NodeId> {
-        // A lot has none while all nodes are on one machine.
-        let understudy_load = assigned.understudies.first().map_or(0, |&understudy| self.load(understudy));
-        if self.load(assigned.owner) + understudy_load == 0 {
+        if assigned.nodes().all(|node| self.load(node) == 0) {
             return None;
         }
+        let may_replace = |node, understudy| {
+            self.load(node) < self.load(understudy)
+                && assigned
+                    .nodes()
+                    .all(|other| other == understudy || self.machine(other) != self.machine(node))
+        };
         let others = self.nodes.iter().filter(|&(&node, other)| other.fit && !assigned.has(node));
         let helps = |&node: &NodeId| {
             self.owned(node) < self.owned(assigned.owner)
-                || self.load(node) < understudy_load && self.machine(node) != self.machine(assigned.owner)
+                || assigned.understudies.iter().any(|&understudy| may_replace(node, understudy))
         };
         self.idlest(others.map(|(&node, _)| node).filter(helps))
     }
@@ -132,8 +165,14 @@ impl Assigner<'_> {
     fn idlest(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
         let machine_load = |node| self.machine_loads.get(&self.machine(node)).copied().unwrap_or(0);
         let doubts = |node| (self.nodes[&node].dormant, self.nodes[&node].avoided);
-        let free = nodes.filter(|node| !self.nodes[node].busy);
-        free.min_by_key(|&node| (self.load(node), doubts(node), machine_load(node)))
+        // A lot takes only one node of a machine, so the last idle ones must not all be on the same.
+        let mut idle = BTreeMap::<MachineId, u32>::new();
+        let free = Vec::from_iter(nodes.filter(|node| !self.nodes[node].busy));
+        free.iter()
+            .filter(|&&node| self.load(node) == 0)
+            .for_each(|&node| *idle.entry(self.machine(node)).or_default() += 1);
+        let room = |node| (Reverse(idle.get(&self.machine(node))), machine_load(node));
+        free.into_iter().min_by_key(|&node| (self.load(node), doubts(node), room(node)))
     }
 
     /// Lower is better. A slow lane that has caught up is of more use than a quick one that has not.
@@ -146,7 +185,7 @@ impl Assigner<'_> {
     }
 
     fn is_settled(&self, lot: LotId, assigned: &LotAssignment) -> bool {
-        assigned.understudies.len() <= 1 && assigned.nodes().all(|node| self.is_ready(lot, node))
+        assigned.understudies.len() < LANES && assigned.nodes().all(|node| self.is_ready(lot, node))
     }
 
     fn machine(&self, node: NodeId) -> MachineId {
@@ -182,7 +221,7 @@ impl Assigner<'_> {
 mod tests {
     use super::*;
 
-    const DORMANT_FROM: u16 = 120;
+    const DORMANT_FROM: u16 = 168;
 
     /// Two nodes to a machine. A lane catches up in the round after it is assigned.
     struct TestCluster {
@@ -219,6 +258,7 @@ mod tests {
                             avoided,
                             dormant: node >= DORMANT_FROM,
                             ready,
+                            due: ready.clone(),
                         },
                     )
                 });
@@ -246,10 +286,8 @@ mod tests {
                         .nodes()
                         .all(|node| self.alive.contains(&node.0) && !self.unfit.contains(&node.0))
                 );
-                assert!(
-                    matches!(assigned.understudies[..], [one] if one.0 / 2 != assigned.owner.0 / 2),
-                    "{assigned:?}"
-                );
+                let machines = BTreeSet::from_iter(assigned.nodes().map(|node| node.0 / 2));
+                assert!(machines.len() == LANES && assigned.nodes().count() == LANES, "{assigned:?}");
             }
             let fair = self.lots.div_ceil(self.alive.difference(&self.unfit).count());
             assert!(self.alive.iter().all(|&node| self.owned(node) <= fair), "{:?}", self.assignment);
@@ -276,7 +314,7 @@ mod tests {
     }
 
     #[test]
-    fn every_lot_ends_on_two_fit_machines_with_the_load_even_whoever_fails_or_returns() {
+    fn every_lot_ends_on_three_fit_machines_with_the_load_even_whoever_fails_or_returns() {
         for (nodes, lots) in [(6, 1), (6, 6), (8, 5), (8, 8), (16, 10), (400, 48)] {
             let mut cluster = TestCluster::of(nodes, lots);
             cluster.assert_sound();

@@ -47,6 +47,13 @@ impl Checkpointer {
         self.again = Time::default();
     }
 
+    pub fn forget_through(&mut self, kept: Tick) {
+        self.pending.retain(|(checkpoint, _)| checkpoint.tick > kept);
+        if self.pending.is_empty() {
+            self.doublings = 0;
+        }
+    }
+
     pub fn stored(&mut self, archive: ArchiveId, tick: Tick, layout: Layout) {
         let Some((_, holders)) = self.pending.iter_mut().find(|(checkpoint, _)| checkpoint.tick == tick)
         else {
@@ -74,10 +81,7 @@ impl Checkpointer {
             return;
         };
         self.again = now + AGAIN;
-        self.pending.retain(|(checkpoint, _)| checkpoint.tick > kept);
-        if self.pending.is_empty() {
-            self.doublings = 0;
-        }
+        self.forget_through(kept);
         for (checkpoint, holders) in self.pending.iter().rev() {
             let checkpoint = checkpoint.clone();
             if holders.len() >= majority(layout) {

@@ -25,6 +25,8 @@ const DEAF_TICKS: u64 = 10;
 const REPLAYING_TICKS: u64 = 30;
 /// How long a new lane has to catch up before its node counts as lagging.
 const TO_CATCH_UP: Duration = Duration::from_millis(1500);
+/// A new lane that has nothing to catch up on has said so within this.
+const TO_START: Duration = NODE_HEARTBEAT_EVERY.saturating_mul(2);
 /// Finality is held up once no tick has become final for this long.
 const HELD_UP: Duration = Duration::from_millis(100);
 /// A node that has been busy with one turn for this long may be hung, so others are assigned beside it. It keeps its
@@ -145,7 +147,20 @@ impl Health {
             .map(|(&id, node)| {
                 let Node { machine, dormant, ref ready, .. } = *node;
                 let busy = node.busy_since.is_some();
-                (id, Candidate { machine, fit: fit(node), busy, avoided: avoided(machine), dormant, ready })
+                let due = node.assigned_since.iter().filter(|&(_, &since)| now.since(since) >= TO_START);
+                let due = due.map(|(&lot, _)| lot).collect();
+                (
+                    id,
+                    Candidate {
+                        machine,
+                        fit: fit(node),
+                        busy,
+                        avoided: avoided(machine),
+                        dormant,
+                        ready,
+                        due,
+                    },
+                )
             })
             .collect()
     }

@@ -6,10 +6,10 @@
 mod assigning;
 mod checkpointer;
 mod contact;
-mod crosscheck;
 mod health;
 mod overload;
 mod placing;
+mod quorum;
 mod relief;
 mod succession;
 mod tally;
@@ -22,10 +22,10 @@ use quayside_world::Tick;
 
 use self::checkpointer::Checkpointer;
 use self::contact::LogContact;
-use self::crosscheck::Crosscheck;
 use self::health::{Health, ShowProgress};
 use self::overload::Overload;
 use self::placing::Placing;
+use self::quorum::Quorum;
 use self::relief::Gates;
 use self::succession::Succession;
 use self::tally::{Alarm, Tally};
@@ -63,7 +63,7 @@ pub struct Director {
     assignment: (AssignmentId, BTreeSet<NodeId>),
     health: Health,
     overload: Overload,
-    crosscheck: Crosscheck,
+    quorum: Quorum,
     checkpointer: Checkpointer,
     placing: Placing,
     succession: Succession,
@@ -92,7 +92,7 @@ impl Director {
             assignment: Default::default(),
             health: Health::default(),
             overload: Overload::default(),
-            crosscheck: Crosscheck::default(),
+            quorum: Quorum::default(),
             checkpointer: Checkpointer::default(),
             placing: Placing::default(),
             succession: Succession::default(),
@@ -121,7 +121,7 @@ impl Director {
         let kept = cluster_state.kept.tick;
         self.tally.take_if(|tally| tally.last() < kept);
         self.tally.get_or_insert_with(|| Tally::start(&cluster_state.kept)).forget_before(kept);
-        self.crosscheck.forget_through(kept);
+        self.checkpointer.forget_through(kept);
         self.control.keep_from(Some(kept.next()));
         if std::mem::replace(&mut self.leads, cluster_state.director == self.me) != self.leads {
             out.note(Event::Leads(self.leads));
@@ -147,8 +147,7 @@ impl Director {
             self.control.cluster_state().and_then(|cluster_state| cluster_state.assignment.of(report.lot));
         if let Some(tally) =
             self.tally.as_mut().filter(|_| assigned.is_some_and(|assigned| assigned.has(node)))
-            && let Err(alarm) =
-                self.crosscheck.hear(node, &report, tally.last()).and_then(|()| tally.hear(report))
+            && let Err(alarm) = tally.hear(node, report)
         {
             self.raise(alarm, out);
         }
@@ -171,11 +170,12 @@ impl Director {
             if is_empty && now < cluster_state.schedule.window_closes(next) {
                 return;
             }
-            let (announcement, checkpoint) = match tally.close(&self.control) {
-                Ok(Some(closed)) => closed,
-                Ok(None) => return,
-                Err(alarm) => return self.raise(alarm, out),
-            };
+            let (announcement, checkpoint) =
+                match tally.close(&self.control, &self.quorum, &cluster_state.assignment) {
+                    Ok(Some(closed)) => closed,
+                    Ok(None) => return,
+                    Err(alarm) => return self.raise(alarm, out),
+                };
             // A gate needs only one director's word, so each begins with another share of them.
             let mut gates: Vec<_> = self.gates.ids().map(Address::Gate).collect();
             let first = gates.len() * self.me.index() / usize::from(self.layout.directors);
@@ -190,7 +190,7 @@ impl Director {
                 out.note(Event::HandedOff { tick: next, bodies });
             }
             self.overload.announced(now.since(cluster_state.schedule.start_of(next)));
-            checkpoint.into_iter().for_each(|checkpoint| self.crosscheck.add(checkpoint));
+            checkpoint.into_iter().for_each(|checkpoint| self.checkpointer.add(checkpoint));
         }
     }
 
@@ -208,8 +208,9 @@ impl Director {
             return;
         }
         self.next_ask = now + ASK_FOR_REPORTS_EVERY;
-        for lot in tally.missing(tick_events) {
+        for lot in tally.missing(tick_events, &self.quorum, &cluster_state.assignment) {
             let nodes = cluster_state.assignment.of(lot).into_iter().flat_map(|assigned| assigned.nodes());
+            let nodes = nodes.filter(|node| !tally.reporters(from, lot).contains(node));
             nodes.for_each(|node| out.send(Address::Sim(node), ResendReports { lot, from }));
         }
     }
@@ -217,15 +218,7 @@ impl Director {
     fn lead_or_stand_by(&mut self, now: Time, cluster_state: &ClusterState, out: &mut Outbox<PlanInput>) {
         let fit = !self.draining && !self.trouble.is_grave(now);
         let since = self.contact.unbroken_since(now, self.control.last_tick_events());
-        if !self.leads || since.is_none() {
-            self.crosscheck.pause();
-        }
         if let Some(tally) = self.tally.as_ref().filter(|_| self.leads) {
-            while !self.alarmed
-                && let Some(checkpoint) = self.crosscheck.release(now, &cluster_state.assignment, out)
-            {
-                self.checkpointer.add(checkpoint);
-            }
             self.checkpointer.wake(now, tally, &self.control, self.layout, out);
             // Nodes that fall silent together with the log may be well, and this director deaf.
             let hears = self.contact.silence(now) < SHORTEST_FATAL_SILENCE;
@@ -287,11 +280,17 @@ impl Part for Director {
             (Address::Log(Group::Control, _), Message::NotLeader(hint)) => self.control.redirect(hint),
             (Address::Sim(node), Message::Report(report)) => self.hear_report(node, report, out),
             (Address::Sim(node), Message::NodeHeartbeat(heartbeat)) => {
+                let was_alone = self.quorum.sole_machine().is_some();
+                self.quorum.hear(now, node, heartbeat.machine);
+                if self.quorum.sole_machine().is_some() != was_alone {
+                    out.note(Event::OneMachine(!was_alone));
+                }
                 let Some(show) = show_progress(&self.control, last_final) else { return };
                 self.health.hear(now, node, &heartbeat, show);
                 self.overload.hear(&heartbeat);
             }
             (Address::Sim(node), Message::Busy(_)) => {
+                self.quorum.hear_busy(node);
                 let Some(show) = show_progress(&self.control, last_final) else { return };
                 self.health.hear_busy(now, node, show);
             }

@@ -4,19 +4,22 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use quayside_world::{Digest, Tick, Venue};
+use quayside_world::{Digest, StateSum, Tick, Venue};
 
+use super::quorum::Quorum;
 use crate::control_client::ControlClient;
 use crate::lookahead::Lookahead;
-use crate::protocol::finality::{Announcement, CHECKPOINT_EVERY, Checkpoint, FootprintMap};
+use crate::protocol::address::NodeId;
+use crate::protocol::assignment::Assignment;
+use crate::protocol::finality::{Announcement, CHECKPOINT_EVERY, Checkpoint, FootprintMap, sum_of};
 use crate::protocol::ids::LotId;
 use crate::protocol::message::Report;
 use crate::protocol::tick_events::TickEvents;
 
-/// A report is kept this long after its tick, to compare the slower lane's with it.
-const COMPARED_TICKS: u64 = 60;
+/// Announcements are remembered from this long before the kept checkpoint. A lane that is behind that starts afresh.
+const REMEMBERED_TICKS: u64 = 60;
 /// Reports further ahead than this are dropped, and asked for again when their turn comes.
-pub const HELD_TICKS: u64 = 300;
+const HELD_TICKS: u64 = 300;
 
 pub struct Tally {
     last: Tick,
@@ -24,7 +27,10 @@ pub struct Tally {
     venue: Venue,
     /// Of `last` up to the horizon.
     footprint_maps: VecDeque<FootprintMap>,
-    reports: BTreeMap<(Tick, LotId), Report>,
+    /// What each lot came to in `last`.
+    sums: Vec<(LotId, StateSum)>,
+    /// Of ticks after `last`, each with the nodes that have sent it.
+    reports: BTreeMap<(Tick, LotId), (Report, Vec<NodeId>)>,
     /// Consecutive, up to `last`.
     announced: VecDeque<Announcement>,
 }
@@ -34,12 +40,6 @@ pub struct Tally {
 pub struct Alarm {
     pub tick: Tick,
     pub what: String,
-}
-
-impl Alarm {
-    pub fn lanes_differ(tick: Tick, lot: LotId) -> Alarm {
-        Alarm { tick, what: format!("two lanes of lot {} came to different states", lot.0) }
-    }
 }
 
 /// A tick that has just become final, and its checkpoint if it has one.
@@ -52,6 +52,7 @@ impl Tally {
             digest: from.digest,
             venue: from.venue.clone(),
             footprint_maps: from.footprint_maps.iter().cloned().collect(),
+            sums: from.lots.iter().map(|&(lot, _, sum)| (lot, sum)).collect(),
             reports: BTreeMap::new(),
             announced: VecDeque::new(),
         }
@@ -61,36 +62,71 @@ impl Tally {
         self.last
     }
 
-    /// The first report of a lot counts, and every other must match it.
-    pub fn hear(&mut self, report: Report) -> Result<(), Alarm> {
+    /// Every report of a lot must match every other, however late it comes.
+    pub fn hear(&mut self, node: NodeId, report: Report) -> Result<(), Alarm> {
         let (tick, lot) = (report.tick, report.lot);
-        if !(self.last - COMPARED_TICKS..self.last + HELD_TICKS).contains(&tick) {
-            return Ok(());
-        }
-        if self.reports.entry((tick, lot)).or_insert_with(|| report.clone()) != &report {
-            return Err(Alarm::lanes_differ(tick, lot));
+        let differs_from = |others: &str| {
+            let what =
+                format!("two lanes of lot {} came to different states: sim-{} and {others}", lot.0, node.0);
+            Err(Alarm { tick, what })
+        };
+        if tick <= self.last {
+            let announced = self.announced_from(tick).next().filter(|announced| announced.tick == tick);
+            if announced.is_some_and(|announced| sum_of(&announced.lots, lot) != report.sum) {
+                return differs_from("those that made the tick final");
+            }
+        } else if tick < self.last + HELD_TICKS {
+            let (first, nodes) =
+                self.reports.entry((tick, lot)).or_insert_with(|| (report.clone(), Vec::new()));
+            if *first != report {
+                return differs_from(&format!("sim-{}", nodes[0].0));
+            }
+            if !nodes.contains(&node) {
+                nodes.push(node);
+            }
         }
         Ok(())
     }
 
-    /// The lots that this tick is waiting for.
-    pub fn missing(&self, tick_events: &TickEvents) -> impl Iterator<Item = LotId> {
-        tick_events.peopled().filter(|&lot| !self.reports.contains_key(&(tick_events.tick, lot)))
+    /// Who has reported a lot, in a tick that is not final yet.
+    pub fn reporters(&self, tick: Tick, lot: LotId) -> &[NodeId] {
+        self.reports.get(&(tick, lot)).map_or(&[], |(_, nodes)| nodes)
     }
 
-    /// Makes the next tick final, if all of it has been reported.
-    pub fn close(&mut self, control: &ControlClient) -> Result<Option<FinalTick>, Alarm> {
+    /// The lots that this tick is waiting for.
+    pub fn missing(
+        &self,
+        tick_events: &TickEvents,
+        quorum: &Quorum,
+        assignment: &Assignment,
+    ) -> impl Iterator<Item = LotId> {
+        tick_events
+            .peopled()
+            .filter(|&lot| !quorum.is_met(self.reporters(tick_events.tick, lot), assignment.of(lot)))
+    }
+
+    /// Makes the next tick final, if enough lanes have reported every lot.
+    pub fn close(
+        &mut self,
+        control: &ControlClient,
+        quorum: &Quorum,
+        assignment: &Assignment,
+    ) -> Result<Option<FinalTick>, Alarm> {
         let tick = self.last.next();
         let (Some(tick_events), Some(lookahead)) =
             (control.tick_events(tick), Lookahead::after(tick, control))
         else {
             return Ok(None);
         };
-        if self.missing(tick_events).next().is_some() {
+        if self.missing(tick_events, quorum, assignment).next().is_some() {
             return Ok(None);
         }
-        let reports = self.reports.range((tick, LotId(0))..(tick.next(), LotId(0))).map(|(_, report)| report);
+        let reports =
+            self.reports.range((tick, LotId(0))..(tick.next(), LotId(0))).map(|(_, (report, _))| report);
         reports.clone().try_for_each(|report| check(report, tick_events))?;
+        reports.clone().try_for_each(|report| check_halos(report, &self.sums))?;
+        let reports = reports.filter(|report| !report.member_hash.is_empty());
+        self.sums = reports.clone().map(|report| (report.lot, report.sum)).collect();
 
         let footprint_map =
             lookahead.footprint_map(reports.clone().flat_map(|report| report.ahead.iter().copied()));
@@ -109,10 +145,9 @@ impl Tally {
             footprint_maps: self.footprint_maps.iter().cloned().collect(),
         });
 
-        let lots = tick_events.peopled().collect();
-        let announcement = Announcement { tick, digest: self.digest, lots, footprint_map };
+        let announcement = Announcement { tick, digest: self.digest, lots: self.sums.clone(), footprint_map };
         self.announced.push_back(announcement.clone());
-        self.reports = self.reports.split_off(&(tick - COMPARED_TICKS, LotId(0)));
+        self.reports = self.reports.split_off(&(tick.next(), LotId(0)));
         Ok(Some((announcement, checkpoint.map(Arc::new))))
     }
 
@@ -123,7 +158,7 @@ impl Tally {
 
     /// Lanes start from the kept checkpoint, so they can need any footprint map after it, and none before.
     pub fn forget_before(&mut self, kept: Tick) {
-        while self.announced.front().is_some_and(|first| first.tick < kept - COMPARED_TICKS) {
+        while self.announced.front().is_some_and(|first| first.tick < kept - REMEMBERED_TICKS) {
             self.announced.pop_front();
         }
     }
@@ -145,12 +180,24 @@ fn check(report: &Report, tick_events: &TickEvents) -> Result<(), Alarm> {
     Err(Alarm { tick: tick_events.tick, what })
 }
 
+/// The step read its neighbours as they were final in the tick before, and not as some faulty lane had them.
+fn check_halos(report: &Report, before: &[(LotId, StateSum)]) -> Result<(), Alarm> {
+    let Some((holder, _)) = report.read.iter().find(|&&(holder, sum)| sum != sum_of(before, holder)) else {
+        return Ok(());
+    };
+    let what =
+        format!("lot {} was stepped with a halo of lot {} that is not final state", report.lot.0, holder.0);
+    Err(Alarm { tick: report.tick, what })
+}
+
 #[cfg(test)]
 mod tests {
-    use quayside_world::{BodyId, MemberHash, StateSum};
+    use quayside_wire::Time;
+    use quayside_world::{BodyId, MemberHash};
 
     use super::*;
     use crate::Layout;
+    use crate::protocol::address::MachineId;
     use crate::protocol::ids::PlanId;
     use crate::protocol::message::ControlUpdate;
 
@@ -168,12 +215,13 @@ mod tests {
             plan: PlanId(0),
             member_hash,
             sum: StateSum(7),
+            read: Vec::new(),
             ahead: Vec::new(),
         }
     }
 
-    /// Whether tick 1 becomes final from these reports.
-    fn closes(reports: impl IntoIterator<Item = Report>) -> Result<bool, Alarm> {
+    /// The last tick that becomes final from these nodes' reports. Each node has a machine of its own.
+    fn last_final(reports: impl IntoIterator<Item = (u16, Report)>) -> Result<Tick, Alarm> {
         let mut control = ControlClient::new(Layout { shards: 1, replicas: 3, directors: 1, archives: 1 }, 0);
         control.keep_from(Some(Tick(1)));
         let tick_events = |tick| {
@@ -183,17 +231,35 @@ mod tests {
                 ..TickEvents::default()
             })
         };
-        let tick_events = Tick(1).through(Tick(9)).map(tick_events).collect();
-        control.hear(ControlUpdate { tick_events, sealed: Tick(9), ..ControlUpdate::default() });
-        let mut tally = Tally::start(&Checkpoint::opening(Venue::plaza()));
-        reports.into_iter().try_for_each(|report| tally.hear(report))?;
-        Ok(tally.close(&control)?.is_some())
+        let tick_events = Tick(1).through(Tick(1000)).map(tick_events).collect();
+        control.hear(ControlUpdate { tick_events, sealed: Tick(1000), ..ControlUpdate::default() });
+        let (mut tally, mut quorum) = (Tally::start(&Checkpoint::opening(Venue::plaza())), Quorum::default());
+        for (node, report) in reports {
+            quorum.hear(Time(0), NodeId(node), MachineId(node));
+            tally.hear(NodeId(node), report)?;
+            tally.close(&control, &quorum, &Assignment::default())?;
+        }
+        Ok(tally.last())
+    }
+
+    fn from_two_nodes(reports: impl IntoIterator<Item = Report>) -> impl Iterator<Item = (u16, Report)> {
+        reports.into_iter().flat_map(|report| [(0, report.clone()), (1, report)])
+    }
+
+    /// Whether tick 1 becomes final if two nodes send each of these reports.
+    fn closes(reports: impl IntoIterator<Item = Report>) -> Result<bool, Alarm> {
+        Ok(last_final(from_two_nodes(reports))? == Tick(1))
     }
 
     #[test]
     fn a_tick_is_final_only_when_every_lot_has_reported() {
         assert_eq!(closes([report(0), report(0)]), Ok(false));
         assert_eq!(closes([report(1), report(0), report(1)]), Ok(true));
+    }
+
+    #[test]
+    fn one_nodes_word_makes_no_tick_final_however_often_it_comes() {
+        assert_eq!(last_final([(0, report(0)), (1, report(0)), (1, report(1)), (1, report(1))]), Ok(Tick(0)));
     }
 
     #[test]
@@ -209,5 +275,33 @@ mod tests {
     #[test]
     fn an_understudy_that_disagrees_stops_finality() {
         assert!(closes([report(0), report(1), Report { sum: StateSum(8), ..report(1) }]).is_err());
+    }
+
+    #[test]
+    fn two_lanes_that_read_the_same_wrong_halo_make_no_tick_final() {
+        let having_read = |sum| {
+            let second =
+                |lot| Report { tick: Tick(2), read: vec![(LotId(1 - lot), StateSum(sum))], ..report(lot) };
+            last_final(from_two_nodes([report(0), report(1), second(0), second(1)]))
+        };
+        assert_eq!(having_read(7), Ok(Tick(2)));
+        assert!(having_read(8).is_err());
+    }
+
+    #[test]
+    fn every_tick_is_compared_however_late_a_lane_reports() {
+        for behind in [35, 95, 900] {
+            let with_a_late = |sum| {
+                let all = Tick(1)
+                    .through(Tick(behind))
+                    .flat_map(|tick| [0, 1].map(|lot| Report { tick, ..report(lot) }));
+                last_final(
+                    from_two_nodes(all)
+                        .chain([(2, Report { tick: Tick(5), sum: StateSum(sum), ..report(1) })]),
+                )
+            };
+            assert_eq!(with_a_late(7), Ok(Tick(behind)));
+            assert_eq!(with_a_late(8).map_err(|alarm| alarm.tick), Err(Tick(5)));
+        }
     }
 }

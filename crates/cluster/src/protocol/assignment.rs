@@ -25,7 +25,7 @@ impl Assignment {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LotAssignment {
     pub owner: NodeId,
-    /// They run the lot's final lane on the owner's behalf, on other machines. Usually one; more while
+    /// They run the lot's final lane on the owner's behalf, on other machines. Usually two; more while
     /// one takes over from another.
     pub understudies: Vec<NodeId>,
 }

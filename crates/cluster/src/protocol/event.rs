@@ -72,8 +72,8 @@ pub enum Event {
     StoreHasHole(Option<String>),
     /// A part's disk is full or failing, or takes writes again.
     DiskRefuses(bool),
-    /// The leading director has waited in vain for these lots' second lanes, and keeps a checkpoint without them.
-    Unconfirmed { tick: Tick, lots: Vec<LotId> },
+    /// A director finds sim nodes on one machine only, so that no second lane checks its ticks; or finds a second again.
+    OneMachine(bool),
 }
 
 /// The longest of each kind of wait.

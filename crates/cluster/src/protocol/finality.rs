@@ -36,10 +36,16 @@ impl FootprintMap {
 pub struct Announcement {
     pub tick: Tick,
     pub digest: Digest,
-    /// Those that have anyone in them when the tick is over. A gate needs a scene from each.
-    pub lots: Vec<LotId>,
+    /// Those that have anyone in them when the tick is over, in order, and what each came to. A gate needs a scene
+    /// with that sum from each.
+    pub lots: Vec<(LotId, StateSum)>,
     /// The footprint map of `tick + HORIZON`.
     pub footprint_map: FootprintMap,
+}
+
+/// What a lot came to, by an announcement's `lots`.
+pub fn sum_of(lots: &[(LotId, StateSum)], lot: LotId) -> StateSum {
+    lots.binary_search_by_key(&lot, |&(lot, _)| lot).map_or(StateSum::default(), |at| lots[at].1)
 }
 
 /// All that is needed to go on from a final tick, apart from the bodies, which the archives keep.

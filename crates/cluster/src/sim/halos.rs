@@ -1,14 +1,14 @@
 //! One lane's swapping of halos with its neighbours.
 //!
-//! Owners send to owners and understudies to understudies, so there are two separate copies of the whole
-//! computation. A lane whose copy is late asks the other, and has most of a tick in which to do so. That
-//! costs half the traffic of sending everything to everyone, and still keeps one slow node from spreading.
+//! Owners send to owners, first understudies to first and second to second, so there are three separate copies of the
+//! whole computation. A lane whose copy is late asks the others, and has most of a tick in which to do so. That
+//! costs a third of the traffic of sending everything to everyone, and still keeps one slow node from spreading.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_wire::Time;
-use quayside_world::{Body, Bounds, Tick};
+use quayside_world::{Body, Bounds, StateSum, Tick};
 
 use super::LaneContext;
 use super::history::History;
@@ -16,7 +16,6 @@ use crate::Address;
 use crate::protocol::address::NodeId;
 use crate::protocol::ids::LotId;
 use crate::protocol::message::{Halo, WantHalo};
-use crate::protocol::packed::Packed;
 
 /// Neighbours finish a tick within a few milliseconds of each other.
 const PATIENCE: Duration = Duration::from_millis(12);
@@ -30,7 +29,7 @@ const HOLD_TICKS: u64 = 64;
 pub struct Halos {
     lot: LotId,
     /// By tick and holder.
-    received: BTreeMap<(Tick, LotId), Packed<Body>>,
+    received: BTreeMap<(Tick, LotId), Halo>,
     /// Requests for ticks that this lane has not stepped yet: the region, by tick, needing lot and asking node.
     owed: BTreeMap<(Tick, LotId, NodeId), Bounds>,
     /// When to ask for whatever the next step still lacks.
@@ -47,7 +46,7 @@ impl Halos {
 
     pub fn hear(&mut self, halo: Halo, done: Tick) {
         if (done..done + HOLD_TICKS).contains(&halo.tick) {
-            self.received.insert((halo.tick, halo.holder), halo.bodies);
+            self.received.insert((halo.tick, halo.holder), halo);
         }
     }
 
@@ -58,7 +57,7 @@ impl Halos {
     }
 
     /// Everything that the step after `done` can read of other lots, or nothing until all of it is here.
-    pub fn gather(&mut self, done: Tick, context: &mut LaneContext) -> Option<Vec<Packed<Body>>> {
+    pub fn gather(&mut self, done: Tick, context: &mut LaneContext) -> Option<Vec<Halo>> {
         self.prefetch(done, context);
         let holders = context.footprint_maps.swap(done)?.holders(self.lot);
         let halos: Option<_> =
@@ -128,8 +127,9 @@ impl Halos {
     }
 
     fn halo(&self, tick: Tick, needer: LotId, bodies: &[Body], region: Bounds) -> Halo {
+        let sum = StateSum::of(bodies);
         let bodies = bodies.iter().filter(|body| region.contains(body.place())).copied().collect();
-        Halo { tick, holder: self.lot, needer, bodies }
+        Halo { tick, holder: self.lot, needer, sum, bodies }
     }
 
     pub fn next_wake(&self) -> Time {

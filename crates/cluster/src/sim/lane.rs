@@ -36,6 +36,8 @@ pub struct FinalLane {
     /// Only while this node owns the lot.
     pub owner_state: Option<OwnerState>,
     ground: Arc<Ground>,
+    /// The sums that came with the halos of the tick that is being stepped.
+    read: Vec<(LotId, StateSum)>,
     phase: Phase,
 }
 
@@ -76,6 +78,7 @@ impl FinalLane {
             feed: Feed::new(lot, context.layout),
             owner_state: None,
             ground: Arc::new(Ground::new(&from.venue)),
+            read: Vec::new(),
             phase: Phase::Restoring { expected, ask_at: context.now, tries: 0 },
         };
         // A lot that was empty then has nothing to wait for.
@@ -158,6 +161,8 @@ impl FinalLane {
         if matches!(self.phase, Phase::Gathering)
             && let Some(halos) = self.halos.gather(self.done, context)
         {
+            self.read = halos.iter().map(|halo| (halo.holder, halo.sum)).collect();
+            let halos = Vec::from_iter(halos.into_iter().map(|halo| halo.bodies));
             self.phase = Phase::Moved(self.move_crowd(
                 Crowd::assemble(self.lot, tick_events, &held, &halos),
                 tick_events,
@@ -235,6 +240,7 @@ impl FinalLane {
             plan,
             member_hash,
             sum,
+            read: std::mem::take(&mut self.read),
             ahead: lookahead.ahead(lot, &bodies),
         });
         if let Some(report) = &report {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use quayside_wire::{Record, Time, View};
-use quayside_world::{Body, Tick};
+use quayside_world::{Body, StateSum, Tick};
 
 use crate::protocol::address::GateId;
 use crate::protocol::delta::{Bodies, Codec, Notes};
@@ -58,12 +58,14 @@ impl Publisher {
         if self.gates.is_empty() {
             return;
         }
+        let sum = if lane == Lane::Final { StateSum::of(bodies) } else { StateSum::default() };
         let base = self.last_shown.remove(&(lot, lane)).unwrap_or_default();
         let bodies = base.bodies.then(match lane {
             Lane::Provisional => with_lingerers(bodies, &base.bodies.records, tick.since(base.tick)),
             Lane::Final => final_views(bodies),
         });
-        let scene = Scene { lot, assignment, tick, lane, delta: self.codec.encode(&base.bodies, &bodies) };
+        let scene =
+            Scene { lot, assignment, tick, lane, sum, delta: self.codec.encode(&base.bodies, &bodies) };
         self.gates.keys().for_each(|&gate| out.send(Address::Gate(gate), scene.clone()));
         self.last_shown.insert((lot, lane), Shown { assignment, tick, bodies });
     }
@@ -77,11 +79,12 @@ impl Publisher {
         history: impl Fn(LotId, Tick) -> Option<&'a [Body]>,
         out: &mut Outbox<Job>,
     ) {
-        let mut alone = |assignment, tick, bodies: &Bodies| Scene {
+        let mut alone = |assignment, tick, sum, bodies: &Bodies| Scene {
             lot,
             assignment,
             tick,
             lane,
+            sum,
             delta: self.codec.encode(&Bodies::default(), bodies),
         };
         let scene = match (lane, &self.last_resent) {
@@ -91,12 +94,12 @@ impl Publisher {
             (Lane::Final, _) => history(lot, tick).map(|bodies| {
                 // With the tick before, it is the very base that the owner's next scene names.
                 let before = Bodies::default().then(final_views(history(lot, tick - 1).unwrap_or_default()));
-                alone(AssignmentId::default(), tick, &before.then(final_views(bodies)))
+                alone(AssignmentId::default(), tick, StateSum::of(bodies), &before.then(final_views(bodies)))
             }),
             (Lane::Provisional, _) => self
                 .last_shown
                 .get(&(lot, lane))
-                .map(|shown| alone(shown.assignment, shown.tick, &shown.bodies)),
+                .map(|shown| alone(shown.assignment, shown.tick, StateSum::default(), &shown.bodies)),
         };
         if let Some(scene) = scene {
             out.send(Address::Gate(gate), scene.clone());
@@ -112,9 +115,10 @@ impl Publisher {
         history: impl Fn(LotId, Tick) -> Option<&'a [Body]>,
         out: &mut Outbox<Job>,
     ) {
-        let mut reply = ExactReply { lot, found: Vec::new(), absent: Vec::new() };
+        let mut reply = ExactReply { lot, sums: BTreeMap::new(), found: Vec::new(), absent: Vec::new() };
         for (tick, body) in wanted {
             let Some(bodies) = history(lot, tick) else { continue };
+            reply.sums.entry(tick).or_insert_with(|| StateSum::of(bodies));
             match bodies.binary_search_by_key(&body, |body| body.id) {
                 Ok(at) => reply.found.push((tick, vec![bodies[at]].into())),
                 Err(_) => reply.absent.push((tick, body)),

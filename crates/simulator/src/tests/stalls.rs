@@ -128,7 +128,7 @@ fn lanes_do_not_give_up_the_live_world_for_a_standby_that_nobody_is_waiting_for(
     );
 }
 
-/// The owner's word is the only one when the checkpoint's tick becomes final. Then an operator follows the runbook.
+/// The owner's word is the only one when the checkpoint's tick is due. Then an operator follows the runbook.
 #[test]
 fn one_nodes_wrong_result_does_not_outlive_the_alarm() {
     let shows = shows(16, |calm| {
@@ -142,4 +142,40 @@ fn one_nodes_wrong_result_does_not_outlive_the_alarm() {
         Script { faults, sizing: Sizing { usual_lot: 1000 }, ..calm }
     });
     assert!(shows.iter().all(|show| show.alarms > 0), "a wrong result went unnoticed");
+}
+
+/// The oracle holds every digest, scene and exact state that anyone was told against the truth.
+#[test]
+fn one_nodes_wrong_result_is_never_final() {
+    for victim in [Victim::Owner, Victim::Part(Address::Sim(NodeId(1)))] {
+        let shows = shows(16, |calm| {
+            let faults = vec![
+                Fault::plain(ms(4000 + calm.seed * 62), Harm::Miscompute, victim, seconds(1)),
+                fault(Harm::Kill, Victim::AllSims, 8, 0),
+                fault(Harm::Kill, Victim::AllDirectors, 9, 0),
+            ];
+            Script { faults, players: 48, capacity: u32::MAX, ..calm }
+        });
+        assert!(shows.iter().filter(|show| show.alarms > 0).count() >= 12, "the danger did not arise");
+    }
+}
+
+#[test]
+fn with_three_machines_a_node_that_dies_or_stalls_costs_no_late_tick() {
+    for harm in [Harm::Kill, Harm::Pause] {
+        let faults = vec![fault(harm, Victim::Owner, 4, 3)];
+        let profile = FaultProfile::SingleFaults;
+        let shows = shows(4, |calm| Script { profile, nodes: 3, faults: faults.clone(), ..calm });
+        assert!(shows.iter().all(|show| show.late_ticks == 0), "{harm:?}");
+    }
+}
+
+#[test]
+fn a_cluster_of_two_nodes_goes_on_with_one_within_two_seconds() {
+    for harm in [Harm::Kill, Harm::Pause, Harm::Hang] {
+        let faults = vec![fault(harm, Victim::Owner, 4, 4)];
+        let profile = FaultProfile::SingleFaults;
+        shows(4, |calm| Script { profile, nodes: 2, faults: faults.clone(), ..calm });
+    }
+    shows(2, |calm| Script { profile: FaultProfile::Calm, nodes: 1, ..calm });
 }

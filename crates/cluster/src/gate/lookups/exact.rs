@@ -72,7 +72,11 @@ impl Queries {
             _ if tick < context.announcements.latest() - KEPT_TICKS => Finding::NoLongerKept,
             (Some(_), Some([])) => Finding::Absent,
             (Some(_), Some(lots)) if self.open.len() < MOST_OPEN => {
-                let new = || PendingQuery { askers: Vec::new(), lots: lots.to_vec(), batches: 0 };
+                let new = || PendingQuery {
+                    askers: Vec::new(),
+                    lots: lots.iter().map(|&(lot, _)| lot).collect(),
+                    batches: 0,
+                };
                 return self.open.entry((tick, body)).or_insert_with(new).askers.push(player.body);
             }
             _ => Finding::TryAgain,
@@ -81,13 +85,16 @@ impl Queries {
     }
 
     pub fn hear(&mut self, reply: ExactReply, context: &Context, connections: &mut Connections) {
-        for (tick, bodies) in &reply.found {
+        let is_right = |tick| {
+            reply.sums.get(&tick).is_some_and(|&sum| context.announcements.confirms(tick, reply.lot, sum))
+        };
+        for (tick, bodies) in reply.found.iter().filter(|(tick, _)| is_right(*tick)) {
             let Some(digest) = context.announcements.digest(*tick) else { continue };
             bodies.iter().for_each(|&body| {
                 self.conclude((*tick, body.id), Finding::Found(digest, body), context.now, connections)
             });
         }
-        for wanted in reply.absent {
+        for &wanted in reply.absent.iter().filter(|(tick, _)| is_right(*tick)) {
             let Some(query) = self.open.get_mut(&wanted) else { continue };
             query.lots.retain(|&lot| lot != reply.lot);
             if query.lots.is_empty() {

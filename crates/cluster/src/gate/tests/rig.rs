@@ -21,7 +21,7 @@ use quayside_wire::{
     Answer, Area, NO_BODY, PlayerId, Purpose, Reason, Schedule, Seat, SessionId, Ticket, TicketIssuer, Time,
     Turnaway, Up, VERSION,
 };
-use quayside_world::{Body, BodyId, Digest, InputNumber, PlayerRole, RULES_VERSION, Tick};
+use quayside_world::{Body, BodyId, Digest, InputNumber, PlayerRole, RULES_VERSION, StateSum, Tick};
 
 use super::crowd::Crowd;
 
@@ -266,7 +266,8 @@ impl Rig {
     }
 
     fn announce(&mut self, tick: Tick) {
-        let lots = self.cluster_state.assignment.lots().map(|(lot, _)| lot).collect();
+        let lots =
+            (0..).map(LotId).zip(self.lots_at(tick).iter().map(|bodies| StateSum::of(bodies))).collect();
         let announcement =
             Announcement { tick, digest: digest(tick), lots, footprint_map: FootprintMap::default() };
         self.tell(Address::Director(DirectorId(0)), announcement.into());

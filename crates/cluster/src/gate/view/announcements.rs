@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 
 use quayside_wire::{KEPT_TICKS, Time};
-use quayside_world::{Digest, Tick};
+use quayside_world::{Digest, StateSum, Tick};
 
-use crate::protocol::finality::Announcement;
+use crate::protocol::finality::{Announcement, sum_of};
 use crate::protocol::ids::LotId;
 
 #[derive(Debug, Default)]
 pub struct Announcements {
     /// With when each was heard.
     digests: BTreeMap<Tick, (Digest, Time)>,
-    /// The lots that have bodies in each tick.
-    lots: BTreeMap<Tick, Vec<LotId>>,
+    /// The lots that have bodies in each tick, and what each came to.
+    lots: BTreeMap<Tick, Vec<(LotId, StateSum)>>,
 }
 
 impl Announcements {
@@ -39,8 +39,13 @@ impl Announcements {
         self.digests.get(&tick).map(|&(digest, _)| digest)
     }
 
-    pub fn lots(&self, tick: Tick) -> Option<&[LotId]> {
+    pub fn lots(&self, tick: Tick) -> Option<&[(LotId, StateSum)]> {
         self.lots.get(&tick).map(Vec::as_slice)
+    }
+
+    /// Whether this is what the lot was announced to have come to.
+    pub fn confirms(&self, tick: Tick, lot: LotId, sum: StateSum) -> bool {
+        self.lots(tick).is_some_and(|lots| sum_of(lots, lot) == sum)
     }
 
     /// The first that is of `tick` or later, and when it was heard.

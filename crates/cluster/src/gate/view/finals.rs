@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::{Record, Time};
-use quayside_world::{Digest, Tick};
+use quayside_world::{Digest, StateSum, Tick};
 
 use super::announcements::{Announcements, forget_before};
 use super::merged::MergedScene;
@@ -48,7 +48,7 @@ pub struct FinalView {
 #[derive(Debug, Default)]
 pub struct Finals {
     announcements: Announcements,
-    scenes: BTreeMap<Tick, BTreeMap<LotId, Packed<Record>>>,
+    scenes: BTreeMap<Tick, BTreeMap<LotId, (StateSum, Packed<Record>)>>,
     /// When each lot's last scene came.
     heard: BTreeMap<LotId, Time>,
     /// When each tick's scenes are next checked for.
@@ -65,16 +65,22 @@ impl Finals {
         let is_news = self.announcements.hear(now, announcement);
         if is_news {
             self.next.get_or_insert(announcement.tick);
+            if let Some(scenes) = self.scenes.get_mut(&announcement.tick) {
+                scenes.retain(|&lot, (sum, _)| self.announcements.confirms(announcement.tick, lot, *sum));
+            }
             self.unchecked.insert((now + ASK_AFTER, announcement.tick));
         }
         is_news
     }
 
-    /// Final state is a pure function of the log, so it does not matter who has computed it.
-    pub fn hear_scene(&mut self, now: Time, tick: Tick, lot: LotId, records: Packed<Record>) {
+    /// Final state is a pure function of the log, so it does not matter who has computed it. But a faulty node
+    /// sends its scene before anyone has checked it, so only one with the announced sum is shown.
+    pub fn hear_scene(&mut self, now: Time, tick: Tick, lot: LotId, sum: StateSum, records: Packed<Record>) {
         self.heard.insert(lot, now);
-        if self.is_unindexed(tick) {
-            self.scenes.entry(tick).or_default().entry(lot).or_insert(records);
+        let may_be_right =
+            self.announcements.digest(tick).is_none() || self.announcements.confirms(tick, lot, sum);
+        if self.is_unindexed(tick) && may_be_right {
+            self.scenes.entry(tick).or_default().entry(lot).or_insert((sum, records));
         }
         if self.scenes.len() > MOST_UNSHOWN {
             self.scenes.pop_first();
@@ -159,7 +165,7 @@ impl Finals {
         let mut scenes = self.scenes.remove(&tick).unwrap_or_default();
         Some(self.pool.fill(|view| {
             (view.tick, view.digest) = (tick, digest);
-            view.everyone.draw(lots.iter().filter_map(|lot| scenes.remove(lot)), row_steps);
+            view.everyone.draw(lots.iter().filter_map(|(lot, _)| Some(scenes.remove(lot)?.1)), row_steps);
         }))
     }
 
@@ -190,6 +196,6 @@ impl Finals {
     fn missing(&self, tick: Tick) -> Option<impl Iterator<Item = LotId>> {
         let scenes = self.scenes.get(&tick);
         let is_missing = move |lot: &LotId| scenes.is_none_or(|scenes| !scenes.contains_key(lot));
-        Some(self.announcements.lots(tick)?.iter().copied().filter(is_missing))
+        Some(self.announcements.lots(tick)?.iter().map(|&(lot, _)| lot).filter(is_missing))
     }
 }

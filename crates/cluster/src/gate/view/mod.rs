@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::{CrowdEncoder, NEAREST, STEPS_PER_METRE, Time};
-use quayside_world::Tick;
+use quayside_world::{StateSum, Tick};
 
 pub use self::announcements::Announcements;
 pub use self::coarse::{CELLS_PER_FRAME, CoarseGrid};
@@ -66,7 +66,7 @@ pub struct CrowdView {
 
 #[derive(Debug, Default)]
 struct Stream {
-    decoder: Decoder<Origin>,
+    decoder: Decoder<(Origin, StateSum)>,
     may_ask: Time,
 }
 
@@ -105,7 +105,7 @@ impl CrowdView {
         assignment: &Assignment,
         out: &mut Out,
     ) {
-        let Scene { lot, tick, lane, delta, .. } = scene;
+        let Scene { lot, tick, lane, sum, delta, .. } = scene;
         let owns = |it: Origin| {
             it.assignment > assignment.id
                 || assignment.of(lot).is_some_and(|assigned| assigned.owner == it.node)
@@ -114,14 +114,14 @@ impl CrowdView {
             Origin { node, assignment: scene.assignment, tick },
             self.streams.entry((lot, lane)).or_default(),
         );
-        let decoded = stream.decoder.hear(&mut self.codec, origin, delta);
+        let decoded = stream.decoder.hear(&mut self.codec, (origin, sum), delta);
         if decoded.is_empty() && now >= stream.may_ask {
             stream.may_ask = now + ASK_AGAIN_AFTER;
             out.send(Address::Sim(node), ResendScene { lot, tick, lane });
         }
-        for (origin, bodies) in decoded {
+        for ((origin, sum), bodies) in decoded {
             match lane {
-                Lane::Final => self.finals.hear_scene(now, origin.tick, lot, bodies.records),
+                Lane::Final => self.finals.hear_scene(now, origin.tick, lot, sum, bodies.records),
                 Lane::Provisional if owns(origin) => {
                     self.provisional.hear(now, lot, origin, bodies.records, assignment.id);
                 }

@@ -18,8 +18,7 @@ const INPUTS_IN_A_WAKE: usize = 4096;
 
 #[derive(Debug, Default)]
 pub struct PullQueue {
-    /// For the next tick to be sealed, or the last. Owners' go first: a frame waits for them, and a tick is final
-    /// as soon as either lane of each lot has stepped it.
+    /// For the next tick to be sealed, or the last. Owners' go first, as a frame waits for them.
     owners: WaitingPulls<PullInputs>,
     understudies: WaitingPulls<PullInputs>,
     /// For archives, and lanes that are catching up.

@@ -1,6 +1,8 @@
 //! What gates ask of sim nodes, and what they are shown.
 
-use quayside_world::{Body, BodyId, Tick};
+use std::collections::BTreeMap;
+
+use quayside_world::{Body, BodyId, StateSum, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::delta::Delta;
@@ -26,6 +28,8 @@ pub struct Scene {
     pub assignment: AssignmentId,
     pub tick: Tick,
     pub lane: Lane,
+    /// Of the bodies that a final scene was drawn from. It is shown only if that is the announced sum.
+    pub sum: StateSum,
     pub delta: Delta,
 }
 
@@ -49,6 +53,8 @@ pub struct ExactQuery {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ExactReply {
     pub lot: LotId,
+    /// What the lot came to in each tick that the reply is about. It counts only where that is the announced sum.
+    pub sums: BTreeMap<Tick, StateSum>,
     pub found: Vec<(Tick, Packed<Body>)>,
     /// The node has that tick of the lot, and the body is not in it.
     pub absent: Vec<(Tick, BodyId)>,

@@ -16,6 +16,8 @@ pub struct Halo {
     pub tick: Tick,
     pub holder: LotId,
     pub needer: LotId,
+    /// Of the whole lot, as the sender has it.
+    pub sum: StateSum,
     /// By id.
     #[serde(with = "crate::protocol::packed::compressed")]
     pub bodies: Packed<Body>,
@@ -38,6 +40,8 @@ pub struct Report {
     pub plan: PlanId,
     pub member_hash: MemberHash,
     pub sum: StateSum,
+    /// The sum that came with each halo that the step read. Two lanes can have the same wrong halo from one node.
+    pub read: Vec<(LotId, StateSum)>,
     /// Where its bodies are now, by the lot that they will be in at the horizon.
     pub ahead: Vec<(LotId, Bounds)>,
 }

@@ -11,7 +11,7 @@ use super::Job;
 use crate::protocol::address::ArchiveId;
 use crate::protocol::assignment::LotAssignment;
 use crate::protocol::control::ClusterState;
-use crate::protocol::finality::{CHECKPOINT_EVERY, Checkpoint, FullCheckpoint};
+use crate::protocol::finality::{CHECKPOINT_EVERY, Checkpoint, FullCheckpoint, LotHash, LotHashes};
 use crate::protocol::history::HISTORY_CHECKPOINT_EVERY;
 use crate::protocol::ids::LotId;
 use crate::protocol::message::{CheckpointPart, CheckpointSynced, FetchCheckpointPart};
@@ -47,6 +47,7 @@ pub(super) struct CheckpointStore {
 #[derive(Debug, Default)]
 struct CheckpointSlot {
     checkpoint: Option<Arc<Checkpoint>>,
+    hashes: LotHashes,
     lots: BTreeMap<LotId, Packed<Body>>,
     /// Whether the disk has been searched for it, in case it was stored before a restart.
     searched: bool,
@@ -81,13 +82,20 @@ impl CheckpointStore {
         }
     }
 
-    pub fn sync(&mut self, now: Time, from: Address, checkpoint: Arc<Checkpoint>, out: &mut Outbox<Job>) {
+    pub fn sync(
+        &mut self,
+        now: Time,
+        from: Address,
+        checkpoint: Arc<Checkpoint>,
+        hashes: LotHashes,
+        out: &mut Outbox<Job>,
+    ) {
         let tick = checkpoint.tick;
         if self.slots.get(&tick).is_some_and(|slot| slot.stored) {
             out.send(from, CheckpointSynced { tick });
         } else if tick >= self.kept {
             let slot = self.slot(tick);
-            slot.set_checkpoint(now, checkpoint);
+            slot.set_checkpoint(now, checkpoint, hashes);
             slot.wanted_until = now + WANTED_FOR;
             self.make_room();
         }
@@ -133,7 +141,7 @@ impl CheckpointStore {
     pub fn wake(&mut self, now: Time, cluster_state: Option<&ClusterState>, out: &mut Outbox<Job>) {
         if let Some(cluster_state) = cluster_state.filter(|cluster_state| cluster_state.kept.tick > self.kept)
         {
-            self.move_on(now, cluster_state.kept.clone(), out);
+            self.move_on(now, cluster_state.kept.clone(), cluster_state.kept_hashes.clone(), out);
         }
         self.next_wake = Time::NEVER;
         let unfinished = self.slots.iter().filter(|(_, slot)| slot.checkpoint.is_some() && !slot.stored);
@@ -155,11 +163,11 @@ impl CheckpointStore {
         self.history_checkpoint.take()
     }
 
-    fn move_on(&mut self, now: Time, kept: Arc<Checkpoint>, out: &mut Outbox<Job>) {
+    fn move_on(&mut self, now: Time, kept: Arc<Checkpoint>, hashes: LotHashes, out: &mut Outbox<Job>) {
         self.kept = kept.tick;
         // The one before stays in memory for a node whose cluster state is a moment older than ours.
         self.slots = self.slots.split_off(&(kept.tick - CHECKPOINT_EVERY));
-        self.slots.entry(kept.tick).or_default().set_checkpoint(now, kept);
+        self.slots.entry(kept.tick).or_default().set_checkpoint(now, kept, hashes);
         self.make_room();
         out.begin(Job::DiscardBefore(self.kept));
     }
@@ -229,16 +237,16 @@ impl CheckpointStore {
 }
 
 impl CheckpointSlot {
-    fn set_checkpoint(&mut self, now: Time, checkpoint: Arc<Checkpoint>) {
+    fn set_checkpoint(&mut self, now: Time, checkpoint: Arc<Checkpoint>, hashes: LotHashes) {
         if self.checkpoint.is_none() {
-            self.lots.retain(|&lot, bodies| matches(&checkpoint, lot, bodies));
-            self.checkpoint = Some(checkpoint);
+            self.lots.retain(|&lot, bodies| matches(&checkpoint, &hashes, lot, bodies));
+            (self.checkpoint, self.hashes) = (Some(checkpoint), hashes);
             self.retry_at = if self.missing().next().is_some() { now + ASK_AFTER } else { now };
         }
     }
 
     fn put(&mut self, lot: LotId, bodies: Packed<Body>) {
-        let wanted = |checkpoint: &Arc<Checkpoint>| matches(checkpoint, lot, &bodies);
+        let wanted = |checkpoint: &Arc<Checkpoint>| matches(checkpoint, &self.hashes, lot, &bodies);
         if !self.lots.contains_key(&lot) && self.checkpoint.as_ref().is_none_or(wanted) {
             self.lots.insert(lot, bodies);
             if self.missing().next().is_none() {
@@ -269,6 +277,28 @@ impl CheckpointSlot {
     }
 }
 
-fn matches(checkpoint: &Checkpoint, lot: LotId, bodies: &[Body]) -> bool {
+fn matches(checkpoint: &Checkpoint, hashes: &LotHashes, lot: LotId, bodies: &[Body]) -> bool {
     checkpoint.lots.contains(&(lot, MemberHash::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies)))
+        && hashes.get(lot).is_none_or(|hash| hash == LotHash::of(bodies))
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_world::{BodyId, Place, Venue};
+
+    use super::*;
+
+    /// Sums are blind to order, so this is the simplest forgery. Lanes would refuse it, and be left with nothing.
+    #[test]
+    fn an_archive_does_not_take_forged_bodies_from_another_before_or_after_it_knows_the_checkpoint() {
+        let (lot, truth) = (LotId(0), [1, 2].map(|id| Body::arrive(BodyId(id), Place::default())));
+        let lots = vec![(lot, MemberHash::of([1, 2].map(BodyId)), StateSum::of(&truth))];
+        let checkpoint = Arc::new(Checkpoint { lots, ..Checkpoint::opening(Venue::plaza()) });
+        let (mut slot, forged) = (CheckpointSlot::default(), Packed::from(vec![truth[1], truth[0]]));
+        slot.put(lot, forged.clone());
+        slot.set_checkpoint(Time(0), checkpoint, [(lot, LotHash::of(&truth))].into_iter().collect());
+        slot.put(lot, forged);
+        slot.put(lot, truth.to_vec().into());
+        assert_eq!(slot.bodies(lot).as_deref(), Some(&truth[..]));
+    }
 }

@@ -160,6 +160,7 @@ impl Part for Archive {
                         now,
                         from,
                         keep.checkpoint.on(&cluster_state.venue.terrain).into(),
+                        keep.hashes,
                         out,
                     );
                 }

@@ -79,6 +79,7 @@ impl Rig {
             assignment: Default::default(),
             director: DirectorId(0),
             kept: Checkpoint::opening(Venue::plaza()).into(),
+            kept_hashes: Default::default(),
             archived: Tick::OPENING,
             overloaded: false,
             closed: false,
@@ -112,7 +113,11 @@ impl Rig {
                 CheckpointPart { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
             self.mail.push_back((NODE, at, checkpoint_part.into()));
         }
-        self.mail.push_back((DIRECTOR, at, SyncCheckpoint { checkpoint: checkpoint(tick) }.into()));
+        self.mail.push_back((
+            DIRECTOR,
+            at,
+            SyncCheckpoint { checkpoint: checkpoint(tick), hashes: Default::default() }.into(),
+        ));
     }
 
     fn log_kept(&mut self, tick: u64) {
@@ -390,13 +395,13 @@ fn a_checkpoint_that_leaves_memory_while_it_is_being_synced_is_read_back() {
     let checkpoint_part =
         |tick, lot| CheckpointPart { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
     (0..2).for_each(|lot| checkpoint_store.put_part(checkpoint_part(30, lot)));
-    checkpoint_store.sync(now, DIRECTOR, checkpoint(30), &mut out);
+    checkpoint_store.sync(now, DIRECTOR, checkpoint(30), Default::default(), &mut out);
     checkpoint_store.wake(now, None, &mut out);
     assert!(matches!(out.jobs.pop(), Some(Job::Save(_))));
 
     (2..2 + checkpoint_store::MOST_SLOTS as u64)
         .for_each(|later| checkpoint_store.put_part(checkpoint_part(30 * later, 0)));
-    checkpoint_store.sync(now, DIRECTOR, checkpoint(30), &mut out);
+    checkpoint_store.sync(now, DIRECTOR, checkpoint(30), Default::default(), &mut out);
     checkpoint_store.saved(now, Tick(30), true, &mut out);
     checkpoint_store.wake(now, None, &mut out);
     assert_eq!(out.jobs, [Job::Load(Tick(30))]);

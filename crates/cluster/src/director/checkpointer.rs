@@ -11,7 +11,7 @@ use super::tally::Tally;
 use crate::control_client::ControlClient;
 use crate::protocol::address::ArchiveId;
 use crate::protocol::control::Proposal;
-use crate::protocol::finality::{CHECKPOINT_EVERY, Checkpoint};
+use crate::protocol::finality::{CHECKPOINT_EVERY, Checkpoint, LotHashes};
 use crate::protocol::message::SyncCheckpoint;
 use crate::{Address, Layout, Outbox};
 
@@ -28,14 +28,14 @@ const MOST_DOUBLINGS: u32 = 3;
 
 #[derive(Default)]
 pub struct Checkpointer {
-    pending: VecDeque<(Arc<Checkpoint>, BTreeSet<ArchiveId>)>,
+    pending: VecDeque<(Arc<Checkpoint>, LotHashes, BTreeSet<ArchiveId>)>,
     again: Time,
     /// How often the limit has doubled since the archives last kept up.
     doublings: u32,
 }
 
 impl Checkpointer {
-    pub fn add(&mut self, checkpoint: Arc<Checkpoint>) {
+    pub fn add(&mut self, checkpoint: Arc<Checkpoint>, hashes: LotHashes) {
         let checkpoint = Arc::new(checkpoint.on(&Default::default()));
         if self.pending.len() == MOST_PENDING {
             let is_stale =
@@ -43,19 +43,19 @@ impl Checkpointer {
             self.doublings = MOST_DOUBLINGS.min(self.doublings + u32::from(is_stale));
             self.pending.remove(if is_stale { 0 } else { HELD });
         }
-        self.pending.push_back((checkpoint, BTreeSet::new()));
+        self.pending.push_back((checkpoint, hashes, BTreeSet::new()));
         self.again = Time::default();
     }
 
     pub fn forget_through(&mut self, kept: Tick) {
-        self.pending.retain(|(checkpoint, _)| checkpoint.tick > kept);
+        self.pending.retain(|(checkpoint, ..)| checkpoint.tick > kept);
         if self.pending.is_empty() {
             self.doublings = 0;
         }
     }
 
     pub fn stored(&mut self, archive: ArchiveId, tick: Tick, layout: Layout) {
-        let Some((_, holders)) = self.pending.iter_mut().find(|(checkpoint, _)| checkpoint.tick == tick)
+        let Some((.., holders)) = self.pending.iter_mut().find(|(checkpoint, ..)| checkpoint.tick == tick)
         else {
             return;
         };
@@ -82,15 +82,18 @@ impl Checkpointer {
         };
         self.again = now + AGAIN;
         self.forget_through(kept);
-        for (checkpoint, holders) in self.pending.iter().rev() {
+        for (checkpoint, hashes, holders) in self.pending.iter().rev() {
             let checkpoint = checkpoint.clone();
             if holders.len() >= majority(layout) {
                 let since = tally.announced_from(kept.next()).take_while(|said| said.tick <= checkpoint.tick);
                 let digests = since.map(|said| said.digest).collect();
-                return control.propose(Proposal::Kept { checkpoint, digests }, out);
+                return control.propose(Proposal::Kept { checkpoint, digests, hashes: hashes.clone() }, out);
             }
             for archive in (0..layout.archives).map(ArchiveId).filter(|archive| !holders.contains(archive)) {
-                out.send(Address::Archive(archive), SyncCheckpoint { checkpoint: checkpoint.clone() });
+                out.send(
+                    Address::Archive(archive),
+                    SyncCheckpoint { checkpoint: checkpoint.clone(), hashes: hashes.clone() },
+                );
             }
         }
     }
@@ -131,6 +134,7 @@ mod tests {
             assignment: Default::default(),
             director: DirectorId(0),
             kept: opening.clone().into(),
+            kept_hashes: Default::default(),
             archived: Tick::OPENING,
             overloaded: false,
             closed: false,
@@ -155,7 +159,10 @@ mod tests {
             if ms % 1000 == 0 {
                 let tick = Tick(ms / 1000 * CHECKPOINT_EVERY);
                 to_all.push(CheckpointPart { tick, lot: LotId(0), bodies: bodies.to_vec().into() }.into());
-                checkpointer.add(Checkpoint { tick, lots: lots.clone(), ..opening.clone() }.into());
+                checkpointer.add(
+                    Checkpoint { tick, lots: lots.clone(), ..opening.clone() }.into(),
+                    LotHashes::default(),
+                );
             }
             let mut said = Outbox::<()>::default();
             checkpointer.wake(now, &tally, &control, LAYOUT, &mut said);

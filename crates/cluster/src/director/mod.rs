@@ -190,7 +190,7 @@ impl Director {
                 out.note(Event::HandedOff { tick: next, bodies });
             }
             self.overload.announced(now.since(cluster_state.schedule.start_of(next)));
-            checkpoint.into_iter().for_each(|checkpoint| self.checkpointer.add(checkpoint));
+            checkpoint.into_iter().for_each(|(checkpoint, hashes)| self.checkpointer.add(checkpoint, hashes));
         }
     }
 

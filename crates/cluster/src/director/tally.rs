@@ -11,7 +11,9 @@ use crate::control_client::ControlClient;
 use crate::lookahead::Lookahead;
 use crate::protocol::address::NodeId;
 use crate::protocol::assignment::Assignment;
-use crate::protocol::finality::{Announcement, CHECKPOINT_EVERY, Checkpoint, FootprintMap, sum_of};
+use crate::protocol::finality::{
+    Announcement, CHECKPOINT_EVERY, Checkpoint, FootprintMap, LotHashes, sum_of,
+};
 use crate::protocol::ids::LotId;
 use crate::protocol::message::Report;
 use crate::protocol::tick_events::TickEvents;
@@ -43,7 +45,7 @@ pub struct Alarm {
 }
 
 /// A tick that has just become final, and its checkpoint if it has one.
-pub type FinalTick = (Announcement, Option<Arc<Checkpoint>>);
+pub type FinalTick = (Announcement, Option<(Arc<Checkpoint>, LotHashes)>);
 
 impl Tally {
     pub fn start(from: &Checkpoint) -> Tally {
@@ -137,6 +139,7 @@ impl Tally {
         if let Some(venue) = &tick_events.venue {
             self.venue = venue.on(&self.venue.terrain);
         }
+        let hashes = reports.clone().filter_map(|report| Some((report.lot, report.hash?))).collect();
         let checkpoint = tick.0.is_multiple_of(CHECKPOINT_EVERY).then(|| Checkpoint {
             tick,
             digest: self.digest,
@@ -148,7 +151,7 @@ impl Tally {
         let announcement = Announcement { tick, digest: self.digest, lots: self.sums.clone(), footprint_map };
         self.announced.push_back(announcement.clone());
         self.reports = self.reports.split_off(&(tick.next(), LotId(0)));
-        Ok(Some((announcement, checkpoint.map(Arc::new))))
+        Ok(Some((announcement, checkpoint.map(|checkpoint| (Arc::new(checkpoint), hashes)))))
     }
 
     /// Those that are still remembered.
@@ -215,6 +218,7 @@ mod tests {
             plan: PlanId(0),
             member_hash,
             sum: StateSum(7),
+            hash: None,
             read: Vec::new(),
             ahead: Vec::new(),
         }

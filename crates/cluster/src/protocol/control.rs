@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::address::DirectorId;
 use crate::protocol::assignment::Assignment;
 use crate::protocol::cue_sheet::PerformersCue;
-use crate::protocol::finality::Checkpoint;
+use crate::protocol::finality::{Checkpoint, LotHashes};
 use crate::protocol::history::Head;
 use crate::protocol::ids::LotId;
 use crate::protocol::lineage::Lineage;
@@ -46,6 +46,8 @@ pub struct ClusterState {
     /// The latest checkpoint that a majority of the archives have synced. Anyone may start from it, so the
     /// log keeps all tick events and inputs after it. At first it is the empty venue of tick 0.
     pub kept: Arc<Checkpoint>,
+    #[serde(with = "crate::protocol::added")]
+    pub kept_hashes: LotHashes,
     /// Every tick up to this one is in the object store, or is idle and needs no file.
     pub archived: Tick,
     /// How history ends there. By it an archive knows its own history from any other.
@@ -93,6 +95,8 @@ pub enum Proposal {
     Kept {
         checkpoint: Arc<Checkpoint>,
         digests: Vec<Digest>,
+        #[serde(with = "crate::protocol::added")]
+        hashes: LotHashes,
     },
     Archived(Tick, Head),
     /// From a gate. The cue sheet tells what became of it.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use quayside_world::{Body, Bounds, Digest, MemberHash, StateSum, Terrain, Tick, Venue};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
 
 use crate::protocol::ids::LotId;
 use crate::protocol::packed::Packed;
@@ -70,6 +71,38 @@ impl Checkpoint {
     /// The same, with its venue on this terrain. It is sent and logged on a bare one, as that happens every second.
     pub fn on(&self, terrain: &Terrain) -> Checkpoint {
         Checkpoint { venue: self.venue.on(terrain), ..self.clone() }
+    }
+}
+
+/// The SHA-256 of a lot's bodies. Anyone can make up bodies that have a given [`StateSum`], but none that have this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LotHash([u8; 32]);
+
+impl LotHash {
+    pub fn of(bodies: &[Body]) -> LotHash {
+        LotHash(Sha256::digest(bytemuck::cast_slice(bodies)).into())
+    }
+}
+
+/// One for each lot of a checkpoint. They go with it to the archives and into the log, so that no archive can pass
+/// off other bodies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LotHashes(Vec<(LotId, LotHash)>);
+
+impl LotHashes {
+    pub fn of(full_checkpoint: &FullCheckpoint) -> LotHashes {
+        full_checkpoint.lots.iter().map(|(lot, bodies)| (*lot, LotHash::of(bodies))).collect()
+    }
+
+    /// None for a lot that was empty, which its member hash shows.
+    pub fn get(&self, lot: LotId) -> Option<LotHash> {
+        self.0.iter().find(|&&(other, _)| other == lot).map(|&(_, hash)| hash)
+    }
+}
+
+impl FromIterator<(LotId, LotHash)> for LotHashes {
+    fn from_iter<I: IntoIterator<Item = (LotId, LotHash)>>(hashes: I) -> LotHashes {
+        LotHashes(hashes.into_iter().collect())
     }
 }
 

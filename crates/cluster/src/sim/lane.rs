@@ -16,7 +16,7 @@ use super::provisional::{ProvisionalLane, RIM, RollbackBase};
 use crate::lookahead::Lookahead;
 use crate::placement::{SURVEY_EVERY, survey};
 use crate::protocol::assignment::LotAssignment;
-use crate::protocol::finality::{CHECKPOINT_EVERY, Checkpoint};
+use crate::protocol::finality::{CHECKPOINT_EVERY, LotHash};
 use crate::protocol::ids::LotId;
 use crate::protocol::message::{self, CheckpointPart, FetchCheckpointPart, Report};
 use crate::protocol::tick_events::TickEvents;
@@ -49,8 +49,8 @@ pub struct OwnerState {
 }
 
 enum Phase {
-    /// Waiting for the checkpoint's bodies, which must come to this member hash and sum.
-    Restoring { expected: (MemberHash, StateSum), ask_at: Time, tries: usize },
+    /// Waiting for the checkpoint's bodies, which must come to this member hash and sum, and have this hash.
+    Restoring { expected: (MemberHash, StateSum), hash: Option<LotHash>, ask_at: Time, tries: usize },
     /// Waiting for the next tick's halos.
     Gathering,
     /// The next tick's first half is done. Waiting for its seal.
@@ -66,8 +66,9 @@ struct Moved {
 }
 
 impl FinalLane {
-    /// Every lane starts from a checkpoint, whether its node is new, restarted or just left behind.
-    pub fn start(lot: LotId, from: &Checkpoint, context: &mut LaneContext) -> FinalLane {
+    /// Every lane starts from the kept checkpoint, whether its node is new, restarted or just left behind.
+    pub fn start(lot: LotId, context: &mut LaneContext) -> FinalLane {
+        let (from, hash) = (&context.cluster_state.kept, context.cluster_state.kept_hashes.get(lot));
         let sums = from.lots.iter().find(|&&(kept, ..)| kept == lot);
         let expected = sums.map(|&(_, member_hash, sum)| (member_hash, sum)).unwrap_or_default();
         let mut lane = FinalLane {
@@ -79,7 +80,7 @@ impl FinalLane {
             owner_state: None,
             ground: Arc::new(Ground::new(&from.venue)),
             read: Vec::new(),
-            phase: Phase::Restoring { expected, ask_at: context.now, tries: 0 },
+            phase: Phase::Restoring { expected, hash, ask_at: context.now, tries: 0 },
         };
         // A lot that was empty then has nothing to wait for.
         lane.restore(CheckpointPart { tick: from.tick, lot, bodies: Default::default() });
@@ -88,8 +89,11 @@ impl FinalLane {
     }
 
     pub fn restore(&mut self, checkpoint_part: CheckpointPart) {
-        let Phase::Restoring { expected, .. } = self.phase else { return };
-        if checkpoint_part.tick == self.done && fingerprint(&checkpoint_part.bodies) == expected {
+        let Phase::Restoring { expected, hash, .. } = self.phase else { return };
+        if checkpoint_part.tick == self.done
+            && fingerprint(&checkpoint_part.bodies) == expected
+            && hash.is_none_or(|hash| hash == LotHash::of(&checkpoint_part.bodies))
+        {
             self.history
                 .push(Stepped { tick: self.done, bodies: checkpoint_part.bodies, report: None }, self.done);
             self.phase = Phase::Gathering;
@@ -240,6 +244,7 @@ impl FinalLane {
             plan,
             member_hash,
             sum,
+            hash: tick.0.is_multiple_of(CHECKPOINT_EVERY).then(|| LotHash::of(&bodies)),
             read: std::mem::take(&mut self.read),
             ahead: lookahead.ahead(lot, &bodies),
         });

@@ -82,7 +82,7 @@ impl Replays {
         });
         let mut unfinished = false;
         for (&lot, replay) in &mut self.replays {
-            let lane = replay.lane.get_or_insert_with(|| FinalLane::start(lot, &cluster_state.kept, context));
+            let lane = replay.lane.get_or_insert_with(|| FinalLane::start(lot, context));
             unfinished |= (0..TICKS_A_TURN).all(|_| lane.done < replay.through && lane.advance(context));
             lane.halos.serve(lane.done, &lane.history, context);
         }

@@ -262,7 +262,7 @@ fn keep(Turn { layout, control, out, .. }: Turn) -> Time {
         control.cluster_state().filter(|cluster_state| cluster_state.archived > cluster_state.kept.tick)
     {
         let checkpoint = Checkpoint { tick: cluster_state.archived, ..(*cluster_state.kept).clone() }.into();
-        control.propose(Proposal::Kept { checkpoint, digests: Vec::new() }, out);
+        control.propose(Proposal::Kept { checkpoint, digests: Vec::new(), hashes: Default::default() }, out);
     }
     Time::NEVER
 }

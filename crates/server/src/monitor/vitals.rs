@@ -187,6 +187,7 @@ mod tests {
             assignment: Default::default(),
             director: Default::default(),
             kept: Checkpoint::opening(Venue::plaza()).into(),
+            kept_hashes: Default::default(),
             archived: Tick::OPENING,
             overloaded: false,
             closed: false,

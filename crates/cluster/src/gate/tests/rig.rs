@@ -120,6 +120,7 @@ impl Rig {
             assignment: Assignment { id: AssignmentId(1), by_lot },
             director: DirectorId(0),
             kept: Arc::new(Checkpoint::opening(crowd.venue.clone())),
+            kept_hashes: Default::default(),
             archived: Tick(0),
             overloaded: false,
             closed: false,

@@ -337,14 +337,15 @@ impl ControlState {
             Proposal::Overloaded(overloaded) => {
                 self.revise(|cluster_state| cluster_state.overloaded = *overloaded)
             }
-            Proposal::Kept { checkpoint, digests } => {
+            Proposal::Kept { checkpoint, digests, hashes } => {
                 let recorded = self.open_cluster_state().kept.tick;
                 let unrecorded =
                     recorded.next().through(checkpoint.tick).rev().zip(digests.iter().rev().copied());
                 self.pending.announced.extend(unrecorded);
                 self.pending.announced.sort_unstable_by_key(|&(tick, _)| tick);
                 self.revise(|cluster_state| {
-                    cluster_state.kept = checkpoint.on(&cluster_state.venue.terrain).into()
+                    cluster_state.kept = checkpoint.on(&cluster_state.venue.terrain).into();
+                    cluster_state.kept_hashes = hashes.clone();
                 });
             }
             Proposal::Archived(tick, head) => self.revise(|it| (it.archived, it.head) = (*tick, *head)),
@@ -411,6 +412,7 @@ fn opening(tick_events: &TickEvents) -> ClusterState {
         assignment: Assignment::default(),
         director: DirectorId(0),
         kept: Checkpoint::opening(venue.clone()).into(),
+        kept_hashes: Default::default(),
         archived: Tick::OPENING,
         head: Default::default(),
         overloaded: false,

@@ -18,7 +18,7 @@ use crate::protocol::address::DirectorId;
 use crate::protocol::assignment::Assignment;
 use crate::protocol::calls::{Action, CALLS_REMEMBERED, CallRecord, TokenHash};
 use crate::protocol::control::{Admission, ClusterState};
-use crate::protocol::finality::FullCheckpoint;
+use crate::protocol::finality::{FullCheckpoint, LotHashes};
 use crate::protocol::history::{Head, Link};
 use crate::protocol::ids::{Epoch, LotId, PlanId, SessionKey};
 use crate::protocol::lineage::Lineage;
@@ -228,6 +228,7 @@ impl ControlState {
             assignment,
             director: DirectorId(0),
             kept,
+            kept_hashes: LotHashes::of(full_checkpoint),
             archived: tick,
             head: Head::at(tick, link),
             overloaded: false,

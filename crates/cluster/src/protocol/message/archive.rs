@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quayside_world::{Body, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::finality::Checkpoint;
+use crate::protocol::finality::{Checkpoint, LotHashes};
 use crate::protocol::ids::LotId;
 use crate::protocol::packed::Packed;
 
@@ -35,6 +35,7 @@ pub struct FetchCheckpointPart {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SyncCheckpoint {
     pub checkpoint: Arc<Checkpoint>,
+    pub hashes: LotHashes,
 }
 
 /// An archive to a director: every body of this checkpoint is synced to my disk. It stays there until a

@@ -6,6 +6,7 @@ use quayside_world::{Body, Bounds, MemberHash, StateSum, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::address::MachineId;
+use crate::protocol::finality::LotHash;
 use crate::protocol::ids::{LotId, PlanId};
 use crate::protocol::packed::Packed;
 
@@ -40,6 +41,8 @@ pub struct Report {
     pub plan: PlanId,
     pub member_hash: MemberHash,
     pub sum: StateSum,
+    /// Only in the tick of a checkpoint.
+    pub hash: Option<LotHash>,
     /// The sum that came with each halo that the step read. Two lanes can have the same wrong halo from one node.
     pub read: Vec<(LotId, StateSum)>,
     /// Where its bodies are now, by the lot that they will be in at the horizon.

@@ -41,6 +41,8 @@ const LONGEST_QUARANTINE: Duration = Duration::from_secs(60);
 /// A machine on which a node has been unhealthy is given no new lanes for this long, if others have room. Its idle
 /// nodes seem healthy only because they do nothing.
 const AVOIDED_FOR: Duration = Duration::from_secs(120);
+/// A lot whose owner is strained is tried on another node at most this often.
+const TRY_ANOTHER_EVERY: Duration = Duration::from_secs(30);
 /// A node that is away for less than this still counts when deciding how many lots to have.
 const REMEMBERED: Duration = Duration::from_secs(10);
 
@@ -49,6 +51,8 @@ pub struct Health {
     nodes: BTreeMap<NodeId, Node>,
     /// Kept apart from `nodes`, which forgets a node that is silent for long, as the least healthy ones are.
     avoided_until: BTreeMap<MachineId, Time>,
+    /// When each lot may next be taken from an owner that is strained.
+    next_try: BTreeMap<LotId, Time>,
     /// The last final tick, and since when.
     progress: (Tick, Time),
 }
@@ -127,6 +131,18 @@ impl Health {
         if node.trouble.is_grave(now) {
             node.quarantine(now);
             self.avoided_until.insert(node.machine, now + AVOIDED_FOR);
+        }
+    }
+
+    /// Has others take over from a strained owner. If the node was slow, that ends the overload. If the lot is heavy,
+    /// its next owner is strained too, and keeps it.
+    pub fn try_another(&mut self, now: Time, id: NodeId, assignment: &Assignment) {
+        let owned = assignment.lots().filter(|(_, assigned)| assigned.owner == id).map(|(lot, _)| lot);
+        let untried =
+            Vec::from_iter(owned.filter(|lot| self.next_try.get(lot).is_none_or(|&next| now >= next)));
+        if let Some(node) = self.nodes.get_mut(&id).filter(|_| !untried.is_empty()) {
+            node.quarantine(now);
+            self.next_try.extend(untried.into_iter().map(|lot| (lot, now + TRY_ANOTHER_EVERY)));
         }
     }
 

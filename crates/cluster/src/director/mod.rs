@@ -245,6 +245,9 @@ impl Director {
         self.gates.forget_unheard_since(now - ANNOUNCEMENTS_SENT_FOR);
 
         let overloaded = self.overload.judge(now);
+        for node in self.overload.take_suspects() {
+            self.health.try_another(now, node, &cluster_state.assignment);
+        }
         if cluster_state.overloaded {
             self.health.shorten_quarantines();
         }
@@ -287,7 +290,7 @@ impl Part for Director {
                 }
                 let Some(show) = show_progress(&self.control, last_final) else { return };
                 self.health.hear(now, node, &heartbeat, show);
-                self.overload.hear(&heartbeat);
+                self.overload.hear(node, &heartbeat);
             }
             (Address::Sim(node), Message::Busy(_)) => {
                 self.quorum.hear_busy(node);

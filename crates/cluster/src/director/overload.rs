@@ -1,10 +1,12 @@
 //! Detects overload (P9). When for a while provisional lanes have had no time to spare, a shard has been backlogged, or
 //! finality has been near its deadline, new joins are refused.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_wire::{FINAL_WITHIN, Time};
 
+use crate::protocol::address::NodeId;
 use crate::protocol::message::NodeHeartbeat;
 
 const PERIOD: Duration = Duration::from_millis(500);
@@ -20,7 +22,11 @@ const TO_OPEN: u32 = 3;
 #[derive(Default)]
 pub struct Overload {
     period_ends: Time,
-    frames: Share,
+    frames: BTreeMap<NodeId, Share>,
+    /// For how many periods in a row each node has been strained. One is enough, as no other can do its lot's work.
+    strained_for: BTreeMap<NodeId, u32>,
+    /// Those that are strained while others are not. Either the lot is heavy or the node is slow.
+    suspects: Vec<NodeId>,
     ticks: Share,
     backlogged: bool,
     overloaded: bool,
@@ -41,9 +47,12 @@ impl Share {
 }
 
 impl Overload {
-    pub fn hear(&mut self, heartbeat: &NodeHeartbeat) {
-        self.frames.bad += heartbeat.frames_strained;
-        self.frames.all += heartbeat.frames;
+    pub fn hear(&mut self, node: NodeId, heartbeat: &NodeHeartbeat) {
+        if heartbeat.frames > 0 {
+            let frames = self.frames.entry(node).or_default();
+            frames.bad += heartbeat.frames_strained;
+            frames.all += heartbeat.frames;
+        }
     }
 
     pub fn hear_backlogged(&mut self) {
@@ -55,13 +64,31 @@ impl Overload {
         self.ticks.all += 1;
     }
 
+    pub fn take_suspects(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.suspects)
+    }
+
     pub fn judge(&mut self, now: Time) -> bool {
         if now >= self.period_ends {
-            let (frames, ticks) = (std::mem::take(&mut self.frames), std::mem::take(&mut self.ticks));
-            let strained =
-                std::mem::take(&mut self.backlogged) || frames.is_high() || ticks.is_high() || ticks.all == 0;
+            let (by_node, ticks) = (std::mem::take(&mut self.frames), std::mem::take(&mut self.ticks));
+            let total = |count: fn(&Share) -> u32| by_node.values().map(count).sum();
+            let frames = Share { bad: total(|share| share.bad), all: total(|share| share.all) };
+            let strained_nodes = by_node.iter().filter(|(_, share)| share.is_high()).map(|(&node, _)| node);
+            self.strained_for =
+                strained_nodes.map(|node| (node, self.strained_for.get(&node).unwrap_or(&0) + 1)).collect();
+            let lasting = self.strained_for.iter().filter(|&(_, &periods)| periods >= TO_CLOSE);
+            let lasting = Vec::from_iter(lasting.map(|(&node, _)| node));
+            let has_lasted = !lasting.is_empty();
+            self.suspects = if self.strained_for.len() < by_node.len() { lasting } else { Vec::new() };
+
+            let strained = std::mem::take(&mut self.backlogged)
+                || frames.is_high()
+                || ticks.is_high()
+                || ticks.all == 0
+                || has_lasted
+                || self.overloaded && !self.strained_for.is_empty();
             self.against = if strained == self.overloaded { 0 } else { self.against + 1 };
-            if self.against >= if self.overloaded { TO_OPEN } else { TO_CLOSE } {
+            if has_lasted || self.against >= if self.overloaded { TO_OPEN } else { TO_CLOSE } {
                 (self.overloaded, self.against) = (strained, 0);
             }
             self.period_ends = now + PERIOD;

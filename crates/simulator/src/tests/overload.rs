@@ -7,7 +7,7 @@ use quayside_cluster::Layout;
 use quayside_cluster::placement::Sizing;
 use rayon::prelude::*;
 
-use crate::{FaultProfile, Script, SlowLog, Summary, play};
+use crate::{Fault, FaultProfile, Harm, Script, SlowLog, Summary, Victim, play};
 
 const SHOWS: u64 = 2;
 const TOO_MUCH: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(12);
@@ -94,6 +94,31 @@ fn a_node_with_no_time_to_spare_closes_the_doors_thins_only_then_and_recovers() 
             assert!((half - 3.0..half + 15.0).contains(&(declared as f64)), "{show:#?}");
         }
         assert!(shows.iter().any(|show| show.turned_away_in_overload > 0));
+    }
+}
+
+#[test]
+fn one_heavy_lot_among_many_closes_the_doors() {
+    let (slow_passes, sizing) = ((TOO_MUCH, Duration::from_millis(80)), Sizing { usual_lot: 8 });
+    let (profile, nodes, slow_lots) = (FaultProfile::SingleFaults, 16, 1);
+    for show in shows(|script| Script {
+        profile,
+        nodes,
+        sizing,
+        slow_passes: slow_passes.clone(),
+        slow_lots,
+        ..script
+    }) {
+        assert!(show.most_lots >= 8 && follows_the_load(&show.overloaded), "{show:#?}");
+    }
+}
+
+#[test]
+fn one_node_whose_passes_are_slow_is_replaced_and_does_not_keep_the_doors_closed() {
+    let slow = Fault::plain(TOO_MUCH.start, Harm::SlowJobs, Victim::Owner, TOO_MUCH.end - TOO_MUCH.start);
+    let (profile, nodes, sizing) = (FaultProfile::SingleFaults, 16, Sizing { usual_lot: 8 });
+    for show in shows(|script| Script { profile, nodes, sizing, faults: vec![slow], ..script }) {
+        assert!(show.overloaded.end < TOO_MUCH.start + Duration::from_secs(5), "{:?}", show.overloaded);
     }
 }
 

@@ -9,7 +9,7 @@ Meanwhile it waits and says why, and it ends with code 2 as soon as the live wor
 
 A power cut can leave a true start in one stamp alone, and a replica must not wait for ever for that. So a stamp says how many of its starts are *settled*: it has run for half a second since the control group told of them. Only those are asked for.
 
-**What is left.** A copy that was stopped within half a second of its start has none that is settled. Its disk is stopped by the marks of [bug 22](bug-22-most-disks-are-old.md), but only once it has won.
+**What is left.** A copy that was stopped within half a second of its start has none that is settled. If its disk wins an election, only the marks of [bug 22](bug-22-most-disks-are-old.md) then stop its group. A test of this is expected to fail.
 
 **Tests.** `a_folder_with_a_start_that_no_majority_knows_of_stays_in_doubt`, and on real processes `a_disk_of_a_copy_of_whole_machines_is_kept_from_its_group`.
 

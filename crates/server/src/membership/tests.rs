@@ -95,3 +95,12 @@ fn a_start_settles_only_once_the_control_group_has_told_of_it() {
         assert!(looks.any(|_| is_stamped(Stamp::read(folder.path()).unwrap())));
     }
 }
+
+/// Bug 24, as far as it is left. A power cut can leave a true start in one stamp in the same way.
+#[test]
+#[should_panic(expected = "it would open its log")]
+fn a_folder_of_a_copy_that_was_stopped_before_its_start_had_settled_stays_in_doubt() {
+    let mut part = Membership { settled: 2, ..replica(says(Folder::Original, &[1, 2, 3])) };
+    part.meet(control(1), &says(Folder::Original, &[1, 2]));
+    assert!(part.doubt().is_some(), "it would open its log");
+}

@@ -7,6 +7,9 @@
 **The fix.** A leader that has had to refuse such an input waits twice as long as that one needed, up to 38 ms in all, for the next 10 s. It does not in overload, nor for an input that came later than that.
 So the first batch is still lost. Having each gate report that it has sent all would save that one, but costs a message in every tick from every gate to every shard, and makes every seal wait for a gate that has died.
 
-**Tests.** `busy_gates_bring_every_input_that_was_in_time_to_its_seal` and `one_slow_gate_costs_far_players_no_input`.
+**Test.** `busy_gates_bring_every_input_that_was_in_time_to_its_seal`.
+
+**Still open.** With one gate that stands still for 90 ms in every 100, 0.6% are refused, and `one_slow_gate_costs_far_players_no_input` is expected to fail. Most reach the slow gate with under 10 ms to spare, so
+the copy, with its own jitter, probably reaches the partner just late. No seal can wait 90 ms, and a late copy must be refused (P3). Far players would have to stamp further ahead, which has not been tried.
 
 **Cost.** While any gate is that busy, ticks are final up to 30 ms later, which leaves that much less of P4's 400 ms. This has not been measured with a full house.

@@ -54,7 +54,7 @@ pub struct Player {
     pub viewer: Option<Box<Viewer>>,
     pub session: SessionKey,
     pub warnings: TokenBucket<4, 1>,
-    /// A partner's welcomes and pongs, under a low budget. The player's own gate reserves room for so many.
+    /// A partner's welcomes and pongs, of which a far player's repeated hellos would draw many. The player's own gate reserves room for so many.
     replies: TokenBucket<2, 2>,
 }
 
@@ -113,7 +113,7 @@ impl Player {
     /// Returns whether there was room.
     pub fn try_send(&mut self, now: Time, message: Down, outgoing: &mut Outgoing) -> bool {
         let is_reply = matches!(message, Down::Welcome(_) | Down::Pong(_));
-        if is_reply && self.is_covered_only() && self.traffic.is_low() && !self.replies.take(now) {
+        if is_reply && self.is_covered_only() && !self.replies.take(now) {
             return false;
         }
         let overhead = self.outlet.carrier.overhead();

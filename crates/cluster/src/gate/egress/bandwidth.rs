@@ -37,7 +37,7 @@ const FROM_THE_OLD_GATE: usize = 1_000;
 /// The old gate also sends a few whole frames before it is hushed. Meanwhile the new one sends only what it must, and the
 /// old one has left room for that.
 const BOTH_GATES_SEND_FOR: Duration = Duration::from_millis(200);
-const FOR_THE_NEW_GATE: usize = 1_500;
+const FOR_THE_NEW_GATE: usize = 2_500;
 const MOVES_WITHIN: Duration = Duration::from_secs(3);
 /// Ticks that the player has missed are left to the new gate for this long. Much longer, and they would no longer be kept.
 const MAY_BE_MOVING_FOR: Duration = Duration::from_secs(1);

@@ -14,4 +14,4 @@ A history that ends in the future, or has no date, is taken to be over a day old
 
 **What cannot be mended.** `restore` only reads the store, so it cannot know of an earlier restore, and there are only 2^32 body ids: no rule can skip, in every second, the 15,000 that a world could give out.
 So two restores from one store can give one id twice, if the first let in more newcomers than were skipped between them: about 25,000 if they come one and two minutes after the loss, and 8,000 if they are ten minutes apart on the next day.
-`--take-over` leaves its mark, and has no such limit.
+`--take-over` leaves its mark, and has no such limit. An expected failure in `generation/archived.rs` shows it.

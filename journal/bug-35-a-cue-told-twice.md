@@ -12,5 +12,5 @@ all cues again, and tells those that it had as `CueMoved`, with their new ticks.
 **Cost.** One more kind of update in each client, which a program that plays cues should heed. A client that does not know the rule is told nothing twice, but keeps the old tick.
 
 **What cannot be mended.** A set list's cue that was given after the end of a restored history is given again, with a new number, when the list gets there. The store is the same whether the lost cluster
-gave it or not, so it must be given; and its old number may have gone to another lost cue, so a client that had that would miss it. We also thought of leaving cues at their ticks across `upgrade`:
+gave it or not, so it must be given; and its old number may have gone to another lost cue, so a client that had that would miss it. An expected failure in `cues/tests.rs` shows it. We also thought of leaving cues at their ticks across `upgrade`:
 then up to ten seconds of the show would be jumped over.

@@ -209,3 +209,18 @@ fn a_generation_that_ends_in_any_tick_hands_on_a_show_that_goes_on_as_it_would_h
         }
     }
 }
+
+/// Bug 35. History does not say what the lost cluster gave after its end, or under which numbers.
+#[test]
+#[should_panic(expected = "it is told twice")]
+fn a_set_lists_cue_that_was_given_after_history_ends_keeps_its_number() {
+    let (mut lost, opening) = (Log::default(), Tick(9000));
+    lost.command_then_run(SetCommand::Run(two_songs().into()), 100);
+    let book = CueBook::opening(opening, lost.followed.clone());
+    let mut heir = Log { book, sealed: opening, ..Log::default() };
+    let [was, is] = [&mut lost, &mut heir].map(|log| {
+        log.run(150);
+        log.history.iter().find(|cue| &*cue.says.topic == "jump").unwrap().number
+    });
+    assert_eq!(was, is, "it is told twice");
+}

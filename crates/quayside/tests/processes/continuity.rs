@@ -130,7 +130,7 @@ impl Player {
 
     /// Returns once history has an input that was accepted, and whose answer was lost.
     fn lose_an_answer(&mut self, config: &Config) -> Stamped {
-        loop {
+        for _ in 0..20 {
             let input = self.act();
             self.is_deaf = true;
             self.turn();
@@ -145,6 +145,7 @@ impl Player {
             }
             self.answer_to(input);
         }
+        panic!("no input was accepted");
     }
 
     fn told(&self, topic: &str) -> Vec<&Cue> {

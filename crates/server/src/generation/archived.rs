@@ -237,6 +237,15 @@ mod tests {
         }
     }
 
+    /// Bug 30. `restore` cannot know of an earlier one, and there are too few ids to skip all that it can have given out.
+    #[test]
+    #[should_panic(expected = "an id is given twice")]
+    fn a_second_restore_skips_the_ids_of_a_full_house_that_came_after_the_first() {
+        let [first, second] =
+            [0, 600].map(|later| skipped(Some(ENDED), ENDED + DAY + Duration::from_secs(later)).1);
+        assert!(second >= first + 40_000, "an id is given twice");
+    }
+
     #[test]
     fn a_history_that_is_ten_years_old_leaves_most_body_ids() {
         assert!(skipped(Some(ENDED), ENDED + DAY * 3653).1 < 1 << 28);

@@ -6,9 +6,10 @@
 counted as the probe, so the window stayed halved. And even a probe that works takes several of those long round trips, while a player could ask only for the last 64 ticks.
 
 **Fix.** After a round trip, a packet of the trickle is the probe. `Missed` reaches back 256 ticks, in both clients, and a gate keeps as many. Its old form of 16 bytes is still valid, and is
-still the one that is sent while nothing older is lacking.
+still the one that is sent while nothing older is lacking. On a real cluster that was not enough: the gate also takes the queue for a thin line, and cuts its pace so far that
+no old tick fitted before it was out of reach. So one that is 100 ticks old no longer waits for the pace, only for the ceiling.
 
-**Tests.** `a_download_that_builds_a_queue_costs_no_final_tick` in `crates/transport`, and `a_final_tick_can_still_be_had_after_eight_seconds` in `gate::tests::partners`.
+**Tests.** `a_download_that_builds_a_queue_costs_no_final_tick` in `crates/transport`, and `a_final_tick_can_still_be_had_after_eight_seconds` and `final_ticks_that_a_download_has_cost...` in `gate::tests`.
 
 **Cost.** A gate holds 256 final ticks of the crowd, not 64: by arithmetic, 200 to 300 MB more at a full house. `Missed` has a longer form, which an older gate refuses.
 

@@ -28,6 +28,8 @@ const GIVES_WAY_FOR: u8 = 4;
 /// A spectator is shown this many in each frame, the nearest of those within this many steps of their camera. The reach is
 /// fixed, so that a camera which jumps about costs no search of the whole crowd.
 const AROUND_A_CAMERA: usize = (NEAREST + FARTHER) / FAR_EVERY;
+/// In ticks. It leaves a player on a long path time to ask twice more.
+const MISSED_PRESSES_AFTER: u64 = 100;
 const CAMERA_REACH: f32 = 10.0 * STEPS_PER_METRE as f32;
 /// A body that is missing from this many final ticks in a row has left the venue.
 const GONE_AFTER_TICKS: u8 = 90;
@@ -223,18 +225,22 @@ impl Visible<'_> {
         }
     }
 
-    /// They are late already, so they take only the room that fresh ones have left.
+    /// They are late already, so they take only the room that fresh ones have left. But those that may soon be out of reach
+    /// do not wait for the pace, which a download in the player's house cuts to the least for seconds.
     #[cold]
     fn choose_missed(&self, player: &mut Player, frame: &mut FrameBuilder, found: &mut Neighbours) {
-        let ShownBodies { missed, finals, .. } = &mut player.sight;
-        let mut views = std::iter::from_fn(|| missed.take_oldest())
-            .filter_map(|tick| self.snapshots.final_of(tick))
-            .take(MOST_MISSED);
-        while frame.affords_more()
-            && player.meter.missed.left(self.now) > 0
-            && frame.resends.allows(self.pace, player.meter.missed.used(self.now))
-            && let Some(view) = views.next()
-        {
+        let is_pressing = |missed: Missed| {
+            { missed }.take_oldest().is_some_and(|oldest| oldest + MISSED_PRESSES_AFTER < self.round)
+        };
+        for _ in 0..MOST_MISSED {
+            let has_room = frame.affords_more()
+                || (is_pressing(player.sight.missed) && frame.fits_more(self.now, player));
+            let is_allowed = player.meter.missed.left(self.now) > 0
+                && frame.resends.allows(self.pace, player.meter.missed.used(self.now));
+            let ShownBodies { missed, finals, .. } = &mut player.sight;
+            let mut kept =
+                std::iter::from_fn(|| missed.take_oldest()).filter_map(|tick| self.snapshots.final_of(tick));
+            let Some(view) = (has_room && is_allowed).then(|| kept.next()).flatten() else { return };
             player.meter.missed.spend(self.now, 1);
             frame.resends.count_search();
             add_final_scene(player.body, &mut finals.clone(), view, frame, found);

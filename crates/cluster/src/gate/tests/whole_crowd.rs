@@ -296,3 +296,23 @@ fn a_line_that_was_thin_for_a_while_soon_gets_everything_again() {
     let [seen] = seen_after(&mut rig, &mut viewers, ms(14_000), ms(1_000));
     assert!(seen.most_kbit() >= 200, "{}", seen.most_kbit());
 }
+
+/// The gate takes the growing queue for a thin line, while its transport skips frames.
+#[test]
+fn final_ticks_that_a_download_has_cost_are_sent_again_though_the_pace_has_been_cut() {
+    let mut rig = venue();
+    let mut viewers = [Viewer::new(&mut rig, 1, line(20))];
+    watch(&mut rig, &mut viewers, ms(4_000), 1_000);
+    let first = rig.tick() - 20;
+    for step in 1..=30 {
+        (viewers[0].line.delay, viewers[0].line.loss) = (ms(20 + 25 * step), 0.5);
+        watch(&mut rig, &mut viewers, ms(100), 1_000);
+    }
+    viewers[0].line.loss = 0.0;
+    let last = rig.tick();
+    watch(&mut rig, &mut viewers, ms(11_000), 1_000);
+    assert_consecutive(
+        &Vec::from_iter(viewers[0].seen.finals.range(first..last).map(|(&tick, _)| tick)),
+        110,
+    );
+}

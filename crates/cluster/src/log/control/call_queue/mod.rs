@@ -48,6 +48,7 @@ pub struct CallQueue {
     /// state, and a search reads every name on the thread that seals.
     actions: TokenBucket<50, 200>,
     searches: TokenBucket<30, 5>,
+    has_taken_over: bool,
 }
 
 impl CallQueue {
@@ -79,6 +80,13 @@ impl CallQueue {
             || state.reply_to(&call).is_some();
         if is_paid && has_room && self.waiting.len() < MOST_WAITING {
             self.waiting.push(Waiter { director, call, conditions, refusal: None });
+        }
+    }
+
+    /// Call it as soon as this replica leads. Its predecessor may just have allowed stewards their burst.
+    pub fn take_over(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.has_taken_over, true) {
+            self.actions.spend(now, 195);
         }
     }
 

@@ -159,3 +159,14 @@ fn a_retry_has_no_second_effect_for_thirty_seconds_however_many_calls_come_betwe
     assert_eq!(leader.state.staff.latest().count(), 5120);
     assert!(leader.state.staff.latest().all(|call| leader.state.staff.record_of(call.id) == Some(call)));
 }
+
+#[test]
+fn an_election_earns_stewards_no_new_burst() {
+    let mut leader = Leader::new();
+    for (ticks, allowed) in [(0, 5), (30, 50)] {
+        leader.seal(ticks);
+        leader.queue.take_over(leader.now.time);
+        (0..64).for_each(|_| leader.hear(Caller::Steward(TOKEN), Request::Act(BAN), Conditions::default()));
+        assert!(leader.commit().len().abs_diff(allowed) <= 1);
+    }
+}

@@ -4,7 +4,7 @@
 
 **Cause.** The mesh took every caller and shook hands with each, on the part's own thread, before the part had its turn.
 
-**Fix.** Callers wait in `mesh::callers`, and get 1 ms of each turn, after the parts' own links have been read. Those at the cluster's hosts come first. A link that this part has dialled never waits for them.
+**Fix.** Callers wait in `mesh::callers`, and get 1 ms of each turn, after the parts' own links have been read. Those at the cluster's hosts come first, and get up to 10 ms if the part's turns are long. A link that this part has dialled never waits for them.
 
 **Test.** `a_rush_of_callers_with_no_key_takes_a_millisecond_of_each_turn`.
 

@@ -193,7 +193,10 @@ impl Operator {
                 break claimed;
             }
             self.release(part);
-            if !can_spare(|_| true) || began.elapsed() > RIVALS_SETTLE_WITHIN {
+            // One that has not answered may only be slow.
+            let have_all_answered =
+                peers.iter().all(|(&other, status)| status.is_some() || !are_peers(part, other));
+            if (have_all_answered && !can_spare(|_| true)) || began.elapsed() > RIVALS_SETTLE_WITHIN {
                 bail!(
                     "too few other parts are ready to take over from {part}; add or start one first, and see \
                      `quayside status`"

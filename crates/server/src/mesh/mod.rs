@@ -42,6 +42,9 @@ const BULK_FROM: usize = 256 << 10;
 const MAX_UNGREETED: usize = 1024;
 /// For all their handshakes, in one turn of the part's loop.
 const CALLERS_SLICE: Duration = Duration::from_millis(1);
+/// Callers at the cluster's hosts get half as long as the rest of the turn, up to this, or a part whose turns are long would
+/// take seconds to greet them.
+const LONGEST_SLICE: Duration = Duration::from_millis(10);
 /// Two parts may dial each other at once, and a link of an earlier life may not be known to be dead.
 const MAX_LINKS_OF_A_ROUTE: usize = 4;
 const FIRST_REDIAL: Duration = Duration::from_millis(5);
@@ -68,6 +71,8 @@ pub struct Mesh {
     directory: Directory,
     registry: Registry,
     callers: Callers,
+    /// When a slice last ran out, unless one has had time to spare since.
+    callers_left: Option<Instant>,
     links: Slab<Link>,
     outlets: BTreeMap<Route, Outlet>,
     /// Routes with a backlog.
@@ -102,6 +107,7 @@ impl Mesh {
             directory,
             registry: registry.try_clone()?,
             callers: Callers::new(listener, hosts),
+            callers_left: None,
             links: Slab::new(),
             outlets: BTreeMap::new(),
             waiting: BTreeSet::new(),
@@ -141,22 +147,25 @@ impl Mesh {
     /// Reads those who have yet to prove themselves, and answers new ones, for one slice. The cluster's hosts come first.
     fn serve_callers(&mut self, mut unread: Vec<usize>, inbox: &mut Vec<(Address, Message)>) {
         self.callers.accept();
-        let ends = Instant::now() + CALLERS_SLICE;
+        let began = Instant::now();
+        let elsewhere = self.callers_left.take().map_or(Duration::ZERO, |left| began - left);
         unread.retain(|&slot| self.links.contains(slot));
         unread.sort_by_key(|&slot| self.links[slot].opened);
         let (ours, others): (Vec<_>, Vec<_>) =
             unread.into_iter().partition(|&slot| self.links[slot].origin == Origin::Cluster);
         for (origin, unread) in [(Origin::Cluster, ours), (Origin::Elsewhere, others)] {
+            let longest = if origin == Origin::Cluster { LONGEST_SLICE } else { CALLERS_SLICE };
+            let ends = began + (elsewhere / 2).clamp(CALLERS_SLICE, longest);
             for slot in unread {
                 self.read(slot, inbox);
                 if Instant::now() >= ends {
-                    return;
+                    return self.callers_left = Some(Instant::now());
                 }
             }
             while let Some(stream) = self.callers.next(origin) {
                 self.answer(stream, origin);
                 if Instant::now() >= ends {
-                    return;
+                    return self.callers_left = Some(Instant::now());
                 }
             }
         }

@@ -4,8 +4,10 @@
 
 **Cause.** A tick was sealed 8 ms after its window closed, whatever gates had yet to read.
 
-**The fix.** A leader that has had to refuse such an input waits twice as long as that one needed, up to 38 ms in all, for the next 10 s. It does not in overload, nor for an input that came later than that.
-So the first batch is still lost. Having each gate report that it has sent all would save that one, but costs a message in every tick from every gate to every shard, and makes every seal wait for a gate that has died.
+**The fix.** A gate that reads such an input 4 to 30 ms after its window says so to the shard's leader, which adds that much to its grace for the next 5 s, except in overload.
+So the first batch may still be lost. Having each gate report that it has sent all would save that one, but costs a message in every tick from every gate to every shard, and makes every seal wait for a gate that has died.
+
+**What failed.** The leader first went by the inputs that it had to refuse. It cannot tell why those are late, and sealed at 342 ms with no fault in the log's own tests.
 
 **Test.** `busy_gates_bring_every_input_that_was_in_time_to_its_seal`.
 

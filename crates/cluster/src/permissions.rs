@@ -120,7 +120,7 @@ fn is_modest(message: &Message) -> bool {
 /// Inputs are not limited here. A shard shares its time among the gates, however many each sends.
 fn names_in(message: &Message) -> usize {
     match message {
-        Message::Heard(heard) => heard.bodies.len(),
+        Message::Heard(heard) => heard.bodies.len() + heard.callers.len(),
         Message::SessionRequest(it) => it.joins.len() + it.resumes.len() + it.leaves.len() + it.present.len(),
         _ => 0,
     }

@@ -139,6 +139,9 @@ impl Ingress {
                 let absent = (tick < player.answers.since).then_some(Refusal::Absent);
                 let objection = objection().or(absent);
                 let submitted = Submitted { tick, input: Input { body, number, intent }, epoch, objection };
+                if objection.is_none() {
+                    relay.note_tardy(now.since(schedule.window_closes(tick)));
+                }
                 relay.submit(arrived, schedule.window_closes(tick), submitted);
             }
         }

@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 use super::backpressure::Backpressure;
 use crate::gate::Out;
 use crate::protocol::address::{Group, ReplicaId, ShardId};
-use crate::protocol::message::{Submit, Submitted};
-use crate::timeouts::BACKLOGGED_RESEND_AFTER;
+use crate::protocol::message::{Submit, Submitted, Tardy};
+use crate::timeouts::{BACKLOGGED_RESEND_AFTER, GRACE};
 use crate::{Address, Layout};
 
 /// A leader that has answered nothing for this long may be gone, so the other replicas are asked.
@@ -54,6 +54,8 @@ pub struct Relay {
     /// How many of those are each body's.
     shares: FxHashMap<BodyId, usize>,
     batch: Vec<Submitted>,
+    /// The longest after its window that one of those, which had come in time, was read.
+    tardy_by: Duration,
     /// Since when there has been something to answer, and no answer.
     waiting_since: Time,
     last_answer: Time,
@@ -71,6 +73,7 @@ impl Relay {
             unanswered: FxHashMap::default(),
             shares: FxHashMap::default(),
             batch: Vec::new(),
+            tardy_by: Duration::ZERO,
             waiting_since: Time::default(),
             last_answer: Time::default(),
             next_check: Time::default(),
@@ -109,6 +112,10 @@ impl Relay {
         self.batch.push(submitted);
     }
 
+    pub fn note_tardy(&mut self, by: Duration) {
+        self.tardy_by = self.tardy_by.max(by);
+    }
+
     /// Returns when the input first arrived and what was submitted, unless it had been answered already.
     pub fn settle(&mut self, now: Time, body: BodyId, number: InputNumber) -> Option<(Time, Submitted)> {
         (self.waiting_since, self.last_answer) = (now, now);
@@ -124,6 +131,11 @@ impl Relay {
     }
 
     pub fn wake(&mut self, now: Time, out: &mut Out) {
+        let tardy_by = std::mem::take(&mut self.tardy_by);
+        if tardy_by > GRACE / 2 {
+            let micros = tardy_by.as_micros().try_into().unwrap_or(u32::MAX);
+            out.send(Address::Log(self.group, self.leader), Tardy { micros });
+        }
         if self.redirected || !self.batch.is_empty() {
             if std::mem::take(&mut self.redirected) {
                 self.batch.clear();

@@ -1,5 +1,5 @@
-//! How long after its window a tick is sealed. A gate with no time to spare passes on some inputs later than the usual
-//! grace allows, though they reached it in time (P3). A leader that has had to refuse one waits longer for a while.
+//! How long after its window a tick is sealed. A gate with no time to spare reads some inputs later than the usual grace
+//! allows, though they reached it in time (P3). It says so, and the leader then waits longer for a while.
 
 use std::time::Duration;
 
@@ -7,8 +7,7 @@ use quayside_wire::Time;
 
 use crate::timeouts::{GRACE, SEAL_WAITS_FOR};
 
-const LONGEST: Duration = GRACE.saturating_add(SEAL_WAITS_FOR);
-const LENGTHENED_FOR: Duration = Duration::from_secs(10);
+const LENGTHENED_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub struct Grace {
@@ -17,11 +16,11 @@ pub struct Grace {
 }
 
 impl Grace {
-    /// An input that reached its gate in time has come this long after its window, and found its tick sealed. One that no
-    /// seal could have waited for is from a gate that stalled, whose partners make up for it.
-    pub fn note_missed(&mut self, now: Time, after: Duration) {
-        if after <= LONGEST {
-            (self.lengthened, self.until) = ((2 * after).clamp(self.at(now), LONGEST), now + LENGTHENED_FOR);
+    /// A gate has read an input this long after its window. If no seal could have waited for that, the gate has stalled,
+    /// and its partners make up for it.
+    pub fn note_tardy(&mut self, now: Time, by: Duration) {
+        if by <= SEAL_WAITS_FOR {
+            (self.lengthened, self.until) = ((GRACE + by).max(self.at(now)), now + LENGTHENED_FOR);
         }
     }
 

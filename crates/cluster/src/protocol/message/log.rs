@@ -39,6 +39,12 @@ pub struct Heard {
     pub callers: Vec<(PlayerId, u16)>,
 }
 
+/// A gate to a shard's leader: it has read an input that came in time only this long after its window closed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tardy {
+    pub micros: u32,
+}
+
 /// A shard to a gate. Each of these is committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Answers {

@@ -96,6 +96,7 @@ messages! {
     // With the log.
     Submit: Gate => Shard;
     Heard: Gate => Shard;
+    Tardy: Gate => Shard;
     Answers: Shard => Gate;
     Backlogged: Shard => Gate | Director;
     NotLeader: Control | Shard => Gate | Director | Archive;

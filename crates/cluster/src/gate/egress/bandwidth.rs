@@ -120,13 +120,18 @@ impl BandwidthBudget {
             // The nearest alone nearly fill such a budget, so the old gate's last second is taken to have been full, and
             // its last frames count too.
             self.count(now, FROM_THE_OLD_GATE);
-            let each = (self.ceiling.saturating_sub(self.sum + FROM_THE_OLD_GATE + self.lent_to_a_partner())
-                / SLOTS as usize) as u16;
-            self.slots.iter_mut().for_each(|slot| *slot = slot.saturating_add(each));
+            self.assume_full_but_for(FROM_THE_OLD_GATE + self.lent_to_a_partner());
             self.covered_until = now + PARTNER_MAY_BE_LATE_FOR;
-            self.sum = self.slots.iter().copied().map(usize::from).sum();
         }
         self.fills_from = now + BOTH_GATES_SEND_FOR;
+    }
+
+    /// The gate that the player comes from is sound, and has been sending all along. Under a lower budget the nearest and
+    /// its final ticks may be more than the pace, so only the ceiling holds them.
+    pub fn follow_a_sound_gate(&mut self) {
+        if self.ceiling < CEILING && !self.is_low() {
+            self.assume_full_but_for(FOR_THE_NEW_GATE);
+        }
     }
 
     /// The player has been asked to move. The second in which both gates send must have room for that.
@@ -287,6 +292,13 @@ impl BandwidthBudget {
         self.sum -= bytes;
         self.charge(now, bytes);
         self.count(now, bytes);
+    }
+
+    /// Takes the last second to have been spent evenly, all but so many bytes.
+    fn assume_full_but_for(&mut self, bytes: usize) {
+        let each = (self.ceiling.saturating_sub(self.sum + bytes) / SLOTS as usize) as u16;
+        self.slots.iter_mut().for_each(|slot| *slot = slot.saturating_add(each));
+        self.sum = self.slots.iter().copied().map(usize::from).sum();
     }
 
     fn reserved(&self) -> usize {

@@ -37,6 +37,9 @@ use crate::protocol::ids::SessionKey;
 use crate::protocol::message::{Admitted, Relief, SessionEnd, SessionReply};
 use crate::timeouts::SENT_BY;
 
+/// A gate that keeps up has sent all but so many of the ticks that are final.
+const MOST_BEHIND_IF_SOUND: u64 = 4;
+
 #[derive(Debug)]
 pub struct Sessions {
     pub pending: PendingSessions,
@@ -247,6 +250,9 @@ impl Sessions {
         let unsent = sent.map(|sent| sent.next() - again);
         player.sight.next_final = player.sight.next_final.max(unsent.or(first_timely_tick(context)));
         player.traffic.take_over(context.now);
+        if sent.is_some_and(|sent| sent + MOST_BEHIND_IF_SOUND >= context.announcements.latest()) {
+            player.traffic.follow_a_sound_gate();
+        }
         player.answers.resume_at(last_input);
         player.attempt = attempt;
         let body = player.body;

@@ -191,6 +191,8 @@ impl SessionManager {
             let had_run_short = allocator.landings.has_run_short();
             let inside = state.members.len() + joins.len();
             let id = u64::from(state.last_body.0) + 1 + joins.len() as u64;
+            let is_overloaded = cluster_state.overloaded || crowded;
+            let waits = cluster_state.overloaded && state.past.is_impatient(session.player);
             let turnaway = match state.bodies.get(&session.player) {
                 // It was asked again while its entry was on its way.
                 _ if state.has_decided(session) => None,
@@ -201,7 +203,8 @@ impl SessionManager {
                 _ if profile.role == PlayerRole::Spectator => match () {
                     _ if cluster_state.closed => Some(Turnaway::Closed),
                     _ if state.spectators.is_full() => Some(Turnaway::Full),
-                    _ if cluster_state.overloaded || crowded => Some(Turnaway::Overloaded),
+                    _ if waits => return false,
+                    _ if is_overloaded => Some(Turnaway::Overloaded),
                     _ if control_entry.spectators.len() == MOST_JOINS_IN_A_TICK => return false,
                     _ => {
                         if let Some(older) = state.spectators.session_of(session.player) {
@@ -230,7 +233,8 @@ impl SessionManager {
                 None if inside - state.leaving.len() >= capacity as usize => Some(Turnaway::Full),
                 None if !is_id_available(id, tick) => Some(Turnaway::Full),
                 None if !state.past.may_have_new_body(tick, session.player) => Some(Turnaway::TooOften),
-                None if cluster_state.overloaded || crowded => Some(Turnaway::Overloaded),
+                None if waits => return false,
+                None if is_overloaded => Some(Turnaway::Overloaded),
                 None if inside >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return false,
                 None => match allocator.deal(beside, area, BodyId(id as u32), profile.role) {
                     // They keep their turn until there is room.

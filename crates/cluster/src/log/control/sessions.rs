@@ -14,6 +14,9 @@ use crate::timeouts::SESSIONS_KEPT_TICKS;
 /// No ending is forgotten before its time. So a player who has this many is turned away. It is more than one who is
 /// turned away by overload, and tries again as soon as they may, can have.
 const TOO_OFTEN: usize = 100;
+/// One who has this many is not turned away by overload again, but waits for its end. Or the refusals alone would
+/// shut them out for minutes after it.
+const IMPATIENT: usize = 90;
 /// Each refusal is remembered too. One who has this many endings gets no answer until some are forgotten.
 const MOST_REMEMBERED: usize = 128;
 const FORGET_EVERY: u64 = 20 * TICKS_PER_SECOND;
@@ -87,6 +90,10 @@ impl PastSessions {
 
     pub fn may_begin_session(&self, player: PlayerId) -> bool {
         self.players.get(&player).is_none_or(|past| past.ends.len() < TOO_OFTEN)
+    }
+
+    pub fn is_impatient(&self, player: PlayerId) -> bool {
+        self.players.get(&player).is_some_and(|past| past.ends.len() >= IMPATIENT)
     }
 
     pub fn may_have_new_body(&self, tick: Tick, player: PlayerId) -> bool {

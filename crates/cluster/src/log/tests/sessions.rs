@@ -13,8 +13,9 @@ use super::witness::{Player, issuer};
 use super::{SHARD, ms, seconds};
 use crate::Address;
 use crate::log::MemoryDisk;
-use crate::protocol::address::{GateId, Group};
+use crate::protocol::address::{DirectorId, GateId, Group};
 use crate::protocol::calls::{Action, Call};
+use crate::protocol::control::Proposal;
 use crate::protocol::ids::{Epoch, SessionKey};
 use crate::protocol::message::{Admitted, Findings, JoinRequest, SessionEnd, SessionRequest};
 
@@ -302,6 +303,22 @@ fn no_number_of_newer_sessions_makes_the_log_forget_one_that_has_just_ended() {
 
     rig.run_for(seconds(125));
     assert_eq!(rig.join_again(session(200), &own, rig.now), None, "they are still turned away");
+}
+
+#[test]
+fn one_who_knocks_all_through_a_long_overload_gets_in_when_it_ends() {
+    let (mut rig, _) = quiet_venue(9);
+    let (director, player) = (Address::Director(DirectorId(0)), PlayerId(5));
+    let (session, own) = (|id| SessionKey { player, id: SessionId(id) }, ticket(&issuer(), player));
+    rig.decree(director, Proposal::Overloaded(true));
+    let mut knocks = 1;
+    while rig.join_again(session(knocks), &own, rig.now) == Some(SessionEnd::TurnedAway(Turnaway::Overloaded))
+    {
+        knocks += 1;
+    }
+    rig.decree(director, Proposal::Overloaded(false));
+    assert_eq!(rig.join_again(session(knocks), &own, rig.now), None);
+    assert!(knocks > 60 && rig.witness.history.joined.len() == 2, "{knocks} knocks");
 }
 
 fn spectator(id: u64) -> SessionKey {

@@ -1,0 +1,11 @@
+# Bug 99: a player who knocked all through an overload was shut out after it
+
+**How it showed.** Seed 57027, once [bug 20](bug-20-a-wrong-tick-on-one-word.md) had dealt it anew: 20 s after a storm of 80 s, a player was still turned away as `TooOften`.
+
+**Cause.** Each refusal is a session's ending, remembered for two minutes, and a player may have 100. One who tries again sooner than they are asked to used them up on refusals for overload.
+
+**Fix.** From 90 endings on, a join during overload is not refused again. It waits, and is decided when the overload ends.
+
+**Test.** `one_who_knocks_all_through_a_long_overload_gets_in_when_it_ends`, and that seed.
+
+**Cost.** Such a player gets no answer meanwhile. One who heeds `retry_after` never has so many endings.

@@ -135,8 +135,12 @@ impl Health {
     }
 
     /// Has others take over from a strained owner. If the node was slow, that ends the overload. If the lot is heavy,
-    /// its next owner is strained too, and keeps it.
+    /// its next owner is strained too, and keeps it. If every fit node owns a lot already, it would only strain another.
     pub fn try_another(&mut self, now: Time, id: NodeId, assignment: &Assignment) {
+        let owns = |node| assignment.by_lot.iter().any(|assigned| assigned.owner == node);
+        if self.candidates(now).into_iter().all(|(node, candidate)| !candidate.fit || owns(node)) {
+            return;
+        }
         let owned = assignment.lots().filter(|(_, assigned)| assigned.owner == id).map(|(lot, _)| lot);
         let untried =
             Vec::from_iter(owned.filter(|lot| self.next_try.get(lot).is_none_or(|&next| now >= next)));

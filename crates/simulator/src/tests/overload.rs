@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use quayside_cluster::Layout;
 use quayside_cluster::placement::Sizing;
+use quayside_world::Tick;
 use rayon::prelude::*;
 
-use crate::{Fault, FaultProfile, Harm, Script, SlowLog, Summary, Victim, play};
+use crate::{Fault, FaultProfile, Habits, Harm, Script, SlowLog, SlowTicks, Summary, Victim, play};
 
 const SHOWS: u64 = 2;
 const TOO_MUCH: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(12);
@@ -120,6 +121,48 @@ fn one_node_whose_passes_are_slow_is_replaced_and_does_not_keep_the_doors_closed
     for show in shows(|script| Script { profile, nodes, sizing, faults: vec![slow], ..script }) {
         assert!(show.overloaded.end < TOO_MUCH.start + Duration::from_secs(5), "{:?}", show.overloaded);
     }
+}
+
+/// Bug 90. P4: overload is no excuse. For a second, every lane needs a quarter more than a tick for its step.
+#[test]
+#[should_panic(expected = "ticks were late")]
+fn lanes_that_have_no_room_make_no_tick_late() {
+    let slow_ticks = SlowTicks { ticks: Tick(120)..Tick(150), lots: 1, each: Duration::from_millis(42) };
+    let (length, sizing) = (Duration::from_secs(7), Sizing { usual_lot: 1000 });
+    for show in
+        shows(|script| Script { steady: true, length, sizing, slow_ticks: slow_ticks.clone(), ..script })
+    {
+        let worst = show.received.worst_finality;
+        assert!(worst <= quayside_wire::FINAL_WITHIN, "ticks were late, by up to {worst:?}");
+    }
+}
+
+/// Bug 95. The log has two fifths of its time to spare, and no line loses anything.
+#[test]
+#[should_panic(expected = "answers were still slow")]
+fn two_seconds_after_everything_is_back_answers_are_quick_again() {
+    let (at, away) = (Duration::from_secs(5), Duration::from_secs(1));
+    let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_micros(1500), flood: 0 };
+    let line = Some((Duration::from_millis(15)..Duration::from_millis(150), Duration::ZERO, 0.0));
+    let habits = Habits { line, ..Habits::default() };
+    let last_slow_answers = |faults: &[Fault]| {
+        let shows = shows(|script| Script {
+            steady: true,
+            length: TOO_MUCH.end,
+            slow_log: slow_log.clone(),
+            habits: habits.clone(),
+            faults: faults.to_vec(),
+            ..script
+        });
+        Vec::from_iter(shows.iter().map(|show| show.last_slow_answer))
+    };
+    let recovered = at + away + Duration::from_secs(2);
+    assert!(
+        last_slow_answers(&[]).iter().all(|&last| last < recovered),
+        "the log is too slow even with no fault"
+    );
+    let last = last_slow_answers(&[Fault::plain(at, Harm::Kill, Victim::All, away)]);
+    assert!(last.iter().all(|&last| last < recovered), "answers were still slow at {last:?}");
 }
 
 fn follows_the_load(declared: &Range<Duration>) -> bool {

@@ -179,3 +179,12 @@ fn a_cluster_of_two_nodes_goes_on_with_one_within_two_seconds() {
     }
     shows(2, |calm| Script { profile: FaultProfile::Calm, nodes: 1, ..calm });
 }
+
+/// Bug 96. P4: the schedule restarts only after a loss of the majority. Every replica runs throughout.
+#[test]
+#[should_panic(expected = "the schedule restarted")]
+fn the_schedule_holds_while_no_tick_is_final_for_25_seconds() {
+    let faults = vec![fault(Harm::Kill, Victim::AllSims, 3, 25)];
+    let shows = shows(1, |calm| Script { length: seconds(30), faults: faults.clone(), ..calm });
+    assert_eq!(shows[0].schedule_restarts, 0, "the schedule restarted");
+}

@@ -74,6 +74,20 @@ fn a_director_that_takes_over_moves_only_part_of_the_crowd() {
     assert!(trial.run(1, cues).handoffs < trial.lots.len() / 3);
 }
 
+/// Bug 94. The guard is waived for the 2 s that a fault may take, and no longer.
+#[test]
+#[should_panic(expected = "islands were left split")]
+fn islands_are_whole_as_soon_as_a_fault_is_over() {
+    let (mut trial, mut cues) = opened("gig");
+    let whole = trial.run(5, &mut cues).wholeness.by_contact.share();
+    assert!(whole >= Some(0.95), "{whole:?} with no fault");
+    trial.is_held_up = true;
+    trial.run(2, &mut cues);
+    trial.is_held_up = false;
+    let whole = trial.run(1, cues).wholeness.by_contact.share();
+    assert!(whole >= Some(0.95), "islands were left split: {whole:?}");
+}
+
 #[test]
 fn a_survey_that_makes_no_sense_does_not_stop_the_planner() {
     let sighting =

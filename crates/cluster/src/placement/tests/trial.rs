@@ -21,6 +21,8 @@ pub struct Trial {
     pub scene: Scene,
     pub nodes: usize,
     pub planner: Planner,
+    /// No plan is made, as while the log or the directors recover.
+    pub is_held_up: bool,
     /// By body, as in the scene. Newcomers go by the landings.
     pub lots: Vec<LotId>,
     pub figures: Figures,
@@ -57,6 +59,7 @@ impl Trial {
             scene,
             nodes,
             planner: Planner::default(),
+            is_held_up: false,
             lots: Vec::new(),
             figures: Figures::default(),
             lot_count: 1,
@@ -86,7 +89,7 @@ impl Trial {
         self.surveys.resize_with(members.len(), Survey::default);
         let halos: usize =
             (0..).zip(&members).map(|(lot, own)| self.observe(LotId(lot), own, &touches)).sum();
-        if self.scene.tick.0.is_multiple_of(SURVEY_EVERY) {
+        if self.scene.tick.0.is_multiple_of(SURVEY_EVERY) && !self.is_held_up {
             self.plan();
         }
 

@@ -21,6 +21,8 @@ Beside it, `with_three_machines_a_node_that_dies_or_stalls_costs_no_late_tick` a
 **Cost.** Half as many final lanes again, with their memory, pulls and halos. With sim nodes on only two machines, the loss of one now costs about a second of late ticks, and a slow one
 slows every tick. A lot that has lost two lanes waits for a new one, which needs an archive. Reports, halos, scenes and announcements have new fields, in inner protocol 6.
 In virtual time the worst lag is 311 to 316 ms in a calm and when an owner dies, as before. When a whole machine dies it is 330 to 350.
+On real processes, with 900 players on 9 nodes, sim nodes took 0.40 cores against 0.33, and the server 1.30 against 1.17. The median tick was final at 357 ms against 334. That is one run of each, in the dev profile, on a computer
+so busy that both were void. A cluster of two nodes was back 0.95 s after one was killed, and one of four lost no time.
 
 **What failed.** Three lanes showed two faults of the assigner, both mended: a new lot's owner changed by the order of heartbeats, which cost frames, and the last idle
 nodes could all be on one machine, so that another got two lanes. To wait for a second lane only until 330 ms narrows the hole, and leaves it open whenever that lane is late.

@@ -14,4 +14,11 @@ Closed doors are no longer a gate's to judge: the log decides about spectators t
 
 **Cost.** A forged ticket is refused one question later, and strangers can double how often a gate asks. A gate with no lease no longer seats anyone ahead of their welcome, which adds one question to the log when it is back. The inner protocol changes.
 
-**What is left.** For up to 880 ms, as with a ban, a gate that has just been cut off lets a dropped key stand by, or resume a session that the log already has.
+**Review.** A reviewer found two ways in for a dropped key, and both are closed.
+
+- For up to 880 ms after the answer, a gate that had just been cut off still let it resume or stand by. The answer to new keys now waits a second, until every older lease has ended. That is its cost: `operate ticket-keys` and `revoke` take a second longer.
+  The test is `new_ticket_keys_are_confirmed_only_when_no_gate_can_have_a_lease_on_the_old`.
+- A resume that was checked under the last of a lease waited for the log for as long as its hello was repeated, and was seated however late the gate came back. Now whoever waits for the log is checked again when the keys change,
+  and also if the log admits them while the gate has no lease. The test is `a_resume_that_waits_for_the_log_through_a_rotation_is_judged_by_the_new_keys`.
+
+Each test fails without its fix. By reading, no newcomer passes closed doors, as every new session takes a commit.

@@ -218,10 +218,12 @@ const _: () = {
 /// A gate serves players for this long after it last asked about bans and had a majority's answer.
 pub const BAN_LEASE: Duration = Duration::from_millis(880);
 pub const RENEW_BAN_LEASE_EVERY: Duration = Duration::from_millis(100);
+/// This long after an entry is committed, no gate has a lease that was given without it.
+pub const OLD_LEASES_END_WITHIN: Duration = Duration::from_secs(1);
 
 const _: () = {
     assert!(
-        micros(BAN_LEASE) * 10 / 9 < 990_000,
+        micros(BAN_LEASE) * 10 / 9 < micros(OLD_LEASES_END_WITHIN) - 10_000,
         "by a clock that is falling back by a tenth, a ban would take over a second"
     );
     assert!(

@@ -5,6 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::anyhow;
+use quayside_cluster::OLD_LEASES_END_WITHIN;
 use serde::de::DeserializeOwned;
 
 use super::{PREFIX, relay};
@@ -63,7 +64,7 @@ impl ApiClient {
             let (request, answer) = (request.clone(), answer.clone());
             thread::Builder::new().spawn(move || {
                 let (monitors, line, headers, body) = &*request;
-                let patience = relay::LONGEST_WAIT + Duration::from_secs(1);
+                let patience = relay::LONGEST_WAIT + OLD_LEASES_END_WITHIN + Duration::from_secs(1);
                 answer.send(monitors.exchange(director, &Outgoing { line, headers, body, patience })).ok()
             })?;
             first = answers.recv_timeout(TRY_THE_NEXT_AFTER).ok().and_then(&mut is_final);

@@ -206,7 +206,7 @@ paths:
       tags: [operator]
       operationId: setTicketKeys
       parameters: [$ref: "#/components/parameters/Key"]
-      summary: From now on accept tickets of just these keys, in place of keys/tickets.pub. Those who are seated stay
+      summary: From now on accept tickets of just these keys, in place of keys/tickets.pub. Those who are seated stay. The answer takes a second
       requestBody:
         required: true
         content:

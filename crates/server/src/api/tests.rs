@@ -1,8 +1,8 @@
 use std::sync::{Mutex, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quayside_cluster::protocol::calls::{CallAttempt, CallReply, LeaderTime};
-use quayside_wire::Time;
+use quayside_wire::{TicketIssuer, Time};
 
 use super::*;
 
@@ -10,8 +10,8 @@ const OPERATOR: &str = "the operator's token";
 /// No clock of the director's says anything like it.
 const LEADERS_CLOCK: LeaderTime = LeaderTime { term: 5, time: Time(1 << 60) };
 
-/// Makes a call on a log that knows the stewards ada and eve, and refuses all actions. Returns the status, and the
-/// action if the log was sent one.
+/// Makes a call on a log that knows the stewards ada and eve, and refuses all actions but new ticket keys. Returns
+/// the status, and the action if the log was sent one.
 fn make(token: &str, method: &str, path: &str, body: &[u8]) -> (u16, Option<CallAttempt>) {
     let sent = Arc::new(Mutex::new(None));
     let relay = Arc::new_cyclic(|relay: &Weak<Relay>| {
@@ -25,6 +25,9 @@ fn make(token: &str, method: &str, path: &str, body: &[u8]) -> (u16, Option<Call
                 calls::Request::Ask(Query::Me) => Ok(calls::Reply::Me(String::new())),
                 calls::Request::Ask(Query::Venue) => {
                     Ok(calls::Reply::Venue(Venue::from_toml("", &pile(20)).unwrap()))
+                }
+                calls::Request::Act(Action::TicketKeys(ref keys)) => {
+                    Ok(calls::Reply::TicketKeys(keys.clone()))
                 }
                 _ => Err(CallError::NotAllowed),
             };
@@ -109,4 +112,12 @@ fn an_actions_deadline_is_on_the_leaders_clock_and_ends_before_the_director_give
     let deadline = put(OPERATOR, "bans/7", "").conditions.deadline.unwrap();
     assert!(LEADERS_CLOCK.is_before(deadline));
     assert!(deadline.is_before(LEADERS_CLOCK.after(relay::LONGEST_WAIT - Duration::from_millis(250))));
+}
+
+#[test]
+fn new_ticket_keys_are_confirmed_only_when_no_gate_can_have_a_lease_on_the_old() {
+    let keys = serde_json::json!({ "keys": [TicketIssuer::from_secret([9; 32]).checker().to_pem()] });
+    let began = Instant::now();
+    assert_eq!(make(OPERATOR, "PUT", "ticket-keys", keys.to_string().as_bytes()).0, 200);
+    assert!(began.elapsed() >= OLD_LEASES_END_WITHIN);
 }

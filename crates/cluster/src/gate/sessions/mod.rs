@@ -153,6 +153,10 @@ impl Sessions {
             }
         }
         for admitted in session_reply.admitted {
+            if !context.may_serve() {
+                self.pending.doubt(admitted.session);
+                continue;
+            }
             let Some((caller, purpose, role)) = self.pending.take_joining(admitted.session, connections)
             else {
                 continue;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::{
-    BadTicket, MAX_TICKET_BYTES, PlayerId, Purpose, Reason, SessionId, Ticket, TicketChecker, TicketKey, Time,
+    BadTicket, MAX_TICKET_BYTES, PlayerId, Purpose, Reason, SessionId, Ticket, TicketChecker, TicketKey,
+    Time, VERSION,
 };
 use quayside_world::PlayerRole;
 
@@ -66,6 +67,13 @@ struct Joining {
     asked: Option<Time>,
     /// The friend to arrive beside, and until when they are looked for.
     beside: Option<(PlayerId, Time)>,
+}
+
+impl Joining {
+    fn check_again(self, unchecked: &mut FairQueue<Shown>) {
+        let hello = Hello { version: VERSION, session: self.session.id, purpose: self.purpose };
+        unchecked.push(self.caller.outlet.connection, (self.caller, Some(hello), self.ticket));
+    }
 }
 
 #[derive(Debug)]
@@ -134,6 +142,13 @@ impl PendingSessions {
         for shown @ (SeatAttempt { outlet, .. }, ..) in self.doubts.take_all() {
             self.unchecked.push(outlet.connection, shown);
         }
+        std::mem::take(&mut self.joining).into_values().for_each(|it| it.check_again(&mut self.unchecked));
+    }
+
+    /// The log has admitted this session, but the keys may have changed since its ticket was checked.
+    pub fn doubt(&mut self, session: SessionKey) {
+        let joining = self.joining.extract_if(session.player..=session.player, |_, it| it.session == session);
+        joining.for_each(|(_, it)| it.check_again(&mut self.unchecked));
     }
 
     /// Whether it is time for a round of [`PendingSessions::next_arrival`].

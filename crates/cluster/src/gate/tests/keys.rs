@@ -64,3 +64,38 @@ fn a_gate_does_not_refuse_a_new_key_while_its_lease_runs_out() {
     rig.run(ms(500));
     assert_eq!((is_let_in(&rig, 4), &rig.closes[..]), ([true; 2], &[][..]));
 }
+
+/// The hello is checked under the last of the lease, and repeated for seconds. When the gate is back, the log's
+/// answer to it comes before the new keys, or after them.
+#[test]
+fn a_resume_that_waits_for_the_log_through_a_rotation_is_judged_by_the_new_keys() {
+    for keys_come_first in [true, false] {
+        let mut rig = small_venue();
+        cut_off_and_rotate(&mut rig);
+        come(&mut rig, 2, OLD);
+        for _ in 0..10 {
+            rig.run(ms(300));
+            rig.hello(2, Seat(0), 1, 2);
+        }
+        rig.lose = Box::new(move |_, message| matches!(message, Message::SessionReply(_)) == keys_come_first);
+        rig.run(ms(300));
+        rig.lose = Box::new(|_, _| false);
+        rig.run(ms(500));
+        assert!(!is_let_in(&rig, 2)[0], "keys come first: {keys_come_first}");
+        assert!(rig.closes.contains(&(ConnectionId(2), Reason::BadTicket)));
+    }
+}
+
+#[test]
+fn a_player_whom_the_log_admits_while_the_gate_has_no_lease_is_welcomed_as_soon_as_it_has_one() {
+    let mut rig = small_venue();
+    rig.lose = Box::new(|from, _| matches!(from, Address::Log(Group::Control, _)));
+    come(&mut rig, 2, OLD);
+    rig.run(ms(1000));
+    rig.lose = Box::new(|_, message| matches!(message, Message::LogPosition(_)));
+    rig.run(ms(300));
+    assert!(!is_let_in(&rig, 2)[0]);
+    rig.lose = Box::new(|_, _| false);
+    rig.run(ms(80));
+    assert!(is_let_in(&rig, 2)[0]);
+}

@@ -4,11 +4,14 @@
 
 **Cause.** Three token buckets were kept with the seat, and not in the meter that follows the player. `Missed` had a budget for each player, and none for the thread.
 
-**Fix.** The buckets are in `PlayerMeter`. A thread whose rounds take a third of a tick or more searches for one old tick in five frames, and those who have had fewest go first (`egress::resends`).
+**Fix.** The buckets are in `PlayerMeter`. A thread searches for one old tick in five frames, or 20 in a tick if that is more, and those who have had fewest go first (`egress::resends`).
 
-A thread with time to spare is not held to that. After an outage every honest player may lack dozens of ticks, which a gate keeps for only a few seconds. A fixed share would delay or lose them, though nobody gained by it.
-So the greedy can still lengthen a round to a third of a tick, and no further.
+After an outage of seconds every honest player lacks more than that share would bring before the gate forgets them, and the gate cannot tell them from the greedy.
+So a thread whose rounds take under a third of a tick also sends each player one tick a frame that is over 100 ticks old. Those who ask only for such ticks can still double that thread's searches, until its rounds take a third of a tick or their 128 are spent.
 
 **Tests.** `gate::tests::allowances`.
 
-**Cost.** At a busy gate whose players all lack many ticks at once, each gets about six a second. A player's meter is 24 bytes larger.
+**Cost.** When all of a thread's players lack many ticks at once, each gets about six a second: on a busy thread throughout, and on another until those ticks are 100 old. A player's meter is 24 bytes larger.
+
+**Review.** At first only a busy thread kept to the share, and the test that had shown the bug was changed to have one. That was less strict: the original still counted 12,200 searches. A reviewer put it back, with its workload and limit, and made the share hold on every thread.
+`players_who_have_all_lost_four_seconds_get_every_tick_from_a_thread_with_time_to_spare` fails without the exception for the oldest ticks.

@@ -50,7 +50,7 @@ pub struct FrameBuilder {
 
 impl FrameBuilder {
     pub fn begin(&mut self, now: Time, player: &mut Player, pace: Pace) {
-        self.resends.count_frame();
+        self.resends.count_frame(now);
         self.writer.clear();
         self.full.clear();
         (self.seat, self.is_only_finals) = (player.seat, false);

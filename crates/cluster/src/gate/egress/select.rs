@@ -19,7 +19,7 @@ const FAR_SPARE: usize = 10;
 const FAR_HOLDS_FOR: f32 = 0.04;
 const MOST_FINALS: usize = 4;
 /// Of those that a player has asked for. So many more still fit the frame's packet.
-const MOST_MISSED: usize = 2;
+const MOST_MISSED: u32 = 2;
 /// An overloaded gate is short of packets above all, so it catches up in full ones. This many scenes fill one.
 const SCENES_IN_A_PACKET: usize = 3;
 /// Provisional state gives up its place to final ticks (P9), but not in more frames in a row than this,
@@ -221,29 +221,36 @@ impl Visible<'_> {
             && !self.pace.is_thin()
             && !player.traffic.expects_a_move(self.now)
         {
-            self.choose_missed(player, frame, found);
+            self.choose_missed(player, usual, frame, found);
         }
     }
 
     /// They are late already, so they take only the room that fresh ones have left. But those that may soon be out of reach
     /// do not wait for the pace, which a download in the player's house cuts to the least for seconds.
     #[cold]
-    fn choose_missed(&self, player: &mut Player, frame: &mut FrameBuilder, found: &mut Neighbours) {
-        let is_pressing = |missed: Missed| {
-            { missed }.take_oldest().is_some_and(|oldest| oldest + MISSED_PRESSES_AFTER < self.round)
-        };
-        for _ in 0..MOST_MISSED {
-            let has_room = frame.affords_more()
-                || (is_pressing(player.sight.missed) && frame.fits_more(self.now, player));
-            let is_allowed = player.meter.missed.left(self.now) > 0
-                && frame.resends.allows(self.pace, player.meter.missed.used(self.now));
-            let ShownBodies { missed, finals, .. } = &mut player.sight;
-            let mut kept =
-                std::iter::from_fn(|| missed.take_oldest()).filter_map(|tick| self.snapshots.final_of(tick));
-            let Some(view) = (has_room && is_allowed).then(|| kept.next()).flatten() else { return };
+    fn choose_missed(
+        &self,
+        player: &mut Player,
+        ticks: u32,
+        frame: &mut FrameBuilder,
+        found: &mut Neighbours,
+    ) {
+        for nth in 0..MOST_MISSED {
+            if player.meter.missed.left(self.now) == 0 {
+                return;
+            }
+            let mut lacking = std::iter::from_fn(|| player.sight.missed.take_oldest());
+            let Some(view) = lacking.find_map(|tick| self.snapshots.final_of(tick)) else { return };
+            let is_pressing = view.tick + MISSED_PRESSES_AFTER < self.round;
+            let has_room = frame.affords_more() || (is_pressing && frame.fits_more(self.now, player));
+            // After a long outage everyone lacks more than their share would bring in time. Ticks are forgotten one
+            // by one, so one for each of the frame's `ticks` is enough to lose none.
+            let needs_no_share = is_pressing && nth < ticks && self.pace.has_time_to_spare();
+            if !(has_room && (frame.resends.take(player.meter.missed.used(self.now)) || needs_no_share)) {
+                return player.sight.missed.add(view.tick);
+            }
             player.meter.missed.spend(self.now, 1);
-            frame.resends.count_search();
-            add_final_scene(player.body, &mut finals.clone(), view, frame, found);
+            add_final_scene(player.body, &mut player.sight.finals.clone(), view, frame, found);
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quayside_wire::{
     CueDraft, CueUp, Down, Missed, Purpose, Seat, SessionId, TICK, Up, VERSION, WhoDown, WhoUp,
 };
-use quayside_world::{BodyId, InputNumber};
+use quayside_world::{BodyId, InputNumber, Tick};
 
 use super::crowd::Crowd;
 use super::rig::{Rig, SCHEDULE, ms, ticket};
@@ -14,11 +14,55 @@ use crate::Message;
 use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::control::Proposal;
 
+const PLAYERS: u32 = 100;
+const FRAMES: usize = 60;
+
+fn a_thread_of_players_after(span: Duration) -> Rig {
+    let mut rig = Rig::new(Crowd::scattered(1, 1, &[(400, [2.0, 2.0, 20.0, 20.0])]), 2);
+    rig.admit(1..=PLAYERS);
+    rig.run(span);
+    rig.packets.clear();
+    rig
+}
+
+fn old_ticks(rig: &Rig, player: u32) -> impl Iterator<Item = Tick> {
+    let old = rig.scenes(player).filter(|(at, it)| at.since(SCHEDULE.start_of(it.tick)) > ms(500));
+    old.map(|(_, scene)| scene.tick)
+}
+
+/// Each old tick is searched for outside the cache, and costs more than a whole frame.
+#[test]
+fn players_who_ask_for_every_old_tick_add_at_most_a_quarter_to_a_threads_searches() {
+    let old_ticks_sent = |ask: bool| {
+        let mut rig = a_thread_of_players_after(ms(2000));
+        for _ in 0..FRAMES {
+            let all = Missed::of(rig.tick() - 20, u64::MAX);
+            (1..=PLAYERS).filter(|_| ask).for_each(|player| rig.say(player, Seat(0), Up::Missed(all)));
+            rig.run(TICK);
+        }
+        (1..=PLAYERS).flat_map(|player| old_ticks(&rig, player)).count()
+    };
+    let frames = PLAYERS as usize * FRAMES;
+    assert_eq!(old_ticks_sent(false), 0, "nobody asks");
+    let sent = old_ticks_sent(true);
+    assert!(sent <= frames / 4, "{sent} old ticks were searched for, beside {frames} frames");
+}
+
+/// Their share alone would not bring them all in time.
+#[test]
+fn players_who_have_all_lost_four_seconds_get_every_tick_from_a_thread_with_time_to_spare() {
+    let mut rig = a_thread_of_players_after(ms(4000));
+    let missed = Missed { newest: rig.tick() - 16, lacks: [u64::MAX, u64::MAX, 0, 0] };
+    (1..=PLAYERS).for_each(|player| rig.say(player, Seat(0), Up::Missed(missed)));
+    rig.run(ms(5000));
+    for player in 1..=PLAYERS {
+        assert!(old_ticks(&rig, player).eq((missed.newest - 128).through(missed.newest - 1)), "{player}");
+    }
+}
+
 /// Each round takes half a tick. One more player asks for a single tick, a second after the others have begun.
 #[test]
 fn players_who_ask_for_every_old_tick_add_at_most_a_quarter_to_a_busy_threads_searches() {
-    const PLAYERS: u32 = 100;
-    const FRAMES: usize = 60;
     let mut rig = Rig::new(Crowd::scattered(1, 1, &[(400, [2.0, 2.0, 20.0, 20.0])]), 2);
     rig.admit(1..=PLAYERS + 1);
     rig.packet_cost = Duration::from_micros(150);
@@ -33,8 +77,7 @@ fn players_who_ask_for_every_old_tick_add_at_most_a_quarter_to_a_busy_threads_se
         }
         rig.run(TICK);
     }
-    let old_ticks =
-        |player| rig.scenes(player).filter(|(at, it)| at.since(SCHEDULE.start_of(it.tick)) > ms(500)).count();
+    let old_ticks = |player| old_ticks(&rig, player).count();
     let frames = PLAYERS as usize * rig.now.since(began).div_duration_f32(TICK) as usize;
     let sent: usize = (1..=PLAYERS).map(old_ticks).sum();
     assert!(sent <= frames / 4, "{sent} old ticks were searched for, beside {frames} frames");

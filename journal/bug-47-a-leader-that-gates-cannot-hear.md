@@ -14,3 +14,6 @@ Silence alone was not taken as proof. A leader that is slow, or has no space, or
 **Tests.** The simulator's `calls_are_answered_when_no_director_hears_the_control_leader`, `inputs_are_answered_within_2_s_when_no_gate_hears_a_shards_leader` and `newcomers_are_let_in_within_2_s_when_no_gate_hears_the_control_leader`.
 
 **Cost.** Two new messages in the inner protocol, sent only after a silence: about 15 a second from the leading director, and one now and then from a gate.
+
+**Review.** A reviewer had a gate claim for 100 s that it could not hear whichever replica led. A leader that has given way is not chosen again for a minute, so the lead moves at most three times a minute
+(`a_gate_that_claims_to_hear_no_leader_moves_the_lead_only_a_few_times_a_minute`). By reading, a stolen key could do as much before, by calling only the followers, and a gate that hears no replica moves nothing.

@@ -10,3 +10,5 @@ so with 128 a new session gets no answer at all until some are forgotten. The li
 **Test.** `no_number_of_newer_sessions_makes_the_log_forget_one_that_has_just_ended`, and the players' story `old-sessions`. The search of the control group's machine no longer excuses a session that begins twice after 16 others.
 
 **Cost.** A new field in the control group's snapshot. Each player who keeps trying through a long overload takes about 1.5 kB in it and in memory, where they took 0.4.
+
+**Review.** Read only. Nothing was found.

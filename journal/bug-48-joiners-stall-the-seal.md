@@ -11,3 +11,5 @@ No more than 4,096 of those who wait are looked at in a tick. Taking turns could
 **Tests.** `landing::tests` in `world`, which count tries and read no clock, `joins::tests`, and `joiners_whose_areas_have_no_ground_are_turned_away_a_few_in_each_tick`.
 
 **Cost.** Where ground is scarce or nearly full, fewer than 512 join in a tick: about 7 if it is one part in 5,000. Places are logged, so the rules do not change.
+
+**Review.** Read only. Nothing was found.

@@ -10,3 +10,5 @@ so a search that is under way is now never dropped for a new one, and joiners ta
 **Tests.** `a_hundred_friends_in_a_full_pit_keep_nobody_out` and `a_hundred_tickets_for_corners_of_a_full_pit_keep_nobody_out`.
 
 **Cost.** One whose friend stands in a packed crowd lands at some free place within 6 or 24 m, and no longer at the very nearest.
+
+**Review.** Read only. Nothing was found.

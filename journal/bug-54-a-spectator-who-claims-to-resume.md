@@ -12,3 +12,6 @@ It ends as a fan's does: by leaving, a newer session, a steward, or 90 s in whic
 
 **Cost.** A spectator's join takes a commit, and a resume or a leave needs the control group's leader, as a fan's does. One ticket now watches in one place. At most 262,144 spectators are in at once.
 The control group's entries and snapshots have new fields. The players' protocol does not change.
+
+**Review.** A reviewer saw each of the three tests fail: with a gate that believes the claim, with a log that ignores the doors or takes any session, and with a removal that ends none.
+`an_upgrade_keeps_a_spectators_session` is new, as the test of `upgrade` had no spectator in it. By reading, a spectator who was watching under e83258b has no session, so after that one upgrade they are shown out and must join again, as after `restore`.

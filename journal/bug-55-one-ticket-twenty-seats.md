@@ -13,3 +13,5 @@ That alone still left 9 seats in the story, so a gate now stops asking for a res
 **Tests.** `a_spectator_has_one_seat_among_all_of_a_gates_threads_and_it_is_that_of_their_highest_attempt`, `a_spectators_ticket_keeps_only_a_few_seats`, `a_resume_that_is_not_repeated_is_not_asked_for_again_and_again`, `one_ticket_keeps_only_a_few_seats_and_cannot_take_the_others_again`, and the players' story `many-seats`.
 
 **Cost.** The roll is longer by the spectators.
+
+**Review.** A reviewer saw the tests of the roll and of the resume that is not repeated fail without their fixes, and read the rest. Nothing was found.

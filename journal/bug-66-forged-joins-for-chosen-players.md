@@ -9,3 +9,5 @@
 **Test.** `forged_tickets_from_one_gate_do_not_keep_a_chosen_player_out_at_another`.
 
 **Cost.** A session that asks at two gates at once may have its ticket checked twice.
+
+**Review.** A reviewer ran the test against the queue as it was before the fix. It fails there, and none of the 100 gets in. Reading found no other way to keep out a player whose ticket and session the thief has not seen.

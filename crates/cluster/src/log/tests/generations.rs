@@ -161,3 +161,12 @@ fn a_restore_keeps_the_residents_raises_the_version_and_lets_a_lost_session_ask_
         assert_eq!(new.legacy.answered.answer(body, number), accepted.or(Some(Answer::TooOldToTell)));
     }
 }
+
+#[test]
+fn an_upgrade_keeps_a_spectators_session() {
+    let mut rig = Rig::new(1, 2, 3, u32::MAX).with_players(1);
+    let session = SessionKey { player: PlayerId(70), id: SessionId(1) };
+    assert_eq!(rig.watch(session), None);
+    let Remains { residents, legacy, .. } = stop(&rig);
+    assert!(open_next(residents, legacy).legacy.control.unwrap().spectators.has(session));
+}

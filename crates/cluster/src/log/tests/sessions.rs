@@ -326,7 +326,7 @@ fn spectator(id: u64) -> SessionKey {
 }
 
 impl Rig {
-    fn watch(&mut self, session: SessionKey) -> Option<SessionEnd> {
+    pub(super) fn watch(&mut self, session: SessionKey) -> Option<SessionEnd> {
         let profile = Profile { role: PlayerRole::Spectator, ..Profile::default() };
         let ticket = Ticket { profile, ..Ticket::new(session.player, Area::Anywhere, Time::NEVER) };
         self.join_again(session, &issuer().issue(&ticket), self.now)

@@ -12,4 +12,6 @@ Letting final ticks ignore a bill that is only a guess would pass the ceiling wh
 
 **Tests.** `cues_cost_a_player_at_100_kbit_no_final_tick`, `a_newcomer_who_is_welcomed_twice_asks_for_no_tick_that_they_have` and `a_dead_partner_costs_a_player_at_200_kbit_no_final_tick`.
 
+At first the performers were kept out of that room too, and went unseen for 200 ms beside a dead partner. Room is now held back for them as well.
+
 **Cost.** Less provisional state while room is short, and 63 additions in a round for each such player.

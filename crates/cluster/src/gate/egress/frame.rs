@@ -220,7 +220,13 @@ impl FrameBuilder {
     /// Whether it has room for a share of so many performers, and of their friends, as well.
     pub fn has_room_for_followed(&self, now: Time, player: &mut Player, performers: usize) -> bool {
         let followed = Self::performers_bytes(performers + MAX_FRIENDS);
-        Self::cost(self.bytes() + followed, player) <= player.traffic.room(now)
+        // What is held back for final ticks has room for them, unless the budget is low.
+        let room = if player.traffic.is_low() {
+            player.traffic.room(now)
+        } else {
+            player.traffic.room_for_finals(now)
+        };
+        Self::cost(self.bytes() + followed, player) <= room
     }
 
     fn cost(bytes: usize, player: &Player) -> usize {

@@ -305,7 +305,9 @@ impl Sender<'_> {
             let singles = if player.traffic.is_low() { told * bytes / 3 } else { 0 };
             let bytes = bytes.saturating_sub(player.traffic.lent_to_a_partner() / TICKS_PER_SECOND as usize);
             player.traffic.spend_for_a_partner(now, (ticks - recent) * bytes + singles, recent * bytes);
-            partners = if may_be_covered { bytes } else { 0 };
+            // The performers go with this gate's final ticks too.
+            partners =
+                if may_be_covered { bytes + if player.traffic.is_low() { 0 } else { band } } else { 0 };
         }
         // The full budget has room to spare while only one gate sends.
         let is_short = may_be_covered || player.traffic.for_cues(false).is_some();

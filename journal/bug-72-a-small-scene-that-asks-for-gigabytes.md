@@ -11,3 +11,5 @@ limit first. All reads of one file share a budget, as any number of primitives c
 
 **Cost.** A mesh whose instances would pass the limit is left out whole, and not from some instance on. An accessor may have 2^25 items, which is more than the limit's triangles need.
 A small file can still reach that limit with instances, and then takes what any scene of 8 million triangles takes.
+
+**Review.** Any number of buffers could name one file, and each read it anew, so a scene of a megabyte that named itself would ask for gigabytes. A file is now read once (`a_file_that_any_number_of_buffers_name_takes_room_once`).

@@ -6,7 +6,9 @@
 
 use std::borrow::Cow;
 use std::cell::Cell;
-use std::path::Path;
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use gltf::binary::{Glb, Header};
@@ -21,7 +23,7 @@ pub struct File<'a> {
     pub json: Value,
     pub root: Root,
     /// Each buffer, or why it cannot be had.
-    pub buffers: Vec<Result<Cow<'a, [u8]>, String>>,
+    pub buffers: Vec<Result<Buffer<'a>, String>>,
     /// By all accessors so far.
     pub items_read: Cell<u64>,
     bin: Option<Cow<'a, [u8]>>,
@@ -48,9 +50,10 @@ impl<'a> File<'a> {
         let geometry =
             Value::from_iter(keys.into_iter().filter_map(|key| Some((key, json.get(key)?.clone()))));
         let root = Root::deserialize(geometry).map_err(|why| broken(&why))?;
+        let mut fetched = BTreeMap::new();
         let load = |buffer: &gltf::json::Buffer| match &buffer.uri {
-            None => bin.clone().ok_or_else(|| "the file has no binary chunk".to_owned()),
-            Some(uri) => fetch(uri, folder).map(Cow::Owned),
+            None => bin.clone().map(Rc::new).ok_or_else(|| "the file has no binary chunk".to_owned()),
+            Some(uri) => fetch(uri, folder, &mut fetched),
         };
         Ok(File {
             buffers: root.buffers.iter().map(load).collect(),
@@ -77,17 +80,29 @@ impl<'a> File<'a> {
     }
 }
 
+type Buffer<'a> = Rc<Cow<'a, [u8]>>;
+
 /// The items of what should be an array.
 pub fn list(value: &Value) -> &[Value] {
     value.as_array().map_or(&[], Vec::as_slice)
 }
 
-fn fetch(uri: &str, folder: &Path) -> Result<Vec<u8>, String> {
+/// Each file is read once, however many buffers name it.
+fn fetch<'a>(
+    uri: &str,
+    folder: &Path,
+    fetched: &mut BTreeMap<PathBuf, Buffer<'a>>,
+) -> Result<Buffer<'a>, String> {
     if let Some(data) = uri.strip_prefix("data:") {
         let decoded = data.split_once(";base64,").and_then(|(_, data)| BASE64_STANDARD.decode(data).ok());
-        return decoded.ok_or_else(|| "its embedded buffer is damaged".to_owned());
+        return decoded
+            .map(|it| Rc::new(it.into()))
+            .ok_or_else(|| "its embedded buffer is damaged".to_owned());
     }
     let path = folder.join(uri.replace("%20", " "));
-    let read = if path.is_file() { std::fs::read(&path).ok() } else { None };
-    read.ok_or_else(|| format!("its buffer {} cannot be read", path.display()))
+    let mut read = || match fetched.entry(path.canonicalize().ok().filter(|it| it.is_file())?) {
+        Entry::Occupied(known) => Some(known.get().clone()),
+        Entry::Vacant(new) => Some(new.insert(Rc::new(std::fs::read(&path).ok()?.into())).clone()),
+    };
+    read().ok_or_else(|| format!("its buffer {} cannot be read", path.display()))
 }

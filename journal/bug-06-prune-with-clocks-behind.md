@@ -13,3 +13,6 @@ put right within a minute before a restart is taken for such a stop.
 **Tests.** `prune_keeps_young_history_though_the_clocks_were_behind_and_takes_no_stop_for_that`, and the story `clock-was-behind`. An older test of pruning now dates its files by their ticks; what it expects is the same.
 
 **Cost.** History that was copied without its dates, as by `restore`, is kept until the copy is old enough.
+
+**Review.** An idle venue stores nothing for an hour, so a folder's dates did not yet show clocks that had been put right, and `prune` deleted a show that was minutes old. It now asks the cluster in its DIR which tick that
+has reached (`prune_keeps_young_history_though_the_clocks_were_put_right_while_nothing_was_stored`). The gap remains if the cluster was stopped or restarted before it stored again, or if `prune` is given only the store.

@@ -3,8 +3,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use quayside_rehearsal::replay;
+use quayside_server::launcher::Home;
 use quayside_server::recorder::wall_time;
-use quayside_server::{generation, misuse};
+use quayside_server::{Config, Operator, generation, misuse};
+use quayside_world::Tick;
 
 /// Deletes old history for good. What is left still replays and restores. The cluster may be running.
 ///
@@ -30,12 +32,20 @@ fn age(text: &str) -> Result<Duration, String> {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let history = replay::open(&self.dir).map_err(|error| misuse!("{error}"))?;
-        let pruned = generation::prune(&history, wall_time() - self.older_than)?;
+        let (kept, now) = (self.kept_by_its_cluster(), wall_time());
+        let leap = kept.map(|kept| generation::clocks_leapt_by(&history, kept, now)).transpose()?;
+        let pruned = generation::prune(&history, now - self.older_than - leap.unwrap_or_default())?;
         let (files, megabytes) = (pruned.files, pruned.bytes as f64 / 1e6);
         println!(
             "Deleted {files} files, of {megabytes:.1} MB. History begins after tick {}.",
             pruned.begins_after
         );
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// The tick of the kept checkpoint, if the folder is that of a cluster which is running.
+    fn kept_by_its_cluster(&self) -> Option<Tick> {
+        let config = Config::load(&Home(self.dir.clone()).config()).ok()?;
+        Some(Operator::new(config).ok()?.cluster_state().ok()?.kept.tick)
     }
 }

@@ -12,6 +12,16 @@ use crate::archive::{History, HistoryError, Kind};
 const SMALL_STEP: Duration = Duration::from_secs(5);
 /// A cluster that starts again stores the tick of its restart within this long of its first upload.
 const RESTART_IS_STORED_WITHIN: Duration = Duration::from_secs(60);
+/// The checkpoint that a running cluster keeps is seldom older than this.
+const KEPT_WITHIN: Duration = Duration::from_secs(60);
+
+/// How far the clocks have leapt since the last segment was stored, if a cluster that is running `now` keeps the
+/// checkpoint of tick `kept`. An idle venue stores nothing for an hour, so the files may not show it yet.
+pub fn clocks_leapt_by(history: &History, kept: Tick, now: Time) -> Result<Duration, HistoryError> {
+    let Some(&(last, date)) = history.segment_dates()?.last() else { return Ok(Duration::ZERO) };
+    let played = TICK.mul_f64(kept.since(last) as f64);
+    Ok(Some(now.since(date).saturating_sub(played)).filter(|&leap| leap > KEPT_WITHIN).unwrap_or_default())
+}
 
 /// What the oldest segment is named for that may have been stored after `before`.
 ///

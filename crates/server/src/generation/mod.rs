@@ -20,6 +20,7 @@ use quayside_cluster::protocol::lineage::{Lineage, StartId};
 use quayside_wire::Schedule;
 use quayside_world::{Body, Tick};
 
+pub use self::dates::clocks_leapt_by;
 pub use self::prune::{Pruned, prune};
 pub use self::restore::{Restored, RestoredKeys, restore};
 pub use self::upgrade::{Upgrade, Upgraded, check_is_current};

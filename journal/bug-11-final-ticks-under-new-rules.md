@@ -14,3 +14,5 @@ whose digests for version 4 were taken before the step was touched.
 
 **What is left.** A world of 0b08bf4 still has its last ticks stepped by other rules (version 4), which `upgrade` and the history say. Its version 3 has another body, other legs, other contacts and another ground,
 so keeping it means keeping a second solver. Refusing such a world would shut it out for good, as its own build cannot close it with a checkpoint. `a_world_of_0b08bf4_opens_with_no_final_tick_changed` is expected to fail.
+
+**Review.** Version 4 was stepped beside the code of e83258b on 146 random sites of 600 ticks, with terrain, outlines, joins, and blocks and zones that come and go. Every digest was the same.

@@ -15,3 +15,7 @@ It is refused there and not by the log's state machine, which must go on reading
 **Tests.** `a_pile_of_blocks_that_would_make_ticks_late_…` in `quayside-server`. `a_step_stays_quick_…` and `a_crowd_that_earlier_rules_left_under_a_block_…`, in `tests/closing.rs` of `quayside-world`. They count lookups, and read no clock.
 
 **Cost.** New rules. Piles that were taken are now refused. The venue that a world opens with is not held to the limit, and a world that opened with a pile may move it. Someone may be eased toward a wall of the terrain that is over 32 m off, and turn only in front of it.
+
+**Review.** 1,500 people were timed under a dozen venues that the API takes: 16 large blocks took 13 ms a step, and 1,000 in a row 56 ms once. But a zone that leaves only a nook has everyone eased into it, where each is near
+all the others: 4,000 in 4 m² took 71 ms a step, against 1.2 before, and stay there until they walk out or the zone goes. That is open: `a_step_stays_quick_when_a_whole_crowd_is_eased_into_a_nook` is expected to fail. No fix was built. It needs easing
+to stop at a full nook, in new rules, and easing that gave way to a crowd left fans inside zones in [bug 75](bug-75-building-on-a-pit.md).

@@ -9,3 +9,5 @@
 **Test.** `a_hall_whose_zone_reaches_its_walls_opens`, in `quayside-import`.
 
 **Cost.** A zone can stop a millimetre short of a wall. An import reads its own result once.
+
+**Review.** Read only. Nothing was found.

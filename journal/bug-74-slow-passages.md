@@ -12,3 +12,5 @@ A rehearsal took any small body inside a solid for a joiner who was landed there
 **Tests.** `a_body_that_goes_through_another_is_seen_once_at_any_speed` in `quayside-world`, and `a_body_that_takes_seconds_to_go_through_another_is_caught` in `quayside-rehearsal`.
 
 **Cost.** None to a show.
+
+**Review.** Read only. Whatever the check of one tick counted still counts. A joiner in a solid is now caught as it lands, and only a body that is being eased out is excused for its depth.

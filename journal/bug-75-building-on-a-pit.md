@@ -18,3 +18,5 @@ what is built, and 7.3 cm for the terrace. A whole pit that shoves at once went 
 A kick of 1.2 m/s flung the rim of 300 who joined on one spot at 4.8 m/s.
 
 **What is left.** On about one random building site in 100, two bodies of which one is under 4 cm across still change sides. `not_even_specks_go_through_each_other` is expected to fail. Letting the crushed shrink further did not help.
+
+**Review.** On 146 random sites, with specks, joins on others' spots and rebuilding, pieces with the least halo had the same bits as the whole in every tick. The newcomers' test and its 80 s are as they were in e83258b: only the margin has shrunk.

@@ -13,3 +13,5 @@ nothing, so the sites' check now counts a body as free only once it is grown aga
 **Cost.** New rules. Someone who is caught can leave by a gap that nobody else fits through.
 
 **What no fix can do.** Zones and walls that leave no gap are a fence. The only ways out are through a wall or a closed zone, which the guard on bodies and `admits` forbid, or a steward's move.
+
+**Review.** On 146 random sites, fans pressed toward zones that were closed on and around them. No centre crossed a wall or entered a closed zone.

@@ -15,3 +15,7 @@ disk that a group survives. Three relatives are refused too:
 a folder missing, which is this bug. It now expects a refusal, and then success with an empty folder.
 
 **Cost.** An operator who has lost a disk must say so, with `mkdir`. Each control log is replayed once more.
+
+**Review.** Real clusters of three and five replicas, also of e83258b, were killed part by part at random moments and upgraded. Three things were mended. A log that was still catching up on a new disk counted toward
+the majority, though a live group does not count it (`upgrade_does_not_count_a_log_that_is_still_catching_up_on_a_new_disk`). And two checks refused sound disks, in 2 stops of 20: the new one of checkpoints, and the older one of the kept tick. A tick
+can be final before a shard that has no body in it has sealed it, so only shards with a body in the checkpoint are now held to it (`an_empty_venue_whose_shard_stopped_first_can_be_upgraded`).

@@ -10,3 +10,5 @@ before it writes anything. A bundle's keys are read before its old ones are dele
 **Test.** `keys_deletes_no_key_whichever_folder_quayside_keys_names`, on the real program.
 
 **Cost.** None.
+
+**Review.** Read only: links, and a folder of keys above or inside a bundle. Nothing was found.

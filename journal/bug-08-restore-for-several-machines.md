@@ -10,3 +10,5 @@ It does not keep the old name: without the flag that store is only read, and the
 **Test.** `a_world_that_is_restored_for_several_machines_says_where_its_store_is_and_can_be_restored_again`.
 
 **Cost.** None.
+
+**Review.** Read only, though upgrades were run with a store on each machine. Nothing was found.

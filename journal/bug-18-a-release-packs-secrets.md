@@ -10,3 +10,5 @@
 **Test.** `tools/test-release` plants a secret in every folder of a copy, and looks in every package.
 
 **Cost.** A release needs git. In a tree that is no checkout, `./test` says that it leaves out the packages.
+
+**Review.** Read only: every package and the image's context. Nothing was found.

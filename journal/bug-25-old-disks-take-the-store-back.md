@@ -9,3 +9,5 @@
 **Test.** `upgrade_refuses_a_store_in_its_folder_that_a_restore_has_taken_over`.
 
 **Cost.** To go back to such disks, give them a `store` of their own.
+
+**Review.** Read only. Nothing was found.

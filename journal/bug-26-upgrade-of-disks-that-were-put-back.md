@@ -9,3 +9,5 @@
 **Test.** `upgrade_refuses_disks_that_were_put_back_and_have_run_past_the_end_of_their_store`.
 
 **Cost.** One more read for each file that `upgrade` stores.
+
+**Review.** Read, and run for false refusals: stops at random moments, an idle venue, and stores in both places. These checks refused none.

@@ -11,3 +11,5 @@ after its upload. So an earlier claim excuses nothing either. `upgrade` asks the
 **Test.** `a_cluster_that_was_put_back_to_before_a_prune_or_a_hole_stays_refused_whatever_is_claimed`.
 
 **Cost.** Two more listings of the store, only when that file is not found.
+
+**Review.** Read only: idle spans, two archives at once, and stores on each machine. Nothing was found.

@@ -10,3 +10,6 @@ the earlier ones had lost by then, since opening one is the remedy for that.
 **Tests.** `a_claim_accepts_only_what_was_missing_then_and_any_later_loss_is_told_of`, and `a_file_that_an_earlier_generation_loses_is_told_of…`.
 
 **Cost.** Claims have a new field, which older builds ignore. A survey lists the segments twice, and reads each generation's opening.
+
+**Review.** A new generation accepts the holes before it, and `upgrade` told of them only for a store in its folder. Elsewhere a loss went untold for good. It now tells of each
+(`upgrade_tells_of_what_a_store_elsewhere_has_lost`). A file that is lost between the upgrade and the first upload is still accepted untold; `replay` finds it.

@@ -10,3 +10,5 @@ their hellos, as before. `upgrade --shards` renews the machines' bundles, and sa
 **Test.** `a_prepared_folder_is_refused_with_an_old_cluster_file_and_by_another_part`.
 
 **Cost.** None.
+
+**Review.** Read, and changes between one shard and two were run on real clusters. Nothing was found.

@@ -71,10 +71,11 @@ impl Remains {
         Ok(())
     }
 
-    /// A group whose log is older than the others', as if from a backup: it has lost acknowledged entries.
+    /// A group whose log is older than the others', as if from a backup: it has lost acknowledged entries. The
+    /// kept tick does not tell, as a venue with no body of a shard does not wait for it.
     pub fn left_behind(&self) -> Option<Group> {
         let ordered = self.tick_events.keys().next_back().copied().unwrap_or_default();
-        let least = self.kept.max(self.archived.0).max(ordered - MOST_TICKS_BEHIND);
+        let least = self.archived.0.max(ordered - MOST_TICKS_BEHIND);
         let control = self.seals.values().any(|&sealed| sealed > ordered).then_some(Group::Control);
         control.or(self.seals.iter().find(|(_, sealed)| **sealed < least).map(|(&group, _)| group))
     }

@@ -2,16 +2,18 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use quayside_cluster::log::{Disk, Write};
-use quayside_cluster::protocol::address::Group;
+use quayside_cluster::log::{Disk, HardState, Write};
+use quayside_cluster::protocol::address::{Group, ShardId};
 use quayside_cluster::protocol::message::LogEnd;
-use quayside_server::archive::History;
+use quayside_server::archive::{History, Kind};
 use quayside_server::files::Files;
 use quayside_server::launcher::{Home, Launcher, Signal};
 use quayside_server::log::EngineDisk;
 use quayside_server::{Config, Operator};
+use quayside_world::Tick;
 
 use crate::generations::{PIT, succeed, unpack};
 use crate::operator::operate;
@@ -203,4 +205,61 @@ fn upgrade_refuses_a_group_that_another_knows_to_have_committed_more() {
     disk.write(&Write { hard_state, marks, ..Write::default() }).unwrap();
     drop(disk);
     assert!(refused(top.path(), "upgrade --data show --anew").contains("the folders of control are older"));
+}
+
+#[test]
+fn upgrade_does_not_count_a_log_that_is_still_catching_up_on_a_new_disk() {
+    let top = old_world();
+    let (folder, parts) = (top.path(), top.path().join("show/parts"));
+    succeed(folder, "upgrade --data show");
+    let mut disk = EngineDisk::open(&Files::real(), &parts.join("shard0-0/log")).unwrap();
+    let hard_state = HardState { recovered: false, ..disk.durable_state().unwrap().hard_state };
+    disk.write(&Write { hard_state, ..Write::default() }).unwrap();
+    drop(disk);
+    fs::rename(parts.join("shard0-1"), folder.join("shard0-1")).unwrap();
+    fs::create_dir(parts.join("shard0-1")).unwrap();
+    assert!(refused(folder, "upgrade --data show --anew").contains("has not caught up"));
+
+    put_in(folder, ".", &["shard0-1"]);
+    succeed(folder, "upgrade --data show --anew");
+}
+
+#[test]
+fn upgrade_tells_of_what_a_store_elsewhere_has_lost() {
+    let top = old_world();
+    keep_the_store_elsewhere(top.path());
+    fs::remove_file(top.path().join("store").join(Kind::Segment.name(Tick(120)))).unwrap();
+    let output = quayside(top.path(), "upgrade --data show --take-over");
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && said.contains("lacks ticks 61 to 120"), "{said}");
+}
+
+#[test]
+fn no_cluster_starts_in_a_folder_whose_upgrade_may_still_be_undone() {
+    let top = old_world();
+    let home = Home(top.path().join("show"));
+    keep_the_store_elsewhere(top.path());
+    let mut upgrade = Command::new(PROGRAM);
+    let upgrade = upgrade.current_dir(&top).args(["upgrade", "--data", "show", "--take-over"]);
+    let mut upgrade = upgrade.stdout(Stdio::null()).spawn().unwrap();
+    while upgrade.try_wait().unwrap().is_none() && !home.0.join("parts.generation-1").exists() {}
+    let has_started = home.occupy().is_ok();
+    let is_delivering = home.0.join("parts/archive-0/outbox").exists();
+    assert!(upgrade.wait().unwrap().success() && !(has_started && is_delivering));
+}
+
+#[test]
+fn an_empty_venue_whose_shard_stopped_first_can_be_upgraded() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 2);
+    let config = up.config.clone();
+    up.stop(Signal::INT);
+    let mut parts = Launcher::new(Path::new(PROGRAM), config.clone(), Home(top.path().join("show")));
+    config.parts.keys().for_each(|&part| parts.start(part).unwrap());
+    wait_until("history is stored", || archived(&config) >= Tick(120));
+    config.layout.replicas_of(Group::Shard(ShardId(0))).for_each(|replica| parts.kill(replica));
+    // Ticks stay final for a second and a half, which takes in a checkpoint.
+    std::thread::sleep(Duration::from_secs(3));
+    config.parts.keys().for_each(|&part| parts.kill(part));
+    succeed(top.path(), "upgrade --data show --anew");
 }

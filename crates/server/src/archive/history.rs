@@ -107,15 +107,19 @@ impl History {
         self.wait(async { self.create_all(&self.lacking(files).await?).await })
     }
 
-    pub(crate) fn names_lacking(&self, files: &[StoredFile]) -> Result<Vec<String>, HistoryError> {
-        Ok(self.wait(self.lacking(files))?.into_iter().map(|file| file.name.clone()).collect())
+    pub(crate) fn not_yet_stored<'a>(
+        &self,
+        files: &'a [StoredFile],
+    ) -> Result<Vec<&'a StoredFile>, HistoryError> {
+        self.wait(self.lacking(files))
     }
 
-    /// Deletes those of these files that a failed `upgrade` has just added, the last first.
-    pub(crate) fn take_back(&self, names: &[String]) -> Result<(), HistoryError> {
-        for name in names.iter().rev() {
-            if self.wait(self.exists(name))? {
-                self.delete(vec![name.clone()])?;
+    /// Deletes those of these files that a failed `upgrade` has just added, the last first. It may have failed because
+    /// another cluster took one of their names, and that file stays.
+    pub(crate) fn take_back(&self, files: &[&StoredFile]) -> Result<(), HistoryError> {
+        for file in files.iter().rev() {
+            if self.wait(self.get(&file.name))?.is_some_and(|there| there == file.bytes) {
+                self.delete(vec![file.name.clone()])?;
             }
         }
         Ok(())

@@ -44,6 +44,8 @@ pub struct Log {
     pub entries: Vec<Entry>,
     /// How far other groups are known to have committed.
     marks: Vec<(Group, LogEnd)>,
+    /// Its replica has been trusted on this disk. Until then it may lack what it acknowledged on the one before.
+    recovered: bool,
 }
 
 impl Stopped {
@@ -192,7 +194,7 @@ impl Stopped {
         Ok(Log { marks, ..logs.into_iter().max_by_key(Log::end).expect("there is a majority") })
     }
 
-    /// As after a restart of a whole group, every replica must be a witness, and most must have a log. A majority
+    /// As after a restart of a whole group, every replica must be a witness, and most must have caught up. A majority
     /// alone is not enough: one of it may be old, and the others behind.
     fn logs(&self, group: Group, scratch: &Path) -> anyhow::Result<Vec<Log>> {
         let (mut logs, mut lacking) = (Vec::new(), Vec::new());
@@ -209,7 +211,12 @@ impl Stopped {
                     .with_context(|| misuse!("cannot use {name}"))?;
             }
             match Log::read(&folder.join("log"), &scratch.join(replica.to_string())) {
-                Ok(log) if log.end() > (0, 0) => logs.push(log),
+                Ok(log) if log.end() > (0, 0) => {
+                    if !log.recovered && self.lineage.is_some() {
+                        lacking.push(format!("{replica} has not caught up since it was empty"));
+                    }
+                    logs.push(log);
+                }
                 Ok(_) => lacking.push(format!("{replica} is empty")),
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     lacking.push(format!("{replica}: {error}"))
@@ -217,7 +224,7 @@ impl Stopped {
                 Err(error) => return Err(error).with_context(|| misuse!("cannot read the log in {name}")),
             }
         }
-        if logs.len() <= lacking.len() {
+        if 2 * lacking.len() >= self.layout.replicas.into() {
             let (parts, lacking) = (self.parts.display(), lacking.join("; "));
             return Err(misuse!(
                 "{parts} lacks a majority of one group's logs, so acknowledged inputs could be lost ({lacking}). \
@@ -269,33 +276,42 @@ impl Stopped {
         let opening = opening
             .map(|venue| FullCheckpoint { checkpoint: Checkpoint::opening(venue).into(), lots: Vec::new() });
         let usable = full_checkpoints.chain(opening).filter(|it| remains.kept <= it.checkpoint.tick);
+        let usable = Vec::from_iter(usable);
+        for FullCheckpoint { checkpoint, lots } in &usable {
+            // A tick can be final before a shard that has no body in it has sealed it.
+            let bodies = lots.iter().flat_map(|(_, bodies)| bodies.iter());
+            let seals = bodies.filter_map(|it| remains.seals.get(&Group::Shard(self.layout.shard_of(it.id))));
+            let (tick, sealed) = (checkpoint.tick, seals.fold(sealed, |least, &seal| least.min(seal)));
+            if tick > sealed {
+                anyhow::bail!(misuse!(
+                    "an archive has the final state of tick {tick}, and one group's logs end at {sealed}, so they are \
+                     old. Put each part's latest folder in {}, or use `quayside restore`",
+                    self.parts.display()
+                ));
+            }
+        }
         let kept = remains.kept;
         let lost =
             || misuse!("no archive has the checkpoint of tick {kept}; run the world until one is kept");
-        let latest = usable.max_by_key(|full_checkpoint| full_checkpoint.checkpoint.tick).ok_or_else(lost)?;
-        let (tick, sealed) = (latest.checkpoint.tick, remains.seals.values().fold(sealed, |a, &b| a.min(b)));
-        if tick > sealed {
-            anyhow::bail!(misuse!(
-                "an archive has the final state of tick {tick}, and one group's logs end at {sealed}, so they are \
-                 old. Put each part's latest folder in {}, or use `quayside restore`",
-                self.parts.display()
-            ));
-        }
-        Ok(latest)
+        Ok(usable
+            .into_iter()
+            .max_by_key(|full_checkpoint| full_checkpoint.checkpoint.tick)
+            .ok_or_else(lost)?)
     }
 }
 
 impl Log {
     fn read(folder: &Path, copy: &Path) -> io::Result<Log> {
         if !folder.try_exists()? {
-            return Ok(Log { snapshot: None, entries: Vec::new(), marks: Vec::new() });
+            return Ok(Log { snapshot: None, entries: Vec::new(), marks: Vec::new(), recovered: false });
         }
         fs::create_dir_all(copy)?;
         for file in Files::real().list(folder)? {
             fs::copy(&file, copy.join(file.file_name().expect("it was listed")))?;
         }
         let mut disk = EngineDisk::open(&Files::real(), copy)?;
-        let mut log = Log { snapshot: disk.snapshot()?, entries: Vec::new(), marks: disk.marks()? };
+        let (marks, recovered) = (disk.marks()?, disk.has_recovered());
+        let mut log = Log { snapshot: disk.snapshot()?, entries: Vec::new(), marks, recovered };
         while let entries @ [_, ..] = &disk.read(log.end().1 + 1, READ_BYTES)?[..] {
             log.entries.extend_from_slice(entries);
         }

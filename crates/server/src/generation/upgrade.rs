@@ -119,9 +119,7 @@ impl Upgrade<'_> {
         config.layout.archives().try_for_each(|archive| Outbox::of(&new.disk(archive)).fill(&files))?;
         if Sharing::of(&config, &place) == Sharing::Private {
             deliver(&store, &config, new)?;
-            if let Some(Hole { after, through }) = store.holes(generation.tick())?.first() {
-                tracing::warn!("the earlier history lacks ticks {} to {through}", after.next());
-            }
+            tell_of_holes(&store);
         }
         rustix::fs::syncfs(File::open(&new.0)?)?;
 
@@ -185,7 +183,9 @@ fn put_in_place(new: &Home, old: &Home, config: &Config) -> anyhow::Result<()> {
     }
     let (store, archive) = (History::create(&place)?, config.layout.archives().next().expect("there is one"));
     let files = Outbox::of(&new.disk(archive)).files()?;
-    let added = store.names_lacking(&files)?;
+    let added = store.not_yet_stored(&files)?;
+    // A cluster that started in the new folder would lose what it had acknowledged, if this were undone.
+    let _locks = lock(new)?;
     exchange()?;
     let stored = files.chunks(1).try_for_each(|file| store.put(file));
     if let Err(error) = &stored
@@ -196,13 +196,24 @@ fn put_in_place(new: &Home, old: &Home, config: &Config) -> anyhow::Result<()> {
             "{place} does not take the end of the history ({error}); mend it, and try again"
         ));
     }
-    if let Err(error) = deliver(&store, config, old) {
-        tracing::warn!(
+    match deliver(&store, config, old) {
+        Ok(()) => tell_of_holes(&store),
+        Err(error) => tracing::warn!(
             "the archives will take the end of the old history to the store when they start. Keep their folders \
              until `status` says that all is well: {error}"
-        );
+        ),
     }
     Ok(())
+}
+
+/// The new generation accepts them, so `status` never will. It has no history of its own yet.
+fn tell_of_holes(store: &History) {
+    match store.holes(Tick::OPENING) {
+        Ok(holes) => holes.iter().for_each(|Hole { after, through }| {
+            tracing::warn!("the earlier history lacks ticks {} to {through}", after.next())
+        }),
+        Err(error) => tracing::warn!("cannot look for holes in the earlier history: {error}"),
+    }
 }
 
 fn sync_above(home: &Home) -> io::Result<()> {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
-use quayside_cluster::log::{Disk, DurableState, Write};
+use quayside_cluster::log::{Disk, DurableState, HardState, Write};
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::message::LogEnd;
@@ -152,6 +152,10 @@ impl EngineDisk {
     /// An earlier format has none.
     pub(crate) fn marks(&self) -> io::Result<Vec<(Group, LogEnd)>> {
         Ok(self.get(MARKS_KEY)?.unwrap_or_default())
+    }
+
+    pub(crate) fn has_recovered(&self) -> bool {
+        self.get(HARD_STATE_KEY).ok().flatten().is_some_and(|it: HardState| it.recovered)
     }
 
     fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {

@@ -14,3 +14,6 @@ lacks one of those ticks sends no showing, and does not guess.
 
 **Cost.** None of the protocol. The rest applies only to a crowd that is both large and lively, from about 17,000 who run or 24,000 who walk. There coding takes twice as long. A gate that starts
 has its first showings 1.3 s later, and a tick that it misses costs one slice three showings, not one. Above 48,000 a calm district gets the larger cells of a lively one.
+
+**Review.** Read only: the level depends on nothing but the views of four ticks, also while districts merge. The new vectors had lost the one delta
+between two showings of the same coarse level, so such a pair was added.

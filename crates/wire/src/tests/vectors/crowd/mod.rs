@@ -45,6 +45,16 @@ fn showings() -> Vec<CodedTick> {
     showings
 }
 
+/// The same slice later on, from an encoder whose cells stay large: a key and a delta.
+fn coarse_showings() -> Vec<CodedTick> {
+    let mut encoder = CrowdEncoder::within(CrowdLimits { delta_bytes: 5, ..CrowdLimits::default() });
+    let pieces = (FIRST + 300..=FIRST + 390).filter_map(|it| encoder.encode(Tick(it), everyone(it).iter()));
+    let showings = Vec::from_iter(pieces.filter(|pieces| pieces.tick().0 % 30 == 0));
+    let levels = Vec::from_iter(showings.iter().map(|coded| coded.district(0).fine.level()));
+    assert!(matches!(levels[..], [key, delta] if key == delta && delta > Level::USUAL), "{levels:?}");
+    showings
+}
+
 pub fn vectors() -> Value {
     let mut held = None;
     let vector = |coded: CodedTick| {
@@ -80,7 +90,7 @@ pub fn vectors() -> Value {
         held = Some(slice);
         vector
     };
-    showings().into_iter().map(vector).collect()
+    showings().into_iter().chain(coarse_showings()).map(vector).collect()
 }
 
 #[test]

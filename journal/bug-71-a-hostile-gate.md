@@ -12,3 +12,6 @@ now also bound the unfinished pieces of the whole crowd, and Node takes no messa
 **Tests.** `web/client/test/host.test.ts`, and `ground::slabs::tests` in `crates/world`.
 
 **Cost.** A terrain whose slabs' bounds cover over four million squares is stepped more slowly.
+
+**Review.** TypeScript took messages of 64 KiB, though the protocol allows 1,150 bytes and its limits count messages. So a gate could still make it keep
+1 GiB as the parts of a venue (128 MiB were measured after an eighth of them). It now refuses such a message, as Rust always has (`host.test.ts`).

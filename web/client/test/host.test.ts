@@ -1,7 +1,8 @@
 // The client never takes its host down. Whatever is thrown from its timer, or from a packet's handler, fails `pass`.
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { type Admission, Client, dial, Ground, type Slab } from "../src/index.js";
-import { unsigned } from "../src/wire/bytes.js";
+import { Malformed, unsigned } from "../src/wire/bytes.js";
+import { decode } from "../src/wire/down.js";
 import { venueTag } from "../src/wire/venue.js";
 import { ADMISSION, DISPLACED, Gates, joined, message, pass } from "./gates.js";
 
@@ -98,6 +99,13 @@ test("a venue that cannot be read is not believed, and throws nothing", async ()
     Object.assign(new Gates(20), { after: (kind: number) => (kind === 129 ? part : []) }),
   );
   expect(client.body).toBe(7);
+});
+
+// What is kept of a venue, of cues and of the crowd is bounded by a count of messages.
+test("a message that is longer than the protocol allows is refused", () => {
+  const part = (bytes: number) => Uint8Array.from(message(137, Array<number>(bytes - 5).fill(0)));
+  expect(decode(part(1_150))).toHaveLength(1);
+  expect(() => decode(part(1_151))).toThrow(Malformed);
 });
 
 test("a partner whose port is out of range is one that cannot be reached", async () => {

@@ -1,10 +1,12 @@
-import { Reader } from "./bytes.js";
+import { Malformed, Reader } from "./bytes.js";
 import { type CrowdPacket, readCrowdPacket } from "./crowd.js";
 import { readFrame, type Section } from "./frame.js";
 import { type CueDown, readShow, type WhoDown } from "./show.js";
 import type { Terms } from "./time.js";
 import { readState, type State } from "./view.js";
 
+/** A message is at most 1,150 bytes, with its header. */
+const MOST_CONTENTS = 1_145;
 const ANSWERS = ["Accepted", "Late", "Early", "Absent", "TooOldToTell"] as const;
 const TURNAWAYS = ["Full", "Overloaded", "Closed", "NoSuchArea", "TooOften"] as const;
 const FINDINGS = ["Found", "Absent", "NotFinalYet", "NoLongerKept", "TryAgain"] as const;
@@ -68,6 +70,7 @@ export function decode(packet: Uint8Array): (Down & { seat: number })[] {
   const envelope = () => {
     const [kind, seat] = [from.unsigned(1), from.unsigned(2)];
     const contents = new Reader(from.take(from.unsigned(2)));
+    if (contents.left > MOST_CONTENTS) throw new Malformed("it is longer than 1,150 bytes");
     const message = readMessage(kind, contents);
     if (!message) return [];
     contents.end();

@@ -5,7 +5,8 @@
 **Cause.** A new generation skips ticks, so its cues must move. `CueBook::opening` gave them anew, as that was the only way to tell a client of another tick.
 
 **Fix.** The cue sheet is carried over whole, with performers' verdicts, and each cue keeps its number. The next number jumps, as it did. A client that sees the jump asks for
-all cues again, and tells those that it had as `CueMoved`, with their new ticks. No message has changed.
+all cues again, and tells those that it had as `CueMoved`, with their new ticks. One whose tick is as it was is not told again: a reviewer found that a latecomer whose
+first two pages lay on both sides of the jump was told of moves that had not happened. No message has changed.
 
 **Tests.** All of `processes/continuity.rs`; `a_cue_that_a_new_generation_has_moved_...` in the Rust client, and its twin in `cues.test.ts`; the stories `upgrade`, `restore` and `set-list-goes-on`.
 

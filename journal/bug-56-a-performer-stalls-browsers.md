@@ -11,3 +11,6 @@ The Rust and C clients keep no programme.
 **Test.** `hours of moments...` in `web/client/test/cues.test.ts`. It counts work, and does not time it.
 
 **Cost.** None.
+
+**Review.** The limit of 4,096 forgot the oldest cue first, which is the song that holds, and kept moments that had ended. It took over 13 cues a second
+for five minutes, which performers alone cannot give. Those that have ended now go first (`however many moments...` in `cues.test.ts`).

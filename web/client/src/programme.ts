@@ -8,7 +8,7 @@ export const UNTIL_REPLACED = 0xffff_ffff;
  * number and an earlier tick may still come, which it has replaced.
  */
 const ENDED_KEPT_FOR_TICKS = 9_000;
-/** Many times what a venue has at once. Beyond this the oldest are forgotten, so that no gate can fill the memory. */
+/** Many times what a venue has at once. Beyond this some are forgotten, first those that have ended, so that no gate can fill the memory. */
 const MOST_CUES = 4_096;
 /** What no longer matters is forgotten once in so many cues. */
 const SWEEP_EVERY = 64;
@@ -25,8 +25,11 @@ export class Programme {
     const kept = this.#live(present).filter(
       ({ cue, told }) => present < Math.max(told, cue.tick + cue.lasts) + ENDED_KEPT_FOR_TICKS,
     );
+    const ended = kept.filter(({ cue }) => present >= cue.tick + cue.lasts);
+    const spare = new Set(ended.slice(0, Math.max(0, kept.length - MOST_CUES)));
+    const needed = kept.filter((it) => !spare.has(it));
     this.#topics.clear();
-    kept.slice(-MOST_CUES).forEach((it) => this.#keep(it));
+    needed.slice(-MOST_CUES).forEach((it) => this.#keep(it));
   }
 
   /** Takes a cue in place of the one of its number. */

@@ -32,6 +32,23 @@ test("a cue that has ended still replaces one for an earlier tick that is told a
   expect(programme.holding("song", 2_000)).toBeUndefined();
 });
 
+test("however many moments there have been, none takes the place of a cue that holds", () => {
+  const programme = new Programme();
+  programme.add(cueOf(1, 1, "song", UNTIL_REPLACED), 0);
+  for (let number = 2; number < 5_000; number++)
+    programme.add(cueOf(number, number + 60, `moment ${number}`, 0), number);
+  expect(programme.holding("song", 5_000)?.number).toBe(1);
+});
+
+test("a latecomer whose pages lie on both sides of a jump in the numbers is told of no move", () => {
+  const cues = new Cues();
+  const hear = (after: number, through: number, cue: Cue) =>
+    cues.hear(0, { kind: "Cues", after, through, cues: [cue] }).map((it) => it.kind);
+  const [song, lights] = [cueOf(1, 400, "song", 50), cueOf(2, 420, "lights", 50)];
+  const told = [0, 1].flatMap(() => [...hear(0, 1, song), ...hear(1, 300_000, lights)]);
+  expect(told).toEqual(["cue", "cue"]);
+});
+
 test("a cue that a new generation has moved is asked for again, and holds by its new tick", () => {
   const [cues, programme] = [new Cues(), new Programme()];
   const hear = (after: number, through: number, ...page: Cue[]) =>

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayside_wire::{CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Seat, Time, Up};
-use quayside_world::BodyId;
+use quayside_world::{BodyId, Tick};
 
 use super::{Event, NEVER};
 
@@ -16,6 +16,8 @@ const GIVE_AGAIN_AFTER: Duration = Duration::from_millis(150);
 const MOST_UNJUDGED: usize = 16;
 /// The numbers jump by more than this when a world is restored or upgraded, which moves its cues to later ticks.
 const NUMBERS_JUMP: u64 = 10_000;
+/// More than a gate has at once.
+const MOST_LATELY: usize = 256;
 
 #[derive(Debug, Default)]
 pub struct Cues {
@@ -25,6 +27,8 @@ pub struct Cues {
     told: CueNumber,
     /// The highest number that any gate has named.
     highest: CueNumber,
+    /// The last to be told. A latecomer may meet a jump between two pages, and is then sent the first again as it was.
+    lately: Vec<(CueNumber, Tick)>,
     reply_due: Option<Duration>,
     /// Each with its key.
     unjudged: VecDeque<(u64, CueDraft)>,
@@ -54,8 +58,13 @@ impl Cues {
                 self.highest = self.highest.max(through);
                 if after <= self.heard {
                     for cue in cues.into_iter().filter(|cue| cue.number > self.heard) {
-                        tell(if cue.number > self.told { Event::Cue(cue) } else { Event::CueMoved(cue) });
+                        let (is_new, timed) = (cue.number > self.told, (cue.number, cue.says.tick));
+                        if is_new || !self.lately.contains(&timed) {
+                            self.lately.push(timed);
+                            tell(if is_new { Event::Cue(cue) } else { Event::CueMoved(cue) });
+                        }
                     }
+                    self.lately.drain(..self.lately.len().saturating_sub(MOST_LATELY));
                     (self.heard, self.told) = (self.heard.max(through), self.told.max(through));
                 }
             }
@@ -96,17 +105,29 @@ impl Cues {
 #[cfg(test)]
 mod tests {
     use quayside_wire::Cue;
-    use quayside_world::Tick;
 
     use super::*;
 
+    fn cue(number: u64, tick: u64) -> Cue {
+        let says = CueDraft { tick: Tick(tick), ..CueDraft::default() };
+        Cue { number: CueNumber(number), by: None, says }
+    }
+
+    #[test]
+    fn a_latecomer_whose_pages_lie_on_both_sides_of_a_jump_in_the_numbers_is_told_of_no_move() {
+        let (mut cues, mut told) = (Cues::default(), Vec::new());
+        for _ in 0..2 {
+            for (after, through, cue) in [(0, 1, cue(1, 400)), (1, 300_000, cue(2, 420))] {
+                let (after, through) = (CueNumber(after), CueNumber(through));
+                let page = CueDown::Cues { after, through, cues: vec![cue] };
+                cues.hear(Duration::ZERO, page, &mut |event| told.push(event));
+            }
+        }
+        assert_eq!(told, [Event::Cue(cue(1, 400)), Event::Cue(cue(2, 420))]);
+    }
+
     #[test]
     fn a_cue_that_a_new_generation_has_moved_is_asked_for_again_and_not_told_as_a_new_one() {
-        let cue = |number, tick| Cue {
-            number: CueNumber(number),
-            by: None,
-            says: CueDraft { tick: Tick(tick), ..CueDraft::default() },
-        };
         let (mut cues, mut told) = (Cues::default(), Vec::new());
         let mut hear = |after, through, page: &[Cue]| {
             let page =

@@ -11,6 +11,8 @@ const GIVE_AGAIN_AFTER = 150 * MS;
 const MOST_UNJUDGED = 16;
 /** The numbers jump by more than this when a world is restored or upgraded, which moves its cues to later ticks. */
 const NUMBERS_JUMP = 10_000;
+/** More than a gate has at once. */
+const MOST_LATELY = 256;
 
 export type CueEvent =
   /** Each comes once, in order of number, and nearly always ahead of its tick. A latecomer gets those that hold. */
@@ -27,6 +29,8 @@ export class Cues {
   #told = 0;
   /** The highest number that any gate has named. */
   #highest = 0;
+  /** The last to be told. A latecomer may meet a jump between two pages, and is then sent the first again as it was. */
+  #lately: { number: number; tick: number }[] = [];
   #replyDue = NEVER;
   #unjudged: (CueDraft & { key: number })[] = [];
   #lastKey = 0;
@@ -59,7 +63,11 @@ export class Cues {
     if (message.after > heard) return [];
     this.#heard = Math.max(heard, message.through);
     this.#told = Math.max(told, message.through);
-    const cues = message.cues.filter((cue) => cue.number > heard);
+    const isNews = (cue: Cue) => !this.#lately.some((it) => it.number === cue.number && it.tick === cue.tick);
+    const cues = message.cues.filter((cue) => cue.number > heard && (cue.number > told || isNews(cue)));
+    this.#lately = [...this.#lately, ...cues.map(({ number, tick }) => ({ number, tick }))].slice(
+      -MOST_LATELY,
+    );
     return cues.map((cue) => ({ kind: cue.number > told ? "cue" : "cueMoved", cue }));
   }
 

@@ -1,7 +1,7 @@
 //! Records sessions through every kind of trouble. `web/client/test/conversations.test.ts` then tells the
 //! TypeScript session the same things at the same times, and it must say the same, to the byte and the microsecond.
 
-use quayside_wire::{Cue, CueDown, CueNumber, Down, PlayerId, Reason, Schedule, Seat, WhoDown};
+use quayside_wire::{Cue, CueDown, CueDraft, CueNumber, Down, PlayerId, Reason, Schedule, Seat, WhoDown};
 use quayside_world::{BodyId, Intent, Stance, Tick};
 
 use super::stage::{Ailment, Link, Stage, ms};
@@ -71,10 +71,12 @@ fn concert(stage: &mut Stage, keys: &mut Vec<u64>, rng: &mut fastrand::Rng) {
         _ => {
             let through = now.as_secs() + rng.u64(..3);
             let after = rng.u64(..=through);
-            let cue = |number| Cue { number: CueNumber(number), by: None, says: Default::default() };
+            // Late in the conversation the numbers jump and the ticks move, as in a new generation.
+            let jump = if now.as_secs() >= 12 { 300_000 } else { 0 };
+            let says = CueDraft { tick: Tick(jump), ..CueDraft::default() };
+            let cue = |number| Cue { number: CueNumber(number), by: None, says: says.clone() };
             let cues = (after + 1..=through).take(3).map(cue).collect();
-            // Late in the conversation the numbers jump, as in a new generation.
-            let through = if now.as_secs() >= 12 { through + 300_000 } else { through };
+            let through = through + jump;
             Down::Cue(CueDown::Cues { after: CueNumber(after), through: CueNumber(through), cues })
         }
     };

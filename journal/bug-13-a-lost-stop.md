@@ -14,3 +14,5 @@ that has not seated the player no longer ends a silence, which is the clients' h
 
 **Cost.** Now and then one more input, of an intent that already held. A call that fails for one of those reasons now has a later effect,
 without its jump, shove or emote.
+
+**Review.** Read only, in both clients, with answers that are refused, overtaken or late, a leave and a renewal. Nothing was found.

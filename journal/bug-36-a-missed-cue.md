@@ -12,3 +12,5 @@ the bug. C# refuses any text that has a NUL, as `BadArgument`.
 **Tests.** `one who subscribes...` in `web/client/test/cues.test.ts`, and `unity/Tests~/Play.cs`.
 
 **Cost.** None.
+
+**Review.** Read only. Nothing was found. Only those who subscribe first are told the cues that already hold; a later one must ask `holding`.

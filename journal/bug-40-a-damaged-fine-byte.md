@@ -10,3 +10,5 @@
 
 **Cost.** Four bytes of each fine piece, up to 1 kbit/s, and a change to the protocol. It needs no new version: a client that does not know of the checksum finds four bytes
 too many, and ignores the piece as the protocol has always told it to. It then draws the crowd without the fine layer.
+
+**Review.** Read only, in both clients. Nothing was found.

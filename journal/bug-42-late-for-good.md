@@ -16,3 +16,5 @@ has been as quick as the path is taken to be, the client forgets what it knew of
 conversations hold TypeScript to the same.
 
 **Cost.** After a step, or a fresh start, a client pings quickly for a second.
+
+**Review.** Read only. Nothing was found. A player who acts only once is corrected too, as a refused input is made again.

@@ -11,3 +11,5 @@ panic poisoned the session's lock, and `Client::drop` then panicked while unwind
 **Tests.** `client::tests::endings` in `crates/client`.
 
 **Cost.** `Error` has one more variant.
+
+**Review.** Read only. Nothing was found.

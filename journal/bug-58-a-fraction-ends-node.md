@@ -12,3 +12,5 @@ was an unhandled rejection. An unknown stance set every bit of the deeds.
 **Tests.** `web/client/test/host.test.ts`.
 
 **Cost.** None.
+
+**Review.** Read only. Nothing was found among the arguments of calls. What is assigned to `admission` is not checked.

@@ -11,3 +11,5 @@ session waits for a partner still serves the next try. `Client::join` no longer 
 **Test.** `dialler::tests::a_partner_whose_name_is_slow...` in `crates/client`.
 
 **Cost.** A partner that has moved to another address is first dialled at its old one.
+
+**Review.** Read only. Nothing was found.

@@ -13,3 +13,5 @@ reported (`reportError`, or the console in Node), and the others are still told.
 **Tests.** `client::tests::endings` in `crates/client`, `handle::tests` in `crates/c`, and `web/client/test/host.test.ts`.
 
 **Cost.** A subscriber's error no longer ends a Node program.
+
+**Review.** Read only, in Rust, C and TypeScript. Nothing was found.

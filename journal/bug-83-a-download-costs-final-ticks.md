@@ -15,3 +15,6 @@ no old tick fitted before it was out of reach. So one that is 100 ticks old no l
 
 **Still open.** A queue of 1.5 s that comes all at once skips more than the 128 ticks that a player may ask for at once, and 14 never come. That limit protects other players (P11), so it
 stays. Probing a quarter sooner left 7. Probing sooner still took a narrow line's own queue for a longer path. `nor_one_of_a_second_and_a_half` is expected to fail.
+
+**Review.** Read only. The gate's tests of greedy players still ask for only the last 64 ticks, so none of them meets the ticks that now pass the pace.
+By the code, those are held to the same allowance and ceiling.

@@ -15,3 +15,5 @@ timed, and the model lacks TCP's own wait before it sends again.
 
 **Still open.** After an outage of over 10 s such a browser takes up to 5.2 s, and 7.5 s by WebSocket, against 5. At e83258b it was 5.4 and 6.9. Dialling the standby afresh all
 through a long outage gave 5.0 and 7.3 s, and would have a whole house dial every two seconds, so it was not kept. `and_within_5_s_after_an_outage_of_over_10_s` is expected to fail.
+
+**Review.** Read only. Nothing was found.

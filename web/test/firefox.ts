@@ -24,3 +24,14 @@ export async function launchFirefox(): Promise<Browser> {
     throw error;
   }
 }
+
+/**
+ * What Firefox itself writes to the console when a WebSocket is refused, or given up before it opens. No page can
+ * prevent it, and BiDi reports it as if the page had thrown it, but with no name.
+ */
+export function noticesOf(url: string): string[] {
+  return [
+    `Firefox can’t establish a connection to the server at ${url}.`,
+    `The connection to ${url} was interrupted while the page was loading.`,
+  ];
+}

@@ -3,6 +3,7 @@ import type { Admission, Answer, Intent, Section, Transport, UpdateOf } from "qu
 import type { Quayside } from "../venue/src/main.js";
 import { launchChromium } from "./chromium.js";
 import { type Demo, PATIENCE_MS } from "./demo.js";
+import { noticesOf } from "./firefox.js";
 
 type Final = Extract<Section, { section: "Final" }>;
 
@@ -45,13 +46,13 @@ export class Player {
 
   async join(demo: Demo, transport: Transport, [x, y]: [number, number]): Promise<void> {
     const { page, complaints } = this;
-    page.on("pageerror", (error) => complaints.push(String(error)));
     page.on("console", (it) => it.text().includes("THREE.") && complaints.push(it.text()));
+    const { gates } = await demo.admit(0);
+    const notices = gates.flatMap((gate) => [`ws://${gate}/play`, `wss://${gate}/play`]).flatMap(noticesOf);
+    const isNotice = (error: Error) => error.name === "" && notices.includes(error.message);
+    page.on("pageerror", (error) => isNotice(error) || complaints.push(String(error)));
     // Firefox counts the opening of a WebSocket as a request.
-    const knocks = (await demo.admit(0)).gates.flatMap((gate) => [
-      `://${gate}/certificate`,
-      `://${gate}/play`,
-    ]);
+    const knocks = gates.flatMap((gate) => [`://${gate}/certificate`, `://${gate}/play`]);
     const isOurs = (url: string) => url.startsWith(demo.url) || knocks.some((it) => url.endsWith(it));
     page.on("request", (it) => isOurs(it.url()) || complaints.push(`fetched ${it.url()}`));
     await page.route("**/api/admission", async (route) => {

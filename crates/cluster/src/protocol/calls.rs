@@ -46,11 +46,14 @@ pub struct Call {
     pub id: CallId,
     pub caller: Caller,
     pub request: Request,
+    /// When the caller made it, by the venue's clock. It must not undo a call that was made or logged well after that.
+    #[serde(with = "crate::protocol::added")]
+    pub made: Option<Time>,
 }
 
 impl Call {
     pub fn by_operator(id: u64, action: Action) -> Call {
-        Call { id: CallId(id), caller: Caller::Operator, request: Request::Act(action) }
+        Call { id: CallId(id), caller: Caller::Operator, request: Request::Act(action), made: None }
     }
 }
 
@@ -66,8 +69,6 @@ pub struct CallAttempt {
 pub struct Conditions {
     /// Only the leader of this term may log it, and only before this time. None for a caller who never gives up.
     pub deadline: Option<LeaderTime>,
-    /// When the caller made it, by the venue's clock. It must not undo a call that was logged well after that.
-    pub made: Option<Time>,
     /// For a change to the venue: the [`venue_version`] of the one that was changed.
     pub venue: Option<u64>,
 }

@@ -114,11 +114,11 @@ impl Visit<'_> {
         request: calls::Request,
         venue: Option<u64>,
     ) -> Result<Result<Reply, CallError>, Silence> {
-        let (call, made) = (Call { id, caller: self.caller, request }, Some(self.made()));
+        let call = Call { id, caller: self.caller, request, made: Some(self.made()) };
         let answered = self.relay.wait_for(&call)?;
         let mut result = Err(Silence);
         while result.is_err() && self.request.is_wanted() && Instant::now() < self.gives_up {
-            let conditions = Conditions { deadline: Some(self.deadline()), made, venue };
+            let conditions = Conditions { deadline: Some(self.deadline()), venue };
             (self.relay.send)(CallAttempt { call: call.clone(), conditions });
             if let Ok(reply) = answered.recv_timeout(SEND_AGAIN_AFTER) {
                 let has_new_leader = reply.at.term != self.heard.1.term;

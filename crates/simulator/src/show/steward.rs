@@ -42,11 +42,12 @@ impl Steward {
             && let Action::Ban { player, .. } = record.action
         {
             // Either its director has given it up, or it still waits and knows how old the call is.
-            let conditions = match id.0 % 2 {
-                0 => Conditions { deadline: Some(*at), ..Conditions::default() },
-                _ => Conditions { made: Some(at.time - HELD_UP_FOR), ..Conditions::default() },
+            let (deadline, made) = match id.0 % 2 {
+                0 => (Some(*at), None),
+                _ => (None, Some(at.time - HELD_UP_FOR)),
             };
-            let call = Call::by_operator(u64::MAX - id.0, Action::Unban { player });
+            let conditions = Conditions { deadline, ..Conditions::default() };
+            let call = Call { made, ..Call::by_operator(u64::MAX - id.0, Action::Unban { player }) };
             self.held_up = Some(CallAttempt { call, conditions });
         }
     }
@@ -75,7 +76,8 @@ impl Show {
         {
             self.steward.calls += 1;
             let caller = if action.is_open_to_stewards() { Caller::Steward(TOKEN) } else { Caller::Operator };
-            let call = Call { id: CallId(self.steward.calls), caller, request: Request::Act(action) };
+            let call =
+                Call { id: CallId(self.steward.calls), caller, request: Request::Act(action), made: None };
             self.narrate(format_args!("CALL {:?}", call.request));
             self.oracle.called(self.queue.now, &call);
             self.steward.waiting = Some(call);

@@ -54,6 +54,7 @@ impl ControlState {
         };
         self.pending.calls.push(record.clone());
         self.staff.record(record);
+        call.made.inspect(|&made| self.staff.note_made(call.id, made));
     }
 
     fn act(&mut self, action: &Action, record: &mut CallRecord) -> Result<(), CallError> {

@@ -1,7 +1,10 @@
 //! Who may make calls, and the latest that they have made. Older calls are in history.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
 
+use quayside_wire::Time;
 use quayside_world::TICKS_PER_SECOND;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +16,8 @@ const MOST_STEWARDS: usize = 1000;
 pub const REMEMBERED_FOR_SEALS: u64 = 45 * TICKS_PER_SECOND;
 /// With so many that are too young to be forgotten, further calls wait. The last tenth is the operator's.
 const MOST_REMEMBERED: usize = 100_000;
+/// Far longer than a director waits with a call.
+const TIMES_KEPT_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Staff {
@@ -30,6 +35,8 @@ struct Index {
     seals: u64,
     /// How many calls and seals there had been before each.
     before: BTreeMap<CallId, (u64, u64)>,
+    /// When the latest were made. Their ticks do not show that while the venue waits, or once its schedule has begun again.
+    made: VecDeque<(CallId, Time)>,
 }
 
 impl Staff {
@@ -57,6 +64,21 @@ impl Staff {
         self.index.before.insert(call.id, (self.index.calls, self.index.seals));
         self.index.calls += 1;
         self.calls.push_back(call);
+    }
+
+    pub fn note_made(&mut self, id: CallId, made: Time) {
+        // The clock may have been set back.
+        let is_recent = |other| (made - TIMES_KEPT_FOR..=made + TIMES_KEPT_FOR).contains(&other);
+        while self.index.made.pop_front_if(|&mut (_, other)| !is_recent(other)).is_some() {}
+        self.index.made.push_back((id, made));
+    }
+
+    /// Of the last few seconds' calls.
+    pub fn made_in(&self, span: Range<Time>) -> impl Iterator<Item = &CallRecord> {
+        // Nearly always it is empty, and there may be thousands.
+        let looked_at = if span.is_empty() { 0 } else { usize::MAX };
+        let made = self.index.made.iter().take(looked_at).filter(move |(_, made)| span.contains(made));
+        made.filter_map(|&(id, _)| self.record_of(id))
     }
 
     pub fn note_seal(&mut self) {

@@ -105,7 +105,7 @@ impl CallQueue {
         let mut calls = Vec::new();
         self.proposed = now;
         // So that within an entry, too, no call undoes a newer one.
-        self.waiting.sort_by_key(|waiter| waiter.conditions.made);
+        self.waiting.sort_by_key(|waiter| waiter.call.made);
         for mut waiter in std::mem::take(&mut self.waiting) {
             let call = &waiter.call;
             if call.request.to_log().is_some() && state.reply_to(call).is_none() {
@@ -137,8 +137,7 @@ impl CallQueue {
 
 impl Waiter {
     fn check(&self, now: LeaderTime, state: &ControlState) -> Result<(), CallError> {
-        let (Conditions { deadline, made, venue }, cluster_state) =
-            (self.conditions, state.open_cluster_state());
+        let (Conditions { deadline, venue }, cluster_state) = (self.conditions, state.open_cluster_state());
         if deadline.is_some_and(|deadline| !now.is_before(deadline)) {
             return Err(CallError::Expired);
         }
@@ -146,10 +145,11 @@ impl Waiter {
         if venue.is_some_and(|version| version != venue_version(&cluster_state.venue)) {
             return Err(CallError::VenueChanged);
         }
-        let (Some(made), schedule) = (made, cluster_state.schedule) else { return Ok(()) };
+        let (Some(made), schedule) = (self.call.made, cluster_state.schedule) else { return Ok(()) };
         // A call is recorded in a tick that has begun, or in the one from which the schedule holds.
         let its_own = schedule.tick_at(made + SIMULTANEOUS_WITHIN).max(schedule.tick);
-        let mut later = state.staff.latest().take_while(|record| record.tick > its_own);
+        let logged_later = state.staff.latest().take_while(|record| record.tick > its_own);
+        let mut later = logged_later.chain(state.staff.made_in(made + SIMULTANEOUS_WITHIN..now.time));
         match later.any(|record| record.refused.is_none() && action.would_undo(&record.action)) {
             true => Err(CallError::Overtaken),
             false => Ok(()),

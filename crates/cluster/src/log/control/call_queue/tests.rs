@@ -1,4 +1,4 @@
-use quayside_wire::{PlayerId, TICK};
+use quayside_wire::{PlayerId, Schedule, TICK};
 use quayside_world::{Block, Bounds, Venue};
 
 use super::*;
@@ -38,14 +38,34 @@ impl Leader {
         }
     }
 
+    fn begin_the_schedule_again(&mut self) {
+        let tick = self.state.sealed.next();
+        let schedule = Some(Schedule { tick, starts: self.now.time });
+        let tick_events = vec![TickEvents { tick, schedule, ..TickEvents::default() }.into()];
+        self.state.apply(&ControlEntry { tick_events, ..ControlEntry::default() });
+    }
+
     fn hear(&mut self, caller: Caller, request: Request, conditions: Conditions) {
         self.calls += 1;
-        let attempt = CallAttempt { call: Call { id: CallId(self.calls), caller, request }, conditions };
+        self.take(CallAttempt {
+            call: Call { id: CallId(self.calls), caller, request, made: None },
+            conditions,
+        });
+    }
+
+    fn take(&mut self, attempt: CallAttempt) {
         self.queue.take(self.now, Address::Director(DirectorId(0)), attempt, &self.state, &mut self.out);
     }
 
     fn act(&mut self, action: Action, conditions: Conditions) -> Vec<Result<Reply, CallError>> {
         self.hear(Caller::Operator, Request::Act(action), conditions);
+        self.commit()
+    }
+
+    fn act_as_of(&mut self, made: Time, action: Action) -> Vec<Result<Reply, CallError>> {
+        self.calls += 1;
+        let call = Call { made: Some(made), ..Call::by_operator(self.calls, action) };
+        self.take(CallAttempt { call, conditions: Conditions::default() });
         self.commit()
     }
 
@@ -93,13 +113,40 @@ fn a_call_that_was_held_up_does_not_undo_one_that_was_confirmed_meanwhile() {
         (venue(Venue::plaza().blocks), venue(Vec::new())),
     ] {
         let mut leader = Leader::new();
-        let made_now = |leader: &Leader| Conditions { made: Some(leader.now.time), ..Conditions::default() };
-        let held_up = made_now(&leader);
+        let held_up = leader.now.time;
         leader.seal(10);
-        assert!(leader.act(newer, made_now(&leader))[0].is_ok());
-        assert_eq!(leader.act(older.clone(), held_up), [Err(CallError::Overtaken)]);
-        assert!(leader.act(Action::Unban { player: PlayerId(8) }, held_up)[0].is_ok(), "it undoes nothing");
-        assert!(leader.act(older, made_now(&leader))[0].is_ok(), "it is made anew");
+        assert!(leader.act_as_of(leader.now.time, newer)[0].is_ok());
+        assert_eq!(leader.act_as_of(held_up, older.clone()), [Err(CallError::Overtaken)]);
+        assert!(
+            leader.act_as_of(held_up, Action::Unban { player: PlayerId(8) })[0].is_ok(),
+            "it undoes nothing"
+        );
+        assert!(leader.act_as_of(leader.now.time, older)[0].is_ok(), "it is made anew");
+    }
+}
+
+#[test]
+fn a_call_that_was_held_up_undoes_nothing_while_the_venue_waits_nor_once_it_goes_on() {
+    for goes_on in [false, true] {
+        let mut leader = Leader::new();
+        // No tick is sealed, as when a shard is down.
+        leader.now = leader.now.after(Duration::from_secs(5));
+        let held_up = leader.now.time;
+        leader.now = leader.now.after(Duration::from_millis(400));
+        assert!(leader.act_as_of(leader.now.time, BAN)[0].is_ok());
+
+        // Its successor knows only what the log says.
+        leader.queue = CallQueue::default();
+        leader.now = LeaderTime { term: 2, ..leader.now.after(Duration::from_secs(1)) };
+        if goes_on {
+            leader.begin_the_schedule_again();
+        }
+        assert_eq!(leader.act_as_of(held_up, UNBAN), [Err(CallError::Overtaken)]);
+        assert!(leader.act_as_of(leader.now.time, UNBAN)[0].is_ok(), "it is made anew");
+
+        leader.now.time = leader.now.time - Duration::from_secs(3);
+        leader.begin_the_schedule_again();
+        assert!(leader.act_as_of(leader.now.time, BAN)[0].is_ok(), "the clock has been set back");
     }
 }
 

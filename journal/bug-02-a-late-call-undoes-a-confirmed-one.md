@@ -18,3 +18,9 @@ A director or a console also drops a request whose caller has hung up, as when i
 **Cost.** The inner protocol is now 6. Nothing that is stored has changed. A call takes two commits in place of one. Of two contrary calls that both wait out an election, one may be refused.
 
 **What was rejected.** A deadline by the venue's clock or by ticks: the first can be wrong or be set back, and the second stands still while the venue waits.
+
+**Review.** A reviewer found two more ways. The age of a call was judged by the ticks of later records, which stand still while the venue waits and mean nothing once the schedule
+has begun again. So a logged call now says when it was made, and the state keeps that for 10 s (`a_call_that_was_held_up_undoes_nothing_while_the_venue_waits_nor_once_it_goes_on`).
+And a console that woke from a pause opened the doors for 8 of 8 callers who had hung up, as only the relayed API looked for that. The HTTP server now looks before any route is asked
+(`a_request_that_has_lain_here_until_its_caller_gave_up_is_not_carried_out`). Second directors, new leaders, wrong clocks and `upgrade` were only read. A call's age counts from when a director
+reads it. So one that is held up before that, and whose caller is still waiting for the answer, takes effect after calls that were confirmed meanwhile.

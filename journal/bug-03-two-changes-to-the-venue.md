@@ -10,3 +10,5 @@ and puts only one change to the venue in each. `operate` and the console add a n
 **Test.** `of_two_changes_to_one_venue_the_second_is_refused`.
 
 **Cost.** A new call and a parameter in the API. `operate barriers` now needs a majority of the control group.
+
+**Review.** Read only. Nothing was found.

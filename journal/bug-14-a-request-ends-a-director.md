@@ -11,3 +11,5 @@ that holds the deepest document. A console passes on no body before the log has 
 **Tests.** `nothing_is_parsed_for_a_stranger_and_no_toml_for_a_steward` and `the_deepest_toml_does_not_end_the_process`.
 
 **Cost.** One more commit for each call. While the log is silent, a malformed request gets 503 and not 400.
+
+**Review.** Read only. Nothing was found.

@@ -11,3 +11,5 @@ in the one slice that strangers get ([bug 88](bug-88-handshakes-hold-up-answers.
 Under the same two floods, none of 15,624 honest inputs was refused. The computer was busy, so the cluster and the stranger were given a higher priority.
 
 **Cost.** A request of over 2 KiB is refused; a browser's has a few hundred bytes. Each thread may hold 8,192 more packets.
+
+**Review.** Read only. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `a_retry_has_no_second_effect_for_thirty_seconds_however_many_calls_come_between`.
 
 **Cost.** A new field in the control group's snapshots, which are larger during a flood of calls.
+
+**Review.** Read only. Nothing was found.

@@ -10,3 +10,5 @@ An unknown token is still refused at once, but only within 40 ms of proposing an
 **Tests.** `a_leader_answers_no_read_until_it_has_shown_that_it_still_leads` and `strangers_cost_a_log_that_is_sealing_no_entry`.
 
 **Cost.** A read takes two commits, and fails while the control group cannot commit. Reads cause at most 250 empty entries a second.
+
+**Review.** Read only. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `a_gate_takes_websockets_again_once_it_has_files_and_strangers_cannot_use_them_up`.
 
 **Cost.** Fewer WebSocket handshakes may wait where files are few: with 65,536 files and 32 threads, 512 wait and 512 are under way on each thread.
+
+**Review.** Read only. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `a_flood_of_silent_callers_cuts_off_no_request_that_is_being_answered`.
 
 **Cost.** Up to 752 open files for each server, in place of 128. A flood from a steward's own network, of thousands of connections a second that each send something, can still cut their handshake short.
+
+**Review.** The older test of idle callers no longer had more of them than there are places. It has again, of both kinds, and passes. The rest was only read.

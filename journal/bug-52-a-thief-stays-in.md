@@ -10,3 +10,5 @@ operator's token. `operate ticket-keys` lists the keys. `operate calls` shows th
 **Tests.** `revoke_takes_back_the_stewards_and_ticket_keys_that_a_thief_has_left`, and the audit's `theft-of-the-token` and `theft-of-a-steward-token`.
 
 **Cost.** A new command, call and parameter. After a theft every steward must be appointed again.
+
+**Review.** Read only. Nothing was found.

@@ -11,3 +11,5 @@ A restart is refused for the last gate, sim node or director that is ready, and 
 **Test.** `drains_and_restarts_that_would_stop_the_show_are_refused_also_when_they_come_at_once`.
 
 **Cost.** Two new signed calls, `/claim` and `/release`, and a field in a part's status. A cluster's only gate can no longer be restarted by `operate`. SIGTERM, and a POST straight to `/drain` or `/leave`, are not checked.
+
+**Review.** Read only. Nothing was found.

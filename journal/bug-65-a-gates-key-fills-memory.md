@@ -9,3 +9,5 @@
 **Test.** `a_gates_frame_is_refused_before_it_can_take_much_memory`. Two older tests had gates send a kind that they may not, and now send one that they may.
 
 **Cost.** A part that sends a kind that it may not now loses that connection, and not only the message.
+
+**Review.** Read only. Every message that a gate sends was held against the bound: inputs are sent in chunks, a thread has at most 16,384 joins of about seven numbers, and a roll or a report of 80,000 players fits.

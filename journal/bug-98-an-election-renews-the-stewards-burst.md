@@ -9,3 +9,5 @@
 **Test.** `an_election_earns_stewards_no_new_burst`.
 
 **Cost.** For 4 s after an election, stewards have less than their whole burst.
+
+**Review.** Read only. Nothing was found.

@@ -9,7 +9,7 @@ use tokio::task::AbortHandle;
 
 /// Those that have sent nothing cost little, and have places of their own, so that they push out nobody who has spoken.
 pub const MOST_SILENT: usize = 512;
-const MOST_SPEAKING: usize = 192;
+pub const MOST_SPEAKING: usize = 192;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {

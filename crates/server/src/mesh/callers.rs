@@ -11,10 +11,15 @@ use mio::net::{TcpListener, TcpStream};
 const MOST_WAITING: [usize; 2] = [1024, 128];
 const ACCEPTS_IN_A_TURN: usize = 64;
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
+/// In this long, each of the cluster's parts may call on both of its channels and not wait.
+const EXPECTED_EVERY: Duration = Duration::from_secs(2);
 
 /// Where a caller is. It only decides who is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Origin {
+    /// At the cluster's hosts, and no more than its own parts can account for. These wait for no slice: hundreds call
+    /// at a cold start, and if each gave up before it was greeted, and called again, none would ever be.
+    Expected,
     /// A host that is in the cluster's file, or from which a part has proved itself.
     Cluster,
     Elsewhere,
@@ -26,11 +31,15 @@ pub struct Callers {
     waiting: [VecDeque<TcpStream>; 2],
     /// When to look at the kernel's queue, unless it is known to be empty.
     look_at: Option<Instant>,
+    /// One expected caller's share of the time, and until when the shares have been used.
+    share: Duration,
+    used_until: Instant,
 }
 
 impl Callers {
-    pub fn new(listener: TcpListener, hosts: BTreeSet<IpAddr>) -> Callers {
-        Callers { listener, hosts, waiting: Default::default(), look_at: None }
+    pub fn new(listener: TcpListener, hosts: BTreeSet<IpAddr>, parts: usize) -> Callers {
+        let (share, used_until) = (EXPECTED_EVERY / (2 * parts.max(1) as u32), Instant::now());
+        Callers { listener, hosts, waiting: Default::default(), look_at: None, share, used_until }
     }
 
     pub fn on_knock(&mut self) {
@@ -45,11 +54,10 @@ impl Callers {
         for _ in 0..ACCEPTS_IN_A_TURN {
             match self.listener.accept() {
                 Ok((stream, from)) => {
-                    let origin =
-                        if self.hosts.contains(&from.ip()) { Origin::Cluster } else { Origin::Elsewhere };
-                    let waiting = &mut self.waiting[origin as usize];
+                    let queue = usize::from(!self.hosts.contains(&from.ip()));
+                    let waiting = &mut self.waiting[queue];
                     waiting.push_back(stream);
-                    waiting.drain(..waiting.len().saturating_sub(MOST_WAITING[origin as usize]));
+                    waiting.drain(..waiting.len().saturating_sub(MOST_WAITING[queue]));
                 }
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return self.look_at = None,
@@ -60,7 +68,16 @@ impl Callers {
     }
 
     pub fn next(&mut self, origin: Origin) -> Option<TcpStream> {
-        self.waiting[origin as usize].pop_front()
+        self.waiting[usize::from(origin == Origin::Elsewhere)].pop_front()
+    }
+
+    pub fn next_expected(&mut self, now: Instant) -> Option<TcpStream> {
+        if self.used_until >= now + EXPECTED_EVERY {
+            return None;
+        }
+        let stream = self.next(Origin::Cluster).or_else(|| (self.accept(), self.next(Origin::Cluster)).1)?;
+        self.used_until = self.used_until.max(now) + self.share;
+        Some(stream)
     }
 
     pub fn next_wake(&self) -> Option<Instant> {

@@ -106,7 +106,7 @@ impl Mesh {
             keys: Credentials::load(&config.keys_folder(), hello.from)?,
             directory,
             registry: registry.try_clone()?,
-            callers: Callers::new(listener, hosts),
+            callers: Callers::new(listener, hosts, config.parts.len()),
             callers_left: None,
             links: Slab::new(),
             outlets: BTreeMap::new(),
@@ -138,9 +138,14 @@ impl Mesh {
     }
 
     pub fn receive(&mut self, inbox: &mut Vec<(Address, Message)>) {
+        let is_a_part = |link: &Link| link.route.is_some() || link.origin == Origin::Expected;
         let (parts, callers): (Vec<_>, Vec<_>) =
-            self.unread.iter().partition(|&&slot| self.links[slot].route.is_some());
+            self.unread.iter().partition(|&&slot| is_a_part(&self.links[slot]));
         parts.into_iter().for_each(|slot| self.read(slot, inbox));
+        let now = Instant::now();
+        while let Some(stream) = self.callers.next_expected(now) {
+            self.answer(stream, Origin::Expected);
+        }
         self.serve_callers(callers, inbox);
     }
 
@@ -336,7 +341,7 @@ impl Mesh {
         if self.ungreeted.len() >= MAX_UNGREETED {
             let claim = |&slot: &usize| {
                 let link = &self.links[slot];
-                (link.route.is_some(), link.origin == Origin::Cluster, link.opened)
+                (link.route.is_some(), link.origin != Origin::Elsewhere, link.opened)
             };
             let least = self.ungreeted.iter().copied().min_by_key(claim).expect("there are many");
             self.close(least, &io::Error::other("too many callers").into());

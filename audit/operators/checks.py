@@ -371,8 +371,7 @@ def a_cue_plays_once(record):
     for guest in record["guests"][:1]:
         moments = defaultdict(list)
         for cue in guest["cues"]:
-            # A set list gives a cue 63 ticks ahead. If a restore has said that this tick is lost, the list must give it anew.
-            if cue["lasts"] == 0 and cue["data"] and not (cue["topic"] == "beat" and lost(record, cue["era"], cue["tick"] - 63, 10**9)):
+            if cue["lasts"] == 0 and cue["data"]:
                 moments[cue["data"]].append(cue)
         for data, cues in moments.items():
             if len(cues) > 1:

@@ -15,3 +15,7 @@ such record and the two differ, `restore` refuses, and says what to do.
 **Cost.** One more kind of record in history, which `replay --calls` lists. An operator who keeps two keys and has put the newer in the file gets only that one, and is told so.
 
 **What cannot be mended.** A rotation that reached neither history nor the file is lost, as any call is that history lacks.
+
+**Review.** The fix had a case of the same bug. If e83258b had rotated the keys, the record began only at `upgrade`, and lacked the keys put away before. A `restore` with an old `keys/` then took such a key for a newer one, and let only that hold.
+A reviewer showed it with real processes. Now a record that did not begin with the first call cannot tell, and `restore` refuses: `a_key_that_may_have_been_put_away_before_an_upgrade_is_not_taken_for_a_newer_one`.
+A key that was replaced in the file alone, before any call set keys, is still unknown to history, and counts as newer if it is brought back. The test that first showed the bug passes unchanged.

@@ -8,15 +8,19 @@ use crate::protocol::tick_events::TickEvents;
 
 const MOST_KNOWN: usize = 1024;
 
-/// First the key that was last seen in `tickets.pub`, and then the others, oldest first. None until a call has set any.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct KnownKeys(Vec<TicketKey>);
+pub struct KnownKeys {
+    /// First the key that was last seen in `tickets.pub`, and then the others, oldest first. None until a call has set any.
+    keys: Vec<TicketKey>,
+    /// Whether this record began with the first such call. One that began at an upgrade lacks the keys put away before.
+    is_complete: bool,
+}
 
 impl KnownKeys {
     /// Has a tick in which a call sets the keys also record which key the file had. So does the first tick of a generation
     /// that opens with keys which have no such record.
     pub(super) fn record_in(&self, tick_events: &mut TickEvents, in_force: &[TicketKey], in_file: TicketKey) {
-        if set_in(tick_events).next().is_some() || in_force.iter().any(|key| !self.0.contains(key)) {
+        if set_in(tick_events).next().is_some() || in_force.iter().any(|key| !self.keys.contains(key)) {
             let (tick, by, action) = (tick_events.tick, OPERATOR.into(), Action::KeyInFile(in_file));
             let record = CallRecord { id: CallId(0), tick, by, action, body: None, cue: None, refused: None };
             tick_events.calls.push(record);
@@ -30,24 +34,26 @@ impl KnownKeys {
         else {
             return;
         };
-        self.0.retain(|&key| key != in_file);
-        self.0.insert(0, in_file);
+        self.is_complete |= self.keys.is_empty() && set_in(tick_events).next().is_some();
+        self.keys.retain(|&key| key != in_file);
+        self.keys.insert(0, in_file);
         for key in set_in(tick_events).chain(in_force) {
-            if !self.0.contains(key) {
-                self.0.push(*key);
+            if !self.keys.contains(key) {
+                self.keys.push(*key);
             }
         }
-        self.0.drain(1..1 + self.0.len().saturating_sub(MOST_KNOWN));
+        self.keys.drain(1..1 + self.keys.len().saturating_sub(MOST_KNOWN));
     }
 
     /// Whether the file has been given a key since history ended, or the newer of the two `in_force`. That is the last step of a
     /// rotation, so the call that put the other keys away has been lost. None if history cannot tell.
     pub fn are_behind(&self, in_force: &[TicketKey], in_file: TicketKey) -> Option<bool> {
-        let rank = |key| self.0.iter().position(|&known| known == key);
+        let rank = |key| self.keys.iter().position(|&known| known == key);
         match rank(in_file) {
             _ if in_force.is_empty() => Some(false),
             _ if in_force.contains(&in_file) => Some(in_force.iter().any(|&key| rank(key) < rank(in_file))),
-            known => (!self.0.is_empty()).then_some(known.is_none()),
+            Some(_) => Some(false),
+            None => self.is_complete.then_some(true),
         }
     }
 }
@@ -94,6 +100,14 @@ mod tests {
         assert_eq!(by_file(2), [false, false, true]);
         assert_eq!(by_file(3), [false, false, true]);
         assert_eq!(by_file(4), [false, false, false]);
+    }
+
+    #[test]
+    fn a_key_that_may_have_been_put_away_before_an_upgrade_is_not_taken_for_a_newer_one() {
+        let (mut known, in_force, mut first) = (KnownKeys::default(), [key(1)], TickEvents::default());
+        known.record_in(&mut first, &in_force, key(1));
+        known.follow(&first, &in_force);
+        assert_eq!([0, 1].map(|in_file| known.are_behind(&in_force, key(in_file))), [None, Some(false)]);
     }
 
     #[test]

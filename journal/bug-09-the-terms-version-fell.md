@@ -9,3 +9,5 @@
 **Tests.** All of `processes/continuity.rs`, both that open a generation in `log/tests/generations.rs`, and the stories' check `terms_never_go_back`.
 
 **Cost.** A few bytes in each inner message that names the version.
+
+**Review.** The test that first showed it, with a player who waits at closed doors across an upgrade, passes unchanged. A reviewer read the rest: the version has 64 bits on the wire, and stays exact in TypeScript for two centuries of skipped ticks.

@@ -19,3 +19,5 @@ skips 2^24 of each body's input numbers.
 And only the latest generation's inputs were read, which lost the answers of a `restore` just after an `upgrade`.
 
 **What is left.** History has no refusals, so after a `restore` an input that was refused is `TooOldToTell`.
+
+**Review.** The test that first showed it passes unchanged. A reviewer read what each field of the control state becomes, with the spectators, endings and call index that other fixes have added, and how a log of e83258b is read, and found no fault. That part was read only.

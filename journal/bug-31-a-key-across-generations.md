@@ -9,3 +9,5 @@
 **Tests.** All of `processes/continuity.rs`, and the story `retry-with-a-key`.
 
 **Cost.** None of its own.
+
+**Review.** The test that first showed it passes unchanged. A reviewer read how the record and its index are rebuilt from a register and from a log of e83258b, and found no fault.

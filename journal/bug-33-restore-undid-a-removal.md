@@ -9,3 +9,5 @@
 **Tests.** `a_history_that_ends_in_any_tick_has_the_residents_that_the_control_group_had` compares the two in every tick. The story is `removed-as-history-ends`.
 
 **Cost.** None.
+
+**Review.** Read only, against what the control group does for each kind of call. Nothing was found.

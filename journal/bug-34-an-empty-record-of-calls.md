@@ -9,3 +9,5 @@
 **Tests.** All of `processes/continuity.rs`, all of `log/tests/generations.rs`, and the stories' check `calls_are_listed`.
 
 **Cost.** The record is in each of history's checkpoints.
+
+**Review.** Read only. At its limits the register is still far below the largest message between parts.

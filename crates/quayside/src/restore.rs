@@ -8,6 +8,8 @@ use quayside_server::generation::{self, Restored, RestoredKeys};
 use quayside_server::launcher::Home;
 use quayside_server::{Config, keys, misuse};
 
+const CALLS_ARE_LOST: &str = "Any ban, dismissal, change of keys or other call in them must be made again.";
+
 /// Makes a folder for `up` that goes on with the world whose history is in an object store.
 ///
 /// It is for when the cluster's disks are gone. It says up to which tick the history is whole; what came after is
@@ -52,7 +54,12 @@ impl Options {
         }
 
         let Restored { lineage, whole_through, flaw, last_stored, opens_after, bodies, .. } = restored;
+        let gaps = Vec::from_iter(restored.gaps.iter().map(|it| [it.after.next(), it.through]));
         match &restored.passed_over {
+            Some(damage) if !gaps.is_empty() => print!(
+                "Older history cannot be replayed: {damage}. The build that wrote it kept only bodies in its \
+                 checkpoints, so the world has gaps. It goes up to tick {whole_through}."
+            ),
             None => print!("The history is whole up to tick {whole_through}."),
             Some(damage) => print!(
                 "Older history cannot be replayed: {damage}. A later checkpoint has all that it led to, so the world \
@@ -60,8 +67,16 @@ impl Options {
             ),
         }
         println!(" Whatever was acknowledged after that is lost.");
+        for [first, last] in &gaps {
+            println!(
+                "Ticks {first} to {last} are lost. {CALLS_ARE_LOST} Whoever joined then gets a new body, and a set list \
+                 that ran then is stopped."
+            );
+        }
         if let Some(flaw) = &flaw {
-            println!("The store has ticks up to {last_stored}, but they cannot be used: {flaw}.");
+            println!(
+                "The store has ticks up to {last_stored}, but they cannot be used: {flaw}. {CALLS_ARE_LOST}"
+            );
         }
         println!("{name} now holds {lineage}, with {bodies} bodies. It goes on after tick {opens_after}.");
         if let Some(named) = named_store.filter(|named| *named != config.store) {
@@ -97,7 +112,7 @@ impl Options {
         let world = lineage.world.to_string();
         let summary = serde_json::json!({
             "world": world, "whole_through": whole_through, "opens_after": opens_after, "bodies": bodies, "flaw": flaw,
-            "passed_over": restored.passed_over,
+            "passed_over": restored.passed_over, "gaps": gaps,
         });
         println!("{summary}");
         Ok(ExitCode::SUCCESS)

@@ -40,9 +40,8 @@ impl Options {
             data.display()
         );
         println!("It was {account}");
-        println!(
-            "The history before that stays, with every accepted input, and build {earlier_build} replays it."
-        );
+        let replayer = earlier_build.map_or("this program".into(), |build| format!("build {build}"));
+        println!("The history before that stays, with every accepted input, and {replayer} replays it.");
         if shards.is_some() {
             println!(
                 "On several machines, each needs the new cluster.toml and its keys too, as in its bundle."

@@ -41,6 +41,11 @@ impl Programme {
         self.runner.take_if(|runner| runner.is_over());
     }
 
+    /// Goes on over ticks whose events are lost. A command to the set list may have been among them, so that stops.
+    pub fn skip_to(&mut self, tick: Tick) {
+        (self.sealed, self.runner) = (tick, None);
+    }
+
     /// For a generation that opens after `tick`. The ticks in between never happened, so the show has stood still in them.
     pub fn moved_to(self, tick: Tick) -> Programme {
         let Programme { sealed, mut sheet, unrecorded, runner } = self;

@@ -29,7 +29,7 @@ use crate::{Address, Event, Layout, Message, Outbox, Part};
 pub use consensus::safety::roll_call::STOPPED_FOR_LOSS;
 use consensus::{Consensus, Store, ToApply};
 use control::Control;
-pub use control::{Residents, SEAL_EVENTS_AFTER};
+pub use control::{IDS_AT_THE_OPENING, MOST_JOINS_IN_A_TICK, Residents, SEAL_EVENTS_AFTER};
 pub use disk::{Disk, Done, DurableState, HardState, Job, Write};
 pub use genesis::{Genesis, Legacy, Remains};
 use marks::MarkKeeper;

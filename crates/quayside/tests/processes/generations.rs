@@ -180,7 +180,8 @@ fn the_ticks_of_e83258b_are_replayed_restored_and_upgraded_by_the_rules_that_mad
     assert!(replayed.contains(r#""mismatches":0"#) && !replayed.contains("replays them"), "{replayed}");
     succeed(folder, "restore --store show/history --data restored");
 
-    succeed(folder, "upgrade --data show");
+    assert!(succeed(folder, "upgrade --data show").contains("this program replays it"));
+    assert!(succeed(folder, "replay show").contains(r#""mismatches":0"#));
     let opening = History::in_folder(&folder.join("show/history")).unwrap().checkpoint(last_opening(folder));
     assert_eq!(opening.unwrap().checkpoint.digest.to_string(), "85909a82743a65bb");
 }
@@ -378,6 +379,25 @@ fn a_restore_needs_no_opening_that_has_rotted() {
     fs::write(folder.join("show/history").join(Kind::Opening.name(last_opening(folder))), "rot").unwrap();
     let opening = restored(folder, "new");
     assert_eq!((opening.players.len(), opening.banned.len(), opening.stewards.len()), (208, 3, 1));
+}
+
+#[test]
+fn a_restore_keeps_the_later_players_and_bans_of_e83258b_past_damage_and_names_the_ticks_that_are_lost() {
+    let top = tempfile::tempdir().unwrap();
+    let folder = top.path();
+    unpack(PIT, folder);
+    let whole = restored(folder, "whole");
+    let segment = |tick| folder.join("show/history").join(Kind::Segment.name(Tick(tick)));
+    [60, 1200].into_iter().for_each(|tick| fs::write(segment(tick), "rot").unwrap());
+    [1260, 1320].into_iter().for_each(|tick| fs::remove_file(segment(tick)).unwrap());
+
+    let said = succeed(folder, "restore --store show/history --data told");
+    assert!(said.contains("Ticks 1141 to 1320 are lost. Any ban") && !said.contains("is whole"), "{said}");
+    assert!(said.contains(r#""gaps":[[1,60],[1141,1320]]"#), "{said}");
+    let opening = restored(folder, "new");
+    assert!(opening.after == whole.after && !whole.banned.is_empty());
+    assert_eq!((opening.players, opening.banned), (whole.players, whole.banned));
+    assert_eq!(opening.stewards, whole.stewards);
 }
 
 #[test]

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quayside_cluster::log::{Legacy, Residents};
+use quayside_cluster::log::{IDS_AT_THE_OPENING, Legacy, MOST_JOINS_IN_A_TICK, Residents};
 use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
 use quayside_wire::{Schedule, Time};
 use quayside_world::{BodyId, InputNumber, TICKS_PER_SECOND, Tick};
 
 use super::Ending;
 use super::register::Register;
-use crate::archive::{Entry, Header, History, HistoryError, Kind, Stretch};
+use crate::archive::{Entry, Header, History, HistoryError, Hole, Kind, Stretch};
 
 /// The inputs of so many of the last ticks keep their answers (P2).
 const ANSWERED_TICKS: usize = 65 * TICKS_PER_SECOND as usize;
@@ -24,6 +24,10 @@ const SKIPPED_TICKS: u64 = 10 * TICKS_PER_SECOND;
 /// Body ids could run out, so those that are skipped grow only with the square root of the seconds.
 const SKIPPED_BODY_IDS: f64 = 65_536.0;
 const SKIPPED_BODY_IDS_IN_THE_FIRST_SECOND: f64 = 8192.0;
+/// On top of those, ids are skipped as fast as a world can give them out, but round and round, so that few are used up.
+const BODY_IDS_A_SECOND: u64 = MOST_JOINS_IN_A_TICK as u64 * TICKS_PER_SECOND;
+/// A round takes at most an eighth of what is left of these.
+const BODY_IDS_FOR_ROUNDS: u64 = IDS_AT_THE_OPENING / 4 * 3;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// A history's latest generation, read as far as it can be.
@@ -38,6 +42,8 @@ pub struct Archived {
     pub flaw: Option<String>,
     /// The first thing that is wrong with it before a checkpoint, from which it was read on.
     pub passed_over: Option<String>,
+    /// Where no checkpoint had a register to make up for what was passed over. The events of these ticks are lost.
+    pub gaps: Vec<Hole>,
 }
 
 /// A sound checkpoint of history that has its register.
@@ -74,7 +80,16 @@ impl Archived {
 
     fn at_start_of(stretch: Stretch) -> Archived {
         let (register, (last, link)) = (Register::at_start_of(&stretch), stretch.start);
-        Archived { stretch, register, last, link, entries: VecDeque::new(), flaw: None, passed_over: None }
+        Archived {
+            stretch,
+            register,
+            last,
+            link,
+            entries: VecDeque::new(),
+            flaw: None,
+            passed_over: None,
+            gaps: Vec::new(),
+        }
     }
 
     /// Follows the segments. Where one is lost or damaged it goes on from the next sound checkpoint, if there is one.
@@ -88,20 +103,51 @@ impl Archived {
             self.step_to(history, first);
         }
         while let Err(error) = self.follow(history, &stretch) {
-            let next = match error {
+            let goes_on = match error {
                 _ if !error.is_in_the_history() => return Err(error),
                 // What follows a fork is not this history.
-                HistoryError::Fork(_) => None,
-                _ => next_foothold(self.last.next())?,
+                HistoryError::Fork(_) => false,
+                _ => match next_foothold(self.last.next())? {
+                    Some(next) => {
+                        self.step_to(history, next);
+                        true
+                    }
+                    None => self.leave_a_gap(history)?,
+                },
             };
-            let Some(next) = next else {
+            if !goes_on {
                 self.flaw = Some(error.to_string());
                 return if self.last > Tick::OPENING { Ok(()) } else { Err(error) };
-            };
+            }
             self.passed_over.get_or_insert(error.to_string());
-            self.step_to(history, next);
         }
         Ok(())
+    }
+
+    /// Build e83258b stored no registers. If a later checkpoint has the bodies, the rest is followed on from the next
+    /// segment, so that only the events of the damaged ticks are lost.
+    fn leave_a_gap(&mut self, history: &History) -> Result<bool, HistoryError> {
+        let mut stored = history.segments()?.into_iter().map(|(tick, _)| tick);
+        let Some(next) = stored.find(|&tick| tick > self.last) else { return Ok(false) };
+        let through = if next - SEGMENT_TICKS > self.last { next - SEGMENT_TICKS } else { next };
+        let ours = (self.stretch.header.world, self.stretch.header.generation);
+        for tick in checkpoints(history, through, self.stretch.last)?.rev() {
+            let header = history
+                .read(Kind::Checkpoint, tick, |file| file.full_checkpoint().map(|_| file.header.clone()));
+            match header {
+                Ok(header) if (header.world, header.generation) == ours => {
+                    let after =
+                        self.gaps.pop_if(|it| it.through == self.last).map_or(self.last, |it| it.after);
+                    self.gaps.push(Hole { after, through });
+                    self.register.residents.programme.skip_to(through);
+                    (self.last, self.link) = (through, link_of(history, through));
+                    return Ok(true);
+                }
+                Err(error) if !error.is_in_the_history() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(false)
     }
 
     fn follow(&mut self, history: &History, stretch: &Stretch) -> Result<(), HistoryError> {
@@ -120,7 +166,7 @@ impl Archived {
 
     fn step_to(&mut self, history: &History, Foothold { tick, residents, schedule, .. }: Foothold) {
         if tick > self.last {
-            self.link = history.read(Kind::Segment, tick, |file| Ok(file.link())).unwrap_or_default();
+            self.link = link_of(history, tick);
         }
         (self.last, self.register.residents, self.register.schedule) = (tick, residents, Some(schedule));
     }
@@ -155,8 +201,11 @@ impl Archived {
             legacy.answered.doubt_through(body.id, InputNumber(doubted));
         }
 
-        let (ticks, ids) = skipped(self.register.schedule.map(|it| it.start_of(last)), now);
-        residents.last_body = BodyId(residents.last_body.0.saturating_add(ids));
+        // Some may have joined in a gap.
+        let last_body =
+            replayer.world().bodies().iter().map(|body| body.id).fold(residents.last_body, Ord::max);
+        let (ticks, ids) = skipped(self.register.schedule.map(|it| it.start_of(last)), now, last_body);
+        residents.last_body = BodyId(last_body.0.saturating_add(ids));
         Ok(Ending {
             replayer,
             residents,
@@ -170,8 +219,8 @@ impl Archived {
 }
 
 /// How many ticks and body ids are passed over, for a history that `ended` then by the venue's clock. Both grow with
-/// `now`, so that of two restores from one store the later starts beyond the earlier.
-fn skipped(ended: Option<Time>, now: Time) -> (u64, u32) {
+/// `now`, so that of two restores from one store the later starts beyond the earlier, or with ids a round away from it.
+fn skipped(ended: Option<Time>, now: Time, last_body: BodyId) -> (u64, u32) {
     let seconds = match ended {
         Some(ended) if ended <= now => now.since(ended).as_secs_f64(),
         // A clock is wrong, or there is no date. So nobody knows how long it has been, and it is taken for over a day.
@@ -181,7 +230,13 @@ fn skipped(ended: Option<Time>, now: Time) -> (u64, u32) {
         }
     };
     let ids = SKIPPED_BODY_IDS + SKIPPED_BODY_IDS_IN_THE_FIRST_SECOND * seconds.sqrt();
+    let round = 1 << (BODY_IDS_FOR_ROUNDS.saturating_sub(last_body.0.into()) / 8).max(1).ilog2();
+    let ids = ids as u64 + (seconds * BODY_IDS_A_SECOND as f64) as u64 % round;
     (SKIPPED_TICKS + (seconds * SKIPPED_TICKS_A_SECOND as f64) as u64, ids as u32)
+}
+
+fn link_of(history: &History, segment: Tick) -> Link {
+    history.read(Kind::Segment, segment, |file| Ok(file.link())).unwrap_or_default()
 }
 
 fn checkpoints(
@@ -220,6 +275,14 @@ mod tests {
     use super::*;
 
     const ENDED: Time = Time(1 << 51);
+    const HOUSE: u32 = 40_000;
+
+    /// How far apart the first ids are of a restore on the next day, and of another so many seconds later.
+    fn ids_apart(later: u64) -> u32 {
+        let [first, second] =
+            [0, later].map(|it| skipped(Some(ENDED), ENDED + DAY + Duration::from_secs(it), BodyId(HOUSE)).1);
+        first.abs_diff(second)
+    }
 
     #[test]
     fn a_restore_skips_every_tick_that_the_lost_cluster_or_an_earlier_restore_can_have_shown() {
@@ -230,24 +293,42 @@ mod tests {
         {
             for (first, ran) in [1, 30, 500].into_iter().flat_map(|first| [2, 60].map(|ran| (first, ran))) {
                 let [(ticks, ids), (more_ticks, more_ids)] =
-                    [first, first + ran].map(|it| skipped(ended, ENDED + seconds(it)));
+                    [first, first + ran].map(|it| skipped(ended, ENDED + seconds(it), BodyId(HOUSE)));
                 assert!(ticks > first * TICKS_PER_SECOND && more_ids > ids, "{ended:?}");
                 assert!(more_ticks > ticks + HISTORY_CHECKPOINT_EVERY + ran * TICKS_PER_SECOND, "{ended:?}");
             }
         }
     }
 
-    /// Bug 30. `restore` cannot know of an earlier one, and there are too few ids to skip all that it can have given out.
+    #[test]
+    fn a_second_restore_skips_the_ids_of_a_full_house_that_came_after_the_first() {
+        let [first, second] = [0, 600]
+            .map(|later| skipped(Some(ENDED), ENDED + DAY + Duration::from_secs(later), BodyId(HOUSE)).1);
+        assert!(second >= first + HOUSE, "an id is given twice");
+        assert!((3..=3600).all(|later| ids_apart(later) >= HOUSE));
+        assert!((3600..86_400).filter(|&later| ids_apart(later) < HOUSE).count() < 120);
+    }
+
+    /// Bug 30. `restore` cannot know of an earlier one, and there are too few ids for every moment to have its own.
     #[test]
     #[should_panic(expected = "an id is given twice")]
-    fn a_second_restore_skips_the_ids_of_a_full_house_that_came_after_the_first() {
-        let [first, second] =
-            [0, 600].map(|later| skipped(Some(ENDED), ENDED + DAY + Duration::from_secs(later)).1);
-        assert!(second >= first + 40_000, "an id is given twice");
+    fn two_restores_give_no_id_twice_however_far_apart_they_are() {
+        assert!((3600..86_400).all(|later| ids_apart(later) >= HOUSE), "an id is given twice");
     }
 
     #[test]
     fn a_history_that_is_ten_years_old_leaves_most_body_ids() {
-        assert!(skipped(Some(ENDED), ENDED + DAY * 3653).1 < 1 << 28);
+        assert!(
+            (0..100).all(|days| skipped(Some(ENDED), ENDED + DAY * (3653 + days), BodyId(0)).1 < 1 << 28)
+        );
+    }
+
+    #[test]
+    fn a_world_that_is_restored_every_night_for_a_year_has_ids_left() {
+        let mut last = BodyId(0);
+        for night in 0..365 {
+            last.0 += HOUSE + skipped(Some(ENDED), ENDED + Duration::from_secs(60 + 10 * night), last).1;
+        }
+        assert!(u64::from(last.0) < IDS_AT_THE_OPENING, "{last:?}");
     }
 }

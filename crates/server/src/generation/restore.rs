@@ -11,7 +11,7 @@ use quayside_world::Tick;
 
 use super::Generation;
 use super::archived::Archived;
-use crate::archive::{Damaged, History, HistoryError, Kind, Outbox, Sharing, StorePlace, Unpacked};
+use crate::archive::{Damaged, History, HistoryError, Hole, Kind, Outbox, Sharing, StorePlace, Unpacked};
 use crate::files::Files;
 use crate::launcher::Home;
 use crate::recorder::wall_time;
@@ -19,12 +19,13 @@ use crate::{Config, keys, misuse};
 
 pub struct Restored {
     pub lineage: Lineage,
-    /// Every tick up to this one is in the new world, and nothing after it.
+    /// Every tick up to this one is in the new world, but for `gaps`, and nothing after it.
     pub whole_through: Tick,
     /// What is wrong with the history just after that, unless it simply ends.
     pub flaw: Option<String>,
-    /// What is wrong with it further back, where it has cost the new world nothing.
+    /// What is wrong with it further back. It has cost the new world nothing but the events in `gaps`.
     pub passed_over: Option<String>,
+    pub gaps: Vec<Hole>,
     pub last_stored: Tick,
     pub opens_after: Tick,
     pub bodies: usize,
@@ -100,6 +101,7 @@ pub fn restore(
         whole_through,
         flaw: archived.flaw,
         passed_over: archived.passed_over,
+        gaps: archived.gaps,
         last_stored: stretch.last,
         opens_after,
         bodies,

@@ -11,7 +11,7 @@ use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
 use quayside_cluster::protocol::lineage::Lineage;
-use quayside_world::Tick;
+use quayside_world::{Rules, Tick};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::Generation;
@@ -38,8 +38,8 @@ pub struct Upgraded {
     pub opens_after: Tick,
     pub bodies: usize,
     pub account: String,
-    /// The build that replays the history before.
-    pub earlier_build: String,
+    /// The build that replays the history before, if this one cannot.
+    pub earlier_build: Option<String>,
     /// Where the old disks are kept.
     pub old_parts: PathBuf,
 }
@@ -92,7 +92,8 @@ impl Upgrade<'_> {
         }
         let (ending, mut files, head) = stopped.read(&store, &scratch)?;
         fs::remove_dir_all(scratch)?;
-        let (account, earlier_build) = (ending.account.clone(), ending.header.build.clone());
+        let account = ending.account.clone();
+        let earlier_build = Rules::of(ending.header.rules).is_none().then(|| ending.header.build.clone());
         let generation = Generation::after(ending, self.build)?;
         files.extend(generation.files.iter().cloned());
         // An earlier upgrade's may not have been delivered yet.

@@ -25,7 +25,7 @@ use crate::{Address, Layout, Outbox};
 
 const MOST_WAITING: usize = 1 << 16;
 /// 15,000 a second. More in one tick would make it late for those who are in.
-const MOST_JOINS_IN_A_TICK: usize = 512;
+pub const MOST_JOINS_IN_A_TICK: usize = 512;
 const MOST_LEAVES_IN_A_TICK: usize = 2048;
 const INQUIRE_EVERY: Duration = Duration::from_millis(50);
 const MOST_IN_AN_INQUIRY: usize = 4096;

@@ -27,7 +27,7 @@ const IDS_FOR_THE_TAKING: u32 = 1 << 22;
 const BODIES_AT_ONCE: u64 = 8;
 const BODY_EVERY: u64 = 10 * 60 * TICKS_PER_SECOND;
 /// However many players conspire, a world has used at most this many ids, and one for each second of its age.
-const IDS_AT_THE_OPENING: u64 = 1 << 30;
+pub const IDS_AT_THE_OPENING: u64 = 1 << 30;
 const _: () = assert!(IDS_AT_THE_OPENING + 100 * 366 * 86_400 < u32::MAX as u64);
 
 /// Whether the world may have a body of this number by this tick.

@@ -6,7 +6,7 @@ use std::path::Path;
 use quayside_client::{Client, Error};
 use quayside_server::archive::History;
 use quayside_server::launcher::Signal;
-use quayside_server::{Config, Operator, gate, keys};
+use quayside_server::{Config, Operator, keys};
 use quayside_wire::{Area, PlayerId, Profile, Reason, Ticket, TicketIssuer, Time};
 use quayside_world::{PlayerRole, Tick, metres};
 use serde_json::Value;
@@ -34,8 +34,7 @@ pub async fn join(up: &Up, issuer: &TicketIssuer, player: u64, name: &str) -> Re
     let profile = Profile::new(PlayerRole::Fan, name, "").unwrap();
     let ticket =
         issuer.issue(&Ticket { profile, ..Ticket::new(PlayerId(player), Area::Anywhere, Time::NEVER) });
-    let gates = Vec::from_iter(up.config.gates().map(|(_, address)| address));
-    Client::join(&gates, &gate::trust(&up.config).unwrap(), &ticket).await
+    up.join_with(&ticket).await
 }
 
 async fn ending(mut client: Client) -> Option<Reason> {

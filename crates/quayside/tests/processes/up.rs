@@ -2,12 +2,13 @@ use std::fs::File;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
+use std::time::Instant;
 
 use quayside_client::{Client, Error, Update};
 use quayside_server::Operator;
 use quayside_server::launcher::{Child, Home, Signal};
 use quayside_server::{Config, gate, keys, process};
-use quayside_wire::{Answer, Finding, Tier};
+use quayside_wire::{Answer, Finding, Tier, Turnaway};
 use quayside_world::{Body, BodyId, Intent, Stance, Tick};
 
 use crate::{PATIENCE, PROGRAM, processes_in, quayside, take_turn, wait_until};
@@ -47,11 +48,26 @@ impl Up {
         let line = format!("ticket --config cluster.toml --player {player}");
         let ticket = quayside(self.config.path.parent().unwrap(), &line).stdout;
         let ticket = String::from_utf8(ticket).unwrap();
-        let gates = Vec::from_iter(self.config.gates().map(|(_, address)| address));
-        let mut client = Client::join(&gates, &gate::trust(&self.config).unwrap(), ticket.trim()).await?;
+        let mut client = self.join_with(ticket.trim()).await?;
         loop {
             if let Update::Connected { body, .. } = client.next().await? {
                 return Ok((client, body));
+            }
+        }
+    }
+
+    /// A busy computer may shut the doors for a while, so it knocks again.
+    pub async fn join_with(&self, ticket: &str) -> Result<Client, Error> {
+        let gates = Vec::from_iter(self.config.gates().map(|(_, address)| address));
+        let began = Instant::now();
+        loop {
+            match Client::join(&gates, &gate::trust(&self.config).unwrap(), ticket).await {
+                Err(Error::TurnedAway { reason: Turnaway::Overloaded, retry_after })
+                    if began.elapsed() < PATIENCE =>
+                {
+                    tokio::time::sleep(retry_after).await
+                }
+                joined => return joined,
             }
         }
     }

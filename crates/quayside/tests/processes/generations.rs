@@ -258,7 +258,14 @@ fn a_world_whose_disks_are_gone_goes_on_from_its_store_and_can_then_be_upgraded(
     fs::create_dir(&lost).unwrap();
     let up = Up::start(&lost, 2);
     let (first, acted) = visit(&up, 7);
-    wait_until("it is archived", || archived(&up.config) > acted + 120);
+    // `replay` needs a digest to compare, and a busy computer logs the first one late.
+    let history = History::in_folder(&store).unwrap();
+    let has_digest =
+        |tick| history.segment(tick).unwrap().entries.iter().any(|it| !it.tick_events.announced.is_empty());
+    let first_sound =
+        || history.segments().unwrap().into_iter().map(|it| it.0).find(|&it| it > acted && has_digest(it));
+    wait_until("it is archived", || first_sound().is_some_and(|it| archived(&up.config) >= it + 120));
+    let sound = first_sound().unwrap();
     let (latecomer, heard_of) = visit(&up, 8);
     up.stop(Signal::KILL);
     fs::remove_dir_all(lost.join("show/parts")).unwrap();
@@ -288,11 +295,11 @@ fn a_world_whose_disks_are_gone_goes_on_from_its_store_and_can_then_be_upgraded(
     // With a hole and no checkpoint after it, it is whole only as far as that. And a store that is taken over shuts the
     // old cluster out.
     let _ = fs::remove_dir_all(store.join(Kind::Checkpoint.folder()));
-    fs::remove_file(store.join(Kind::Segment.name(Tick(120)))).unwrap();
+    fs::remove_file(store.join(Kind::Segment.name(sound + 60))).unwrap();
     assert!(!quayside(&lost, "replay show").status.success());
     assert_eq!(quayside(&lost, "restore --store show/history --data show").status.code(), Some(2));
     let said = succeed(&lost, "restore --store show/history --data show --take-over");
-    assert!(said.contains("whole up to tick 60.") && said.contains("hole"), "{said}");
+    assert!(said.contains(&format!("whole up to tick {sound}.")) && said.contains("hole"), "{said}");
     assert_eq!(History::in_folder(&store).unwrap().claim().unwrap().unwrap().generation, 2);
     assert!(succeed(&lost, "replay show").contains("restored"));
 }

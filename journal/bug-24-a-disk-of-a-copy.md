@@ -14,3 +14,9 @@ A power cut can leave a true start in one stamp alone, and a replica must not wa
 **Tests.** `a_folder_with_a_start_that_no_majority_knows_of_stays_in_doubt`, and on real processes `a_disk_of_a_copy_of_whole_machines_is_kept_from_its_group`.
 
 **Cost.** A field in the stamp, which is written once more after each start of a control leader. A replica needs the hellos of a majority before it reads its log.
+
+**Review.** On real processes a running cluster was copied, the copy was run, and one of its shard's folders was put in the live one. Without the fix no more ticks became final. With it the folder was left unopened, and the show went on.
+
+The wait could stop a sound cluster. The control leader's machine died, and the other two logged a start. One of those then lost its disks, and everything was restarted. The last machine waited for ever for a second that knew of that start, and the
+others waited for it as their witness. Now an empty folder counts with those that know (`a_folder_is_not_doubted_for_a_start_that_only_an_emptied_disk_shared`), and that run goes on.
+If that machine's disks have gone back to before the start instead, the three stamps are those of one copy and two sound machines. So the cluster waits, and says to empty whichever is wrong. A test of this is expected to fail.

@@ -140,7 +140,9 @@ impl Membership {
             Err(_) => {}
             Ok(()) => {
                 self.strangers.remove(&peer);
-                self.vouching.extend((theirs.lineage.starts >= self.settled).then_some(peer));
+                // An empty disk may be the only other that knew, and it contradicts nothing.
+                let vouches = theirs.lineage.starts >= self.settled || theirs.folder == Folder::Blank;
+                self.vouching.extend(vouches.then_some(peer));
                 self.copies.extend((is_control && theirs.folder == Folder::Copy).then_some(peer));
                 if peer.has_disk()
                     && (self.provenance.folder, theirs.folder) == (Folder::Copy, Folder::Original)
@@ -185,8 +187,9 @@ impl Membership {
         (self.settled > 0 && !groups.any(vouches)).then(|| {
             format!(
                 "this replica's folder holds {}, and no majority of any group has said that it knows of that start. \
-                 Start the others. If they run, it is of {}: give the replica its own folder, or move this one away \
-                 so that it starts empty",
+                 Start the others. If they run, and one has been put back from a backup, move that one's folder away \
+                 so that it starts empty. If none has, this folder is of {}: give the replica its own, or move this \
+                 one away",
                 self.provenance.lineage,
                 LineageMismatch::Fork
             )

@@ -83,6 +83,25 @@ fn a_folder_with_a_start_that_no_majority_knows_of_stays_in_doubt() {
     assert_eq!(part.doubt(), None);
 }
 
+/// One machine was down while the other two logged a start, and then one of those lost its disk. That is one old disk (P10).
+#[test]
+fn a_folder_is_not_doubted_for_a_start_that_only_an_emptied_disk_shared() {
+    let mut part = Membership { settled: 3, ..replica(says(Folder::Original, &[1, 2, 3])) };
+    part.meet(control(2), &says(Folder::Original, &[1, 2]));
+    assert!(part.doubt().is_some());
+    part.meet(control(1), &Provenance::default());
+    assert_eq!(part.doubt(), None);
+}
+
+/// Bug 24's cost. A disk of a copy, among two sound ones, looks the same until the control group runs.
+#[test]
+#[should_panic(expected = "put back from a backup")]
+fn a_folder_is_not_doubted_for_a_start_that_only_a_rewound_disk_shared() {
+    let mut part = Membership { settled: 3, ..replica(says(Folder::Original, &[1, 2, 3])) };
+    [control(1), control(2)].into_iter().for_each(|peer| part.meet(peer, &says(Folder::Original, &[1, 2])));
+    assert_eq!(part.doubt(), None);
+}
+
 #[test]
 fn a_start_settles_only_once_the_control_group_has_told_of_it() {
     let (folder, lineage) = (tempfile::tempdir().unwrap(), says(Folder::Blank, &[1, 2]).lineage);

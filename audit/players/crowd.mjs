@@ -10,7 +10,7 @@ const [tapePath, seedText, ...gates] = process.argv.slice(2);
 const home = fileURLToPath(new URL("../../web/client", import.meta.url));
 const { Client } = await import(`${home}/dist/index.js`);
 const WebSocket = createRequire(`${home}/`)("ws");
-const ONE_ADDRESS = "venue.invalid:1", LOST = 0x8000;
+const ONE_ADDRESS = "venue.invalid:1", LOST = 0x8000, INPUTS = 3;
 
 let state = Number(seedText) >>> 0;
 const random = (Math.random = () => {
@@ -49,6 +49,29 @@ setInterval(() => {
   if (now() - turned > 30_000) notes.stalls.push([turned, now()]);
   turned = now();
 }, 5);
+
+// A client makes its last input again for as long as that is refused. So at a story's end the line lets no new one through,
+// as its answer could come after the tape has ended.
+let ending = false;
+function withoutNewInputs(player, packet) {
+  const kept = [];
+  for (let at = 0; at < packet.length; ) {
+    const message = packet.subarray(at, (at += 5 + packet.readUInt16LE(at + 3)));
+    if (message[0] !== INPUTS) {
+      kept.push(message);
+      continue;
+    }
+    const parts = [Buffer.from(message.subarray(0, 9))];
+    for (let from = 9; from < message.length; from += 16) {
+      const key = `${message.readUInt32LE(5)} ${message.readUInt32LE(from)}`;
+      if (!ending) player.taped.add(key);
+      if (player.taped.has(key)) parts.push(message.subarray(from, from + 16));
+    }
+    parts[0].writeUInt16LE(4 + 16 * (parts.length - 1), 3);
+    if (parts.length > 1) kept.push(...parts);
+  }
+  return ending ? Buffer.concat(kept) : packet;
+}
 
 // A datagram line loses and reorders, shakes hands in one round trip, and is not told when a gate dies.
 // A stream line does none of that, and shakes hands in three. Both run over a real WebSocket.
@@ -92,8 +115,10 @@ const dialFor = (player) => (route, listener) => {
   return {
     send(bytes) {
       if (hungUp || lost()) return;
-      const packet = Buffer.from(bytes);
+      const whole = Buffer.from(bytes);
       travel(0, () => {
+        const packet = withoutNewInputs(player, whole);
+        if (!packet.length) return;
         write(player, gate, 1, packet);
         if (socket?.readyState === WebSocket.OPEN) socket.send(packet);
       });
@@ -108,7 +133,7 @@ const dialFor = (player) => (route, listener) => {
 const players = [];
 let acting = true;
 function arrive(player) {
-  player.id = BigInt(player.number);
+  Object.assign(player, { id: BigInt(player.number), taped: new Set() });
   const admission = { ticket: player.ticket, gates: player.one_address ? [ONE_ADDRESS] : gates, certificates: ["00"] };
   const client = new Client(admission, { dial: dialFor(player), wholeCrowd: player.whole_crowd, budgetKbit: player.budget });
   Object.assign(player, { client, waiting: 0, place: [0, 0], made: 0 });
@@ -137,6 +162,7 @@ for await (const line of readline.createInterface({ input: process.stdin })) {
   const order = JSON.parse(line);
   for (const player of order.add ?? []) players.push(player), setTimeout(() => arrive(player), player.after_ms);
   if (order.settle) acting = false;
+  if (order.end) ending = true;
   if (order.stop) break;
   const sum = (of) => players.reduce((total, player) => total + of(player), 0);
   console.log(JSON.stringify({ outside: sum((p) => !p.place?.[0]), waiting: sum((p) => p.waiting ?? 0) }));

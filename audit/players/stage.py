@@ -298,6 +298,8 @@ class Stage:
         for crowd in self.crowds:
             self.order(crowd, {"settle": True})
         wait_for(lambda: not self.count("waiting") and not any(self.awkward.waiting), 30)
+        for crowd in self.crowds:
+            self.order(crowd, {"end": True})
         time.sleep(2.2)
 
     def stop_players(self):

@@ -14,3 +14,5 @@ the last run had cut and not yet freed. And on a small disk the files are a 32nd
 **Cost.** One more key in the log's files, a few bytes for each file. Logs without it are read as before.
 
 **Not taken.** To leave an earlier run's files to the engine. After nine requests it copies the live ones, with syncs held up meanwhile, and on a disk that has no room for that.
+
+**Review.** Without the list of files the first test fails. The rest was read only.

@@ -18,3 +18,6 @@ To close that gap every answer would have to wait for a sync in a second group. 
 **Tests.** In `log::tests::lost_logs`: `a_group_with_two_rewound_disks_of_three_stops_and_loses_nothing_once_they_are_put_right`, and the three after it, of which one is expected to fail.
 
 **Cost.** A new inner message: about 400 a second from each shard's leader, and 100 a second for each shard from the control leader. A few bytes in each write. After most of a group have restarted, it waits for a majority of another group.
+
+**Review.** Without the marks its four tests fail. No storm of three or five, on new seeds, was left stopped, and a new one checks that no sound group ever says that it has lost entries. By reading: no gate or sim node can send a mark or raise a
+director's last final tick, and `upgrade` and `restore` begin without marks. A stolen director's key can claim a tick that was never sealed, and the control group then stops until it is restarted. That key could stop the show before.

@@ -16,3 +16,5 @@ disk can tell. It is an old disk: one is survived, and for two see [bug 22](bug-
 **Cost.** One small write without a sync for each write to the log. A copy of a folder that is taken while its replica writes may hold a note that is newer than its files, and is then set aside.
 
 **Not taken.** To call all corrupt that is not zeros. Some disks and file systems leave other bytes in a torn write, and one power cut could then set aside every log of a group.
+
+**Review.** Without the note and the search for a hole both tests fail. By reading, no power cut or full disk leaves a note that says too much. A copy that takes a running replica's files in the order of their names will nearly always be set aside, and is then an empty disk.

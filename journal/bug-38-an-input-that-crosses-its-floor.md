@@ -7,3 +7,5 @@
 **Fix.** A number is too old only if the leader has no answer to it on its way into the log.
 
 **Test.** `an_input_that_crosses_the_raising_of_its_floor_has_one_answer`. **Cost.** None.
+
+**Review.** The test fails without the fix. The rest was read only.

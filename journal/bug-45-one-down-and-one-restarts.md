@@ -21,3 +21,9 @@ until it has met both. Three fields were added to the replicas' statuses.
 gone back, which P10 says is survived. A and B see the same in both cases, and the other groups' marks may lag. So they must wait. `status` now says that an empty replica can take C's place, which is the operator's word that no other disk is old.
 
 **Tests.** `two_replicas_of_three_go_on_though_either_restarts_after_the_third_has_died` and the three after it in `log::tests::old_disks`, of which the last is expected to fail.
+
+**Review.** Without evictions two of its tests fail. The model's usual tests, and the adversary on new seeds in groups of three and five, found nothing. Nor did 150 seeds of a new storm whose faults last long enough for evictions, and in which
+the evicted return while others are down or old: `a_group_of_three_gives_no_wrong_answer_as_its_replicas_are_evicted_and_return`. By reading, one more cost: while the link between a trusted replica and a restarted one is broken, the third cannot recover from a restart either.
+
+On real processes the players' story once ended with an input unanswered. A far client had every input refused as late on a busy computer, and made its last again every 0.7 s. The latest was sent 23 ms before the tape ended.
+The audit's lines now let no new input through while it waits for the last answers.

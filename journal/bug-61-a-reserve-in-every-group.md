@@ -14,3 +14,7 @@
 **Cost.** A replica falls behind 64 MB sooner than it did. A control group in its reserve refuses large calls, such as a venue or a set list.
 
 **Not taken.** To have the follower drop the appends. Its leader then never learns where its log ends, and sends no snapshot.
+
+**Review.** Without the fix both tests fail. One case is left. If another replica is down while the store is away, commits need the one that was spared. It is then sent all that it lacks, and if that does not fit its disk stays full,
+until it is given space or an empty folder. To send it nothing would stop a group whose backlog does fit, and the leader cannot tell which it is.
+`a_replica_with_a_smaller_disk_frees_it_though_another_was_down_while_the_store_was_away` is expected to fail.

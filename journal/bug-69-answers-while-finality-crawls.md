@@ -7,3 +7,5 @@
 **Fix.** A seal pays for one tick's time. What is left over counts as waited, once it has come to 4 s.
 
 **Test.** `a_player_who_plays_on_while_finality_crawls_is_answered_then_and_afterwards`. **Cost.** None.
+
+**Review.** The test fails without the fix. The rest was read only.

@@ -11,3 +11,5 @@
 **Cost.** A field in each status, and so a change of the inner protocol. A third campaign may come 15 ms later.
 
 **Not taken.** To go on doubling whatever the disks do. A group on sound disks could then take 10 s to elect a leader after a bad spell of its network.
+
+**Review.** Without the jitter and the further doublings both tests fail. The adversary, on new seeds, found no election that never ends.

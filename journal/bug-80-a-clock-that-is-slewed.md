@@ -10,3 +10,6 @@ A gate's threads still use `Instant` for the milliseconds since their backend's 
 **Test.** `a_clock_that_is_being_slewed_does_not_carry_the_uptime_with_it` runs itself under a preloaded library that hastens the monotonic clock. The simulator cannot show this fix, as it has no shell.
 
 **Cost.** None that we could see. **Not taken.** To measure the rate from the timekeepers' answers. It would be wrong for a second or two at each change, and a slewed timekeeper would disturb it.
+
+**Review.** The test fails on the slewed clock. On real processes a shard's replicas had their clocks hastened by a twelfth, with players 265 to 290 ms away. Without the fix 644 of 6,259 inputs that were in their window were not accepted.
+With it 7 of 5,599 were not, and with no slew 11 of 5,689, on a busy computer.

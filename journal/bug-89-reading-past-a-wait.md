@@ -7,3 +7,5 @@
 **Fix.** A job reads one slice, of a megabyte or 512 entries, and the next queues behind any write. The bookmarks also note each long run of entries that are about no tick, and the reader skips those. Both hold for tick events too.
 
 **Test.** `one_pull_for_a_tick_from_just_after_a_long_wait_does_not_read_the_whole_wait`. **Cost.** 16 bytes of memory for each wait that is still in the log.
+
+**Review.** Without the skipping of waits the test fails. The rest was read only.

@@ -7,3 +7,5 @@
 **Fix.** With the marks of [bug 22](bug-22-most-disks-are-old.md) such a group stops before it writes anything. For the cases in which it is still a leader that finds out, `status` now shows its complaint.
 
 **Tests.** A case in `the_cause_is_named_first`. `a_group_with_two_rewound_disks_of_three_stops_and_loses_nothing_once_they_are_put_right` follows the remedy. **Cost.** None.
+
+**Review.** The case in `the_cause_is_named_first` fails without the fix, and so does the test of the remedy without the marks.

@@ -48,6 +48,23 @@ fn a_replica_with_a_smaller_disk_frees_it_once_the_store_is_back() {
     }
 }
 
+/// Bug 61, as far as it is left. While commits need that replica it is sent all that it had been spared, which does not fit.
+#[test]
+#[should_panic(expected = "it stays full")]
+fn a_replica_with_a_smaller_disk_frees_it_though_another_was_down_while_the_store_was_away() {
+    let (mut rig, [_, small, other]) = show::<3>();
+    (rig.witness.archiving, rig.witness.chatter) = (false, 0.0);
+    rig.node(small).disk.most_entries = Some(5000);
+    rig.run_for(seconds(200));
+    rig.kill(other);
+    rig.run_for(seconds(2));
+    rig.start(other);
+    rig.witness.archiving = true;
+    rig.run_for(seconds(30));
+    assert!(rig.seals_within(seconds(2)));
+    assert!(!rig.node(small).disk.is_nearly_full(), "it stays full");
+}
+
 impl Rig {
     fn bytes_of(&self, replica: Address) -> usize {
         self.nodes[&replica].disk.entries().map(|entry| entry.data.len()).sum()

@@ -87,6 +87,36 @@ fn a_log_that_is_being_cut_gives_no_wrong_answer_either() {
     });
 }
 
+/// Faults last long enough for evictions, and the evicted come back while others are down or old.
+#[test]
+fn a_group_of_three_gives_no_wrong_answer_as_its_replicas_are_evicted_and_return() {
+    for_each_seed(4, |seed| {
+        let mut rig = Rig::small(seed).with_players(4);
+        let group = group_of(rig.rng.choice(rig.addresses()).unwrap());
+        let replicas = Vec::from_iter(rig.layout.replicas_of(group));
+        let mut backups = BTreeMap::<Address, MemoryDisk>::new();
+        for _ in 0..40 {
+            let victim = *rig.rng.choice(&replicas).unwrap();
+            let may_be_old = replicas.iter().all(|other| *other == victim || !rig.nodes[other].disk_is_old);
+            match rig.rng.u8(..12) {
+                0 | 1 => rig.kill(victim),
+                2 => rig.node(victim).paused = true,
+                3 => (rig.node(victim).mute, rig.node(victim).deaf) = (true, true),
+                4 | 5 if may_be_old => {
+                    rig.restart_with(victim, backups.get(&victim).cloned().unwrap_or_default())
+                }
+                6 => _ = backups.insert(victim, rig.nodes[&victim].disk.clone()),
+                7 => replicas.iter().for_each(|&replica| rig.heal(replica)),
+                _ => rig.heal(victim),
+            }
+            let span = rig.rng.choice([0, 5, 30, 400, 400, 700, 700, 10_500]).unwrap();
+            rig.run_for(ms(span));
+            assert!(!rig.complaints.values().any(|it| it.starts_with(crate::log::STOPPED_FOR_LOSS)));
+        }
+        rig.assert_all_ends_well();
+    });
+}
+
 #[test]
 fn a_seed_repeats_exactly() {
     let [first, second] = [7, 7].map(|seed| storm(seed, 3, Duration::ZERO));

@@ -26,3 +26,6 @@ so busy that both were void. A cluster of two nodes was back 0.95 s after one wa
 
 **What failed.** Three lanes showed two faults of the assigner, both mended: a new lot's owner changed by the order of heartbeats, which cost frames, and the last idle
 nodes could all be on one machine, so that another got two lanes. To wait for a second lane only until 330 ms narrows the hole, and leaves it open whenever that lane is late.
+
+**Spares.** As many spares stayed awake as there were lanes, so a third lane woke half as many nodes again, and the story of dormant spares no longer met one. Now one stays awake for each lot,
+which keeps as many nodes awake as before. If more die at once, dormant ones take over, within the 2 s that the story asks.

@@ -7,9 +7,12 @@
 - A player who had been asked to move was sent no missed tick for 3 s, and ticks are kept for 2.1.
 
 **The fix.** A partner that becomes the player's gate begins two ticks earlier, or one under a low budget. It does so even while it drains, and sends the player on. A draining gate goes on serving and covering those who are on their way, for up
-to 7 s, if any other gate can take them. Missed ticks wait for one second only.
+to 4.5 s, if any other gate can take them. Missed ticks wait for one second only.
 
 **Tests.** `a_drain_costs_no_final_tick_on_a_line_with_jitter`, which counts a tick as it arrives; `two_drains_cost_no_final_tick`; `nor_do_three_of_five_in_a_row_cost_far_players_one`;
 `a_player_who_was_asked_to_move_and_has_not_is_sent_the_ticks_that_they_ask_for`.
 
-**Cost.** A drain can take 7 s where it took 2.4, so a part that is asked to leave is given 8 s where it had 5. Each change of gate sends two ticks twice.
+**Cost.** A drain can take 4.5 s where it took 2.4. Each change of gate sends two ticks twice.
+
+**Review.** The fix first served players for 7 s, and gave every part 8 s to leave. That broke O3, which promises 5 s. They are now 4.5 and 5 s, and the tests above pass unchanged. A far player who has not found
+a gate by then is closed, and may get ticks late. A draining gate still takes one kind of hello, against the letter of C4: that of a player who has a seat there already, as its partner's.

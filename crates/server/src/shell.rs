@@ -37,7 +37,7 @@ use crate::{Config, misuse};
 const NUDGE: Token = Token(FIRST_TOKEN - 1);
 
 /// How long a part that is asked to leave may take to hand its work over.
-pub const DRAIN_WITHIN: Duration = Duration::from_secs(8);
+pub const DRAIN_WITHIN: Duration = Duration::from_secs(5);
 /// A process that was stopped for this long throws away what piled up for it meanwhile.
 const LONG_ABSENCE: Duration = Duration::from_secs(1);
 const GREET_AGAIN_AFTER: Duration = Duration::from_secs(2);

@@ -13,7 +13,7 @@ use crate::gate::peers::PeerTable;
 const NUDGE_EVERY: Duration = Duration::from_millis(300);
 const NUDGES: u32 = 8;
 /// One who is on their way is served for longer: from far off, each gate that turns out to be leaving too costs them 2 s.
-const MOST_NUDGES: u32 = 23;
+const MOST_NUDGES: u32 = 15;
 /// A client pings both of its gates more often than this.
 const GONE_AFTER: Duration = Duration::from_secs(2);
 pub const DRAINING: &str = "this gate is leaving; connect to another, and say hello there";

@@ -17,3 +17,5 @@ judges lapses by every packet, and under faults.
 **Cost.** Up to 10 bytes more for each player in each report to a shard (inner protocol 6). A draining gate checks tickets before it refuses them.
 
 **Not covered.** A gate that has not heard the control group since it started cannot check a ticket, and so hears nobody.
+
+**Review.** Read only. A caller counts only for the player of a ticket that the gate has checked, so a stranger keeps nobody's intent alive. Another device of the same player can, by standing by or asking to resume.

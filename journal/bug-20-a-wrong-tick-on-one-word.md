@@ -29,3 +29,11 @@ nodes could all be on one machine, so that another got two lanes. To wait for a 
 
 **Spares.** As many spares stayed awake as there were lanes, so a third lane woke half as many nodes again, and the story of dormant spares no longer met one. Now one stays awake for each lot,
 which keeps as many nodes awake as before. If more die at once, dormant ones take over, within the 2 s that the story asks.
+
+**Review.** Three holes were shown in the simulator. They are open, and each has an expected failure in `tests::stalls`.
+
+- The last machine's wrong result becomes final.
+- So does a faulty node's among three machines, if the leading director cannot hear the other two. The log strikes nodes off on that director's word, so it is no second witness. Asking the other directors would stop finality for as long as the leader is deaf, unless they also replace it. That was not built.
+- With two nodes, one that cannot hear the log stops finality for as long as that lasts (P7), as its heartbeats still come. This is a cost of the fix.
+
+The assigner was read only: no way was found for it to leave a lot on one machine while another has a free node.

@@ -10,3 +10,5 @@ two seconds before the kept checkpoint, and a lane that is behind that checkpoin
 **Test.** `every_tick_is_compared_however_late_a_lane_reports`, with a lane 1, 3 and 30 s behind.
 
 **Cost.** None beyond that of bug 20.
+
+**Review.** Read only. No gap was found. A late report is compared by its sum alone, and only while its node is assigned to the lot.

@@ -10,3 +10,5 @@ generation's with its opening. Lanes check them. So do archives, or a thief coul
 **Tests.** `a_lane_does_not_start_from_a_checkpoint_that_an_archive_has_forged`, and `an_archive_does_not_take_forged_bodies_from_another_before_or_after_it_knows_the_checkpoint`.
 
 **Cost.** Each lane hashes its lot once a second, 84 KB for 1,500 bodies, and the control log grows by 33 bytes a lot in that time. The cluster state and two messages have a new field. History's format is the same.
+
+**Review.** Read only. No gap was found in what lanes and archives take from each other.

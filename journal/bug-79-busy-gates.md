@@ -15,3 +15,5 @@ So the first batch may still be lost. Having each gate report that it has sent a
 the copy, with its own jitter, probably reaches the partner just late. No seal can wait 90 ms, and a late copy must be refused (P3). Far players would have to stamp further ahead, which has not been tried.
 
 **Cost.** While any gate is that busy, ticks are final up to 30 ms later, which leaves that much less of P4's 400 ms. This has not been measured with a full house.
+
+**Review.** Read only. Only an input that reached the gate in time can make it tardy, so a player cannot cause it by sending late. A gate that lies can add 30 ms to every seal and no more.

@@ -10,3 +10,5 @@ A slow node thus closes the doors for about 2 s. A heavy lot strains its next ow
 **Tests.** `one_heavy_lot_among_many_closes_the_doors`, and `one_node_whose_passes_are_slow_is_replaced_and_does_not_keep_the_doors_closed`.
 
 **Cost.** Joins are refused in more cases.
+
+**Review.** Read only. No gap was found.

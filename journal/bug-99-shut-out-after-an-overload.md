@@ -9,3 +9,5 @@
 **Test.** `one_who_knocks_all_through_a_long_overload_gets_in_when_it_ends`, and that seed.
 
 **Cost.** Such a player gets no answer meanwhile. One who heeds `retry_after` never has so many endings.
+
+**Review.** Read only. Refusals for a full or closed venue, or for a crowded gate, still count.

@@ -26,6 +26,10 @@ fn director(id: u8) -> Victim {
     Victim::Part(Address::Director(DirectorId(id)))
 }
 
+fn sim(id: u16) -> Victim {
+    Victim::Part(Address::Sim(NodeId(id)))
+}
+
 fn archives() -> impl Iterator<Item = Victim> {
     (0..3).map(|id| Victim::Part(Address::Archive(ArchiveId(id))))
 }
@@ -187,4 +191,45 @@ fn the_schedule_holds_while_no_tick_is_final_for_25_seconds() {
     let faults = vec![fault(Harm::Kill, Victim::AllSims, 3, 25)];
     let shows = shows(1, |calm| Script { length: seconds(30), faults: faults.clone(), ..calm });
     assert_eq!(shows[0].schedule_restarts, 0, "the schedule restarted");
+}
+
+/// Bug 20. Every tick waits for both machines, and one that still sends heartbeats is not done without.
+#[test]
+#[should_panic(expected = ", took ")]
+fn a_cluster_of_two_nodes_goes_on_while_one_cannot_hear_the_log() {
+    let faults = vec![fault(Harm::LoseLog, Victim::Owner, 4, 4)];
+    let profile = FaultProfile::SingleFaults;
+    shows(1, |calm| Script { profile, nodes: 2, faults: faults.clone(), ..calm });
+}
+
+/// A node miscomputes from 5 s on, with these faults about it. Then an operator follows the runbook.
+fn with_a_faulty_node(nodes: u16, others: &[Fault]) {
+    let mut faults = others.to_vec();
+    faults.extend([
+        fault(Harm::Miscompute, sim(0), 5, 1),
+        fault(Harm::Kill, Victim::AllSims, 8, 0),
+        fault(Harm::Kill, Victim::AllDirectors, 9, 0),
+    ]);
+    let breach = |seed| {
+        let (calm, faults) = (Script::with_profile(FaultProfile::Calm, seed), faults.clone());
+        let profile = FaultProfile::Storm;
+        play(&Script { profile, nodes, faults, players: 48, capacity: u32::MAX, ..calm }).err()
+    };
+    let breaches: Vec<_> = (0..4).into_par_iter().filter_map(breach).map(|it| it.to_string()).collect();
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
+/// Bug 20. One lane counts once no other machine is left.
+#[test]
+#[should_panic(expected = "is not what the acknowledged inputs make it")]
+fn the_last_machines_wrong_result_is_never_final() {
+    with_a_faulty_node(2, &[fault(Harm::Kill, sim(1), 3, 4)]);
+}
+
+/// Bug 20. The log strikes nodes off on the leading director's word, so it is no second witness of their death.
+#[test]
+#[should_panic(expected = "is not what the acknowledged inputs make it")]
+fn a_wrong_result_is_never_final_though_the_leading_director_hears_no_other_machine() {
+    let deaf_to = |node| fault(Harm::DeafTo(Address::Sim(NodeId(node))), director(0), 3, 4);
+    with_a_faulty_node(3, &[deaf_to(1), deaf_to(2)]);
 }

@@ -7,6 +7,7 @@ import json
 import multiprocessing
 import struct
 import subprocess
+import sys
 
 from . import wire
 from .crowd import Tape
@@ -124,11 +125,16 @@ class Guests:
 
     async def work(self):
         await until(lambda: self.phase.value >= Phase.PLAY)
-        plots = asyncio.gather(self.twins(), self.stewards(), self.first_banned(), self.silences(), self.band(), self.operator())
+        each = (self.twins, self.stewards, self.first_banned, self.silences, self.band, self.operator)
+        tasks = {plot.__name__: asyncio.create_task(plot()) for plot in each}
+        plots = asyncio.gather(*tasks.values())
         await until(lambda: plots.done() or self.phase.value == Phase.STOP)
         for tape in self.tapes:
             tape.file.flush()
         (self.folder / "notes.json").write_text(json.dumps(self.notes))
+        if not plots.done():
+            # That fails the run, as they have not ended well.
+            sys.exit(f"The show ended before these guests did: {', '.join(name for name, task in tasks.items() if not task.done())}.")
         plots.result()
 
     def enter(self, plot, number, kind=Guest, role=None):

@@ -155,7 +155,7 @@ def a_missed_tick_is_sent_again(record):
     for asked, player, gate, newest, lacks in record.missed:
         down = any(record.gates[gate] in f.parts and not f.do.startswith("half cut") and f.struck - 200 * MS < asked < f.undone + SECOND for f in record.faults)
         moved = any(p == player and g == gate and abs(t - asked) < 3 * SECOND for t, p, g, _ in record.moves)
-        for tick in (newest - 1 - n for n in range(64) if lacks >> n & 1 and not down and not moved):
+        for tick in (newest - 1 - n for n in range(lacks.bit_length()) if lacks >> n & 1 and not down and not moved):
             if (start := owing.get(player, {}).get(tick)) and asked < start + 2 * SECOND:
                 if not any(sending.time > asked or not sending.lost for sending in record.sent[player].get(tick, [])):
                     found[player, tick] = player, tick, start, 0

@@ -271,7 +271,7 @@ impl Shell {
         self.membership.provenance().lineage.is_named()
     }
 
-    /// The cluster from whose folders this whole cluster has been copied, if this control replica knows so.
+    /// The cluster from whose folders this whole cluster has been copied, if this part knows so.
     pub fn copy_of(&self) -> Option<ClusterId> {
         self.membership.copy_of()
     }

@@ -132,7 +132,14 @@ fn a_backup_that_is_tried_out_leaves_productions_store_alone_until_an_operator_g
     let up = Up::start(&live, 2);
     wait_for_more_history(&up.config);
     let ours = Operator::new(up.config.clone()).unwrap().cluster_state().unwrap().lineage;
+    // The backup has ticks that are not stored yet.
+    let (away, operator) = (top.path().join("away"), Operator::new(up.config.clone()).unwrap());
+    fs::rename(&store, &away).unwrap();
+    wait_until("history is behind", || {
+        operator.cluster_state().is_ok_and(|it| it.kept.tick > it.archived + 120)
+    });
     up.stop(Signal::INT);
+    fs::rename(&away, &store).unwrap();
 
     copy(&live, &trial);
     let (before, up) = (contents(&store), Up::start(&trial, 2));

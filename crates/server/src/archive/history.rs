@@ -34,6 +34,10 @@ pub enum HistoryError {
     Hole(String),
     #[error("the history has forked: {0}")]
     Fork(String),
+    #[error(
+        "these folders are copies, and their cluster has no name of its own yet; if that lasts, restart this archive"
+    )]
+    Unnamed,
     /// It is somebody else's, in these words.
     #[error("{0}")]
     Claimed(String),
@@ -42,7 +46,13 @@ pub enum HistoryError {
 impl HistoryError {
     /// Whether it lies in what the store holds, and not in reaching it.
     pub fn is_in_the_history(&self) -> bool {
-        !matches!(self, HistoryError::Address(_) | HistoryError::Open(..) | HistoryError::Store(_))
+        !matches!(
+            self,
+            HistoryError::Address(_)
+                | HistoryError::Open(..)
+                | HistoryError::Store(_)
+                | HistoryError::Unnamed
+        )
     }
 }
 

@@ -48,7 +48,7 @@ pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let Launch { config, data, build, .. } = shell.launch.clone();
     let archive = Archive::new(config.layout, id).having_served(shell.knows_of_a_world());
     let place = StorePlace::of(&config)?;
-    let uploader = Uploader::new(Sharing::of(&config, &place), build);
+    let uploader = Uploader::new(Sharing::of(&config, &place), build).in_copy_of(shell.copy_of());
     let reach = move |may_create| if may_create { History::create(&place) } else { History::open(&place) };
     let worker = ArchiveWorker::open(&data, uploader, reach)?;
     // The whole process already gives way to finality, so its worker need not give way any further.
@@ -81,6 +81,7 @@ impl ArchiveWorker {
         let (inbound, receipts) = mpsc::sync_channel(1);
         let (outbox, reach_store, mut reached) = (Outbox::of(folder), reach.clone(), None);
         let mut ship = move |upload: &Upload| {
+            uploader.check_has_own_name(upload)?;
             let history = reached.take().map_or_else(|| reach_store(uploader.may_begin(upload)), Ok)?;
             outbox.deliver(&history)?;
             let head = uploader.ship(&history, upload)?;

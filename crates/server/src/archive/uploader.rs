@@ -7,7 +7,7 @@ use std::{fs, io};
 use futures_util::future::join3;
 use quayside_cluster::archive::Upload;
 use quayside_cluster::protocol::history::{Head, SEGMENT_TICKS};
-use quayside_cluster::protocol::lineage::Lineage;
+use quayside_cluster::protocol::lineage::{ClusterId, Lineage};
 use quayside_world::Tick;
 
 use super::course::another_course;
@@ -51,6 +51,8 @@ impl Sharing {
 pub struct Uploader {
     sharing: Sharing,
     build: String,
+    /// The cluster that this one's folders were copied from.
+    copy_of: Option<ClusterId>,
     /// Consecutive, oldest first.
     recent: VecDeque<Shipment>,
     /// By the latest claim.
@@ -77,7 +79,29 @@ impl Shipment {
 impl Uploader {
     pub fn new(sharing: Sharing, build: &str) -> Uploader {
         let (recent, accepted, hole, uploads_to_survey, hole_finder) = Default::default();
-        Uploader { sharing, build: build.into(), recent, accepted, hole, uploads_to_survey, hole_finder }
+        Uploader {
+            sharing,
+            build: build.into(),
+            copy_of: None,
+            recent,
+            accepted,
+            hole,
+            uploads_to_survey,
+            hole_finder,
+        }
+    }
+
+    pub fn in_copy_of(self, copy_of: Option<ClusterId>) -> Uploader {
+        Uploader { copy_of, ..self }
+    }
+
+    /// Until a copy's first leader has logged its start, the cluster state has the original's name, and so would pass
+    /// the original's claim.
+    pub fn check_has_own_name(&self, upload: &Upload) -> Result<(), HistoryError> {
+        match self.sharing == Sharing::Shared && self.copy_of == Some(upload.lineage.cluster) {
+            true => Err(HistoryError::Unnamed),
+            false => Ok(()),
+        }
     }
 
     /// Whether a folder that is not there is one that has yet to be made, and not one that has vanished.

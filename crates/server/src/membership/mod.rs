@@ -170,7 +170,7 @@ impl Membership {
         self.contradiction.is_none()
     }
 
-    /// For a control replica that has met a majority of its group: whose copy this whole cluster is, if it is one.
+    /// For a part that has met a majority of the control replicas: whose copy this whole cluster is, if it is one.
     pub fn copy_of(&self) -> Option<ClusterId> {
         let is_copy = self.provenance.folder == Folder::Copy && self.is_majority(1 + self.copies.len());
         is_copy.then_some(self.provenance.lineage.cluster)

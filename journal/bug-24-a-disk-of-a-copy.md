@@ -20,3 +20,5 @@ A power cut can leave a true start in one stamp alone, and a replica must not wa
 The wait could stop a sound cluster. The control leader's machine died, and the other two logged a start. One of those then lost its disks, and everything was restarted. The last machine waited for ever for a second that knew of that start, and the
 others waited for it as their witness. Now an empty folder counts with those that know (`a_folder_is_not_doubted_for_a_start_that_only_an_emptied_disk_shared`), and that run goes on.
 If that machine's disks have gone back to before the start instead, the three stamps are those of one copy and two sound machines. So the cluster waits, and says to empty whichever is wrong. A test of this is expected to fail.
+
+That mend has a price, which a second reviewer found by reading: beside an empty control replica, a copy's disks are not doubted. It takes two bad machines of three, and has an expected failure too.

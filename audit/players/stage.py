@@ -169,7 +169,7 @@ class Stage:
     # The players
 
     def admit(self, count, seconds, delay=(15, 285), loss=0.005, one_address=False, budgets=(300,) * 5 + (200,) + (300,) * 6):
-        """Delays are spread evenly. With up to 15 ms of jitter they are the brief's 15 to 300. Each fifth line is a stream."""
+        """Delays are spread evenly. With up to 15 ms of jitter they are the promised 15 to 300. Each fifth line is a stream."""
         orders = [[] for _ in self.crowds]
         delays = [delay[0] + (delay[1] - delay[0]) * n / max(count - 1, 1) for n in range(count)]
         self.random.shuffle(delays)

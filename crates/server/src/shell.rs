@@ -398,6 +398,9 @@ fn log(event: &Event) {
     match event {
         Event::Alarm { tick, what } => tracing::error!(tick = tick.0, "finality has stopped: {what}"),
         Event::Leads(leads) => tracing::info!(leads, "leadership changed"),
+        Event::Overloaded(overloaded) | Event::Strained(overloaded) => {
+            tracing::info!(overloaded, "load changed")
+        }
         Event::Lineage(lineage) => tracing::info!("this is {lineage}"),
         Event::StoreRefused(Some(why)) => tracing::error!("history stays in the live log: {why}"),
         Event::StoreHasHole(Some(hole)) => tracing::error!("{hole}; see `quayside status`"),

@@ -11,6 +11,7 @@ use quayside_server::{Config, gate, keys, process};
 use quayside_wire::{Answer, Finding, Tier, Turnaway};
 use quayside_world::{Body, BodyId, Intent, Stance, Tick};
 
+use crate::worlds::contents;
 use crate::{PATIENCE, PROGRAM, processes_in, quayside, take_turn, wait_until};
 
 pub struct Up {
@@ -56,16 +57,28 @@ impl Up {
         }
     }
 
-    /// A busy computer may shut the doors for a while, so it knocks again.
+    /// A busy computer may shut the doors for a while, so it knocks again, if some part has said that it is in overload.
     pub async fn join_with(&self, ticket: &str) -> Result<Client, Error> {
         let gates = Vec::from_iter(self.config.gates().map(|(_, address)| address));
-        let began = Instant::now();
+        let (began, logs) = (Instant::now(), self.config.beside("logs"));
         loop {
+            let before = contents(&logs);
             match Client::join(&gates, &gate::trust(&self.config).unwrap(), ticket).await {
                 Err(Error::TurnedAway { reason: Turnaway::Overloaded, retry_after })
                     if began.elapsed() < PATIENCE =>
                 {
-                    tokio::time::sleep(retry_after).await
+                    tokio::time::sleep(retry_after).await;
+                    let declares = |(file, log): (_, Vec<u8>)| {
+                        let (then, since) = log.split_at(before.get(&file).map_or(0, Vec::len));
+                        let (then, since) = (String::from_utf8_lossy(then), String::from_utf8_lossy(since));
+                        then.rfind("overloaded=true")
+                            > then.rfind("overloaded=false").max(then.rfind(" started "))
+                            || since.contains("overloaded=true")
+                    };
+                    assert!(
+                        contents(&logs).into_iter().any(declares),
+                        "a venue with room turned a player away"
+                    );
                 }
                 joined => return joined,
             }

@@ -123,3 +123,13 @@ fn a_folder_of_a_copy_that_was_stopped_before_its_start_had_settled_stays_in_dou
     part.meet(control(1), &says(Folder::Original, &[1, 2]));
     assert!(part.doubt().is_some(), "it would open its log");
 }
+
+/// Bug 24, with two bad disks of three. The stamps are those of a sound folder whose only witness was emptied.
+#[test]
+#[should_panic(expected = "it would open its log")]
+fn a_folder_of_a_copy_stays_in_doubt_beside_an_empty_one() {
+    let mut part = Membership { settled: 3, ..replica(says(Folder::Original, &[1, 2, 9])) };
+    part.meet(control(1), &says(Folder::Original, &[1, 2]));
+    part.meet(control(2), &Provenance::default());
+    assert!(part.doubt().is_some(), "it would open its log");
+}

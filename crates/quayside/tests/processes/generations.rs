@@ -407,6 +407,19 @@ fn a_restore_keeps_the_later_players_and_bans_of_e83258b_past_damage_and_names_t
     assert_eq!(opening.stewards, whole.stewards);
 }
 
+/// What is left of bug 4: e83258b stored a ban nowhere but in its segment.
+#[test]
+#[should_panic(expected = "a ban is lost")]
+fn a_restore_keeps_a_ban_of_e83258b_though_its_own_segment_has_rotted() {
+    let top = tempfile::tempdir().unwrap();
+    let folder = top.path();
+    unpack(PIT, folder);
+    let whole = restored(folder, "whole");
+    let segment = Kind::Segment.name(Tick(whole.banned[0].1.tick.0.next_multiple_of(60)));
+    fs::write(folder.join("show/history").join(segment), "rot").unwrap();
+    assert!(restored(folder, "new").banned == whole.banned, "a ban is lost");
+}
+
 #[test]
 fn a_second_restore_uses_no_tick_or_body_id_of_the_first_though_the_generation_had_stored_no_segment() {
     let top = tempfile::tempdir().unwrap();

@@ -12,6 +12,7 @@ Many pages use [old names](#old-names).
 - [From the seal to the gates](from-the-seal-to-the-gates.md): what leaves first, and followers that commit without their leader.
 - [A full house with partners](a-full-house-with-partners.md): the same, timed at the players, and what it now costs.
 - [A full house on one computer](a-full-house-on-one-computer.md): the same crowd, with cluster and bots sharing cores.
+- [The bugs of e83258b](bugs.md): a page for each, and what the fixes cost.
 - [The baseline](baseline.md): what Quayside is measured against.
 
 ## Physics

@@ -4,7 +4,7 @@
 
 **Cause.** It was not among the parts of the state that a generation opened from.
 
-**Fix.** That of [bug 31](bug-31-a-key-across-generations.md). The record also outlasts `prune`, as it is in every register.
+**Fix.** That of [bug 31](bug-31-a-retry-acts-twice.md). The record also outlasts `prune`, as it is in every register.
 
 **Tests.** All of `processes/continuity.rs`, all of `log/tests/generations.rs`, and the stories' check `calls_are_listed`.
 

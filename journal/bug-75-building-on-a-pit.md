@@ -7,7 +7,7 @@
 **Fix,** in version 5 of the rules.
 - Whoever is eased out goes as a speck, and grows outside as a newcomer does.
 - Whoever is squeezed by over 6 kN shrinks, and grows again as there is room.
-- Specks then arrive in hundreds along one edge, and the [new check](bug-74-slow-passages.md) saw a few pressed through each other, on 6 building sites of 40. So the kick now parts axes that are within 5 cm, where it only stopped them.
+- Specks then arrive in hundreds along one edge, and the [new check](bug-74-checks-that-were-weakened.md) saw a few pressed through each other, on 6 building sites of 40. So the kick now parts axes that are within 5 cm, where it only stopped them.
 
 **Tests.** `a_pit_stays_solid_…`, `nobody_is_eased_through_another_in_a_nook` and `a_crowd_that_presses_off_a_terrace_stays_solid`, in `tests/closing.rs` of `quayside-world`. The worst tick's p99 is under 6 cm for
 what is built, and 7.3 cm for the terrace. A whole pit that shoves at once went from 8.4 to 6.3.

@@ -1,4 +1,4 @@
-# Bug 31, across generations: a retry with the same key acted twice
+# Bug 31: a retry with the same key acted twice
 
 **How it showed.** An unban was sent again with its `Idempotency-Key`, seconds after `upgrade`. It acted again, and undid a newer ban.
 
@@ -11,3 +11,17 @@
 **Cost.** None of its own.
 
 **Review.** The test that first showed it passes unchanged. A reviewer read how the record and its index are rebuilt from a register and from a log of e83258b, and found no fault.
+
+## Idempotency keys were kept by count
+
+**How it showed.** A retry with the same `Idempotency-Key` acted twice, 15 s and 8,000 other calls later.
+
+**Cause.** The control group remembered the last 5,120 calls, and the operator's are not metered.
+
+**Fix.** It also remembers every call of the last 1,350 seals, which take 45 s, with an index by key. With 100,000 of those, further calls wait and then fail, and nothing is forgotten.
+
+**Test.** `a_retry_has_no_second_effect_for_thirty_seconds_however_many_calls_come_between`.
+
+**Cost.** A new field in the control group's snapshots, which are larger during a flood of calls.
+
+**Review.** Read only. Nothing was found.

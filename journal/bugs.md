@@ -1,0 +1,132 @@
+# The bugs of e83258b
+
+A review of that commit ranked 96 bugs, worst first. Later ones have the next numbers. Each has a page: how it showed, its cause, the fix, its test, and what a reviewer who attacked the fix found.
+A page with no review has had none yet. [The README](../README.md#known-issues) lists those that are open, in whole or in part.
+
+## What the fixes cost
+
+Little of this has been measured on a quiet computer, and nothing at a full house.
+
+| | Cost | Bugs |
+|---|---|---|
+| Lag | A tick waits for a second machine. In virtual time it is final at 311 to 316 ms, and at 330 to 350 with a machine dead. On a starved computer the median rose from 334 to 357 ms | 20 |
+| | For 5 s after a gate has said that it is tardy, a shard seals up to 30 ms later | 79 |
+| | A call takes two commits, and so does a read. A spectator's join takes one | 2, 14, 32, 54 |
+| | Handshakes share one slice of a gate's turn, so a crowd comes in more slowly at a busy gate | 15, 88 |
+| | The last newcomer in a deep crush is full grown after 78 s, not 47 | 75 |
+| Cores and memory | Three final lanes for each lot, not two: sim nodes took 0.40 cores for 900 players, against 0.33 | 20 |
+| | A gate keeps 256 final ticks, not 64: by arithmetic, 200 to 300 MB more at a full house | 83 |
+| | A large and lively crowd takes about twice the coding. Districts share one level, so a pit of 100,000 is 55 cm out, not 37 | 39 |
+| | The control group's state is encoded and stored with each of history's checkpoints | 4 |
+| Availability | With sim nodes on only two machines, losing one costs about a second of late ticks | 20 |
+| | A replica that was silent for over 10 s needs both others to come back | 45 |
+| | A group stops if another knows that it has lost entries. So does a backup whose groups were copied at different times | 22 |
+| | A gate that lacks a lot's scene sends that tick to nobody until it has it. One without a lease seats nobody | 1, 19 |
+| | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |
+| | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
+| Formats | Rules 5, inner protocol 6, folders 3 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint | |
+| | The players' protocol is still 2. `Missed` has a longer form, and fine pieces end in a checksum, so older clients ignore them | 40, 83 |
+
+## The pages
+
+- [1](bug-01-torn-final-scenes.md): final scenes that left out near bodies
+- [2](bug-02-a-late-call-undoes-a-confirmed-one.md): a call that had failed landed later, and undid a confirmed one
+- [3](bug-03-two-changes-to-the-venue.md): of two changes to the venue at once, one was lost
+- [4](bug-04-restore-past-a-rotten-file.md): one rotten bit, and `restore` dropped all later history
+- [5](bug-05-upgrade-from-two-logs.md): `upgrade` from two logs of three lost what was confirmed
+- [6](bug-06-prune-with-clocks-behind.md): `prune` deleted history that was seconds old
+- [7](bug-07-keys-deletes-keys.md): `keys` deleted every key
+- [8](bug-08-restore-for-several-machines.md): `restore` for several machines changed the store in silence
+- [9](bug-09-the-terms-version-fell.md): the terms' version fell across `upgrade` or `restore`
+- [10](bug-10-answers-across-generations.md): an accepted input's answer never came after `upgrade` or `restore`
+- [11](bug-11-final-ticks-under-new-rules.md): `upgrade` to new rules stepped final ticks again
+- [12](bug-12-heard-without-a-seat.md): an intent ended while its player was heard
+- [13](bug-13-a-lost-stop.md): a stop was lost, and the body ran on
+- [14](bug-14-a-request-ends-a-director.md): one request with a made-up token ended a director
+- [15](bug-15-a-stranger-makes-inputs-late.md): a stranger with 32 Mbit/s got half of all honest inputs refused
+- [16](bug-16-a-large-block-stops-the-show.md): a large block or closed zone on a crowd stopped the show
+- [17](bug-17-a-full-log-after-a-restart.md): a shard that had stopped for space never went on after a restart
+- [18](bug-18-a-release-packs-secrets.md): a release packed the cluster's keys
+- [19](bug-19-a-gate-that-missed-a-rotation.md): a gate that missed a rotation of the ticket key
+- [20](bug-20-a-wrong-tick-on-one-word.md): one faulty node made a wrong tick final
+- [21](bug-21-a-wrong-digest-kept.md): a wrong digest was kept for good, with no alarm
+- [22](bug-22-most-disks-are-old.md): two old disks of three lost acknowledged entries, and nothing was said
+- [23](bug-23-damage-or-a-torn-write.md): damage near the end of a log was taken for a torn write
+- [24](bug-24-a-disk-of-a-copy.md): one disk of a copy that had run changed sealed ticks
+- [25](bug-25-old-disks-take-the-store-back.md): old disks took a store back from the restored world
+- [26](bug-26-upgrade-of-disks-that-were-put-back.md): `upgrade` accepted disks that were put back
+- [27](bug-27-disks-from-before-a-prune.md): disks from before a prune archived where no reader looks
+- [28](bug-28-a-claim-excused-everything.md): after a `claim`, lost segments were never reported
+- [29](bug-29-a-stale-cluster-file.md): an old `cluster.toml` after `upgrade --shards`
+- [30](bug-30-ticks-used-twice.md): `restore` used final ticks, and body ids, a second time
+- [31](bug-31-a-retry-acts-twice.md): a retry with the same key acted twice
+- [32](bug-32-a-deposed-leader-answers-reads.md): a deposed leader answered reads
+- [33](bug-33-restore-undid-a-removal.md): `restore` undid a removal
+- [34](bug-34-an-empty-record-of-calls.md): the record of calls was empty after `upgrade` or `restore`
+- [35](bug-35-a-cue-told-twice.md): a cue was told twice across `upgrade` or `restore`
+- [36](bug-36-a-missed-cue.md): a joiner missed the cue that holds, and C# cut a cue short
+- [37](bug-37-old-sessions-forgotten.md): after 17 newer sessions, an old one is forgotten
+- [38](bug-38-an-input-that-crosses-its-floor.md): one input was too old to tell at one gate, and accepted at another
+- [39](bug-39-two-gates-two-crowds.md): two gates showed the whole crowd differently
+- [40](bug-40-a-damaged-fine-byte.md): a damaged byte of the fine layer was believed
+- [41](bug-41-imported-venues-that-cannot-be-opened.md): the importer wrote venues that could not be opened
+- [42](bug-42-late-for-good.md): a far player had every input refused as late
+- [43](bug-43-starved-by-cues.md): cues starved a player of provisional state, and of cues
+- [44](bug-44-two-seeds.md): one player without provisional state, and one without a cue
+- [45](bug-45-one-down-and-one-restarts.md): one replica was down and another restarted, and the venue stopped
+- [46](bug-46-a-lease-by-way-of-one-replica.md): one control replica down, and another cut off from the gates
+- [47](bug-47-a-leader-that-gates-cannot-hear.md): a leader that hears the gates, which cannot hear it
+- [48](bug-48-joiners-stall-the-seal.md): joiners stall the seal
+- [49](bug-49-friends-in-a-full-pit.md): a hundred joiners with friends in a full pit keep everyone else out
+- [50](bug-50-a-gate-out-of-files.md): a gate that had run out of files took no WebSocket again
+- [51](bug-51-idle-connections-lock-out.md): idle connections locked out stewards and Prometheus
+- [52](bug-52-a-thief-stays-in.md): the remedies for a theft left the thief in
+- [53](bug-53-a-restore-revives-a-key.md): `restore` brought back a ticket key that had been put away
+- [54](bug-54-a-spectator-who-claims-to-resume.md): a new spectator passes closed doors and overload by claiming to resume
+- [55](bug-55-one-ticket-twenty-seats.md): one ticket holds 20 seats
+- [56](bug-56-a-performer-stalls-browsers.md): one performer stalled every browser
+- [57](bug-57-a-panic-ends-the-game.md): a panic in the network thread ended the game
+- [58](bug-58-a-fraction-ends-node.md): a number with a fraction ended a Node program
+- [59](bug-59-a-slow-name-look-up.md): a slow name look-up froze the Rust and C clients
+- [60](bug-60-calls-that-never-settle.md): `leave` never ended, and requests got no answer
+- [61](bug-61-a-reserve-in-every-group.md): a control group, or a minority, whose disks had filled never went on
+- [62](bug-62-drains-at-once.md): three drains at once took out every gate
+- [63](bug-63-hellos-at-inner-ports.md): TLS hellos with no key put finality seconds behind
+- [64](bug-64-a-flooded-log.md): a stolen gate's key filled the log, and the shard stayed stopped
+- [65](bug-65-a-gates-key-fills-memory.md): a stolen gate's key made replicas hold 240 MB, and stall
+- [66](bug-66-forged-joins-for-chosen-players.md): a stolen gate's key keeps chosen players out
+- [67](bug-67-a-forged-checkpoint.md): a stolen archive's key passed off a wrong checkpoint
+- [68](bug-68-the-store-is-refused-for-good.md): the archives refused the store for good
+- [69](bug-69-answers-while-finality-crawls.md): while finality crawled, inputs went unanswered
+- [70](bug-70-elections-that-never-end.md): no leader could be elected
+- [71](bug-71-a-hostile-gate.md): a hostile gate ended a Node program, or made a game take 512 MB
+- [72](bug-72-a-small-scene-that-asks-for-gigabytes.md): a scene of 184 bytes made the importer ask for 4.8 GB
+- [73](bug-73-allowances.md): new hellos renew allowances, and old ticks triple a gate's searches
+- [74](bug-74-checks-that-were-weakened.md): checks that were weakened, or could not see what they claimed to
+- [75](bug-75-building-on-a-pit.md): a barrier or zone on a pit sent bodies through each other
+- [76](bug-76-newcomers.md): a newcomer's gate fails before they have a partner (open)
+- [77](bug-77-drains.md): drains cost final ticks
+- [78](bug-78-final-ticks-first.md): cues, or a dead partner's bill, held final ticks back
+- [79](bug-79-busy-gates.md): busy gates made inputs miss their seal
+- [80](bug-80-a-clock-that-is-slewed.md): a clock that was being slewed got a quarter of a shard's inputs refused
+- [81](bug-81-a-sudden-overload.md): a sudden overload of a shard sets off elections, and makes ticks late
+- [82](bug-82-one-heavy-lot.md): one heavy lot closed no door
+- [83](bug-83-a-download-costs-final-ticks.md): a download cost a third of all final ticks
+- [84](bug-84-the-ceiling.md): traffic passed the ceiling, or a lower budget
+- [85](bug-85-the-worst-frame.md): the whole crowd's worst frame (open)
+- [86](bug-86-bad-lines.md): final ticks on a line that turns bad (open)
+- [87](bug-87-a-far-browser-is-slow-to-return.md): a far browser was not back within 2 s of its line
+- [88](bug-88-handshakes-hold-up-answers.md): strangers' handshakes held up honest answers
+- [89](bug-89-reading-past-a-wait.md): one pull read a whole wait, on the thread that syncs
+- [90](bug-90-large-crowds.md): large crowds have late ticks (open)
+- [91](bug-91-small-bodies-are-drawn-full-grown.md): a small body is drawn larger than its solid
+- [92](bug-92-stuck-in-a-pocket.md): a body could be left stuck in a pocket
+- [93](bug-93-districts.md): districts hold under 99% of some players' nearest (open)
+- [94](bug-94-islands-split-after-a-fault.md): islands are left split after a fault (open)
+- [95](bug-95-slow-answers-after-a-restart.md): answers stay slow after everything restarts (open)
+- [96](bug-96-the-schedule-restarts.md): the schedule restarts though no majority was lost (open)
+- [97](bug-97-a-stopped-group-that-status-did-not-name.md): a group had stopped for lost entries, and neither `status` nor the remedy worked
+- [98](bug-98-an-election-renews-the-stewards-burst.md): an election renewed the stewards' burst
+- [99](bug-99-shut-out-after-an-overload.md): a player who knocked all through an overload was shut out after it
+- [100](bug-100-answers-lost-between-upgrades.md): one shard's answers were forgotten between upgrades
+- [101](bug-101-a-copy-writes-to-the-store.md): a backup that was tried out wrote to production's store

@@ -13,5 +13,5 @@ Test: `history_goes_on_though_a_prune_has_cut_within_an_upload_that_the_log_neve
 
 **Cost.** No upgrade while the store is full. An archive that is catching up waits for a commit between its uploads.
 
-**Review.** Undoing an upgrade could lose data in two ways. The new folder was not locked, so a cluster could start in it and then have it deleted (`no_cluster_starts_in_a_folder_whose_upgrade_may_still_be_undone`).
+**Review.** Undoing an upgrade could lose data in two ways. The new folder was not locked, so a cluster could start in it and then have it deleted (`nothing_starts_in_a_folder_whose_upgrade_may_still_be_undone`).
 And files were taken back by name, even one that another cluster had stored meanwhile (`an_upgrade_that_is_undone_deletes_no_file_that_another_has_stored_meanwhile`). Both are mended. Not tried: a write to S3 that lands after it was given up.

@@ -129,4 +129,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [98](bug-98-an-election-renews-the-stewards-burst.md): an election renewed the stewards' burst
 - [99](bug-99-shut-out-after-an-overload.md): a player who knocked all through an overload was shut out after it
 - [100](bug-100-answers-lost-between-upgrades.md): one shard's answers were forgotten between upgrades
-- [101](bug-101-a-copy-writes-to-the-store.md): a backup that was tried out wrote to production's store
+- [101](bug-101-a-thin-line-plays-again-late.md): a far player on a thin line takes just over 2 s to play again
+- [102](bug-102-a-copy-writes-to-the-store.md): a backup that was tried out wrote to production's store

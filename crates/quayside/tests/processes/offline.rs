@@ -235,7 +235,7 @@ fn upgrade_tells_of_what_a_store_elsewhere_has_lost() {
 }
 
 #[test]
-fn no_cluster_starts_in_a_folder_whose_upgrade_may_still_be_undone() {
+fn nothing_starts_in_a_folder_whose_upgrade_may_still_be_undone() {
     let top = old_world();
     let home = Home(top.path().join("show"));
     keep_the_store_elsewhere(top.path());

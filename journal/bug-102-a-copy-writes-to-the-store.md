@@ -1,4 +1,4 @@
-# Bug 101: a backup that was tried out wrote to production's store
+# Bug 102: a backup that was tried out wrote to production's store
 
 **How it showed.** The test of a backup that is tried out failed once, on slow disks. By hand it was enough that the backup had ticks which were not stored yet: the copy added three segments.
 

@@ -8,7 +8,6 @@
 
 **Tests.** `a_damaged_piece_of_the_fine_layer_is_not_believed` in `gate::tests::whole_crowd`, and `web/client/test/vectors.test.ts`.
 
-**Cost.** Four bytes of each fine piece, up to 1 kbit/s, and a change to the protocol. It needs no new version: a client that does not know of the checksum finds four bytes
-too many, and ignores the piece as the protocol has always told it to. It then draws the crowd without the fine layer.
+**Cost.** Four bytes of each fine piece, up to 1 kbit/s, and a change to the protocol. At first it went to every client, which was [bug 103](bug-103-old-clients-ignored-the-fine-layer.md). Now a client asks for it.
 
 **Review.** Read only, in both clients. Nothing was found.

@@ -96,8 +96,15 @@ fn play(rig: &mut Rig, players: u32, milli: u32) {
                 heard: u64::MAX,
             });
             let holdings = Some(Holdings::of(tick - 12, (tick - 41).through(tick - 12)));
-            let watch =
-                Watch { attempt: 1, budget_kbit: 300, wants_crowd: true, camera: None, receipt, holdings };
+            let watch = Watch {
+                attempt: 1,
+                budget_kbit: 300,
+                wants_crowd: true,
+                knows: quayside_wire::Knows::ALL,
+                camera: None,
+                receipt,
+                holdings,
+            };
             Up::Watch(watch).encode(Seat(player as u16), &mut packets[line(player) as usize]);
         }
     }

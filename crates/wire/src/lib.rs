@@ -25,7 +25,7 @@ pub use answer::{Answer, PlayerId, Refusal, SessionId, Turnaway};
 pub use bytes::Malformed;
 pub use crowd::{
     Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdPacket, CrowdWriter, Disc, FarView, Fine, FineLayer,
-    Fragment, Held, Holdings, Level, Member, PieceKind, Pieces, Receipt, SAMPLE_EVERY, SLICES, Slice,
+    Fragment, Held, Holdings, Knows, Level, Member, PieceKind, Pieces, Receipt, SAMPLE_EVERY, SLICES, Slice,
     Undecodable, Watch,
 };
 pub use cue::{

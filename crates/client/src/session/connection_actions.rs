@@ -141,7 +141,11 @@ impl Session {
                 Kind::AnyGate => Up::StandBy { ticket }.encode(seat, out),
                 Kind::Partner => {
                     Up::Hello { version: VERSION, attempt, session, purpose, ticket }.encode(seat, out);
+                    let unwatched = out.len();
                     self.viewing.write_for_partner(attempt, seat, out);
+                    if out.len() == unwatched {
+                        self.viewing.introduce(seat, out);
+                    }
                 }
                 Kind::FormerPartner => {}
             }

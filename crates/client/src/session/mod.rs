@@ -349,10 +349,10 @@ impl Session {
             return false;
         }
         let tardiness = if due == AT_ONCE { Duration::ZERO } else { now - due };
-        let start = out.len();
+        let (start, mut has_greeted) = (out.len(), false);
         match &mut self.line {
             Line::Greeting { hello_due, .. } if *hello_due <= now => {
-                *hello_due = now + HELLO_EVERY;
+                (*hello_due, has_greeted) = (now + HELLO_EVERY, true);
                 let resume = |inputs: &Inputs| Purpose::Resume { last_input: inputs.last_number() };
                 let purpose = self.inputs.as_ref().map_or(Purpose::Join, resume);
                 let (attempt, session, ticket) = (self.attempt, self.id, &*self.ticket);
@@ -375,8 +375,12 @@ impl Session {
             self.standby.naming.report(self.standby.has_former_partner(), seat, out);
         }
         let is_asked = matches!(self.line, Line::Seated) || out.len() > start;
+        let unwatched = out.len();
         if is_asked && out.len() - start + Viewing::MOST_BYTES <= MAX_DATAGRAM {
             self.viewing.write(now, self.attempt, out.len() > start, seat, out);
+        }
+        if has_greeted && out.len() == unwatched {
+            self.viewing.introduce(seat, out);
         }
         if out.len() > start {
             self.last_sent = now;

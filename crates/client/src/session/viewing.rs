@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{CrowdPacket, Receipt, Seat, Up, Watch};
+use quayside_wire::{CrowdPacket, Knows, Receipt, Seat, Up, Watch};
 
 use super::{AT_ONCE, NEVER};
 use crate::crowd::WholeCrowd;
@@ -116,11 +116,21 @@ impl Viewing {
 
     /// A partner needs only the budget.
     pub fn write_for_partner(&self, attempt: u32, seat: Seat, out: &mut Vec<u8>) {
-        let (budget_kbit, (wants_crowd, camera, receipt, holdings)) = (self.budget_kbit, Default::default());
-        if budget_kbit < *Watch::BUDGETS_KBIT.end() {
-            Up::Watch(Watch { attempt, budget_kbit, wants_crowd, camera, receipt, holdings })
-                .encode(seat, out);
+        if self.budget_kbit < *Watch::BUDGETS_KBIT.end() {
+            self.write_bare(attempt, seat, out);
         }
+    }
+
+    /// Says what this client knows, in the packet of a hello that no other `Watch` goes with.
+    pub fn introduce(&self, seat: Seat, out: &mut Vec<u8>) {
+        self.write_bare(0, seat, out);
+    }
+
+    fn write_bare(&self, attempt: u32, seat: Seat, out: &mut Vec<u8>) {
+        let (budget_kbit, knows) = (self.budget_kbit, Knows::ALL);
+        let (wants_crowd, camera, receipt, holdings) = Default::default();
+        Up::Watch(Watch { attempt, budget_kbit, wants_crowd, knows, camera, receipt, holdings })
+            .encode(seat, out);
     }
 
     /// `has_ride` if the packet is going anyway.
@@ -136,6 +146,7 @@ impl Viewing {
             attempt,
             budget_kbit: self.budget_kbit,
             wants_crowd: self.wish != CrowdWish::None,
+            knows: Knows::ALL,
             camera: self.camera,
             receipt: self.heard.map(|(serial, came, heard)| Receipt {
                 serial,

@@ -144,7 +144,7 @@ impl Frontend {
                 connections
                     .entry(connection, seat)
                     .into_iter()
-                    .for_each(|it| it.budget_kbit = Some(watch.budget_kbit));
+                    .for_each(|it| (it.budget_kbit, it.knows) = (Some(watch.budget_kbit), watch.knows));
             }
             (Ok(_), None) => connections.repeat_ending(connection, seat),
             (Ok(message), Some(own)) => self.serve(now, arrived, own, message),

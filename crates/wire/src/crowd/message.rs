@@ -31,8 +31,7 @@ pub struct Fragment<'a> {
 
 impl<'a> Fragment<'a> {
     pub const HEADER_BYTES: usize = 5;
-    /// Its header and its checksum.
-    const FINE_EXTRA_BYTES: usize = 7 + 4;
+    const FINE_HEADER_BYTES: usize = 7;
 
     /// What a piece of the fine layer holds, unless it is damaged or was made for another showing.
     pub fn read_fine<'piece>(piece: &'piece [u8], slice: &Slice) -> Option<(Disc, &'piece [u8])> {
@@ -161,9 +160,11 @@ impl<'a> CrowdWriter<'a> {
         self.out.extend_from_slice(bytes);
     }
 
-    /// Writes a disc of the fine layer, unless it does not fit. Returns whether it did.
-    pub fn fine(&mut self, tick: Tick, layer: &FineLayer, disc: Disc) -> bool {
-        let length = Fragment::FINE_EXTRA_BYTES + layer.runs(disc).map(<[u8]>::len).sum::<usize>();
+    /// Writes a disc of the fine layer in the form that the player `knows`, unless it does not fit. Returns whether it did.
+    pub fn fine(&mut self, tick: Tick, layer: &FineLayer, disc: Disc, knows: Knows) -> bool {
+        let is_checked = knows.has(Knows::FINE_CHECKSUM);
+        let extra = Fragment::FINE_HEADER_BYTES + if is_checked { size_of::<u32>() } else { 0 };
+        let length = extra + layer.runs(disc).map(<[u8]>::len).sum::<usize>();
         if length > self.room() {
             return false;
         }
@@ -171,8 +172,10 @@ impl<'a> CrowdWriter<'a> {
         let (start, [[a, b], [c, d]]) = (self.out.len(), disc.centre.map(u16::to_le_bytes));
         self.out.extend_from_slice(&[layer.level().0, disc.shift, a, b, c, d, disc.radius]);
         layer.runs(disc).for_each(|run| self.out.extend_from_slice(run));
-        let checksum = fine_checksum(layer.of_showing, &self.out[start..]);
-        self.out.extend_from_slice(&checksum);
+        if is_checked {
+            let checksum = fine_checksum(layer.of_showing, &self.out[start..]);
+            self.out.extend_from_slice(&checksum);
+        }
         true
     }
 
@@ -194,12 +197,14 @@ impl Drop for CrowdWriter<'_> {
 /// What a player wants to be sent, and what has reached them. Each one replaces the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Watch {
-    /// That of the hello. It counts only for the seat that this attempt was given.
+    /// That of the hello. It counts only for the seat that this attempt was given. So 0 says only what the client
+    /// `knows`, and with a hello its budget.
     pub attempt: u32,
     /// The most that the player wants in any second, with all overheads. It is kept within [`Watch::BUDGETS_KBIT`].
     pub budget_kbit: u16,
     /// Whether the player wants the whole crowd.
     pub wants_crowd: bool,
+    pub knows: Knows,
     /// Around where the crowd is to be finest, in a view's steps, if not around the player's body.
     pub camera: Option<[u32; 2]>,
     pub receipt: Option<Receipt>,
@@ -209,6 +214,23 @@ pub struct Watch {
 
 impl Watch {
     pub const BUDGETS_KBIT: std::ops::RangeInclusive<u16> = 100..=300;
+}
+
+/// The additions to version 2 that a client can read, as they stand in a `Watch`'s flags. Each would mislead a client that
+/// is older than it, so a gate sends it to nobody else.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Knows(pub(crate) u8);
+
+impl Knows {
+    pub const NOTHING: Knows = Knows(0);
+    /// A piece of the fine layer ends in a checksum.
+    pub const FINE_CHECKSUM: Knows = Knows(1 << 4);
+    pub const ALL: Knows = Knows::FINE_CHECKSUM;
+
+    #[inline]
+    pub fn has(self, addition: Knows) -> bool {
+        self.0 & addition.0 == addition.0
+    }
 }
 
 /// Which of this gate's `Crowd` messages have come.
@@ -260,7 +282,7 @@ impl Field for Watch {
         self.budget_kbit.put(out);
         let flags =
             [self.wants_crowd, self.camera.is_some(), self.receipt.is_some(), self.holdings.is_some()];
-        out.push(flags.into_iter().rev().fold(0, |byte, flag| byte << 1 | u8::from(flag)));
+        out.push(flags.into_iter().rev().fold(0, |byte, flag| byte << 1 | u8::from(flag)) | self.knows.0);
         self.camera.iter().flatten().for_each(|at| at.put(out));
         self.receipt.iter().for_each(|receipt| receipt.put(out));
         if let Some(holdings) = self.holdings {
@@ -277,6 +299,7 @@ impl Field for Watch {
             Ok(Holdings { newest: from.get()?, ages: [from.get()?, from.get()?, from.get()?, from.get()?] })
         };
         let holdings = if flags & 8 != 0 { Some(read()?) } else { None };
-        Ok(Watch { attempt, budget_kbit, wants_crowd: flags & 1 != 0, camera, receipt, holdings })
+        let (wants_crowd, knows) = (flags & 1 != 0, Knows(flags & Knows::ALL.0));
+        Ok(Watch { attempt, budget_kbit, wants_crowd, knows, camera, receipt, holdings })
     }
 }

@@ -217,7 +217,7 @@ export class Session {
     if (!isFull && (this.isSeated || messages.length > 0))
       messages.push(...this.viewing.take(now, this.#attempt, messages.length > 0));
     if (messages.length > 0) this.#lastSent = now;
-    return messages;
+    return this.viewing.introduced(messages);
   }
 
   transmitToStandby(now: number): Up[] {
@@ -228,10 +228,10 @@ export class Session {
     if (call!.isSeated)
       return [...copies, { kind: "Ping", echo: BigInt(now) }, ...this.viewing.forPartner(this.#attempt)];
     if (call!.kind === "partner")
-      return [
+      return this.viewing.introduced([
         this.#hello({ purpose: "Partner", gate: naming.gate }),
         ...this.viewing.forPartner(this.#attempt),
-      ];
+      ]);
     return call!.kind === "anyGate" ? [{ kind: "StandBy", ticket: this.ticket }] : [];
   }
 

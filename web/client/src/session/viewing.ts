@@ -1,6 +1,6 @@
 import { CrowdDecoder } from "../crowd/decoder.js";
 import type { Showing } from "../crowd/showing.js";
-import type { CrowdPacket } from "../wire/crowd.js";
+import { type CrowdPacket, KNOWS } from "../wire/crowd.js";
 import type { Up } from "../wire/up.js";
 import { divide, MS, NEVER } from "./units.js";
 
@@ -72,8 +72,18 @@ export class Viewing {
 
   /** A partner needs only the budget. */
   forPartner(attempt: number): Up[] {
-    const wish = { budgetKbit: this.#budgetKbit, wantsCrowd: false, camera: null };
-    return this.#budgetKbit < 300 ? [{ kind: "Watch", attempt, ...wish, receipt: null, holdings: null }] : [];
+    return this.#budgetKbit < 300 ? [this.#bare(attempt)] : [];
+  }
+
+  /** Says what this client knows, in the packet of a hello that no other `Watch` goes with. */
+  introduced(packet: Up[]): Up[] {
+    const has = (kind: Up["kind"]) => packet.some((it) => it.kind === kind);
+    return has("Hello") && !has("Watch") ? [...packet, this.#bare(0)] : packet;
+  }
+
+  #bare(attempt: number): Up {
+    const wish = { budgetKbit: this.#budgetKbit, wantsCrowd: false, knows: KNOWS, camera: null };
+    return { kind: "Watch", attempt, ...wish, receipt: null, holdings: null };
   }
 
   /** `hasRide` if the packet is going anyway. */
@@ -86,6 +96,7 @@ export class Viewing {
     const wish = {
       budgetKbit: this.#budgetKbit,
       wantsCrowd: this.#decoder !== undefined,
+      knows: KNOWS,
       camera: this.#camera,
     };
     const receipt = last ? { serial: last.serial, waitedMs, heard: last.heard } : null;

@@ -186,6 +186,7 @@ impl Connections {
         let entry = seats.get_mut(&player.seat)?;
         entry.state = SeatState::In(player.body);
         entry.budget_kbit.into_iter().for_each(|kbit| player.traffic.set_limits(kbit, None));
+        player.knows = entry.knows;
         player.shares = seats.len() > 1;
         Some(self.players.insert(player))
     }

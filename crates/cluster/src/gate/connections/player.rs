@@ -1,6 +1,6 @@
 //! A player who is in, through this gate. Nothing here matters if the gate dies.
 
-use quayside_wire::{Down, MAX_ANSWERS, NO_BODY, PartnerState, Seat, Terms, Time, Welcome};
+use quayside_wire::{Down, Knows, MAX_ANSWERS, NO_BODY, PartnerState, Seat, Terms, Time, Welcome};
 use quayside_world::{BodyId, PlayerRole, Tick};
 
 use super::meters::PlayerMeter;
@@ -42,6 +42,7 @@ pub struct Player {
     pub outlet: Outlet,
     pub seat: Seat,
     pub attempt: u32,
+    pub knows: Knows,
     pub duty: Duty,
     pub sight: ShownBodies,
     pub traffic: BandwidthBudget,
@@ -74,6 +75,7 @@ impl Player {
             outlet,
             seat,
             attempt,
+            knows: Knows::NOTHING,
             shares: false,
             duty,
             silent: 0,

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use quayside_wire::{
-    Code, CrowdWriter, FarView, Fragment, Held, Holdings, PieceKind, Receipt, SLICES, STEPS_PER_METRE,
+    Code, CrowdWriter, FarView, Fragment, Held, Holdings, Knows, PieceKind, Receipt, SLICES, STEPS_PER_METRE,
 };
 use quayside_world::Tick;
 
@@ -310,7 +310,7 @@ impl CrowdSender {
     }
 
     /// Sends the widest disc that fits, of the next tick that has had none.
-    pub fn add_fine(&mut self, pieces: &PieceRing, writer: &mut CrowdWriter) {
+    pub fn add_fine(&mut self, pieces: &PieceRing, knows: Knows, writer: &mut CrowdWriter) {
         self.next_fine = self.next_fine.max(pieces.newest() - 3);
         let shown = |tick: Tick| {
             let shown = self.shown[FarView::slice_of_tick(tick)].filter(|shown| shown.held.tick == tick)?;
@@ -322,7 +322,7 @@ impl CrowdSender {
             return;
         };
         let mut radii = (1..=WIDEST_FINE.min(self.fine_radius + 1)).rev();
-        if let Some(radius) = radii.find(|&radius| writer.fine(tick, fine, fine.disc(at, radius))) {
+        if let Some(radius) = radii.find(|&radius| writer.fine(tick, fine, fine.disc(at, radius), knows)) {
             (self.fine_radius, self.next_fine) = (radius, tick.next());
         }
     }

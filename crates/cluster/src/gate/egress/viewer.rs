@@ -22,6 +22,7 @@ pub struct Viewer {
 }
 
 pub fn hear_watch(player: &mut Player, arrived: Time, watch: Watch, pieces: &PieceRing) {
+    player.knows = watch.knows;
     if watch.attempt != player.attempt {
         return;
     }
@@ -72,7 +73,7 @@ pub fn fill_packet(
         let at = viewer.camera.or(player.sight.finals.at).or(player.sight.near.at);
         if crowd.fill(pieces, at, serial, &mut writer) {
             writer.end_within(player.traffic.left_for_detail());
-            crowd.add_fine(pieces, &mut writer);
+            crowd.add_fine(pieces, player.knows, &mut writer);
         }
     }
     player.traffic.spend(now, writer.bytes());

@@ -102,7 +102,15 @@ impl Pair {
     fn watch(&mut self) {
         for (player, budget_kbit) in players().zip(BUDGETS_KBIT) {
             let (camera, receipt, holdings) = Default::default();
-            let watch = Watch { attempt: 1, budget_kbit, wants_crowd: false, camera, receipt, holdings };
+            let watch = Watch {
+                attempt: 1,
+                budget_kbit,
+                wants_crowd: false,
+                knows: quayside_wire::Knows::ALL,
+                camera,
+                receipt,
+                holdings,
+            };
             self.gates[1].say(player, Seat(0), Up::Watch(watch));
             self.gates[0].say(player, Seat(0), Up::Watch(watch));
             self.gates[0].say(player, Seat(0), Up::Watch(Watch { wants_crowd: true, ..watch }));

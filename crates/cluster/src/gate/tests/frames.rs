@@ -449,6 +449,7 @@ fn nobody_on_a_shared_connection_is_sent_more_for_sitting_where_its_packets_end(
         attempt: 1,
         budget_kbit: 300,
         wants_crowd: true,
+        knows: quayside_wire::Knows::ALL,
         camera: None,
         receipt: None,
         holdings: None,

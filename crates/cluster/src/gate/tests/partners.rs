@@ -20,7 +20,15 @@ fn a_player_who_wastes_their_own_traffic_does_not_make_the_gate_seem_stalled() {
             rig.say(player, Seat(0), Up::Partnered { serial: 0, state: PartnerState::Ready });
         }
         let (camera, receipt, holdings) = Default::default();
-        let watch = Watch { attempt: 1, budget_kbit: 100, wants_crowd: false, camera, receipt, holdings };
+        let watch = Watch {
+            attempt: 1,
+            budget_kbit: 100,
+            wants_crowd: false,
+            knows: quayside_wire::Knows::ALL,
+            camera,
+            receipt,
+            holdings,
+        };
         rig.say(2, Seat(0), Up::Watch(watch));
         for step in 0..800 {
             if step % 10 < pings_in_ten_steps {

@@ -67,6 +67,7 @@ fn a_spectator_is_shown_who_is_near_their_camera_wherever_it_goes() {
             attempt: 1,
             budget_kbit: 300,
             wants_crowd: false,
+            knows: quayside_wire::Knows::ALL,
             camera: Some(camera),
             receipt: None,
             holdings: None,

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use quayside_wire::{FarView, Fine, Holdings, Receipt, Seat, Up, View, Watch};
+use quayside_wire::{
+    Disc, Down, FarView, Fine, Holdings, Knows, PieceKind, Receipt, Seat, Slice, Up, View, Watch, envelopes,
+};
 use quayside_world::{Body, BodyId, Place, Tick};
 
 use super::audience::{Line, Seen, Viewer, quantile, watch};
@@ -91,6 +93,36 @@ fn a_damaged_piece_of_the_fine_layer_is_not_believed() {
                 slice.tick
             );
             taken += fines.len();
+        }
+    }
+    assert!(taken > 1_000, "{taken}");
+}
+
+/// It says and reads what a client of e83258b does, to the byte.
+#[test]
+fn a_client_that_knows_of_no_checksum_can_read_the_fine_layer() {
+    let mut rig = Rig::new(Crowd::scattered(1, 1, &[(3_000, [2.0, 2.0, 30.0, 30.0])]), 2);
+    rig.run(ms(1_000));
+    rig.admit([1]);
+    rig.say_bytes(1, &[11, 0, 0, 7, 0, 1, 0, 0, 0, 44, 1, 1]);
+    rig.run(ms(4_000));
+    let (mut held, mut partial, mut taken) = (BTreeMap::<usize, Slice>::new(), BTreeMap::new(), 0);
+    let messages = rig.packets.iter().flat_map(|(.., packet)| envelopes(packet).flatten());
+    for fragment in messages.filter_map(Down::crowd).flat_map(|packet| packet.fragments()) {
+        let (tick, index) = (fragment.tick, FarView::slice_of_tick(fragment.tick));
+        let piece: &mut Vec<u8> = partial.entry((tick, fragment.kind)).or_default();
+        piece.extend(fragment.bytes);
+        if fragment.kind == PieceKind::Fine {
+            let (&[_, shift, a, b, c, d, radius], bytes) = piece.split_first_chunk().unwrap();
+            let (slice, truth) = (&held[&index], rig.crowd.at(tick));
+            let disc = Disc { shift, centre: [[a, b], [c, d]].map(u16::from_le_bytes), radius };
+            for (nth, fine) in disc.decode(slice, bytes).expect("a byte for each member, and no more") {
+                let view = View::of(&truth[slice.members[nth].view.body.0 as usize - 1]);
+                assert_eq!(fine, Fine::of(slice.level, view));
+                taken += 1;
+            }
+        } else if fragment.is_last {
+            held.insert(index, Slice::decode(tick, piece, held.get(&index)).unwrap());
         }
     }
     assert!(taken > 1_000, "{taken}");
@@ -233,6 +265,7 @@ fn a_player_who_lies_in_every_watch_keeps_under_the_ceiling_and_costs_others_not
             attempt: 1,
             budget_kbit: [0, u16::MAX, u16::MAX][random.usize(..3)],
             wants_crowd: random.u8(..) > 20,
+            knows: Knows::ALL,
             camera: Some([(); 2].map(|()| random.u32(..) >> random.u32(..32))),
             receipt: Some(Receipt { serial, waited_ms: random.u16(..), heard: random.u64(..) }),
             holdings: Some(Holdings { newest, ages: [(); 4].map(|()| random.u32(..)) }),

@@ -115,6 +115,7 @@ fn up(message: Up) -> Value {
         Up::StandBy { ticket } => json!({ "kind": "StandBy", "ticket": ticket }),
         Up::Watch(it) => json!({
             "kind": "Watch", "attempt": it.attempt, "budget_kbit": it.budget_kbit, "wants_crowd": it.wants_crowd, "camera": it.camera,
+            "knows": it.knows.0,
             "receipt": it.receipt.map(|it| json!({ "serial": it.serial, "waited_ms": it.waited_ms, "heard": wide(it.heard) })),
             "holdings": it.holdings.map(|it| json!({ "newest": wide(it.newest.0), "ages": it.ages })),
         }),

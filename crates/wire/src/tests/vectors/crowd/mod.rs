@@ -64,7 +64,12 @@ pub fn vectors() -> Value {
         assert_eq!(Slice::decode(tick, key, None).unwrap().checksum(), slice.checksum());
         let mut packet = Vec::new();
         let disc = pieces.fine.disc([9_600, 3_200], 4);
-        assert!(CrowdWriter::new(Seat(0), 0, 0, tick, 1_000, &mut packet).fine(tick, &pieces.fine, disc));
+        assert!(CrowdWriter::new(Seat(0), 0, 0, tick, 1_000, &mut packet).fine(
+            tick,
+            &pieces.fine,
+            disc,
+            crate::Knows::ALL
+        ));
         let fine = Down::crowd(envelopes(&packet).next().unwrap().unwrap())
             .unwrap()
             .fragments()

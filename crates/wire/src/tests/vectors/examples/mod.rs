@@ -39,6 +39,7 @@ pub fn up() -> Examples {
         attempt: 2,
         budget_kbit: 150,
         wants_crowd: false,
+        knows: crate::Knows::NOTHING,
         camera: None,
         receipt: None,
         holdings: None,
@@ -52,6 +53,7 @@ pub fn up() -> Examples {
             "the whole crowd is wanted, and some has come",
             Up::Watch(Watch {
                 wants_crowd: true,
+                knows: crate::Knows::ALL,
                 camera: Some([12_800, 3_000]),
                 receipt: Some(Receipt { serial: 300, waited_ms: 12, heard: !4 }),
                 holdings: Some(Holdings::of(TICK, [TICK - 1, TICK - 35].into_iter())),

@@ -1,0 +1,12 @@
+# Bug 103: a client of e83258b ignored the whole fine layer
+
+**How it showed.** Such a client was welcomed, and drew everyone beyond its nearest 230 without finer places or facings. Nothing said why.
+
+**Cause.** The fix of [bug 40](bug-40-a-damaged-fine-byte.md) ended every fine piece in a checksum, and left the protocol at version 2. The older client found four bytes too many.
+
+**Fix.** A client says [what it knows](../docs/protocol.md#what-a-client-knows) in the spare bits of a `Watch`, and only one that asks gets the checksum. Both clients ask, and still take no piece without one.
+We chose those bits over a new version or a new field of `Hello` because a gate of e83258b ignores them. So either end may be the older.
+
+**Test.** `a_client_that_knows_of_no_checksum_can_read_the_fine_layer` in `gate::tests::whole_crowd`.
+
+**Cost.** Twelve bytes with each hello. A client that does not ask has bug 40 as it always had. One that was built between the two fixes wants the checksum and does not ask, so it gets no fine layer until it is built again.

@@ -1,12 +1,15 @@
-# Bug 100: one shard's answers were forgotten between upgrades
+# Bug 100: `upgrade` read one shard's entries for another's
 
-**How it showed.** Once, in the audit's story `generations-in-a-row` on b2a457e. The world was upgraded twice, the second time to two shards. Then five times it was started, killed within 1.5 s, and upgraded again.
-By the sixth upgrade's run, inputs that had been accepted five seconds earlier were answered `TooOldToTell`. P2 promises their answers for 60 s. Both of the audit's players with bodies in shard 1 lost
-all twelve of theirs, and both in shard 0 kept them. No answer was false, the inputs stayed applied, and later ones were accepted.
+**How it showed.** Once, in the audit's story `generations-in-a-row`. After several upgrades in a few seconds, the inputs that shard 1 had accepted were answered `TooOldToTell`, and shard 0's were not.
 
-**Cause.** Not found. It is a race: the same story passed when it was played again to look, as did six shorter variants. The ticks that an upgrade skips should not age answers, as a shard opens at age 0.
-The answers are in a new log's first entries and their floor is in its snapshot, so a log that was read or copied without those entries would show just this.
+**Cause.** `raft-engine` keeps the last block that a thread has read, and knows it only by file number, offset and length. `upgrade` reads every log on one thread. So if one log's first block lay where the last block
+of the log before did, and was as long, it was given that one's bytes. That happens when two shards have as many answers and have not yet logged anything else. Shard 1 then had shard 0's answers, and none of its own.
+A replica that set a corrupt log aside, and began another, was open to the same.
 
-**Fix.** None was tried.
+**Fix.** A thread reads only the first log that it has read. Any other is read on a new thread (`EngineDisk::reading`).
 
-**Test.** The story is an expected failure in `audit/quick.txt`. It seldom shows, and while it is listed so, its other checks cannot fail `./test` either.
+**Tests.** `a_log_gives_its_own_entries_though_another_of_the_same_shape_was_read_just_before`, and the story `shards-alike`. Both fail without the fix. `generations-in-a-row` must pass again.
+
+**Cost.** `upgrade` starts a thread for each read of up to 512 entries.
+
+**What failed.** It was taken for a race, and 180 upgrades after starts of random length did not show it. The first record did: only the shard that was read second lost anything, after a start too short for an election.

@@ -565,6 +565,16 @@ async def generations_in_a_row(s):
     await s.history("at the end")
 
 
+@story(100)
+async def shards_alike(s):
+    """Two shards that have never run, with two bodies each, are upgraded. Their logs are of one length, and differ only in whose answers they hold."""
+    await s.open(bots=False)
+    s.blackout()
+    await s.upgrade("--shards", 2)
+    await s.upgrade("--anew")
+    await s.come_back(bots=False)
+
+
 @story(150)
 async def empty_venue(s):
     """Nobody is in, so that ticks are left out of history. Calls are made between idle times, and outlast `prune`, `upgrade` and `restore`."""

@@ -1,10 +1,11 @@
 //! The log's disk, on TiKV's `raft-engine`.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
+use std::{fs, io, thread};
 
 use quayside_cluster::log::{Disk, DurableState, HardState, Write};
 use quayside_cluster::protocol::address::Group;
@@ -37,6 +38,12 @@ const FILES_ON_A_SMALL_DISK: u64 = 32;
 const RESERVE_BYTES: u64 = 64 << 20;
 const ENTRIES_IN_A_READ: u64 = 512;
 
+thread_local! {
+    /// The engine keeps the last block that a thread has read, and knows it only by its place in the files, which is
+    /// no different in another log. So a thread reads only one log, the one with this id.
+    static LOG_OF_THIS_THREAD: OnceCell<u64> = const { OnceCell::new() };
+}
+
 struct Entries;
 
 impl MessageExt for Entries {
@@ -48,6 +55,7 @@ impl MessageExt for Entries {
 }
 
 pub struct EngineDisk {
+    id: u64,
     engine: Engine<EngineFiles>,
     system: EngineFiles,
     high_water: HighWater,
@@ -97,6 +105,7 @@ impl EngineDisk {
         // For a file that has just been removed, or begun.
         folder::sync(files, folder)?;
         let mut disk = EngineDisk {
+            id: getrandom::u64()?,
             engine,
             system,
             high_water: HighWater::new(files, folder),
@@ -163,6 +172,16 @@ impl EngineDisk {
         value.transpose().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 
+    /// Does what may read entries, on a new thread if this one has read another log.
+    fn reading<T: Send>(&self, read: impl FnOnce(&Engine<EngineFiles>) -> T + Send) -> T {
+        let engine = &self.engine;
+        if LOG_OF_THIS_THREAD.with(|log| *log.get_or_init(|| self.id)) == self.id {
+            return read(engine);
+        }
+        thread::scope(|scope| scope.spawn(|| read(engine)).join())
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
     fn append(&mut self, write: &Write) -> raft_engine::Result<()> {
         let mut batch = LogBatch::default();
         if write.clear {
@@ -216,7 +235,7 @@ impl EngineDisk {
     fn purge(&mut self, snapshot: u64) {
         let dead = self.files.iter().take_while(|&&last| last <= snapshot).count();
         if dead > self.files.len() / 5 {
-            if let Err(error) = self.engine.purge_expired_files() {
+            if let Err(error) = self.reading(Engine::purge_expired_files) {
                 tracing::warn!("cannot free old log files yet: {error}");
             }
             self.files.drain(..self.files.len().saturating_sub(self.file_count()));
@@ -265,8 +284,7 @@ impl Disk for EngineDisk {
             && (first..=last).contains(&from)
         {
             let end = (last + 1).min(from + ENTRIES_IN_A_READ);
-            self.engine
-                .fetch_entries_to::<Entries>(GROUP, from, end, Some(bytes), &mut entries)
+            self.reading(|it| it.fetch_entries_to::<Entries>(GROUP, from, end, Some(bytes), &mut entries))
                 .map_err(to_io)
                 .inspect_err(|error| {
                     let has_rotted = self.in_service && error.kind() == io::ErrorKind::InvalidData;

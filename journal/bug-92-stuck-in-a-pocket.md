@@ -15,3 +15,6 @@ nothing, so the sites' check now counts a body as free only once it is grown aga
 **What no fix can do.** Zones and walls that leave no gap are a fence. The only ways out are through a wall or a closed zone, which the guard on bodies and `admits` forbid, or a steward's move.
 
 **Review.** On 146 random sites, fans pressed toward zones that were closed on and around them. No centre crossed a wall or entered a closed zone.
+
+**Later.** When the step changed again, site 4766 had someone standing in a corner as two zones closed it off, in less room than they take. No rule can free them without crossing a closed zone. The sites' check now lets
+that pass only if it proves it: from where they stood as it was built, not even a point can get a metre. To be eased into such a pocket still fails.

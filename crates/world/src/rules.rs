@@ -9,7 +9,8 @@ pub const RULES_VERSION: u32 = Rules::LATEST as u32;
 pub enum Rules {
     Fourth = 4,
     /// Whoever is built on looks only a short way ahead for a way out, and takes it as a speck. Whoever is under a
-    /// heap shrinks. Specks are kicked away from other bodies' axes, and not only stopped.
+    /// heap shrinks. Specks are kicked away from other bodies' axes, and not only stopped. Nobody crosses a speck, or
+    /// goes further into a throng of small bodies.
     Fifth = 5,
 }
 

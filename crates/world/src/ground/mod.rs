@@ -15,6 +15,7 @@ use crate::strips::{Strips, in_both};
 use crate::{Axis, Body, Bounds, Footing, Place, PlayerRole, Rules, Terrain, Venue, Zone, units};
 pub(crate) use slabs::SlabIndex;
 use solid::{Intrusion, Solid};
+pub(crate) use walk::Walk;
 
 /// A body steps up onto anything this low, and down from it without leaving the ground.
 pub const STEP: i32 = units(0.28);
@@ -87,6 +88,8 @@ pub(crate) struct Disc {
     pub radius: i32,
     /// As in a [`Body`].
     pub barred: u8,
+    /// The same bits, for the ways that are too full of people just now.
+    pub thronged: u8,
     pub role: PlayerRole,
     /// The zones that hold this place are no walls to it, as it is on its way out of them.
     pub leaving: Option<Place>,
@@ -99,13 +102,14 @@ impl Disc {
             z: body.z,
             radius: body.radius(),
             barred: body.barred,
+            thronged: 0,
             role: body.role(),
             leaving: None,
         }
     }
 
     fn broadest(centre: Place, z: i32, role: PlayerRole) -> Disc {
-        Disc { centre, z, radius: MAX_RADIUS, barred: 0, role, leaving: None }
+        Disc { centre, z, radius: MAX_RADIUS, barred: 0, thronged: 0, role, leaving: None }
     }
 
     #[inline(always)]

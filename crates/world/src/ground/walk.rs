@@ -79,6 +79,12 @@ impl Ground {
         Walk::buried([0, 0], self.floor(body))
     }
 
+    /// Whether a step ends deeper in one of the venue's own walls than it began.
+    pub(crate) fn enters_outer_wall(&self, body: Disc, step: [i32; 2]) -> bool {
+        let mut walls = self.outer_walls(body).into_iter().zip(self.outer_walls(body.moved(step)));
+        walls.any(|(before, after)| after.depth > before.depth.max(0))
+    }
+
     /// Where the broadest body ends up, and how high, if it walks straight toward a place less than 0.75 m
     /// away on either axis, sliding along whatever it meets and dropping off any edge.
     pub fn stroll(&self, (from, z): (Place, i32), to: Place, role: PlayerRole) -> (Place, i32) {
@@ -188,6 +194,7 @@ impl Ground {
 
     /// For a disc whose centre is inside solids: the direction of the shortest straight way out of them all that
     /// leads through no other wall within sight, and ends where there is room to stand. With the bits of the shorter.
+    /// It waits at a way that is thronged only if it has no other.
     fn side_exit(&self, disc: Disc) -> Option<([i32; 2], u8)> {
         let mut exits = self.exits(disc)?;
         exits.sort_by_key(|exit| exit.length);
@@ -206,7 +213,8 @@ impl Ground {
         let is_open = |exit: &Exit| {
             self.bounds().contains(exit.end) && disc.barred & exit.bit == 0 && is_wide(exit) && has_room(exit)
         };
-        let nth = exits.iter().position(is_open)?;
+        let first = |shunned: u8| exits.iter().position(|exit| exit.bit & shunned == 0 && is_open(exit));
+        let nth = first(disc.thronged).or_else(|| first(!disc.thronged))?;
         Some((exits[nth].out, exits[..nth].iter().fold(0, |bits, exit| bits | exit.bit)))
     }
 

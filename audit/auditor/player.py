@@ -108,7 +108,8 @@ class Player:
         if not self.welcomed:
             if self.every("hello", 0.3):
                 resume_at = None if self.body is None else self.last_input
-                await self.send(wire.hello(self.attempt, self.ticket, session=self.session, resume_at=resume_at))
+                hello = wire.hello(self.attempt, self.ticket, session=self.session, resume_at=resume_at)
+                await self.send(hello + wire.ask_for_sizes() if self.number % 2 else hello)
             return
         if self.owes_receipt:
             self.owes_receipt = False

@@ -11,6 +11,7 @@ CLOSE, WELCOME, TURNED_AWAY, PONG, ANSWERS, SLOW_DOWN, FRAME, LEFT, EXACT, VENUE
 ACCEPTED, LATE, EARLY, NO_BODY, TOO_OLD = range(5)
 FOUND, ABSENT, NOT_FINAL_YET, NO_LONGER_KEPT, TRY_AGAIN = range(5)
 OWN, OTHERS, FINAL, GRID, FARTHER = range(1, 6)
+SIZED = 128
 FULL, OVERLOADED = 1, 2
 REPLACED, BANNED = 5, 12
 DIALLING, WELCOMED, GIVEN_UP = range(3)
@@ -21,7 +22,8 @@ Terms = namedtuple("Terms", "version tick starts venue")
 Welcome = namedtuple("Welcome", "attempt player body since last_input terms")
 View = namedtuple("View", "body x y z facing pose")
 # `note` is the last input of an Own section, and the digest of a Final one. `base` is the scene that its list is written against.
-Scene = namedtuple("Scene", "section note tick count lead list base")
+# `sizes` has one for each view, in eighths, or none.
+Scene = namedtuple("Scene", "section note tick count lead list base sizes")
 Cue = namedtuple("Cue", "number by tick lasts elapsed topic data")
 State = namedtuple("State", "view intent last_input trail age")
 
@@ -65,6 +67,11 @@ def hush(attempt, seat=0):
 
 def partnered(serial, state):
     return message(PARTNERED, struct.pack("<IB", serial, state))
+
+
+def ask_for_sizes():
+    """A Watch of no attempt, which says only what its client knows."""
+    return message(11, struct.pack("<IHB", 0, 300, 1 << 5))
 
 
 def cues_heard(through):
@@ -155,7 +162,7 @@ def read_frame(contents):
     """A frame's scenes. The grid is stepped over."""
     at, scenes, tick, lead, base = 0, [], 0, None, None
     while at < len(contents):
-        section, note = contents[at], None
+        section, is_sized, note = contents[at] % SIZED, contents[at] > SIZED, None
         if section == GRID:
             at += 10 + 4 * contents[at + 9]
             continue
@@ -175,8 +182,11 @@ def read_frame(contents):
                 numbers.append(old + change)
             lead, at = View(*numbers, contents[at], contents[at + 1]), at + 2
         length, at = _step(contents, at)
-        scenes.append(Scene(section, note, tick, count, lead if has_lead else None, contents[at : at + length], base))
-        base, at = scenes[-1] if section in (OWN, FINAL) else base, at + length
+        views, sizes, at = contents[at : at + length], [], at + length
+        while is_sized and len(sizes) < count:
+            sizes, at = sizes + [contents[at] % 16] * (1 + contents[at] // 16), at + 1
+        scenes.append(Scene(section, note, tick, count, lead if has_lead else None, views, base, tuple(sizes)))
+        base = scenes[-1] if section in (OWN, FINAL) else base
     if at != len(contents):
         raise ValueError("a section is longer than its frame")
     return scenes

@@ -55,7 +55,8 @@ namespace Quayside
         public BodyFlags Flags;
         public byte Emote;
         public Layer Layer;
-        public byte Reserved;
+        /// <summary>How much of its full radius it has, in eighths. Draw it no larger.</summary>
+        public byte Size;
     }
 
     public struct Block

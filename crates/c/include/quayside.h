@@ -140,7 +140,8 @@ typedef struct QuaysideBody {
   // From 1 to 15, or 0 for none.
   uint8_t emote;
   QuaysideLayer layer;
-  uint8_t reserved;
+  // How much of its full radius it has, in eighths. Under 8 it is a newcomer, or was built on or crushed: draw it no larger.
+  uint8_t size;
 } QuaysideBody;
 
 // Something solid that rises from the ground, such as the stage or a barrier. An operator may move it.

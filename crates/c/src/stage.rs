@@ -1,7 +1,7 @@
 //! Merges all that a player is shown into one array of bodies. It has no clock or socket.
 
 use quayside_client::Figure;
-use quayside_wire::{Tier, View};
+use quayside_wire::{Size, Tier, View};
 use quayside_world::{
     self as world, BodyId, Ground, Place, PlayerRole, TICKS_PER_SECOND, Tick, Venue, metres,
 };
@@ -28,6 +28,7 @@ pub struct Picture {
 /// A body that frames show one by one. Times are ticks of the venue's clock, with their fraction.
 struct Track {
     view: View,
+    size: Size,
     tick: Tick,
     arrived: f64,
     /// In metres a tick.
@@ -69,16 +70,17 @@ impl Stage {
         self.venue = Some((venue, ground));
     }
 
-    pub fn see(&mut self, now: f64, tick: Tick, tier: Tier, views: &[View]) {
+    pub fn see(&mut self, now: f64, tick: Tick, tier: Tier, views: impl IntoIterator<Item = (View, Size)>) {
         // Final state is a third of a second older than what is drawn.
         if matches!(tier, Tier::Final { .. }) {
             return;
         }
-        for &view in views {
-            let new = Track { view, tick, arrived: now, velocity: [0.0; 2], error: [0.0; 3] };
+        for (view, size) in views {
+            let new = Track { view, size, tick, arrived: now, velocity: [0.0; 2], error: [0.0; 3] };
             let track = self.near.entry(view.body).or_insert(new);
             if tick >= track.tick {
                 track.see(now, tick, view);
+                track.size = size;
             }
         }
         if tick > self.newest {
@@ -89,7 +91,14 @@ impl Stage {
 
     pub fn draw(&self, now: f64, crowd: &[Figure], picture: &mut Picture) {
         let near = |track: &Track, layer| {
-            Body::new(track.view.body, track.at(now), radians(track.view.facing), track.view.pose, layer)
+            Body::new(
+                track.view.body,
+                track.at(now),
+                radians(track.view.facing),
+                track.view.pose,
+                track.size,
+                layer,
+            )
         };
         let others = self.near.values().filter(|track| track.view.body != self.own);
         let far = crowd.iter().filter(|figure| !self.near.contains_key(&figure.body));
@@ -115,7 +124,7 @@ impl Stage {
         let floor = self.venue.as_ref().and_then(|(_, ground)| ground.floor_at(place, PlayerRole::Performer));
         let floor = floor.map(|units| metres(units) as f32).filter(|floor| (z..z + 0.5).contains(floor));
         let facing = figure.facing.map_or(f32::NAN, radians);
-        Body::new(figure.body, [x, y, floor.unwrap_or(z)], facing, figure.pose, Layer::Far)
+        Body::new(figure.body, [x, y, floor.unwrap_or(z)], facing, figure.pose, figure.size, Layer::Far)
     }
 }
 
@@ -123,13 +132,19 @@ impl Stage {
 mod tests {
     use super::*;
 
-    fn view(body: u32, x: u32) -> View {
-        View { body: BodyId(body), x, ..View::default() }
+    fn view(body: u32, x: u32) -> (View, Size) {
+        (View { body: BodyId(body), x, ..View::default() }, Size::GROWN)
     }
 
     fn drawn(stage: &Stage, now: f64, far: &[u32]) -> Vec<Body> {
-        let figure =
-            |&id| Figure { body: BodyId(id), metres: [9.0; 3], facing: None, pose: 0, shown: Tick(0) };
+        let figure = |&id| Figure {
+            body: BodyId(id),
+            metres: [9.0; 3],
+            facing: None,
+            pose: 0,
+            size: Size::SPECK,
+            shown: Tick(0),
+        };
         let mut picture = Picture::default();
         stage.draw(now, &Vec::from_iter(far.iter().map(figure)), &mut picture);
         picture.bodies
@@ -140,11 +155,21 @@ mod tests {
         let mut stage = Stage { own: BodyId(2), ..Stage::default() };
         let layers =
             |stage: &Stage| Vec::from_iter(drawn(stage, 0.0, &[1, 2, 3]).iter().map(|it| (it.id, it.layer)));
-        stage.see(0.0, Tick(100), Tier::Others, &[view(1, 0), view(2, 0)]);
+        stage.see(0.0, Tick(100), Tier::Others, [view(1, 0), view(2, 0)]);
         assert_eq!(layers(&stage), [(2, Layer::Own), (1, Layer::Near), (3, Layer::Far)]);
 
-        stage.see(0.0, Tick(130), Tier::Others, &[view(3, 0)]);
+        stage.see(0.0, Tick(130), Tier::Others, [view(3, 0)]);
         assert_eq!(layers(&stage), [(2, Layer::Own), (3, Layer::Near), (1, Layer::Far)]);
+    }
+
+    #[test]
+    fn a_small_body_is_drawn_small_near_and_far() {
+        let mut stage = Stage::default();
+        let sizes = |stage: &Stage| Vec::from_iter(drawn(stage, 0.0, &[2]).iter().map(|it| it.size));
+        stage.see(0.0, Tick(100), Tier::Others, [(view(1, 0).0, Size::SPECK)]);
+        assert_eq!(sizes(&stage), [0, 0]);
+        stage.see(0.0, Tick(101), Tier::Others, [view(1, 0)]);
+        assert_eq!(sizes(&stage), [8, 0]);
     }
 
     #[test]
@@ -152,8 +177,8 @@ mod tests {
         let (mut stage, mut places) = (Stage::default(), Vec::new());
         for tick in 100..160u32 {
             if tick % 6 == 0 || tick == 100 {
-                stage.see(tick.into(), Tick(tick.into()), Tier::Farther, &[view(1, tick * 8)]);
-                stage.see(tick.into(), Tick(99), Tier::Farther, &[view(1, 0)]);
+                stage.see(tick.into(), Tick(tick.into()), Tier::Farther, [view(1, tick * 8)]);
+                stage.see(tick.into(), Tick(99), Tier::Farther, [view(1, 0)]);
             }
             places.push(drawn(&stage, tick.into(), &[])[0].x);
         }

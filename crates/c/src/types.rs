@@ -4,6 +4,7 @@
 use std::f32::consts::TAU;
 use std::ffi::c_char;
 
+use quayside_wire::Size;
 use quayside_world as world;
 
 const STEPS_PER_RADIAN: f32 = 256.0 / TAU;
@@ -116,13 +117,21 @@ pub struct Body {
     /// From 1 to 15, or 0 for none.
     pub emote: u8,
     pub layer: Layer,
-    pub reserved: u8,
+    /// How much of its full radius it has, in eighths. Under 8 it is a newcomer, or was built on or crushed: draw it no larger.
+    pub size: u8,
 }
 
 impl Body {
-    pub(crate) fn new(id: world::BodyId, [x, y, z]: [f32; 3], facing: f32, pose: u8, layer: Layer) -> Body {
+    pub(crate) fn new(
+        id: world::BodyId,
+        [x, y, z]: [f32; 3],
+        facing: f32,
+        pose: u8,
+        size: Size,
+        layer: Layer,
+    ) -> Body {
         let (flags, emote) = (pose & 0xf, pose >> world::Body::EMOTE_SHIFT);
-        Body { id: id.0, x, y, z, facing, flags, emote, layer, reserved: 0 }
+        Body { id: id.0, x, y, z, facing, flags, emote, layer, size: size.eighths() }
     }
 }
 

@@ -200,9 +200,9 @@ impl Worker {
             }
             Update::Reconnecting => self.tell(Event::new(EventKind::Reconnecting)),
             Update::Venue(venue) => self.stage.set_venue(venue),
-            Update::Scene { tick, tier, views } => {
+            Update::Scene { tick, tier, views, sizes } => {
                 self.clock = client.start_of(tick).map(|start| Clock(tick, start)).or(self.clock);
-                self.stage.see(self.now(), tick, tier, &views);
+                self.stage.see(self.now(), tick, tier, views.into_iter().zip(sizes));
             }
             Update::Grid { .. } => {}
             Update::Cue(cue) => self.tell_cue(EventKind::Cue, cue),

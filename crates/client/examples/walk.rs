@@ -17,7 +17,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
     };
     loop {
-        if let Update::Scene { tick, tier: Tier::Final { .. }, views } = client.next().await?
+        if let Update::Scene { tick, tier: Tier::Final { .. }, views, .. } = client.next().await?
             && tick >= started + 30
         {
             println!("a second later I am at {:?}, among {} others", views[0].metres(), views.len() - 1);

@@ -119,8 +119,8 @@ async fn note_answer<E>(answer: impl Future<Output = Result<Answer, E>>, seen: R
 impl Seen {
     fn note(&mut self, client: &Client, player: u64, update: Update) {
         let (lane, tick, views) = match update {
-            Update::Scene { tick, tier: Tier::Own { .. }, views } => (&mut self.provisional, tick, views),
-            Update::Scene { tick, tier: Tier::Final { .. }, views } => (&mut self.finals, tick, views),
+            Update::Scene { tick, tier: Tier::Own { .. }, views, .. } => (&mut self.provisional, tick, views),
+            Update::Scene { tick, tier: Tier::Final { .. }, views, .. } => (&mut self.finals, tick, views),
             other => return self.reconnections += usize::from(other == Update::Reconnecting),
         };
         lane.ages.extend(client.start_of(tick).map(|start| start.elapsed()));

@@ -25,8 +25,8 @@ pub use answer::{Answer, PlayerId, Refusal, SessionId, Turnaway};
 pub use bytes::Malformed;
 pub use crowd::{
     Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdPacket, CrowdWriter, Disc, FarView, Fine, FineLayer,
-    Fragment, Held, Holdings, Knows, Level, Member, PieceKind, Pieces, Receipt, SAMPLE_EVERY, SLICES, Slice,
-    Undecodable, Watch,
+    Fragment, Held, Holdings, Knows, Level, Member, Notes, PieceKind, Pieces, Receipt, SAMPLE_EVERY, SLICES,
+    Slice, Undecodable, Watch,
 };
 pub use cue::{
     Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, CueVerdict, MAX_CUE_DATA_BYTES, MAX_TOPIC_BYTES,
@@ -47,5 +47,5 @@ pub use ticket::{
 pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, KEPT_TICKS, MAX_LEAD_TICKS, Schedule, TICK, Time};
 pub use up::{MAX_INPUTS, PartnerState, Purpose, Stamped, Up};
 pub use venue::{VENUE_PART_BYTES, describe_venue, describes_terrain, read_venue, venue_tag};
-pub use view::{RISES_PER_METRE, Record, STEPS_PER_METRE, View};
+pub use view::{RISES_PER_METRE, Record, STEPS_PER_METRE, Size, View};
 pub use who::{FOLLOWED_EVERY, MAX_FRIENDS, MAX_LOOKUPS, MAX_PERFORMERS, Person, WhoDown, WhoUp};

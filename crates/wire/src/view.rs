@@ -65,8 +65,33 @@ impl View {
     }
 }
 
-/// A view in the form in which the cluster keeps it, made once by the body's owner. The low word is `x` 22 bits,
-/// `y` 22, `z` 12 and `facing` 8, and the high word `body` 32 and `pose` 8. The cluster keeps notes in the last three bytes.
+/// How much of its full radius a body has, in eighths. It is rounded down, so that none is drawn larger than it is. It goes
+/// beside a [`View`], to those who ask for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Size(pub(crate) u8);
+
+impl Size {
+    pub const SPECK: Size = Size(0);
+    pub const GROWN: Size = Size(8);
+
+    #[inline]
+    pub fn of(body: &Body) -> Size {
+        Size(body.eighths_grown())
+    }
+
+    pub fn eighths(self) -> u8 {
+        self.0
+    }
+
+    /// As the whole crowd shows it: in quarters.
+    pub fn coarse(self) -> Size {
+        Size(self.0 & !1)
+    }
+}
+
+/// A view and its size in the form in which the cluster keeps them, made once by the body's owner. The low word is `x` 22 bits,
+/// `y` 22, `z` 12 and `facing` 8, and the high word `body` 32 and `pose` 8. Bit 55 of that is set for a small body, whose size is
+/// then in the three bits below. The cluster keeps notes in what is left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(transparent)]
 pub struct Record(pub [u8; 16]);
@@ -74,12 +99,33 @@ pub struct Record(pub [u8; 16]);
 impl Record {
     const PLACE_MASK: u32 = (1 << 22) - 1;
 
+    const SMALL: u8 = 0x80;
+    const SIZE_BYTE: usize = 14;
+
+    #[inline]
+    pub fn of(body: &Body) -> Record {
+        Record::new(View::of(body)).with_size(Size::of(body))
+    }
+
+    /// Of a grown body.
     #[inline]
     pub fn new(view: View) -> Record {
         let View { body, x, y, z, facing, pose } = view;
         let (x, y) = (u64::from(x & Record::PLACE_MASK), u64::from(y & Record::PLACE_MASK));
         let low = x | y << 22 | u64::from(z & View::HIGHEST) << 44 | u64::from(facing) << 56;
         Record((u128::from(low) | u128::from(body.0) << 64 | u128::from(pose) << 96).to_le_bytes())
+    }
+
+    #[inline]
+    pub(crate) fn with_size(mut self, size: Size) -> Record {
+        self.0[Record::SIZE_BYTE] |= if size < Size::GROWN { Record::SMALL | size.0 << 4 } else { 0 };
+        self
+    }
+
+    #[inline]
+    pub fn size(&self) -> Size {
+        let byte = self.0[Record::SIZE_BYTE];
+        if byte & Record::SMALL == 0 { Size::GROWN } else { Size(byte >> 4 & 7) }
     }
 
     #[inline]
@@ -117,12 +163,11 @@ impl Record {
 mod tests {
     use super::*;
 
-    /// Bug 91: a client cannot tell, so it draws both full grown.
     #[test]
-    #[should_panic(expected = "the same view")]
-    fn a_view_tells_a_speck_from_a_grown_body() {
+    fn a_record_tells_a_speck_from_a_grown_body_though_they_have_the_same_view() {
         let [speck, grown] =
-            [Body::arrive, Body::grown].map(|make| View::of(&make(BodyId(1), Place::default())));
-        assert_ne!(speck, grown, "they have the same view");
+            [Body::arrive, Body::grown].map(|make| Record::of(&make(BodyId(1), Place::default())));
+        assert_eq!((speck.size(), grown.size()), (Size::SPECK, Size::GROWN));
+        assert_eq!(speck.view(), grown.view());
     }
 }

@@ -17,4 +17,4 @@ export { INPUT_WINDOW_MS, TICKS_PER_SECOND } from "./wire/time.js";
 export { encode, type Input, type Up } from "./wire/up.js";
 export type { Point, Slab, Terrain } from "./wire/terrain.js";
 export type { Rect, Venue, Zone } from "./wire/venue.js";
-export { type Figure, figureOf, type State, UNITS_PER_METRE, type View, viewOf } from "./wire/view.js";
+export { type Figure, figureOf, GROWN, type State, UNITS_PER_METRE, type View, viewOf } from "./wire/view.js";

@@ -100,6 +100,21 @@ test("decodes the whole crowd's keys, its deltas and its fine layer", () => {
   }
 });
 
+test("decodes the notes before a showing, refuses them if they are damaged, and draws the small small", () => {
+  const noted = vectors.crowd.filter((it) => it.notesHex);
+  expect(noted.length).toBeGreaterThan(3);
+  for (const { tick, keyHex, notesHex, sizes } of noted) {
+    const [piece, crowd] = [bytes(notesHex + keyHex), new WholeCrowd()];
+    crowd.add(showingOf(decodeSlice(tick, piece) as Slice));
+    crowd.draw(tick);
+    expect([...crowd.size.subarray(0, crowd.count)]).toEqual(sizes);
+    for (let bit = 0; bit < 4 * notesHex.length; bit++)
+      expect(decodeSlice(tick, piece.with(bit >> 3, piece[bit >> 3]! ^ (1 << (bit & 7))))).toBeTypeOf(
+        "string",
+      );
+  }
+});
+
 test("a piece of the whole crowd with any bit changed is refused, or means the same", () => {
   let held: Slice | undefined;
   const views = ({ members }: Slice) => members.map((it) => [it.body, it.column, it.row, it.height, it.pose]);

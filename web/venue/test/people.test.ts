@@ -1,7 +1,7 @@
-import { Ground, type Showing, type Venue, type View } from "quayside-client";
+import { buildOf, Ground, type Showing, type Venue, type View } from "quayside-client";
 import { expect, test } from "vitest";
 import { Directory } from "../src/play/directory.js";
-import { standOn } from "../src/play/far-crowd.js";
+import { SPECK, standOn } from "../src/play/far-crowd.js";
 import { Column, People, Pose, Sighting } from "../src/play/people.js";
 import { World } from "../src/play/world.js";
 
@@ -15,14 +15,14 @@ const HALL: Venue = {
 };
 
 /** Someone who goes east past a spectator's camera at 50 m, and is in its frames while they are within 4 m of it. */
-function passerBy(speed: number, focusMetres: number, pose = 0): Float32Array[] {
+function passerBy(speed: number, focusMetres: number, pose = 0, size = 8): Float32Array[] {
   const world = new World(new Directory({ who() {}, follow() {} }));
   const xAt = (tick: number) => 50 + (speed * (tick - 450)) / 30;
   const [floats, bytes] = [(...all: number[]) => Float32Array.from(all), (it: number) => Uint8Array.of(it)];
   const showing = (tick: number): Showing => ({
     ...{ tick, body: Uint32Array.of(BODY), at: floats(xAt(tick), 50, 0), way: floats(speed, 0, 0) },
     ...{ facing: floats(0), turn: floats(0), pose: bytes(pose), earlierPose: bytes(pose) },
-    ...{ onset: bytes(0), walks: bytes(1) },
+    ...{ onset: bytes(0), walks: bytes(1), size: bytes(size), leastSize: bytes(size) },
   });
   const view = (tick: number): View => ({
     body: BODY,
@@ -31,6 +31,7 @@ function passerBy(speed: number, focusMetres: number, pose = 0): Float32Array[] 
     z: 0,
     facing: 0,
     pose,
+    size,
   });
   const focus = { x: 50, y: 0, z: 2, yaw: Math.PI / 2, tilt: 0, metres: focusMetres };
   const rows: Float32Array[] = [];
@@ -48,6 +49,16 @@ function passerBy(speed: number, focusMetres: number, pose = 0): Float32Array[] 
   }
   return rows;
 }
+
+test("a small body is drawn no larger than it is, from frames and from the whole crowd, in full and as a speck", () => {
+  const [grown, half] = [buildOf(BODY), buildOf(BODY, 0.5)];
+  expect([half.radius / grown.radius, half.height < grown.height / 3]).toEqual([0.5, true]);
+  for (const row of passerBy(1.4, 1_000, 0, 4)) {
+    expect(row[Column.radius]).toBeCloseTo(half.radius);
+    expect(row[Column.height]).toBeCloseTo(half.height);
+  }
+  expect(passerBy(1.4, 10, 0, 4)[0]![SPECK - 1]).toBe(4 * 256);
+});
 
 test.each([
   [1.4, 1_000, 0.13],
@@ -98,7 +109,7 @@ test.each([
     return {
       ...{ tick, body: Uint32Array.of(BODY), at: floats(50, 50, z), way: floats(0, 0, z - zBefore) },
       ...{ facing: floats(0), turn: floats(0), pose: bytes(now.pose), earlierPose: bytes(before.pose) },
-      ...{ onset: bytes(0), walks: bytes(0) },
+      ...{ onset: bytes(0), walks: bytes(0), size: bytes(8), leastSize: bytes(8) },
     };
   };
   const drawn: [z: number, recline: number][] = [];

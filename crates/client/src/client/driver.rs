@@ -282,7 +282,8 @@ fn reply<T>(asker: Option<oneshot::Sender<T>>, reply: T) {
 fn owned(section: Section<'_>) -> Update {
     match section {
         Section::Scene(scene) => {
-            Update::Scene { tick: scene.tick, tier: scene.tier, views: scene.views().collect() }
+            let (views, sizes) = (scene.views().collect(), scene.sizes().collect());
+            Update::Scene { tick: scene.tick, tier: scene.tier, views, sizes }
         }
         Section::Grid(grid) => {
             Update::Grid { shape: grid.shape, first: grid.first, cells: grid.cells().collect() }

@@ -17,7 +17,7 @@ use std::{io, thread};
 use quayside_transport::{Hub, Route, Transport, Trust, Waker};
 use quayside_wire::{
     Answer, Cell, Cue, CueDraft, CueNumber, CueRefusal, Finding, GridShape, Person, PlayerId, Reason,
-    SessionId, Tier, Turnaway, View, Watch,
+    SessionId, Size, Tier, Turnaway, View, Watch,
 };
 use quayside_world::{BodyId, Intent, Place, Tick, Venue};
 use tokio::sync::oneshot;
@@ -46,6 +46,8 @@ pub enum Update {
         tick: Tick,
         tier: Tier,
         views: Vec<View>,
+        /// One for each view. Only those of provisional scenes mean anything.
+        sizes: Vec<Size>,
     },
     /// A run of the cells of the coarse grid of the whole crowd.
     Grid {

@@ -1,6 +1,6 @@
 //! One showing of a slice, in metres: where each of its bodies is, and how it came there.
 
-use quayside_wire::{FarView, Fine, Member, SAMPLE_EVERY, SLICES, Slice};
+use quayside_wire::{FarView, Fine, Member, SAMPLE_EVERY, SLICES, Size, Slice};
 use quayside_world::{BodyId, Tick};
 
 const SURFING: u8 = 1;
@@ -25,6 +25,8 @@ pub struct Figure {
     pub facing: Option<u8>,
     /// As a view's.
     pub pose: u8,
+    /// Between two showings, the lesser of their sizes.
+    pub size: Size,
     /// The newest tick whose state this is drawn from.
     pub shown: Tick,
 }
@@ -36,6 +38,8 @@ struct Track {
     from: [f32; 3],
     facing: Option<u8>,
     earlier_pose: u8,
+    size: Size,
+    earlier_size: Size,
     walks: bool,
 }
 
@@ -55,7 +59,8 @@ impl Showing {
         let mut earlier =
             last.into_iter().flat_map(|last| last.slice.members.iter().zip(&last.tracks)).peekable();
         let side = slice.level.metres();
-        let track = |&Member { view, moves }: &Member| {
+        let track = |(nth, &Member { view, moves }): (usize, &Member)| {
+            let size = slice.notes.size_of(nth);
             while earlier.next_if(|(old, _)| old.view.body < view.body).is_some() {}
             let old = earlier.next_if(|(old, _)| old.view.body == view.body);
             let [x, y] = slice.level.corner(view.body, view.cell);
@@ -77,6 +82,8 @@ impl Showing {
                 facing: walks
                     .then(|| (way[1].atan2(way[0]) / std::f32::consts::TAU * 256.0).round() as i32 as u8),
                 earlier_pose: view.pose,
+                size,
+                earlier_size: old.map_or(size, |(_, old)| old.size),
                 walks,
             };
             // One who has not come on foot is not drawn on the way.
@@ -99,7 +106,12 @@ impl Showing {
             };
             (last.tick(), last.members().filter(has_gone).collect())
         });
-        Showing { tracks: slice.members.iter().map(track).collect(), slice, fines: Vec::new(), leavers }
+        Showing {
+            tracks: slice.members.iter().enumerate().map(track).collect(),
+            slice,
+            fines: Vec::new(),
+            leavers,
+        }
     }
 
     fn members(&self) -> impl Iterator<Item = (FarView, Track)> {
@@ -154,6 +166,7 @@ impl Track {
             pose |= AIRBORNE;
             metres[2] += if pose & 1 == 0 { 4.0 * JUMP_METRES * jump * (1.0 - jump) } else { 0.0 };
         }
-        Figure { body: view.body, metres, facing: self.facing, pose, shown }
+        let size = if ticks < 0.0 { self.size.min(self.earlier_size) } else { self.size };
+        Figure { body: view.body, metres, facing: self.facing, pose, size, shown }
     }
 }

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use quayside_wire::{Record, View};
+use quayside_wire::{Record, Size};
 use quayside_world::{Body, InputNumber};
 use serde::{Deserialize, Serialize};
 
@@ -33,14 +33,14 @@ pub trait Notes {
     /// How many ticks older this is than the scene that holds it.
     fn age(&self) -> u8;
     fn aged(self, ticks: u64) -> Self;
-    /// The body's last applied input, given any number within 32,767 of it.
+    /// The body's last applied input, given any number within 16,383 of it, or for a small body 2,047.
     fn last_input(&self, near: InputNumber) -> InputNumber;
 }
 
 impl Notes for Record {
     #[inline]
     fn provisional(body: &Body) -> Record {
-        with_notes(View::of(body), body.last_input().0 as u16, 0)
+        with_notes(Record::of(body), body.last_input().0 as u16, 0)
     }
 
     #[inline]
@@ -55,15 +55,22 @@ impl Notes for Record {
     }
 
     fn last_input(&self, near: InputNumber) -> InputNumber {
-        let offset = input_note(self).wrapping_sub(near.0 as u16) as i16;
+        let unused = bits_for_size(self);
+        let offset = (input_note(self).wrapping_sub(near.0 as u16) << unused) as i16 >> unused;
         InputNumber(near.0.saturating_add_signed(offset.into()))
     }
 }
 
 #[inline]
-fn with_notes(view: View, last_input: u16, age: u8) -> Record {
-    let notes = u128::from(last_input) << 104 | u128::from(age) << 120;
-    Record((u128::from_le_bytes(Record::new(view).0) | notes).to_le_bytes())
+fn with_notes(record: Record, last_input: u16, age: u8) -> Record {
+    let notes = u128::from(last_input & u16::MAX >> bits_for_size(&record)) << 104 | u128::from(age) << 120;
+    Record((u128::from_le_bytes(record.0) | notes).to_le_bytes())
+}
+
+/// How many of the highest bits of an [`input_note`] are the record's own.
+#[inline]
+fn bits_for_size(record: &Record) -> u32 {
+    if record.size() < Size::GROWN { 4 } else { 1 }
 }
 
 #[inline]
@@ -113,7 +120,7 @@ impl Bodies {
 pub struct Delta {
     base: u64,
     checksum: u64,
-    /// Bodies that follow whole: newcomers, and any that have changed by more than a byte can say.
+    /// Bodies that follow whole: newcomers, and any that have changed size, or by more than a byte can say.
     whole: u32,
     bytes: Packed<u8>,
 }
@@ -326,7 +333,8 @@ impl<Label> Decoder<Label> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use quayside_world::BodyId;
+    use quayside_wire::View;
+    use quayside_world::{BodyId, Place};
 
     use super::*;
 
@@ -344,7 +352,7 @@ mod tests {
             }
             let mut present = views.clone();
             present.retain(|_| random.u8(..10) > 0);
-            let record = |&view| with_notes(view, random.u16(..150), random.u8(..3));
+            let record = |&view| with_notes(Record::new(view), random.u16(..150), random.u8(..3));
             *before = before.then(present.iter().map(record).collect());
             Some(before.clone())
         };
@@ -359,6 +367,21 @@ mod tests {
             .zip(scenes)
             .map(|(base, scene)| codec.encode(base, scene))
             .collect()
+    }
+
+    #[test]
+    fn a_record_keeps_its_size_beside_any_last_input() {
+        for (make, reach) in [(Body::arrive as fn(_, _) -> _, 2_047), (Body::grown, 16_383)] {
+            let plain = Record::of(&make(BodyId(1), Place::default()));
+            for last in (20_000..200_000u32).step_by(997) {
+                let record = with_notes(plain, last as u16, 0).aged(300);
+                assert_eq!((record.view(), record.size()), (plain.view(), plain.size()));
+                assert_eq!(
+                    [last - reach, last + reach].map(|near| record.last_input(InputNumber(near)).0),
+                    [last; 2]
+                );
+            }
+        }
     }
 
     #[test]

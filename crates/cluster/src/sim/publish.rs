@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use quayside_wire::{Record, Time, View};
+use quayside_wire::{Record, Time};
 use quayside_world::{Body, StateSum, Tick};
 
 use crate::protocol::address::GateId;
@@ -129,7 +129,7 @@ impl Publisher {
 }
 
 fn final_views(bodies: &[Body]) -> Vec<Record> {
-    bodies.iter().map(View::of).map(Record::new).collect()
+    bodies.iter().map(Record::of).collect()
 }
 
 /// Adds the bodies that were in the scene of `ticks_ago` and have since left the lot.

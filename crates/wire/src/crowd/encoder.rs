@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use quayside_world::Tick;
+use quayside_world::{BodyId, Tick};
 
 use super::districts::{self, DISTRICTS};
 use super::fine::FineLayer;
 use super::level::{self, Past, among};
+use super::notes::Notes;
 use super::pieces::{Held, LONGEST_LEAP, Pieces};
 use super::slice::Slice;
 use super::view::{FarView, Level, SAMPLE_EVERY, SLICES};
-use crate::{Record, View};
+use crate::{Record, Size, View};
 
 #[derive(Clone, Copy, Debug)]
 pub struct CrowdLimits {
@@ -85,9 +86,28 @@ pub struct CrowdEncoder {
 struct Sample {
     tick: Option<Tick>,
     views: Vec<View>,
+    /// Those who are not grown.
+    small: Vec<(BodyId, Size)>,
 }
 
 impl Sample {
+    fn of(tick: Tick, mut records: Vec<Record>) -> Sample {
+        records.sort_unstable_by_key(Record::body);
+        records.dedup_by_key(|record| record.body());
+        let small = records.iter().map(|it| (it.body(), it.size())).filter(|&(_, size)| size < Size::GROWN);
+        Sample { tick: Some(tick), views: records.iter().map(Record::view).collect(), small: small.collect() }
+    }
+
+    /// None if all of these are grown.
+    fn sizes_of(&self, views: &[View]) -> Vec<Size> {
+        let size_of = |view: &View| {
+            let found = self.small.binary_search_by_key(&view.body, |&(body, _)| body);
+            found.map_or(Size::GROWN, |nth| self.small[nth].1.coarse())
+        };
+        let has_small = views.iter().any(|view| size_of(view) < Size::GROWN);
+        if has_small { views.iter().map(size_of).collect() } else { Vec::new() }
+    }
+
     fn taken(&self, ticks_before: u64, tick: Tick) -> Option<&[View]> {
         self.tick.filter(|&then| then + ticks_before == tick).map(|_| &self.views[..])
     }
@@ -124,28 +144,25 @@ impl CrowdEncoder {
         everyone: impl Iterator<Item = &'a Record>,
     ) -> Option<CodedTick> {
         let [own, next, last] = [0, 1, 2].map(|nth| FarView::slice_of_tick(tick + nth * SAMPLE_EVERY));
-        let mut views = [Vec::new(), Vec::new(), Vec::new()];
+        let mut records = [Vec::new(), Vec::new(), Vec::new()];
         for record in
             everyone.filter(|record| record.body().0 % SAMPLE_EVERY as u32 == (tick.0 % SAMPLE_EVERY) as u32)
         {
             let slice = FarView::slice_of_body(record.body());
-            views[usize::from(slice == next) + 2 * usize::from(slice == last)].push(record.view());
+            records[usize::from(slice == next) + 2 * usize::from(slice == last)].push(*record);
         }
-        let [shown, ten_before, twenty_before] = views.map(|mut views| {
-            views.sort_unstable_by_key(|view| view.body);
-            views.dedup_by_key(|view| view.body);
-            Sample { tick: Some(tick), views }
-        });
+        let [shown, ten_before, twenty_before] = records.map(|records| Sample::of(tick, records));
         (self.slices[last].earlier[0], self.slices[next].earlier[1]) = (twenty_before, ten_before);
         let slice = &mut self.slices[own];
-        let coded = slice.show(tick, &shown.views, self.limits);
+        let coded = slice.show(tick, &shown, self.limits);
         slice.turns[1] = std::mem::replace(&mut slice.turns[0], shown);
         coded
     }
 }
 
 impl SliceEncoder {
-    fn show(&mut self, tick: Tick, views: &[View], limits: CrowdLimits) -> Option<CodedTick> {
+    fn show(&mut self, tick: Tick, shown: &Sample, limits: CrowdLimits) -> Option<CodedTick> {
+        let views = &shown.views[..];
         let earlier =
             [self.earlier[0].taken(2 * SAMPLE_EVERY, tick)?, self.earlier[1].taken(SAMPLE_EVERY, tick)?];
         let poses_of = |view: &View| earlier.map(|views| among(views, view).map_or(0, |it| it.pose));
@@ -172,14 +189,15 @@ impl SliceEncoder {
         })?;
         self.chains.resize(count, first);
         let chains = self.chains.iter_mut().zip(centres).zip(&members);
-        let districts =
-            chains.map(|((chain, centre), (views, poses))| (centre, chain.show(tick, level, views, poses)));
+        let districts = chains.map(|((chain, centre), (views, poses))| {
+            (centre, chain.show(tick, level, views, poses, &Notes { sizes: shown.sizes_of(views) }))
+        });
         Some(CodedTick { districts: districts.collect() })
     }
 }
 
 impl Chain {
-    fn show(&mut self, tick: Tick, level: Level, views: &[View], poses: &[[u8; 2]]) -> Pieces {
+    fn show(&mut self, tick: Tick, level: Level, views: &[View], poses: &[[u8; 2]], notes: &Notes) -> Pieces {
         self.showings.retain(|old| old.tick < tick && tick.since(old.tick) <= LONGEST_LEAP as u64 * SLICES);
         let far_views =
             Vec::from_iter(views.iter().zip(poses).map(|(&view, &poses)| FarView::of(level, view, poses)));
@@ -193,6 +211,7 @@ impl Chain {
         self.held = Some(usual.as_ref().map_or(Held::without_history(tick), |(held, _)| held.next(tick)));
         let (fine, slice, earlier) = (FineLayer::new(&slice, views), Arc::new(slice), self.showings.clone());
         self.showings.insert(0, slice.clone());
-        Pieces { slice, earlier, usual, others: Default::default(), fine }
+        let (notes, (others, noted)) = (notes.encode(&slice), Default::default());
+        Pieces { slice, earlier, usual, others, notes, noted, fine }
     }
 }

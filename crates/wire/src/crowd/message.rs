@@ -225,7 +225,9 @@ impl Knows {
     pub const NOTHING: Knows = Knows(0);
     /// A piece of the fine layer ends in a checksum.
     pub const FINE_CHECKSUM: Knows = Knows(1 << 4);
-    pub const ALL: Knows = Knows::FINE_CHECKSUM;
+    /// A scene may end in its views' sizes, and a key or delta may begin with notes.
+    pub const SIZES_AND_NOTES: Knows = Knows(1 << 5);
+    pub const ALL: Knows = Knows(Knows::FINE_CHECKSUM.0 | Knows::SIZES_AND_NOTES.0);
 
     #[inline]
     pub fn has(self, addition: Knows) -> bool {

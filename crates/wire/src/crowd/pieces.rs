@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use quayside_world::Tick;
 
 use super::fine::FineLayer;
+use super::message::Knows;
 use super::slice::Slice;
 use super::view::SLICES;
 
@@ -12,6 +13,8 @@ use super::view::SLICES;
 pub const LONGEST_LEAP: usize = 5;
 /// After so many deltas in a row, all who hold a showing have the same history of it, however they began.
 const FULL_HISTORY: u8 = 3;
+/// How many ways there are to send a showing.
+const CODES: usize = 1 + FULL_HISTORY as usize + LONGEST_LEAP;
 
 /// What a player has of one slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +58,17 @@ pub enum Code {
     Leap(u8),
 }
 
+impl Code {
+    fn number(self) -> usize {
+        match self {
+            Code::Key => 0,
+            Code::Early(history) => (1 + history).into(),
+            Code::Leap(periods) => (FULL_HISTORY + periods - 1).into(),
+            Code::Usual => CODES - 1,
+        }
+    }
+}
+
 /// All that is made of one showing.
 #[derive(Debug)]
 pub struct Pieces {
@@ -63,7 +77,10 @@ pub struct Pieces {
     pub(super) earlier: Vec<Arc<Slice>>,
     /// What the usual delta starts from, and that delta.
     pub(super) usual: Option<(Held, Vec<u8>)>,
-    pub(super) others: [OnceLock<Vec<u8>>; FULL_HISTORY as usize + LONGEST_LEAP],
+    pub(super) others: [OnceLock<Vec<u8>>; CODES - 1],
+    /// Empty if there is nothing to note. Otherwise each code is kept a second time, with these in front.
+    pub(super) notes: Vec<u8>,
+    pub(super) noted: [OnceLock<Vec<u8>>; CODES],
     pub fine: FineLayer,
 }
 
@@ -98,13 +115,20 @@ impl Pieces {
     /// The code must be a key, or one that [`Pieces::code_from`] has given. The usual delta of a first showing is empty.
     #[inline]
     pub fn bytes(&self, code: Code) -> &[u8] {
-        let nth = match code {
-            Code::Usual => return self.usual.as_ref().map_or(&[], |(_, delta)| delta),
-            Code::Key => 0,
-            Code::Early(history) => 1 + history,
-            Code::Leap(periods) => FULL_HISTORY + periods - 1,
-        };
-        self.others[usize::from(nth)].get_or_init(|| self.encode(code))
+        match code {
+            Code::Usual => self.usual.as_ref().map_or(&[], |(_, delta)| delta),
+            _ => self.others[code.number()].get_or_init(|| self.encode(code)),
+        }
+    }
+
+    /// The same in the form that a player `knows`.
+    #[inline]
+    pub fn bytes_for(&self, code: Code, knows: Knows) -> &[u8] {
+        let bytes = self.bytes(code);
+        if self.notes.is_empty() || bytes.is_empty() || !knows.has(Knows::SIZES_AND_NOTES) {
+            return bytes;
+        }
+        self.noted[code.number()].get_or_init(|| [&self.notes, bytes].concat())
     }
 
     #[cold]

@@ -4,6 +4,7 @@ use quayside_world::{BodyId, Tick};
 
 use super::entropy::{Coder, Counts, NumberCounts, Reader, Writer};
 use super::model::{MOST_MOVE, Model, Moves};
+use super::notes::{CodedNotes, Notes};
 use super::view::{FarView, Level, SLICES};
 
 /// Bounds the work that damaged bytes can cause. It allows for a crowd of a quarter of a million.
@@ -32,6 +33,8 @@ pub struct Slice {
     pub level: Level,
     /// By number.
     pub members: Vec<Member>,
+    /// As they were decoded. A player who has not asked is sent none.
+    pub notes: Notes,
     /// What its delta counted.
     model: Model,
 }
@@ -48,7 +51,7 @@ impl Slice {
     /// A showing with no history, as a key gives it. `views` are sorted by number.
     pub(super) fn first(tick: Tick, level: Level, views: &[FarView]) -> Slice {
         let members = views.iter().map(|&view| Member { view, moves: None }).collect();
-        Slice { tick, level, members, model: Model::default() }
+        Slice { tick, level, members, notes: Notes::default(), model: Model::default() }
     }
 
     pub(super) fn views(&self) -> Vec<FarView> {
@@ -89,6 +92,13 @@ impl Slice {
 
     /// Decodes the key or delta of `tick`. `held` is the last showing of that slice, if there is one.
     pub fn decode(tick: Tick, piece: &[u8], held: Option<&Slice>) -> Result<Slice, Undecodable> {
+        let (notes, piece) = CodedNotes::split(piece).ok_or(Undecodable::Damaged)?;
+        let slice = Slice::decode_members(tick, piece, held)?;
+        let notes = notes.map_or_else(|| Some(Notes::default()), |notes| notes.decode(&slice));
+        Ok(Slice { notes: notes.ok_or(Undecodable::Damaged)?, ..slice })
+    }
+
+    fn decode_members(tick: Tick, piece: &[u8], held: Option<&Slice>) -> Result<Slice, Undecodable> {
         let (&[periods, side, a, b, c, d], code) = piece.split_first_chunk().ok_or(Undecodable::Damaged)?;
         let (level, mut reader) = (Level(side), Reader::new(code).ok_or(Undecodable::Damaged)?);
         let slice = match periods {
@@ -111,6 +121,13 @@ impl Slice {
         Slice::checksum_of(self.tick, self.level, self.members.iter().map(|member| member.view))
     }
 
+    /// It goes on from the showing's own, so it also tells bytes that belong to another.
+    pub(super) fn checksum_with(&self, bytes: &[u8]) -> u32 {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum());
+        hasher.update(bytes);
+        hasher.finalize()
+    }
+
     pub fn checksum_of(tick: Tick, level: Level, views: impl Iterator<Item = FarView>) -> u32 {
         let mut words = vec![tick.0 as u32, level.0.into()];
         for FarView { body, cell, height, pose, onset } in views {
@@ -130,10 +147,9 @@ impl Slice {
         let (mut model, is_leap) = (self.model.clone(), tick > self.tick + SLICES);
         let (mut members, mut joined) = (Vec::with_capacity(self.members.len()), Vec::new());
         let (mut views, mut squares) = (views.iter().copied().peekable(), [0u16; 1 << 12]);
-        let square = |view: FarView| ((view.cell[0] >> 4) % 64 + (view.cell[1] >> 4) % 64 * 64) as usize;
-        self.members.iter().for_each(|member| squares[square(member.view)] += 1);
+        self.members.iter().for_each(|member| squares[square_of(member.view)] += 1);
         for &Member { view: mut old, moves } in &self.members {
-            let is_dense = squares[square(old)] > DENSE_ABOVE;
+            let is_dense = squares[square_of(old)] > DENSE_ABOVE;
             if level != self.level {
                 old.cell = level.locate(old.body, self.level.middle(old.body, old.cell)).0;
             }
@@ -158,8 +174,19 @@ impl Slice {
             .extend(code_members(coder, tick, &joined)?.into_iter().map(|view| Member { view, moves: None }));
         members.sort_by_key(|member| member.view.body);
         let model = if is_leap { Model::default() } else { model.carried_since(&self.model) };
-        (members.len() <= MOST_MEMBERS).then_some(Slice { tick, level, members, model })
+        (members.len() <= MOST_MEMBERS).then_some(Slice {
+            tick,
+            level,
+            members,
+            notes: Notes::default(),
+            model,
+        })
     }
+}
+
+/// One of `2^12`, which repeat across a large venue.
+pub(super) fn square_of(view: FarView) -> usize {
+    ((view.cell[0] >> 4) % 64 + (view.cell[1] >> 4) % 64 * 64) as usize
 }
 
 fn is_in_reach(moved: &[i32; 2]) -> bool {

@@ -11,7 +11,7 @@ pub use self::list::MOST_VIEWS;
 use self::list::{Reference, Views, unpack};
 pub use self::writer::FrameWriter;
 use crate::bytes::{Reader, Step, fields};
-use crate::{Malformed, View};
+use crate::{Malformed, Size, View};
 
 /// How many of a player's nearest neighbours are shown in every tick, provisional and final.
 pub const NEAREST: usize = 30;
@@ -24,6 +24,10 @@ const OTHERS: u8 = 2;
 const FINAL: u8 = 3;
 const GRID: u8 = 4;
 const FARTHER_TAG: u8 = 5;
+/// In a scene's tag: its views' sizes follow its list.
+const SIZED: u8 = 128;
+/// A byte of those gives one size to at most so many views.
+const LONGEST_RUN: usize = 16;
 
 /// A frame whose bytes have been checked. Its views are decoded only when they are asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +49,8 @@ pub struct Scene<'a> {
     lead: View,
     has_lead: bool,
     list: &'a [u8],
+    /// Empty if all are grown.
+    sizes: &'a [u8],
     /// The sections before it.
     earlier: Frame<'a>,
 }
@@ -153,12 +159,13 @@ impl<'a> Cursor<'a> {
     fn section(&mut self) -> Result<Section<'a>, Malformed> {
         let (earlier, from) =
             (Frame(&self.contents[..self.contents.len() - self.from.0.len()]), &mut self.from);
-        let tier = match from.get()? {
+        let tag: u8 = from.get()?;
+        let tier = match tag & !SIZED {
             OWN => Tier::Own { last_input: InputNumber(from.get::<Step>()?.0 as u32) },
             OTHERS => Tier::Others,
             FARTHER_TAG => Tier::Farther,
             FINAL => Tier::Final { digest: from.get()? },
-            GRID => {
+            GRID if tag == GRID => {
                 let (shape, first, count) = (from.get()?, from.get()?, from.get::<u8>()?);
                 let cells = from.bytes(usize::from(count) * Cell::BYTES)?;
                 return Ok(Section::Grid(Grid { shape, first, cells }));
@@ -176,8 +183,24 @@ impl<'a> Cursor<'a> {
         }
         let length = usize::try_from(from.get::<Step>()?.0).unwrap_or(usize::MAX);
         let (tick, lead, list) = (self.tick, self.lead.unwrap_or_default(), from.bytes(length)?);
-        Ok(Section::Scene(Scene { tick, tier, count, lead, has_lead, list, earlier }))
+        let sizes = if tag & SIZED == 0 { &[] } else { read_sizes(count, from)? };
+        Ok(Section::Scene(Scene { tick, tier, count, lead, has_lead, list, sizes, earlier }))
     }
+}
+
+fn read_sizes<'a>(count: u8, from: &mut Reader<'a>) -> Result<&'a [u8], Malformed> {
+    let (start, mut left) = (from.0, usize::from(count));
+    while left > 0 {
+        let (size, views) = run_of(from.get()?);
+        let rest = left.checked_sub(views).filter(|_| size <= Size::GROWN);
+        left = rest.ok_or(Malformed("a scene's sizes do not fit its views"))?;
+    }
+    Ok(&start[..start.len() - from.0.len()])
+}
+
+/// A size, and how many views in a row have it.
+fn run_of(byte: u8) -> (Size, usize) {
+    (Size(byte & 15), 1 + usize::from(byte >> 4))
 }
 
 #[inline]
@@ -207,6 +230,13 @@ impl Scene<'_> {
             base = earlier.unpack(Views::new(), &base);
         }
         self.unpack(self.has_lead.then_some(self.lead).into_iter().collect(), &base).into_iter()
+    }
+
+    /// One for each view, in their order. A gate sends none in final scenes, or to a player who has not asked, and all then seem grown.
+    pub fn sizes(&self) -> impl Iterator<Item = Size> {
+        let runs = self.sizes.iter().map(|&byte| run_of(byte));
+        let sent = runs.flat_map(|(size, views)| std::iter::repeat_n(size, views));
+        sent.chain(std::iter::repeat(Size::GROWN)).take(self.count())
     }
 
     /// Adds all but the lead to `views`.

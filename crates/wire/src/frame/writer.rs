@@ -1,12 +1,13 @@
 //! Writes a frame.
 
+use arrayvec::ArrayVec;
 use quayside_world::Tick;
 
 use super::list::{MOST_VIEWS, Packer, Reference};
-use super::{Cell, FARTHER_TAG, FINAL, GRID, GridShape, OTHERS, OWN, Tier};
+use super::{Cell, FARTHER_TAG, FINAL, GRID, GridShape, LONGEST_RUN, OTHERS, OWN, SIZED, Tier};
 use crate::bytes::{Field, Step};
 use crate::down::FRAME;
-use crate::{HEADER_BYTES, Seat, View, packet};
+use crate::{HEADER_BYTES, Seat, Size, View, packet};
 
 /// One frame, until it is appended to a packet. It can be used again and again.
 #[derive(Debug, Default)]
@@ -39,11 +40,19 @@ impl FrameWriter {
     /// There may be [`MOST_VIEWS`]. Those of [`Tier::Farther`] must be [`View::coarse`]. Only the first view of a scene
     /// of the nearest keeps its place in the order.
     pub fn scene(&mut self, tick: Tick, tier: Tier, views: &[View]) {
-        self.scene_within(usize::MAX, tick, tier, views);
+        self.scene_within(usize::MAX, tick, tier, views, &[]);
     }
 
-    /// The same, unless the message would then be over `most_bytes`. Returns whether the scene was written.
-    pub fn scene_within(&mut self, most_bytes: usize, tick: Tick, tier: Tier, views: &[View]) -> bool {
+    /// The same, unless the message would then be over `most_bytes`. Returns whether the scene was written. `sizes` has one for
+    /// each view, or none for a player who has not asked for them.
+    pub fn scene_within(
+        &mut self,
+        most_bytes: usize,
+        tick: Tick,
+        tier: Tier,
+        views: &[View],
+        sizes: &[Size],
+    ) -> bool {
         assert!(views.len() <= MOST_VIEWS);
         let (start, out) = (self.contents.len(), &mut self.contents);
         put_tier(tier, out);
@@ -60,6 +69,12 @@ impl FrameWriter {
         let list = self.packer.pack(rest, reference, &mut self.written);
         Step(list.len() as i64).put(out);
         out.extend_from_slice(list);
+        if sizes.iter().any(|&size| size < Size::GROWN) {
+            out[start] |= SIZED;
+            let size_of = |view: &View| views.iter().position(|it| it == view).map(|nth| sizes[nth]);
+            let as_read = views[..views.len() - rest.len()].iter().chain(&self.written);
+            put_sizes(&ArrayVec::<_, MOST_VIEWS>::from_iter(as_read.filter_map(size_of)), out);
+        }
         if self.bytes() > most_bytes {
             self.contents.truncate(start);
             return false;
@@ -118,6 +133,11 @@ fn put_tier(tier: Tier, out: &mut Vec<u8>) {
             digest.put(out);
         }
     }
+}
+
+fn put_sizes(sizes: &[Size], out: &mut Vec<u8>) {
+    let runs = sizes.chunk_by(Size::eq).flat_map(|alike| alike.chunks(LONGEST_RUN));
+    out.extend(runs.map(|run| run[0].0 | (run.len() as u8 - 1) << 4));
 }
 
 fn put_lead(old: View, new: View, out: &mut Vec<u8>) {

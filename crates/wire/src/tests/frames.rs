@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use quayside_world::{BodyId, Digest, InputNumber, Tick};
 
-use crate::{Down, FrameWriter, MAX_DATAGRAM, MOST_VIEWS, Seat, Tier, View, envelopes};
+use crate::{Down, FrameWriter, MAX_DATAGRAM, MOST_VIEWS, Seat, Size, Tier, View, envelopes};
 
 /// Numbers and places of every spread, from a heap on one spot to the corners of the largest venue.
 fn crowd(random: &mut Rng, from: &[View]) -> Vec<View> {
@@ -29,6 +29,12 @@ fn crowd(random: &mut Rng, from: &[View]) -> Vec<View> {
     views
 }
 
+/// In some ticks all are grown, and in the rest none, some or few.
+fn size_of(view: &View, tick: Tick) -> Size {
+    let among = [0, 1, 9, 100][(tick.0 % 4) as usize];
+    Size(view.body.0.checked_rem(among).map_or(8, |it| it.min(8)) as u8)
+}
+
 #[test]
 fn any_views_come_back_as_they_were_written() {
     let (mut random, mut writer) = (Rng::with_seed(1), FrameWriter::default());
@@ -42,7 +48,8 @@ fn any_views_come_back_as_they_were_written() {
             let shown =
                 Vec::from_iter(views.iter().map(|&it| if tier == Tier::Farther { it.coarse() } else { it }));
             let tick = Tick(random.u64(..) >> random.u32(..64));
-            if writer.scene_within(MAX_DATAGRAM, tick, tier, &shown) {
+            let sizes = Vec::from_iter(shown.iter().map(|view| size_of(view, tick)));
+            if writer.scene_within(MAX_DATAGRAM, tick, tier, &shown, &sizes) {
                 written.push((tick, tier, shown));
             }
             views.retain(|view| (view.x | view.y) < 1 << 22);
@@ -57,6 +64,7 @@ fn any_views_come_back_as_they_were_written() {
                 (tick, tier, tier.is_nearest().then(|| views[0]))
             );
             let mut read = Vec::from_iter(scene.views());
+            assert!(scene.sizes().eq(read.iter().map(|view| size_of(view, tick))));
             read.sort_unstable();
             views.sort_unstable();
             assert_eq!(read, views);

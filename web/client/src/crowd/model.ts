@@ -131,3 +131,6 @@ export class Model {
     return this.#from.bit(this.#counts, context);
   }
 }
+
+/** One of 64 by 64, which repeat across a large venue. */
+export const squareOf = ({ column, row }: Member) => ((column >> 4) & 63) + 64 * ((row >> 4) & 63);

@@ -1,3 +1,4 @@
+import { GROWN } from "../wire/view.js";
 import { gridOffset, type Slice, SLICES } from "./slice.js";
 
 /** A body that hardly moves is put as near to where it was as its cell allows, and then this much nearer to the middle. */
@@ -22,6 +23,9 @@ export interface Showing {
   earlierPose: Uint8Array;
   onset: Uint8Array;
   walks: Uint8Array;
+  /** In eighths of its full radius. Then the lesser of that and what it was in the showing before. */
+  size: Uint8Array;
+  leastSize: Uint8Array;
 }
 
 const cornerOf = (body: number, cell: number, side: number, axis: number) =>
@@ -32,7 +36,7 @@ function between(from: number, to: number): number {
   return to - from - 2 * Math.PI * Math.round((to - from) / (2 * Math.PI)) || 0;
 }
 
-export function showingOf({ tick, side, members }: Slice, last?: Showing): Showing {
+export function showingOf({ tick, side, members, notes }: Slice, last?: Showing): Showing {
   const [floats, bytes] = [
     (each: number) => new Float32Array(each * members.length),
     () => new Uint8Array(members.length),
@@ -45,6 +49,7 @@ export function showingOf({ tick, side, members }: Slice, last?: Showing): Showi
     bytes(),
     bytes(),
   ];
+  const [size, leastSize] = [bytes(), bytes()];
   const [metres, periods] = [side / 128, last ? (tick - last.tick) / SLICES : 1];
   let old = 0;
   members.forEach((member, nth) => {
@@ -65,12 +70,14 @@ export function showingOf({ tick, side, members }: Slice, last?: Showing): Showi
     body[nth] = member.body;
     pose[nth] = earlierPose[nth] = member.pose;
     onset[nth] = member.onset;
+    size[nth] = leastSize[nth] = notes?.sizes[nth] ?? GROWN;
     walks[nth] = Math.max(Math.abs(eastward), Math.abs(northward)) >= 2 && (east || north) ? 1 : 0;
     facing[nth] = walks[nth] ? Math.atan2(northward, eastward) : NaN;
     way[3 * nth] = east * metres;
     way[3 * nth + 1] = north * metres;
 
     if (last?.body[old] !== member.body) return;
+    leastSize[nth] = Math.min(size[nth], last.size[old]!);
     const astray = (axis: number) =>
       Math.abs(at[3 * nth + axis]! - way[3 * nth + axis]! - last.at[3 * old + axis]!);
     if (Math.max(astray(0), astray(1)) >= TELEPORTED * periods) return;
@@ -86,7 +93,7 @@ export function showingOf({ tick, side, members }: Slice, last?: Showing): Showi
     turn[nth] = between(last.facing[old]!, facing[nth]!);
     earlierPose[nth] = last.pose[old]!;
   });
-  return { tick, body, at, way, facing, turn, pose, earlierPose, onset, walks };
+  return { tick, body, at, way, facing, turn, pose, earlierPose, onset, walks, size, leastSize };
 }
 
 /** Those of one showing who are not in the next. Nothing says when in between they went. */
@@ -110,6 +117,8 @@ export function leaversOf(last: Showing, next: Showing): Showing | undefined {
     earlierPose: Uint8Array.from(pick(last.earlierPose)),
     onset: Uint8Array.from(pick(last.onset)),
     walks: Uint8Array.from(pick(last.walks)),
+    size: Uint8Array.from(pick(last.size)),
+    leastSize: Uint8Array.from(pick(last.leastSize)),
   };
 }
 

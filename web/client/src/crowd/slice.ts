@@ -1,5 +1,6 @@
 import { type Counts, countsFor, crcByte, crcWord, NUMBER_CONTEXTS, RansReader } from "./entropy.js";
-import { emptyCounts, type Member, Model } from "./model.js";
+import { emptyCounts, type Member, Model, squareOf } from "./model.js";
+import { type Notes, readNotes } from "./notes.js";
 
 /** How many slices the crowd is dealt into, which is also the ticks between two showings of a body. */
 export const SLICES = 30;
@@ -8,6 +9,9 @@ const CELL_MASK = (1 << 19) - 1;
 const FINEST_SIDE = 16;
 /** In a piece's first byte, beside its periods: the base is taken to have no history. */
 const FORGETS = 128;
+/** The first byte of a piece that begins with notes. No key or delta has it. */
+const NOTED = 128;
+const NOTES_HEADER_BYTES = 7;
 /** A body is in a dense crowd if more than so many of its slice are in its square. */
 const DENSE_ABOVE = 10;
 const NO_MOVES = { hasMoves: false, east: 0, north: 0, eastBefore: 0, northBefore: 0 };
@@ -19,6 +23,7 @@ export interface Slice {
   side: number;
   members: Member[];
   counts: Counts;
+  notes?: Notes;
 }
 
 /** How far a body's own grid is shifted along an axis, in 128ths of a metre. */
@@ -29,6 +34,19 @@ export function gridOffset(body: number, side: number, axis: number): number {
 
 /** Decodes the key or delta of `tick`. `held` is the last showing of that slice. */
 export function decodeSlice(tick: number, piece: Uint8Array, held?: Slice): Slice | "LacksBase" | "Damaged" {
+  if (piece[0] !== NOTED || piece.length < NOTES_HEADER_BYTES) return decodeMembers(tick, piece, held);
+  const header = new DataView(piece.buffer, piece.byteOffset);
+  const end = NOTES_HEADER_BYTES + header.getUint16(1, true);
+  const [code, slice] = [
+    piece.subarray(NOTES_HEADER_BYTES, end),
+    decodeMembers(tick, piece.subarray(end), held),
+  ];
+  if (typeof slice === "string") return slice;
+  if (~code.reduce(crcByte, ~checksumOf(slice)) !== header.getInt32(3, true)) return "Damaged";
+  return { ...slice, notes: readNotes(code, slice.members) };
+}
+
+function decodeMembers(tick: number, piece: Uint8Array, held?: Slice): Slice | "LacksBase" | "Damaged" {
   const [first = 0, level = 0] = piece;
   const [periods, side] = [first % FORGETS, 2 * level];
   if (piece.length < 6 || side < FINEST_SIDE || first === FORGETS) return "Damaged";
@@ -71,8 +89,6 @@ function readKey(from: RansReader, tick: number, side: number): Slice | undefine
   const members = readMembers(from, tick);
   return members && { tick, side, members, counts: emptyCounts() };
 }
-
-const squareOf = ({ column, row }: Member) => ((column >> 4) & 63) + 64 * ((row >> 4) & 63);
 
 function readDelta(
   from: RansReader,

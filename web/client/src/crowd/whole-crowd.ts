@@ -35,6 +35,8 @@ export class WholeCrowd {
   facing = new Float32Array(0);
   /** As a view's. */
   pose = new Uint8Array(0);
+  /** As a view's: in eighths of its full radius. Between two showings it is the lesser of their sizes. */
+  size = new Uint8Array(0);
   /** By slice, oldest first. */
   readonly #showings = Array.from({ length: SLICES }, (): Showing[] => []);
   /** Those who were in the showing before each. They go on as they were going, until its period is over. */
@@ -110,7 +112,7 @@ export class WholeCrowd {
   }
 
   #grow(room: number): void {
-    [this.body, this.pose] = [new Uint32Array(room), new Uint8Array(room)];
+    [this.body, this.pose, this.size] = [new Uint32Array(room), new Uint8Array(room), new Uint8Array(room)];
     [this.position, this.velocity, this.facing] = [
       new Float32Array(3 * room),
       new Float32Array(2 * room),
@@ -126,6 +128,7 @@ export class WholeCrowd {
     const walked = Math.max(-3, Math.min(1, ticks / SLICES));
     const swayed = Math.max(-1, Math.min(0, walked));
     this.body.set(showing.body, this.count);
+    this.size.set(ticks < 0 ? showing.leastSize : showing.size, this.count);
     for (let nth = 0, to = this.count; nth < walks.length; nth++, to++) {
       const periods = walks[nth] ? walked : swayed;
       // Its jump or emote began in the third of the period that its onset names.

@@ -1,14 +1,15 @@
-/** A grown body's size, in metres. It is an upright capsule, and should be drawn no larger. */
+/** A body's size, in metres. It is an upright capsule, and should be drawn no larger. */
 export interface Build {
   radius: number;
   height: number;
 }
 
-/** A body's build follows from its number, so no view carries it. */
-export function buildOf(body: number): Build {
+/** A body's build follows from its number, and from how much of its full radius it has, which is a figure's `size`. */
+export function buildOf(body: number, size = 1): Build {
   const hash = Number(splitMix(BigInt(body)) & 0xffffffn);
   const [girth, stature] = [hash & 255, (((hash >> 8) & 255) + (hash >> 16)) >> 1];
-  return { radius: (9175 + 17 * girth) / 65_536, height: (99_615 + 107 * stature) / 65_536 };
+  const [radius, height] = [(9175 + 17 * girth) / 65_536, (99_615 + 107 * stature) / 65_536];
+  return { radius: radius * size, height: (2 * radius + (height - 2 * radius) * size) * size };
 }
 
 function splitMix(seed: bigint): bigint {

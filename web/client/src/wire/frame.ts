@@ -1,6 +1,6 @@
 import { Malformed, type Reader } from "./bytes.js";
 import { PLACE_MASK, readList } from "./list.js";
-import type { View } from "./view.js";
+import { GROWN, type View } from "./view.js";
 
 export interface Scene {
   tick: number;
@@ -31,6 +31,9 @@ export type Section =
   | ({ section: "Grid" } & Grid);
 
 const MOST_VIEWS = 63;
+/** In a scene's tag: its views' sizes follow its list. */
+const SIZED = 128;
+const SECTIONS = ["Own", "Others", "Final", "Grid", "Farther"] as const;
 const NOBODY: View = { body: 0, x: 0, y: 0, z: 0, facing: 0, pose: 0 };
 
 /** What a scene is written against: the earlier scenes of its frame. */
@@ -46,7 +49,25 @@ export function readFrame(from: Reader): Section[] {
 }
 
 function readSection(from: Reader, context: Context): Section {
-  const section = from.oneOf(["Own", "Others", "Final", "Grid", "Farther"] as const, 1);
+  const tag = from.unsigned(1);
+  const section = SECTIONS[(tag % SIZED) - 1];
+  if (!section || (section === "Grid" && tag > SIZED)) throw new Malformed("a frame has an unknown section");
+  const read = readContents(from, section, context);
+  return tag > SIZED && "views" in read ? { ...read, views: withSizes(from, read.views) } : read;
+}
+
+function withSizes(from: Reader, views: View[]): View[] {
+  const sizes: number[] = [];
+  while (sizes.length < views.length) {
+    const byte = from.unsigned(1);
+    sizes.push(...new Array<number>(1 + (byte >> 4)).fill(byte & 15));
+  }
+  if (sizes.length > views.length || sizes.some((size) => size > GROWN))
+    throw new Malformed("a scene's sizes do not fit its views");
+  return views.map((view, nth) => (sizes[nth]! < GROWN ? { ...view, size: sizes[nth]! } : view));
+}
+
+function readContents(from: Reader, section: Section["section"], context: Context): Section {
   switch (section) {
     case "Own":
       return { section, lastInput: stepFrom(0, from), ...readScene(from, section, context) };

@@ -9,7 +9,12 @@ export interface View {
   z: number;
   facing: number;
   pose: number;
+  /** How much of its full radius it has, in eighths. Only a small body has this, and only in provisional state. */
+  size?: number;
 }
+
+/** The size of a grown body. */
+export const GROWN = 8;
 
 /** A view in metres and radians. x runs east, y north, and z is the height of the body's lowest point. */
 export interface Figure {
@@ -23,9 +28,11 @@ export interface Figure {
   /** It is a performer's, and so is shown at any distance. */
   performer: boolean;
   emote: number;
+  /** How much of its full radius it has, from 0 to 1. Give it to `buildOf`. */
+  size: number;
 }
 
-export function figureOf({ x, y, z, facing, pose }: View): Figure {
+export function figureOf({ x, y, z, facing, pose, size = GROWN }: View): Figure {
   return {
     x: x / 128,
     y: y / 128,
@@ -36,6 +43,7 @@ export function figureOf({ x, y, z, facing, pose }: View): Figure {
     shoving: (pose & 4) !== 0,
     performer: (pose & 8) !== 0,
     emote: pose >> 4,
+    size: size / GROWN,
   };
 }
 

@@ -1,4 +1,4 @@
-import { type Ground, type Showing, WholeCrowd } from "quayside-client";
+import { type Ground, GROWN, type Showing, WholeCrowd } from "quayside-client";
 import { chance, closing } from "../maths.js";
 import { type People, Pose, Sighting } from "./people.js";
 import type { Place } from "./prediction.js";
@@ -14,7 +14,7 @@ const AROUND = [[0, 0], [-0.5, -0.5], [-0.5, 0.5], [0.5, -0.5], [0.5, 0.5]] as c
 const ALL_ROUND_METRES = 6;
 /** A surfer stands out, and is drawn in full this many times as far. */
 const SURFERS_REACH = 3;
-/** A speck's numbers: x, y, z, facing, seed and pose. */
+/** A speck's numbers: x, y, z, facing, seed, and pose. That has 256 added for each eighth by which it is small. */
 export const SPECK = 6;
 /** In place of a speck's facing, as a shader may not be given NaN. */
 const FACES_THE_STAGE = 100;
@@ -70,7 +70,7 @@ export class FarCrowd {
   }
 
   showTheRest(people: People, { x, y, z, yaw, tilt, metres }: Focus, seconds: number): void {
-    const { count, body, position, facing, pose } = this.#crowd;
+    const { count, body, position, facing, pose, size } = this.#crowd;
     const [specks, isTaken] = [this.specks, this.#isTaken];
     const [aheadX, aheadY, aheadZ] = [
       Math.cos(yaw) * Math.cos(tilt),
@@ -99,17 +99,18 @@ export class FarCrowd {
       specks[filled + 2] = position[3 * nth + 2]!;
       specks[filled + 3] = facing[nth] === facing[nth] ? facing[nth]! : FACES_THE_STAGE;
       specks[filled + 4] = seed;
-      specks[filled + 5] = pose[nth]!;
+      specks[filled + 5] = pose[nth]! + 256 * (GROWN - size[nth]!);
       filled += SPECK;
     }
     this.speckCount = filled / SPECK;
   }
 
   #sight(nth: number): Sighting {
-    const { body, position, facing, pose } = this.#crowd;
+    const { body, position, facing, pose, size } = this.#crowd;
     const seen = this.#seen;
     seen.body = body[nth]!;
     seen.pose = pose[nth]!;
+    seen.size = size[nth]! / GROWN;
     seen.x = position[3 * nth]!;
     seen.y = position[3 * nth + 1]!;
     seen.z = position[3 * nth + 2]!;

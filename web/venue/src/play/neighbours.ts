@@ -78,6 +78,7 @@ export class Neighbours {
       [seen.x, seen.y] = [figure.x + vx * guessed, figure.y + vy * guessed];
       seen.z = hops ? floor + hopHeight(Math.min(1, (tick - hoppedAt) / TICKS_PER_SECOND)) : figure.z;
       seen.habit = figure.performer ? around.habitOfPerformer(body) : carries ? Gesture.cheer : -1;
+      seen.size = figure.size;
       seen.speed = Math.hypot(vx, vy);
       seen.pull = Math.min(0.999, closing(seconds, isSparse ? 0.14 : 0.06));
       people.place(seen);

@@ -13,7 +13,8 @@ export const Column = {
   stride: 4, gait: 5, recline: 6, shove: 7,
   /** The seed picks clothes and habits, the same on every screen. */
   seed: 8, gesture: 9, raise: 10, emoting: 11,
-  radius: 12, height: 13, floor: 14, hasOwnBuild: 15,
+  /** The last is the share of its own build that it was measured for, or below 0 if it has not been. */
+  radius: 12, height: 13, floor: 14, size: 15,
 } as const;
 export const ROW = 16;
 const {
@@ -38,6 +39,9 @@ const [SEAT, LAST_PICTURE, LAST_ROW] = [3, 1, 2];
 const MOST_TRIES = 64;
 /** A build takes a microsecond to work out, so a crowd that comes all at once has the usual one for a moment. */
 const BUILDS_A_PICTURE = 200;
+const USUAL_BUILD = { radius: 0.173, height: 1.73 };
+/** A size comes in steps. It is drawn growing by at most this share of its full radius in a second, and shrinks at once. */
+const GROWTH = 2;
 const STRIDE_METRES = 1.3;
 /** Someone who is drawn in the wrong place hurries to the right one: faster than they really go by this, and more for each metre. */
 const HURRY = { speed: 2.5, perMetre: 1.2 };
@@ -57,6 +61,8 @@ export class Sighting {
   /** In metres a second, if it is known. */
   speed = 0;
   pose = 0;
+  /** How much of its full radius it has. */
+  size = 1;
   /** What its arms do when it has no emote. Below 0, whatever it feels like. */
   habit = -1;
   /** The share of the way there that the drawn person goes in this picture. With 1 it is put there. */
@@ -103,7 +109,7 @@ export class People {
     seats[seat] = seen.body;
     seats[seat + LAST_PICTURE] = this.#picture;
     seats[seat + LAST_ROW] = at;
-    if (this.#buildsLeft > 0 && rows[at + Column.hasOwnBuild] === 0) this.#measure(at, seen.body);
+    if (rows[at + Column.size] !== seen.size) this.#measure(at, seen);
     this.#move(at, seen);
     this.#strike(at, seen);
     return true;
@@ -151,15 +157,18 @@ export class People {
     rows[at + FLOOR] = floor;
     rows[at + RECLINE] = pose & Pose.surfing;
     rows[at + SEED] = chance(body);
-    rows[at + Column.radius] = 0.173;
-    rows[at + Column.height] = 1.73;
+    rows[at + Column.size] = -1;
   }
 
-  #measure(at: number, body: number): void {
-    const { radius, height } = buildOf(body);
-    this.rows.set([radius, height], at + Column.radius);
-    this.rows[at + Column.hasOwnBuild] = 1;
-    this.#buildsLeft--;
+  #measure(at: number, seen: Sighting): void {
+    const { rows } = this;
+    const drawn = rows[at + Column.size]!;
+    const size = drawn < 0 ? seen.size : Math.min(seen.size, drawn + GROWTH * this.#step.seconds);
+    const isOwn = this.#buildsLeft-- > 0;
+    const { radius, height } = isOwn ? buildOf(seen.body) : USUAL_BUILD;
+    rows[at + Column.radius] = radius * size;
+    rows[at + Column.height] = (2 * radius + (height - 2 * radius) * size) * size;
+    rows[at + Column.size] = isOwn ? size : -1;
   }
 
   #move(at: number, seen: Sighting): void {

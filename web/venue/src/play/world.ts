@@ -131,7 +131,7 @@ export class World {
       (figure.airborne ? Pose.airborne : 0) |
       (now < shovedAt + SHOVE_TICKS ? Pose.shoving : 0) |
       (now < emotedAt + EMOTE_TICKS ? emote << 4 : 0);
-    return Object.assign(me, { x, y, z, facing, pose, habit: Gesture.none });
+    return Object.assign(me, { x, y, z, facing, pose, size: figure.size, habit: Gesture.none });
   }
 
   #see(section: Section, now: number): void {

@@ -32,6 +32,8 @@ const NARROW: usize = 18_000;
 /// What only fills a packet leaves this much for the next frame's nearest and farther. On a narrow line it is for two ticks
 /// of the nearest, the grid, and the answers that cannot wait for them.
 const KEPT_FOR_A_FRAME: [usize; 2] = [650, 1_000];
+/// About what those take of each slot. After a lean part of the last second, little room comes free for them.
+const PAIR_A_SLOT: usize = 160;
 /// What a gate that the player is moving from may still send: a long round trip's answers.
 const FROM_THE_OLD_GATE: usize = 1_000;
 /// The old gate also sends a few whole frames before it is hushed. Meanwhile the new one sends only what it must, and the
@@ -182,13 +184,9 @@ impl BandwidthBudget {
     /// makes room as it is forgotten, but it may have been spent unevenly.
     pub fn hold_back_for_finals(&mut self, now: Time, bytes: usize) {
         self.slide(now);
-        let each = (bytes * SLOT_MICROS as usize / TICK.as_micros() as usize) as isize;
-        let (mut short, mut most) = (0, 0);
-        for nth in (1..SLOTS).take_while(|_| bytes > 0) {
-            short += each - self.slots[((self.latest_slot + nth) % SLOTS) as usize] as isize;
-            most = most.max(short);
-        }
-        self.held_back = (most as usize).saturating_sub(if self.is_low() { self.reserved() } else { 0 });
+        let each = bytes * SLOT_MICROS as usize / TICK.as_micros() as usize;
+        let most = if bytes > 0 { self.shortfall(1, each) } else { 0 };
+        self.held_back = most.saturating_sub(if self.is_low() { self.reserved() } else { 0 });
     }
 
     pub fn held_back(&self) -> usize {
@@ -225,11 +223,25 @@ impl BandwidthBudget {
         // The oldest slots will have gone by then, though the frame may be a little early.
         let gone = (1..2 * ticks as u64)
             .map(|nth| usize::from(self.slots[((self.latest_slot + nth) % SLOTS) as usize]));
-        let then = headroom + gone.take(SLOTS as usize).sum::<usize>();
+        let mut then = headroom + gone.take(SLOTS as usize).sum::<usize>();
+        // While two gates send, the next second's final ticks have been allowed for already.
+        if self.is_narrow() && !self.is_shared(now) {
+            then = then.saturating_sub(self.shortfall(2 * ticks as u64, PAIR_A_SLOT));
+        }
         self.left_of_burst(now)
             .min(then)
             .saturating_sub(KEPT_FOR_A_FRAME[usize::from(self.is_narrow())])
             .min(headroom)
+    }
+
+    /// The most by which spending so much in `each` slot, from the `first` that is to come, outruns what is forgotten meanwhile.
+    fn shortfall(&self, first: u64, each: usize) -> usize {
+        let (mut short, mut most) = (0, 0);
+        for nth in first..SLOTS {
+            short += each as isize - self.slots[((self.latest_slot + nth) % SLOTS) as usize] as isize;
+            most = most.max(short);
+        }
+        most as usize
     }
 
     /// How many bytes may be spent on what the player can do without.

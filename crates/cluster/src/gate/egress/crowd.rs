@@ -43,6 +43,8 @@ struct Span {
     tick: Tick,
     district: u8,
     code: Code,
+    /// What the player knew when it was begun.
+    knows: Knows,
     from: u16,
     to: u16,
     /// Of the message that it went in.
@@ -62,6 +64,7 @@ pub struct CrowdSender {
     /// By slice: whether the player is sent its deltas.
     follows: u32,
     shown: [Option<Shown>; SLICES as usize],
+    pub knows: Knows,
     /// Where the player looks from.
     at: Option<[u32; 2]>,
     /// The first tick whose delta has not been considered.
@@ -198,7 +201,7 @@ impl CrowdSender {
 
     /// The share of the room that the deltas of so many slices take.
     fn load(&self, slices: u32, pieces: &PieceRing) -> f32 {
-        pieces.mean_delta() * slices as f32 / SLICES as f32 / self.mean_room.max(1.0)
+        pieces.mean_delta(self.knows) * slices as f32 / SLICES as f32 / self.mean_room.max(1.0)
     }
 
     /// A line that is too thin gets fewer slices, not later ones.
@@ -277,7 +280,8 @@ impl CrowdSender {
         let (made, base) =
             (coded.district(district), shown.filter(|_| present.is_none_or(|it| it == district)));
         let (code, held) = made.code_from(base.map(|shown| shown.held));
-        let span = Span { tick, district, code, from: 0, to: made.bytes(code).len() as u16, serial: 0 };
+        let (knows, to) = (self.knows, made.bytes_for(code, self.knows).len() as u16);
+        let span = Span { tick, district, code, knows, from: 0, to, serial: 0 };
         Some((span, Shown { held, district: (!coded.is_whole()).then_some(district) }))
     }
 
@@ -289,13 +293,13 @@ impl CrowdSender {
         serial: u16,
         writer: &mut CrowdWriter,
     ) -> Option<Span> {
-        let Span { tick, district, code, from, .. } = span;
+        let Span { tick, district, code, knows, from, .. } = span;
         let Some(coded) = pieces.get(tick) else {
             self.give_up(tick);
             self.shown[FarView::slice_of_tick(tick)] = None;
             return None;
         };
-        let piece = coded.district(district).bytes(code);
+        let piece = coded.district(district).bytes_for(code, knows);
         let kind = if code == Code::Key { PieceKind::Key } else { PieceKind::Delta };
         let to = span.to.min(from.saturating_add(writer.room() as u16));
         if to > from {

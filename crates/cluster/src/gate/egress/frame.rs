@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use quayside_wire::{
-    FOLLOWED_EVERY, FrameWriter, HEADER_BYTES, MAX_DATAGRAM, MAX_FRIENDS, MOST_VIEWS, NEAREST, Record, Seat,
-    Tier, Time, View,
+    FOLLOWED_EVERY, FrameWriter, HEADER_BYTES, Knows, MAX_DATAGRAM, MAX_FRIENDS, MOST_VIEWS, NEAREST, Record,
+    Seat, Size, Tier, Time, View,
 };
 use quayside_world::{BodyId, Tick};
 
@@ -38,6 +38,9 @@ pub struct FrameBuilder {
     records: Vec<Record>,
     provisional: Vec<Record>,
     views: Vec<View>,
+    /// Of those views, if the player has asked for them.
+    sizes: Vec<Size>,
+    knows: Knows,
     /// How many bytes the player's traffic allows.
     allowed: usize,
     /// How many it allows if some go on final ticks that are behind.
@@ -54,6 +57,7 @@ impl FrameBuilder {
         self.writer.clear();
         self.full.clear();
         (self.seat, self.is_only_finals) = (player.seat, false);
+        self.knows = player.knows;
         self.cells = CELLS_PER_FRAME * (1 + usize::from(pace.is_thin() || player.traffic.is_narrow()));
         self.allowed = player.traffic.spare(now).saturating_sub(player.outlet.carrier.overhead());
         // A thinned frame is full with the final ticks since the last, so any more must come from above
@@ -191,10 +195,15 @@ impl FrameBuilder {
         for (view, record) in self.views.iter_mut().zip(records) {
             *view = if is_coarse { record.view().coarse() } else { record.view() };
         }
+        self.sizes.clear();
+        // Final state is not what is drawn, and its bytes come before all others (P4).
+        if self.knows.has(Knows::SIZES_AND_NOTES) && !matches!(tier, Tier::Final { .. }) {
+            self.sizes.extend(records.iter().map(Record::size));
+        }
         let tick = tick - records[0].age().into();
-        if !self.writer.scene_within(MAX_DATAGRAM - ANSWER_BYTES, tick, tier, &self.views) {
+        if !self.writer.scene_within(MAX_DATAGRAM - ANSWER_BYTES, tick, tier, &self.views, &self.sizes) {
             self.writer.finish(self.seat, &mut self.full);
-            self.writer.scene(tick, tier, &self.views);
+            self.writer.scene_within(usize::MAX, tick, tier, &self.views, &self.sizes);
         }
     }
 

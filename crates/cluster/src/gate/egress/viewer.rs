@@ -70,6 +70,7 @@ pub fn fill_packet(
     let mut writer =
         CrowdWriter::new(player.seat, viewer.attempt as u8, serial, pieces.newest(), room, packet);
     if let Some(crowd) = &mut viewer.crowd {
+        crowd.knows = player.knows;
         let at = viewer.camera.or(player.sight.finals.at).or(player.sight.near.at);
         if crowd.fill(pieces, at, serial, &mut writer) {
             writer.end_within(player.traffic.left_for_detail());

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{Code, CodedTick, Fragment, SLICES};
+use quayside_wire::{Code, CodedTick, Fragment, Knows, SLICES};
 use quayside_world::Tick;
 
 /// Long enough for a key to reach a player who has little room for it.
@@ -12,12 +12,13 @@ const KEPT_TICKS: u64 = 5 * SLICES;
 pub struct PieceRing {
     ring: Vec<Option<(Tick, Arc<CodedTick>)>>,
     newest: Tick,
-    mean_delta: f32,
+    /// Without notes, and with them.
+    mean_deltas: [f32; 2],
 }
 
 impl Default for PieceRing {
     fn default() -> PieceRing {
-        PieceRing { ring: vec![None; KEPT_TICKS as usize], newest: Tick(0), mean_delta: 0.0 }
+        PieceRing { ring: vec![None; KEPT_TICKS as usize], newest: Tick(0), mean_deltas: [0.0; 2] }
     }
 }
 
@@ -25,11 +26,13 @@ impl PieceRing {
     pub fn add(&mut self, coded: Arc<CodedTick>) {
         self.newest = coded.tick();
         self.ring[(self.newest.0 % KEPT_TICKS) as usize] = Some((self.newest, coded));
-        let last_period = (self.newest - (SLICES - 1)).through(self.newest).filter_map(|tick| self.get(tick));
-        // Districts are held to the same size.
-        let deltas =
-            last_period.map(|coded| coded.district(0).bytes(Code::Usual).len() + 2 * Fragment::HEADER_BYTES);
-        self.mean_delta = deltas.sum::<usize>() as f32 / SLICES as f32;
+        self.mean_deltas = [Knows::NOTHING, Knows::ALL].map(|knows| {
+            let last_period =
+                (self.newest - (SLICES - 1)).through(self.newest).filter_map(|tick| self.get(tick));
+            // Districts are held to the same size.
+            let deltas = last_period.map(|coded| coded.district(0).bytes_for(Code::Usual, knows).len());
+            deltas.map(|bytes| bytes + 2 * Fragment::HEADER_BYTES).sum::<usize>() as f32 / SLICES as f32
+        });
     }
 
     pub fn newest(&self) -> Tick {
@@ -43,7 +46,7 @@ impl PieceRing {
     }
 
     /// What it has lately taken, in bytes a tick, to follow every slice.
-    pub fn mean_delta(&self) -> f32 {
-        self.mean_delta
+    pub fn mean_delta(&self, knows: Knows) -> f32 {
+        self.mean_deltas[usize::from(knows.has(Knows::SIZES_AND_NOTES))]
     }
 }

@@ -8,7 +8,8 @@ use quayside_world::{Body, Bounds, Footing, Place, Slab, Terrain, Venue};
 use serde_json::{Value, json};
 
 use crate::{
-    Answer, Down, Finding, Malformed, Section, Terms, Tier, Up, View, describe_venue, envelopes, venue_tag,
+    Answer, Down, Finding, Malformed, Section, Size, Terms, Tier, Up, View, describe_venue, envelopes,
+    venue_tag,
 };
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/protocol-vectors.json");
@@ -203,7 +204,8 @@ fn section(section: Section) -> Value {
                 Tier::Farther => json!({ "section": "Farther" }),
                 Tier::Final { digest } => json!({ "section": "Final", "digest": wide(digest.0) }),
             };
-            (described["tick"], described["views"]) = (wide(scene.tick.0), scene.views().map(view).collect());
+            let views = scene.views().zip(scene.sizes()).map(|(it, size)| sized(view(it), size));
+            (described["tick"], described["views"]) = (wide(scene.tick.0), views.collect());
             described
         }
         Section::Grid(grid) => json!({
@@ -216,6 +218,13 @@ fn section(section: Section) -> Value {
 
 fn view(View { body, x, y, z, facing, pose }: View) -> Value {
     json!({ "body": body, "x": x, "y": y, "z": z, "facing": facing, "pose": pose })
+}
+
+fn sized(mut view: Value, size: Size) -> Value {
+    if size < Size::GROWN {
+        view["size"] = size.eighths().into();
+    }
+    view
 }
 
 fn state(body: Body) -> Value {

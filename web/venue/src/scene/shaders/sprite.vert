@@ -1,5 +1,5 @@
 // A far person: a square that faces the camera. `sprite.frag` cuts a figure out of it.
-attribute vec2 speck; // seed, pose
+attribute vec2 speck; // seed; pose, and above it the eighths by which it is small
 uniform float liveliness;
 varying vec2 vPoint; // metres across and up the figure
 varying vec3 vShirt, vHead, vSkin, vBand;
@@ -8,7 +8,7 @@ varying float vPixel; // in metres
 
 // Works out what is kept of a nearer person.
 void unpack() {
-  float surfs = mod(speck.y, 2.0), emote = floor(speck.y / 16.0), emotes = min(emote, 1.0);
+  float surfs = mod(speck.y, 2.0), emote = mod(floor(speck.y / 16.0), 16.0), emotes = min(emote, 1.0);
   float spell = beat / 16.0 + speck.x * 7.0, whim = chance(floor(spell) + floor(speck.x * 9973.0));
   float habit = smoothstep(0.0, 0.03, liveliness - whim) * smoothstep(0.0, 0.03, 0.5 - abs(fract(spell) - 0.5));
   motion = vec4(0, 0, surfs, 0);
@@ -28,6 +28,10 @@ void main() {
   float height = 1.6 + (vPoint.y - 1.6) * max(0.4, up.z);
   vec3 at = place.xyz + vec3(0, 0, 1.6 * build.y / 1.73 - 0.012 * thump) + aside * vPoint.x * build.x / 0.23 + up * (height - 1.6);
   at = mix(at, place.xyz + vec3(0, 0, 0.3) + aside * (vPoint.y - 1.1) + up * vPoint.x, recline);
+  // A small body is rounder than a grown one.
+  float size = 1.0 - floor(speck.y / 256.0) / 8.0;
+  at = mix(place.xyz, at, size);
+  at.z = mix(place.z, at.z, 0.2 + 0.8 * size);
 
   float lead = leadingSide(), both = step(manner.y, 3.5), sway = 0.08 * sin(0.5 * PI * time);
   vec2 down = vec2(0.25, 0.95), aloft = vec2(0.26, 1.98 + 0.05 * thump);

@@ -5,13 +5,13 @@ use serde_json::{Value, json};
 
 use super::{hex, wide};
 use crate::{
-    Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdWriter, Down, Fragment, Held, Level, Record, Seat,
-    Slice, View, envelopes,
+    Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdWriter, Down, Fragment, Held, Knows, Level, Record,
+    Seat, Size, Slice, View, envelopes,
 };
 
 const FIRST: u64 = 9_000;
 
-/// Bodies walk, turn, stand, sway in a dense knot, jump, surf and wave. Some come, some go, and one is moved across the venue.
+/// Bodies walk, turn, stand, sway in a dense knot, jump, surf and wave. Some come, some go, one is moved across the venue, and some are small for a while.
 fn everyone(tick: u64) -> Vec<Record> {
     let time = (tick + 100 - FIRST) as u32;
     let view = |nth: u32| {
@@ -32,7 +32,8 @@ fn everyone(tick: u64) -> Vec<Record> {
         }
     };
     let is_in = |nth: &u32| !((*nth == 5 && time > 170) || (*nth == 11 && time < 150));
-    (1..27).filter(is_in).map(view).map(Record::new).collect()
+    let size = |nth: u32| if nth % 9 == 2 { Size((time * nth / 300).min(8) as u8) } else { Size::GROWN };
+    (1..27).filter(is_in).map(|nth| Record::new(view(nth)).with_size(size(nth))).collect()
 }
 
 /// Slice 0, whose fourth showing is never made, and whose cells grow and shrink.
@@ -88,7 +89,11 @@ pub fn vectors() -> Value {
                 "moves": it.moves, "corner": corner,
             })
         });
+        let noted = pieces.bytes_for(Code::Key, Knows::ALL);
+        let notes = Slice::decode(tick, noted, None).unwrap().notes;
+        let sizes = Vec::from_iter((0..slice.members.len()).map(|nth| notes.size_of(nth).eighths()));
         let vector = json!({
+            "notes_hex": hex(&noted[..noted.len() - key.len()]), "sizes": sizes,
             "tick": wide(tick.0), "key_hex": hex(key), "delta_hex": hex(delta), "fine_hex": hex(fine),
             "side": slice.level.0, "members": members.collect::<Value>(), "fines": fines,
         });
@@ -101,10 +106,12 @@ pub fn vectors() -> Value {
 #[test]
 fn a_piece_with_any_bit_changed_or_cut_short_is_refused_or_means_the_same() {
     let (mut held, mut refused) = (None, 0);
-    let views = |slice: Slice| Vec::from_iter(slice.members.iter().map(|member| member.view));
+    let views = |slice: Slice| (Vec::from_iter(slice.members.iter().map(|member| member.view)), slice.notes);
     for coded in showings() {
-        let (tick, [key, delta]) =
-            (coded.tick(), [Code::Key, Code::Usual].map(|code| coded.district(0).bytes(code)));
+        let (tick, [key, delta]) = (
+            coded.tick(),
+            [Code::Key, Code::Usual].map(|code| coded.district(0).bytes_for(code, Knows::ALL)),
+        );
         let truth = Slice::decode(tick, if delta.is_empty() { key } else { delta }, held.as_ref()).unwrap();
         for piece in [key, delta] {
             let flipped = |bit: usize| {

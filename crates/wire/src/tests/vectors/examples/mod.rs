@@ -136,6 +136,7 @@ pub fn down() -> Examples {
             "a frame far from the origin",
             frame(&[(70_000, 65_540, 131_070), (8, 65_500, 131_100), (614, 65_600, 131_000)]),
         ),
+        ("a frame with small bodies", frame_with_sizes()),
         ("a frame with high ids", frame(&[(u32::MAX, 5, 5), (1 << 24, 0, 32_000)])),
         ("a frame with a distant neighbour", frame(&[(7, 5, 5), (9, 4_000_000, 70_000)])),
         one("left", Down::Left { body: BODY }),
@@ -178,6 +179,8 @@ pub fn malformed() -> Examples {
         ("an unknown answer", vec![132, 0, 0, 6, 0, 7, 0, 0, 0, 2, 9]),
         ("an unknown section", vec![134, 0, 0, 1, 0, 9]),
         ("a scene of 64 views", vec![134, 0, 0, 10, 0, 2, 2, 64, 0, 0, 0, 0, 0, 0, 0]),
+        ("more sizes than views", vec![134, 0, 0, 11, 0, 130, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0x13]),
+        ("a size over 8", vec![134, 0, 0, 11, 0, 130, 2, 1, 0, 0, 0, 0, 0, 0, 0, 9]),
         ("a fragment of an unknown kind", vec![141, 0, 0, 9, 0, 2, 44, 1, 2, 0, 0, 0, 0, 0x60]),
         ("text that is not UTF-8", vec![138, 0, 0, 1, 0, 0xff]),
     ]
@@ -205,6 +208,19 @@ fn frame(bodies: &[(u32, u32, u32)]) -> Vec<u8> {
     frame.scene(TICK + 9, Tier::Farther, &Vec::from_iter(views[1..].iter().map(|view| view.coarse())));
     let cells = [Cell { bodies: 350, east: -3, north: 20 }, Cell::default()];
     frame.grid(GridShape { cell_metres: 8, columns: 25, rows: 20 }, 33, &cells);
+    frame.finish(Seat(0), &mut packet);
+    packet
+}
+
+/// One run of sizes is too long for a byte. In the last scene all are grown.
+fn frame_with_sizes() -> Vec<u8> {
+    let view = |nth: u32| View { body: BodyId(40 - nth), x: 900 + 50 * nth, y: 700, ..View::default() };
+    let (views, mut sizes) = (Vec::from_iter((0..21).map(view)), [crate::Size::GROWN; 21]);
+    sizes[..3].copy_from_slice(&[3, 0, 7].map(crate::Size));
+    let (mut packet, mut frame) = (Vec::new(), FrameWriter::default());
+    frame.scene_within(usize::MAX, TICK + 9, Tier::Own { last_input: InputNumber(42) }, &views, &sizes);
+    frame.scene_within(usize::MAX, TICK + 7, Tier::Others, &views[..3], &sizes[..3]);
+    frame.scene_within(usize::MAX, TICK + 8, Tier::Others, &views[3..5], &sizes[3..5]);
     frame.finish(Seat(0), &mut packet);
     packet
 }

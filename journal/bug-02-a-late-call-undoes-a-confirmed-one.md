@@ -20,7 +20,13 @@ A director or a console also drops a request whose caller has hung up, as when i
 **What was rejected.** A deadline by the venue's clock or by ticks: the first can be wrong or be set back, and the second stands still while the venue waits.
 
 **Review.** A reviewer found two more ways. The age of a call was judged by the ticks of later records, which stand still while the venue waits and mean nothing once the schedule
-has begun again. So a logged call now says when it was made, and the state keeps that for 10 s (`a_call_that_was_held_up_undoes_nothing_while_the_venue_waits_nor_once_it_goes_on`).
+has begun again. So a logged call now says when it was made, and the state keeps that for 35 s (`a_call_that_was_held_up_undoes_nothing_while_the_venue_waits_nor_once_it_goes_on`).
 And a console that woke from a pause opened the doors for 8 of 8 callers who had hung up, as only the relayed API looked for that. The HTTP server now looks before any route is asked
-(`a_request_that_has_lain_here_until_its_caller_gave_up_is_not_carried_out`). Second directors, new leaders, wrong clocks and `upgrade` were only read. A call's age counts from when a director
-reads it. So one that is held up before that, and whose caller is still waiting for the answer, takes effect after calls that were confirmed meanwhile.
+(`a_request_that_has_lain_here_until_its_caller_gave_up_is_not_carried_out`).
+
+A second reviewer paused a director, and then a console, while a call lay unread in its socket with the caller waiting. Each time it undid a ban, or closed doors, that were confirmed a second later:
+a call's age counted from when a director read it. It now counts from the kernel's stamp on its first byte, and `operate` and the console say in `Waited-Ms` how long they have had it. A director whose clock was
+ahead lost that age, so it is now bounded by the leader's clock on both sides. The test is `a_request_is_as_old_as_its_first_byte_or_as_whoever_passes_it_on_says`, and the story `held-up-on-the-way`.
+It costs four system calls a request, and a needless 409 for a first call on a TLS connection that was opened before a contrary call was made.
+
+Nothing can date a call before any of its bytes have come, unless its caller says. Its caller is then still waiting, so the two calls overlap, and either order is one that could have happened.

@@ -11,4 +11,8 @@ and puts only one change to the venue in each. `operate` and the console add a n
 
 **Cost.** A new call and a parameter in the API. `operate barriers` now needs a majority of the control group.
 
-**Review.** Read only. Nothing was found.
+**Review.** A reviewer sent venues that named no version. Of 8 pairs at once, all 16 were confirmed, and 7 of 12 barriers that `operate` added meanwhile were confirmed and lost.
+Requiring a version would have broken every caller of e83258b. So the leader goes by the time (`call_queue::rebuilds`): such a change is refused if another has not been confirmed yet, or was logged at most 150 ms
+before it was made. If that other named a version and is not confirmed yet, it gets the refusal instead, and `operate` adds its barrier again. For that a director holds each answer back for 0.4 s, and then asks again.
+The tests are `of_two_changes_at_once_that_name_no_version_the_second_is_refused`, `a_change_that_a_rival_has_replaced_...` and the story `venues-at-once`.
+Only the leader remembers who was replaced, so an election within those 0.4 s lets both be confirmed, in the order of the log.

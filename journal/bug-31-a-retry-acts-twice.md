@@ -24,4 +24,4 @@
 
 **Cost.** A new field in the control group's snapshots, which are larger during a flood of calls.
 
-**Review.** Read only. Nothing was found.
+**Review.** A reviewer read what is compared when a key comes again, and found [bug 106](bug-106-another-venue-under-a-used-key.md). A retry's own effect, the index and its limits held.

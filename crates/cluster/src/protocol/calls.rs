@@ -24,6 +24,14 @@ pub const MAX_NAME_BYTES: usize = 32;
 pub const MAX_TEXT_BYTES: usize = 200;
 /// The log remembers at least so many of the latest calls. History has them all.
 pub const CALLS_REMEMBERED: usize = 5120;
+/// A director refuses an action that was made longer ago, as the log may have forgotten what has happened since.
+pub const OLDEST_CALL: Duration = Duration::from_secs(25);
+/// A change to the venue that names no version is a rival of any that is not confirmed yet, or was logged this shortly
+/// before it was made.
+pub const RIVALS_WITHIN: Duration = Duration::from_millis(150);
+/// A director waits this long before it confirms a change to the venue, and then asks whether a rival has replaced it. So
+/// whatever is made after that answer is no rival, though clocks differ.
+pub const REBUILD_CONFIRMED_AFTER: Duration = Duration::from_millis(400);
 
 /// Chosen at random by the caller. A call that is sent again gets its first answer, and has no second effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -154,6 +162,11 @@ pub enum Action {
     Find(Search),
     /// No call, but the last record of a tick in which one sets the ticket keys: the key that `tickets.pub` had.
     KeyInFile(TicketKey),
+    /// No call, but the record of a large one, with a hash that tells it from others of its kind.
+    Abridged {
+        text: String,
+        hash: u32,
+    },
 }
 
 /// How the record has a change to the venue, and how it begins that of a set list.
@@ -177,8 +190,8 @@ impl Action {
             | (Action::TicketKeys(_), Action::TicketKeys(_))
             | (Action::Set(_), Action::Set(_)) => self != recorded,
             (Action::Cue(cue), Action::Cue(theirs)) => cue.topic == theirs.topic && self != recorded,
-            (Action::Venue(_), Action::Note(text)) => text == CHANGE_THE_VENUE,
-            (Action::Set(_), Action::Note(text)) => text.starts_with(RUN_A_SET_LIST),
+            (Action::Venue(_), Action::Abridged { text, .. }) => text == CHANGE_THE_VENUE,
+            (Action::Set(_), Action::Abridged { text, .. }) => text.starts_with(RUN_A_SET_LIST),
             _ => false,
         }
     }
@@ -228,8 +241,19 @@ impl Action {
     /// Without what is large, and is in the tick events anyway.
     pub fn abridged(&self) -> Action {
         match self {
-            Action::Venue(_) | Action::Set(SetCommand::Run(_)) => Action::Note(self.to_string()),
+            Action::Venue(_) | Action::Set(SetCommand::Run(_)) => Action::Abridged {
+                text: self.to_string(),
+                hash: fnv1a(&postcard::to_stdvec(self).expect("plain data always encodes")),
+            },
             other => other.clone(),
+        }
+    }
+
+    pub fn is_recorded_as(&self, recorded: &Action) -> bool {
+        match (self.abridged(), recorded) {
+            // Build e83258b kept no hash.
+            (Action::Abridged { text, .. }, Action::Note(theirs)) => text == *theirs,
+            (abridged, _) => abridged == *recorded,
         }
     }
 }
@@ -267,7 +291,7 @@ impl fmt::Display for Action {
             Action::Set(SetCommand::Skip) => write!(f, "skip to the next item of the set list"),
             Action::Set(SetCommand::Stop) => write!(f, "stop the set list"),
             Action::KeyInFile(key) => write!(f, "had the key {key} in tickets.pub"),
-            Action::Note(text) => write!(f, "{text}"),
+            Action::Note(text) | Action::Abridged { text, .. } => write!(f, "{text}"),
             Action::Find(Search::Name(name)) => write!(f, "look for the name {name:?}"),
             Action::Find(Search::Player(player)) => write!(f, "look up player {}", player.0),
             Action::Find(Search::Body(body)) => write!(f, "look up body {}", body.0),

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use quayside_cluster::OLD_LEASES_END_WITHIN;
@@ -20,6 +20,7 @@ const TRY_THE_NEXT_AFTER: Duration = Duration::from_millis(150);
 pub struct ApiClient {
     monitors: Monitors,
     bearer: String,
+    made: Option<Instant>,
 }
 
 impl ApiClient {
@@ -30,7 +31,12 @@ impl ApiClient {
 
     /// Of the cluster's keys, this needs only authority.pem.
     pub fn with_token(config: &Config, token: &str) -> anyhow::Result<ApiClient> {
-        Ok(ApiClient { monitors: Monitors::new(config)?, bearer: token.into() })
+        Ok(ApiClient { monitors: Monitors::new(config)?, bearer: token.into(), made: None })
+    }
+
+    /// For calls that pass on one which was made earlier. They undo nothing that has been confirmed since then.
+    pub fn as_of(&self, made: Instant) -> ApiClient {
+        ApiClient { made: Some(made), ..self.clone() }
     }
 
     /// `path` follows the API's prefix. An action has its effect once, however many directors are tried.
@@ -47,6 +53,7 @@ impl ApiClient {
         body: &[u8],
     ) -> anyhow::Result<Vec<u8>> {
         let key = key.map_or_else(|| format!("{:032x}", fastrand::u128(..)), String::from);
+        let made = self.made.unwrap_or_else(Instant::now);
         let line = format!("{method} {PREFIX}{path}");
         let headers = format!("Authorization: Bearer {}\r\nIdempotency-Key: {key}\r\n", self.bearer);
         let request = Arc::new((self.monitors.clone(), line, headers, body.to_vec()));
@@ -65,7 +72,9 @@ impl ApiClient {
             thread::Builder::new().spawn(move || {
                 let (monitors, line, headers, body) = &*request;
                 let patience = relay::LONGEST_WAIT + OLD_LEASES_END_WITHIN + Duration::from_secs(1);
-                answer.send(monitors.exchange(director, &Outgoing { line, headers, body, patience })).ok()
+                answer
+                    .send(monitors.exchange(director, &Outgoing { line, headers, body, patience, made }))
+                    .ok()
             })?;
             first = answers.recv_timeout(TRY_THE_NEXT_AFTER).ok().and_then(&mut is_final);
             if first.is_some() {
@@ -74,7 +83,7 @@ impl ApiClient {
         }
         drop(answer);
         match first.or_else(|| answers.iter().find_map(is_final)) {
-            // One director's copy has been overtaken, but that which another got later may not have been.
+            // One director's copy counts as overtaken, but another's may not, as their clocks differ a little.
             Some(Err(error)) if error.downcast_ref().is_some_and(|it: &Refused| it.status == 409) => {
                 answers.iter().find(Result::is_ok).unwrap_or(Err(error))
             }

@@ -49,6 +49,8 @@ pub struct Visit<'a> {
     gives_up: Instant,
     /// The leader's clock, and a moment by which it had shown that.
     heard: (Instant, LeaderTime),
+    /// A moment before it had.
+    asked: Instant,
 }
 
 impl Relay {
@@ -71,8 +73,9 @@ impl Relay {
         caller: Caller,
         request: &'a Request,
     ) -> Result<Result<Visit<'a>, CallError>, Silence> {
-        let (gives_up, heard) = (Instant::now() + LONGEST_WAIT, (Instant::now(), LeaderTime::default()));
-        let mut visit = Visit { name: String::new(), caller, relay: self, request, gives_up, heard };
+        let asked = Instant::now();
+        let (gives_up, heard) = (asked + LONGEST_WAIT, (asked, LeaderTime::default()));
+        let mut visit = Visit { name: String::new(), caller, relay: self, request, gives_up, heard, asked };
         Ok(match visit.ask(Query::Me)? {
             Ok(Reply::Me(name)) => Ok(Visit { name, ..visit }),
             other => Err(other.err().ok_or(Silence)?),
@@ -135,20 +138,26 @@ impl Visit<'_> {
         result
     }
 
+    /// Only for an action that is in the log: the director gives up so much later.
+    pub fn wait(&mut self, span: Duration) {
+        std::thread::sleep(span);
+        self.gives_up += span;
+    }
+
     fn deadline(&self) -> LeaderTime {
         let (heard, leaders) = self.heard;
         leaders.after(self.gives_up.saturating_duration_since(heard).saturating_sub(MARGIN))
     }
 
-    /// When the request came, by the venue's clock. The leader read its own after that, and before we heard of it, which
-    /// bounds the error if ours is wrong.
+    /// When the request was made, by the venue's clock. The leader read its own after we asked, and before we heard of
+    /// it, which bounds the error if ours is wrong.
     fn made(&self) -> Time {
-        let ((heard, leaders), arrived) = (self.heard, self.request.arrived());
-        let at_arrival = |(read, time): (Instant, Time)| {
-            time + arrived.saturating_duration_since(read) - read.saturating_duration_since(arrived)
+        let ((heard, leaders), made) = (self.heard, self.request.made());
+        let by = |(read, time): (Instant, Time)| {
+            time + made.saturating_duration_since(read) - read.saturating_duration_since(made)
         };
-        let ours = lock(&self.relay.clock).map_or(leaders.time, at_arrival);
-        ours.max(at_arrival((heard, leaders.time))).min(leaders.time)
+        let [earliest, latest] = [heard, self.asked].map(|read| by((read, leaders.time)));
+        lock(&self.relay.clock).map_or(latest, by).max(earliest).min(latest)
     }
 }
 

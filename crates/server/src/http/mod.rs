@@ -3,6 +3,7 @@
 //! Connections share a thread, so one that is idle or slow keeps nobody waiting. A [`Route`] may block, and runs on a
 //! thread of its own.
 
+mod arrival;
 mod places;
 mod server;
 
@@ -14,6 +15,9 @@ pub use rustls::ServerConfig as TlsConfig;
 use serde::Serialize;
 
 pub use self::server::serve;
+
+/// The header in which whoever passes a call on says for how many milliseconds it has waited already.
+pub const WAITED_MS: &str = "waited-ms";
 
 pub trait Route: Send + Sync {
     /// None for a request that is not its own.
@@ -36,13 +40,14 @@ pub struct Request {
 
 /// The connection on which a request waits for its answer.
 pub struct Line {
-    arrived: Instant,
+    made: Instant,
     open: Weak<()>,
 }
 
 impl Request {
-    pub fn arrived(&self) -> Instant {
-        self.line.as_ref().map_or_else(Instant::now, |line| line.arrived)
+    /// The earliest moment at which its caller is known to have been making it.
+    pub fn made(&self) -> Instant {
+        self.line.as_ref().map_or_else(Instant::now, |line| line.made)
     }
 
     /// False once its caller has hung up. They may have gone on to do the opposite, so nothing more is to be done for it.

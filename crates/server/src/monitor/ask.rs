@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use quayside_cluster::Address;
@@ -11,6 +11,7 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
 use super::access::SignedCall;
 use super::routes::NOT_THE_OPERATOR;
+use crate::http::WAITED_MS;
 use crate::{Config, keys, misuse};
 
 const MOST_RACES: usize = 5;
@@ -35,6 +36,8 @@ pub(crate) struct Outgoing<'a> {
     pub headers: &'a str,
     pub body: &'a [u8],
     pub patience: Duration,
+    /// When its caller made it.
+    pub made: Instant,
 }
 
 #[derive(Clone)]
@@ -73,13 +76,15 @@ impl Monitors {
 
     fn ask_with(&self, part: Address, authorization: &str, line: &str) -> anyhow::Result<Vec<u8>> {
         let headers = &format!("Authorization: {authorization}\r\n");
-        self.exchange(part, &Outgoing { line, headers, body: &[], patience: PATIENCE })
+        self.exchange(part, &Outgoing { line, headers, body: &[], patience: PATIENCE, made: Instant::now() })
     }
 
     pub(crate) fn exchange(&self, part: Address, request: &Outgoing) -> anyhow::Result<Vec<u8>> {
-        let (Outgoing { line, headers, body, patience }, mut stream) = (request, self.connect(part)?);
+        let (Outgoing { line, headers, body, patience, made }, mut stream) = (request, self.connect(part)?);
         stream.sock.set_read_timeout(Some(*patience))?;
-        let head = format!("{line} HTTP/1.0\r\n{headers}Content-Length: {}\r\n\r\n", body.len());
+        let (waited, length) = (made.elapsed().as_millis(), body.len());
+        let head =
+            format!("{line} HTTP/1.0\r\n{headers}{WAITED_MS}: {waited}\r\nContent-Length: {length}\r\n\r\n");
         stream.write_all(&[head.as_bytes(), body].concat())?;
         let mut bytes = Vec::new();
         stream.take(MOST_RESPONSE_BYTES).read_to_end(&mut bytes).context("it does not answer")?;

@@ -28,7 +28,7 @@ pub fn check(tick_events: &BTreeMap<Tick, Arc<TickEvents>>) -> Result<u64, Breac
     {
         for call in calls.iter().filter(|call| call.refused.is_none()) {
             match &call.action {
-                Action::Note(note) if note.starts_with("run a set list") => {
+                Action::Abridged { text, .. } if text.starts_with("run a set list") => {
                     (playhead, paused) = (Some(0), false)
                 }
                 Action::Set(SetCommand::Pause) => paused = true,

@@ -28,7 +28,9 @@ impl ControlState {
             let Some(action) = call.request.to_log() else { return Ok(answer(None)) };
             action.validate()?;
             match self.staff.record_of(call.id) {
-                Some(first) if first.by != by || first.action != action.abridged() => Err(CallError::IdTaken),
+                Some(first) if first.by != by || !action.is_recorded_as(&first.action) => {
+                    Err(CallError::IdTaken)
+                }
                 Some(first) => first.refused.map_or_else(|| Ok(answer(Some(first))), Err),
                 None => Ok(None),
             }
@@ -107,7 +109,7 @@ impl ControlState {
                 record.cue = self.cues.sheet().posted().last().map(|posted| (number, posted.cue.says.tick));
             }
             Action::Set(ref command) => self.cues.command(self.sealed, command)?,
-            Action::KeyInFile(_) => return Err(CallError::NotAllowed),
+            Action::KeyInFile(_) | Action::Abridged { .. } => return Err(CallError::NotAllowed),
             Action::Find(_) | Action::Note(_) => {}
         }
         Ok(())

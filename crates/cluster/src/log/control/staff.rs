@@ -8,7 +8,9 @@ use quayside_wire::Time;
 use quayside_world::TICKS_PER_SECOND;
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::calls::{CALLS_REMEMBERED, CallError, CallId, CallRecord, Caller, OPERATOR, TokenHash};
+use crate::protocol::calls::{
+    CALLS_REMEMBERED, CallError, CallId, CallRecord, Caller, OLDEST_CALL, OPERATOR, TokenHash,
+};
 
 const MOST_STEWARDS: usize = 1000;
 /// Each call is remembered for this long, so that a retry gets its first answer. It is counted in seals, as ticks jump
@@ -16,8 +18,8 @@ const MOST_STEWARDS: usize = 1000;
 pub const REMEMBERED_FOR_SEALS: u64 = 45 * TICKS_PER_SECOND;
 /// With so many that are too young to be forgotten, further calls wait. The last tenth is the operator's.
 const MOST_REMEMBERED: usize = 100_000;
-/// Far longer than a director waits with a call.
-const TIMES_KEPT_FOR: Duration = Duration::from_secs(10);
+/// Far longer than a director waits with a call, after it has come as old as it may.
+const TIMES_KEPT_FOR: Duration = OLDEST_CALL.saturating_add(Duration::from_secs(10));
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Staff {

@@ -88,6 +88,7 @@ impl Residents {
             | Action::Set(_)
             | Action::Note(_)
             | Action::KeyInFile(_)
+            | Action::Abridged { .. }
             | Action::Find(_) => {}
         }
     }

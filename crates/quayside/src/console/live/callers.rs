@@ -25,8 +25,12 @@ pub fn forward(operator: &Operator, request: &Request) -> anyhow::Result<Reply> 
         ensure!(request.is_wanted(), "the caller has hung up");
     }
     let path = format!("{}?{}", &request.path[api::PREFIX.len()..], request.query);
-    let body =
-        api.forward(request.method.as_str(), &path, request.header("idempotency-key"), &request.body)?;
+    let body = api.as_of(request.made()).forward(
+        request.method.as_str(),
+        &path,
+        request.header("idempotency-key"),
+        &request.body,
+    )?;
     Ok(Reply::content(
         if request.path.ends_with(".yaml") { "application/yaml" } else { "application/json" },
         body,

@@ -94,18 +94,21 @@ impl Live {
         bytes(crowd.overview.encode(false))
     }
 
-    fn call(&self, request: &[u8]) -> anyhow::Result<Reply> {
+    fn call(&self, request: &Request) -> anyhow::Result<Reply> {
         let operator = self.operator();
+        let as_made = Operator { api: operator.api.as_of(request.made()), ..Operator::clone(&operator) };
         let part = |name: String| name.parse().map_err(Misuse);
-        match serde_json::from_slice(request).map_err(|error| misuse!("that is no call: {error}"))? {
+        match serde_json::from_slice(&request.body).map_err(|error| misuse!("that is no call: {error}"))? {
             Call::Drain(name) => operator.drain(part(name)?)?,
             Call::Restart(name) => operator.restart(part(name)?)?,
             Call::Kill(name) => {
                 let kills = self.kills.as_ref().context(misuse!("only the demo's console can kill"))?;
                 kills.try_send(part(name)?)?;
             }
-            Call::Closed(closed) => operator.set_doors(closed)?,
-            Call::Rebuild(change) => operator.rebuild(&change)?,
+            Call::Closed(closed) => as_made.set_doors(closed)?,
+            // A new block undoes nothing, however late it comes.
+            Call::Rebuild(change @ Rebuild::Add { .. }) => operator.rebuild(&change)?,
+            Call::Rebuild(change) => as_made.rebuild(&change)?,
         }
         // The page asks at once, to show what it has done.
         lock(&self.watch).asked = Pace::default();
@@ -122,7 +125,7 @@ impl Route for Live {
             BOARD => may_look().and_then(|()| self.board()),
             OVERVIEW => may_look().map(|()| self.overview(request.query == "pressure")),
             CALL if !is_operator => may_look().map(|()| Reply::text(403, "only the operator may do that")),
-            CALL if request.is_post() => self.call(&request.body),
+            CALL if request.is_post() => self.call(request),
             path if path.starts_with(api::PREFIX) => forward(&operator, request),
             _ => return None,
         };

@@ -3,10 +3,13 @@
 //! Each waits for an entry that is proposed after it has come, even if it only reads. That entry's commit shows that
 //! this replica still led, and so that it knew of every call that had been confirmed.
 
+mod rebuilds;
+
 use std::time::Duration;
 
 use quayside_wire::Time;
 
+use self::rebuilds::Rebuilds;
 use super::state::ControlState;
 use crate::log::Job;
 use crate::protocol::calls::{
@@ -49,6 +52,7 @@ pub struct CallQueue {
     actions: TokenBucket<50, 200>,
     searches: TokenBucket<30, 5>,
     has_taken_over: bool,
+    rebuilds: Rebuilds,
 }
 
 impl CallQueue {
@@ -115,7 +119,9 @@ impl CallQueue {
                     self.waiting.push(waiter);
                     continue;
                 }
-                waiter.refusal = waiter.check(now, state).err();
+                let has_version = waiter.conditions.venue.is_some();
+                let admit = |()| self.rebuilds.admit(now.time, call, has_version, state);
+                waiter.refusal = waiter.check(now, state).and_then(admit).err();
                 calls.extend(waiter.refusal.is_none().then(|| waiter.call.clone()));
             }
             self.in_flight.push(waiter);
@@ -127,8 +133,9 @@ impl CallQueue {
     pub fn committed(&mut self, state: &ControlState, out: &mut Outbox<Job>) {
         self.confirmed = self.proposed.time;
         for Waiter { director, call, refusal, .. } in self.in_flight.drain(..) {
+            let replaced = self.rebuilds.has_replaced(call.id, state).then_some(Err(CallError::VenueChanged));
             // A copy through another director may have been logged, though this one was refused.
-            if let Some(result) = state.reply_to(&call).or(refusal.map(Err)) {
+            if let Some(result) = replaced.or_else(|| state.reply_to(&call)).or(refusal.map(Err)) {
                 out.send(director, CallReply { id: call.id, result, at: self.proposed });
             }
         }

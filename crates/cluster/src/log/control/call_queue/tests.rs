@@ -121,6 +121,7 @@ fn a_call_that_was_held_up_does_not_undo_one_that_was_confirmed_meanwhile() {
             leader.act_as_of(held_up, Action::Unban { player: PlayerId(8) })[0].is_ok(),
             "it undoes nothing"
         );
+        leader.seal(13);
         assert!(leader.act_as_of(leader.now.time, older)[0].is_ok(), "it is made anew");
     }
 }
@@ -163,6 +164,57 @@ fn of_two_changes_to_one_venue_the_second_is_refused() {
     assert!(matches!(leader.commit()[..], [Ok(_)]));
     assert_eq!(leader.commit(), [Err(CallError::VenueChanged)]);
     assert_eq!(*leader.state.open_cluster_state().venue, venues[0]);
+}
+
+fn with_a_block_at(x: f64) -> Action {
+    let mut venue = Venue::plaza();
+    venue.blocks.push(Block { rect: Bounds::from_metres([x, 100.0, x + 1.0, 101.0]), ..venue.blocks[0] });
+    Action::Venue(venue)
+}
+
+#[test]
+fn of_two_changes_at_once_that_name_no_version_the_second_is_refused() {
+    // The first may have been slow to reach the log, and a new leader may have taken over since.
+    for (slow_ticks, is_new_leader) in [(0, false), (0, true), (30, false)] {
+        let mut leader = Leader::new();
+        let made = leader.now.time;
+        leader.seal(slow_ticks);
+        assert!(leader.act_as_of(made, with_a_block_at(10.0))[0].is_ok());
+        if is_new_leader {
+            leader.queue = CallQueue::default();
+        }
+        leader.seal(1);
+        assert_eq!(leader.act_as_of(leader.now.time, with_a_block_at(20.0)), [Err(CallError::VenueChanged)]);
+        leader.seal(13);
+        assert!(leader.act_as_of(leader.now.time, with_a_block_at(20.0))[0].is_ok());
+        assert!(leader.act_as_of(leader.now.time, with_a_block_at(20.0))[0].is_ok(), "it changes nothing");
+    }
+}
+
+#[test]
+fn a_change_that_a_rival_has_replaced_is_not_confirmed_and_one_that_is_confirmed_is_not_replaced() {
+    for (ticks_to_the_log, is_replaced) in [(1, true), (13, false)] {
+        let mut leader = Leader::new();
+        let conditions = Conditions { venue: Some(venue_version(&Venue::plaza())), ..Conditions::default() };
+        assert!(leader.act(with_a_block_at(10.0), conditions)[0].is_ok());
+        let made = leader.now.time + TICK;
+        leader.seal(ticks_to_the_log);
+        assert_eq!(leader.act_as_of(made, with_a_block_at(20.0))[0].is_ok(), is_replaced);
+
+        leader.calls = 0;
+        let asked_again = leader.act(with_a_block_at(10.0), conditions);
+        assert_eq!(asked_again == [Err(CallError::VenueChanged)], is_replaced);
+    }
+}
+
+#[test]
+fn another_venue_under_a_key_that_has_been_used_is_not_confirmed() {
+    let mut leader = Leader::new();
+    let first = leader.act(with_a_block_at(10.0), Conditions::default());
+    for (x, answer) in [(20.0, vec![Err(CallError::IdTaken)]), (10.0, first)] {
+        leader.calls = 0;
+        assert_eq!(leader.act(with_a_block_at(x), Conditions::default()), answer);
+    }
 }
 
 #[test]

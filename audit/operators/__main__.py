@@ -50,11 +50,12 @@ def one(name, options):
     shutil.rmtree(root, ignore_errors=True)
     root.mkdir(parents=True)
     flags = ["--program", options.program, "--seed", options.seed, "--out", options.out, "--port", options.port]
+    flags += ["--old-program", options.old_program] if options.old_program else []
     with open(root / "story.log", "w") as log:
         child = subprocess.Popen([sys.executable, "-m", __package__, *map(str, flags), "--play", name], stdout=log, stderr=log, process_group=0)
     RUNNING.add(child.pid)
     try:
-        child.wait(LIMIT_S)
+        child.wait(max(LIMIT_S, 1.5 * STORIES[name].seconds))
     except subprocess.TimeoutExpired:
         pass
     end(child.pid)
@@ -85,6 +86,7 @@ def end(group):
 def main():
     parser = argparse.ArgumentParser(prog="audit/run operators", description="Exits 1 on any breach, or if a story is void.")
     add_program(parser)
+    parser.add_argument("--old-program", type=lambda p: Path(p).resolve(), help="a build with older rules. The stories that need one are skipped without it")
     parser.add_argument("--only", help="stories, with commas between them")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=min(12, len(os.sched_getaffinity(0)) * 4 // 3), help="stories at once")
@@ -98,13 +100,14 @@ def main():
     if options.play:
         return asyncio.run(play(options.play, options))
     if options.list:
-        return print("\n".join(f"{name:38}{story.play.__doc__}" for name, story in STORIES.items()))
+        return print("\n".join(f"{name:38}{'(Only if named.) ' * (story.seconds > LIMIT_S)}{story.play.__doc__}" for name, story in STORIES.items()))
     if options.check:
         verdict, line, details, _ = checks.judge(json.loads(options.check.read_text()))
         print(verdict, line, *details, sep="\n")
         return int(verdict in ("BREACH", "VOID"))
     need_program(parser, options)
-    names = options.only.split(",") if options.only else sorted(STORIES, key=lambda name: -STORIES[name].seconds)
+    usual = [name for name in STORIES if STORIES[name].seconds <= LIMIT_S]
+    names = options.only.split(",") if options.only else sorted(usual, key=lambda name: -STORIES[name].seconds)
     if unknown := set(names) - set(STORIES):
         parser.error(f"no such story: {', '.join(unknown)}")
     options.out = options.out or Path(tempfile.mkdtemp(prefix="operators-"))

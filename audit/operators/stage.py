@@ -63,6 +63,7 @@ def set_list(tag, items, length_s, beats=()):
 class Stage:
     def __init__(self, name, options):
         self.program, self.seed, self.port, self.root = options.program, options.seed, options.port, options.out / name
+        self.old_program = options.old_program
         self.random, self.began = random.Random(f"{options.seed} {name}"), time.monotonic()
         (self.root / "logs").mkdir()
         lists = "calls effects surveys guests histories facts deaths lost void waived".split()
@@ -367,6 +368,13 @@ class Stage:
         text = " / ".join(line for line in (self.said.out + self.said.err).splitlines() if not re.search(r"machine \d+ +ready", line))
         self.say(f"status: exit {self.said.code}: {text}")
         return self.expect("status_is_true", f"{what}: exit {code}, and {list(words)}", truthful or f"exit {self.said.code}: {text[-400:]}")
+
+    def library(self, name):
+        """One of the C files here, built for LD_PRELOAD."""
+        built, source = self.root / f"{name}.so", Path(__file__).with_name(f"{name}.c")
+        if not built.exists() and subprocess.run(["cc", "-shared", "-fPIC", "-o", built, source, "-ldl", "-lm"]).returncode:
+            raise Skipped(f"it cannot compile {source.name}")
+        return str(built)
 
     def small_disk(self, path, megabytes):
         path.mkdir(parents=True, exist_ok=True)

@@ -68,6 +68,15 @@ def waived(record, start):
     return any(f.struck - SEEN_BY < start < ends[f.waives](f) for f in record.faults)
 
 
+def back_by(outage):
+    return outage["up"] + (5 if outage["up"] - outage["down"] > 10 * SECOND else 2) * SECOND
+
+
+def is_cut_off(record, player, since, until):
+    """Whether the player's own line was down in that time, or they were still allowed to be away."""
+    return any(o["player"] == player and o["down"] < until and since < back_by(o) for o in record.outages)
+
+
 def first_welcomes(record):
     return {player: (heard, welcome) for heard, player, welcome in reversed(record.welcomes) if player in record.players}
 
@@ -77,7 +86,7 @@ def owed(record):
     starts = {tick: record.start(tick) for tick in range(min(record.digests), max(record.digests))}
     starts = {tick: start for tick, start in starts.items() if record.began < start < record.ended and not waived(record, start)}
     for player, (heard, welcome) in first_welcomes(record).items():
-        yield player, [(tick, start) for tick, start in starts.items() if tick > welcome.since and start > heard]
+        yield player, [(tick, start) for tick, start in starts.items() if tick > welcome.since and start > heard and not is_cut_off(record, player, start, start + SEEN_BY)]
 
 
 def an_owed_tick(record):
@@ -200,7 +209,7 @@ def everyone_plays_again_within_2_s(record):
         for since, until in zip(heard, [*heard[1:], record.ended]):
             if until - since > 2 * SECOND and record.began < since < record.ended:
                 if not any(f.waives == "all" and f.struck < until and since < f.undone + 10 * SECOND for f in record.faults):
-                    if not any(since < moment < until for moment in record.losses.get(player, ())):
+                    if not any(since < moment < until for moment in record.losses.get(player, ())) and not is_cut_off(record, player, since, until):
                         found.append((player, 0, since, until - since))
     yield from (breach.replace(" ticks to ", " waits of ").replace("ticks 0, ", "") for breach in by_fault(record, found, "were over 2 s"))
 
@@ -503,6 +512,29 @@ def every_cue_is_sent_before_its_tick(record):
             if start < record.ended and not waived(record, start) and (late := sent.get((player, number), record.ended + 3 * SECOND) - start) > 0:
                 found.append((player, number, start, late))
     yield from (breach.replace("ticks", "cues") for breach in by_fault(record, found, "came after their tick, or never"))
+
+
+def a_return_is_a_microsecond_late(record):
+    record.outages.append(record.outages[0] | {"back": back_by(record.outages[0]) + 1})
+
+
+@check("W18", a_return_is_a_microsecond_late, timed=True, needs="outages")
+def a_player_is_back_soon_after_their_line(record):
+    """Within 2 s, or 5 s after an outage of over 10 s. Back is when the client has a scene of a tick that began after the line came up."""
+    for o in record.outages:
+        if not o["back"] or o["back"] > back_by(o):
+            took = f"after {(o['back'] - o['up']) / SECOND:.2f} s" if o["back"] else "never"
+            yield f"{who(record, o['player'])}, whose line was down for {(o['up'] - o['down']) / SECOND:.0f} s from {at(record, o['down'])}, was back {took}"
+
+
+def a_stop_is_lost(record):
+    record.outages.append(record.outages[0] | {"obeyed": None})
+
+
+@check("W18 W5", a_stop_is_lost, timed=True, needs="outages")
+def a_stop_outlasts_an_outage(record):
+    """It was made while the line was down, and no input was made after it. A busy computer can make it late each time that it is made again."""
+    yield from (f"{who(record, o['player'])} stopped at {at(record, o['stopped'])}, and no final tick showed it" for o in record.outages if not o["obeyed"])
 
 
 @check("P6b", seen("walkers", pace=0), needs="walkers")

@@ -6,7 +6,7 @@ import { createRequire } from "node:module";
 import readline from "node:readline";
 import { fileURLToPath } from "node:url";
 
-const [tapePath, seedText, ...gates] = process.argv.slice(2);
+const [tapePath, seedText, bridge, ...gates] = process.argv.slice(2);
 const home = fileURLToPath(new URL("../../web/client", import.meta.url));
 const { Client } = await import(`${home}/dist/index.js`);
 const WebSocket = createRequire(`${home}/`)("ws");
@@ -43,7 +43,7 @@ function write(player, gate, sent, packet) {
 const flush = () => (tape.write(Buffer.concat(chunks)), (chunks = []));
 const flushing = setInterval(flush, 100);
 
-const notes = { stalls: [], showings: [], ended: [] };
+const notes = { stalls: [], showings: [], ended: [], outages: [] };
 let turned = now();
 setInterval(() => {
   if (now() - turned > 30_000) notes.stalls.push([turned, now()]);
@@ -74,12 +74,23 @@ function withoutNewInputs(player, packet) {
 }
 
 // A datagram line loses and reorders, shakes hands in one round trip, and is not told when a gate dies.
-// A stream line does none of that, and shakes hands in three. Both run over a real WebSocket.
+// A stream line does none of that, and shakes hands in three. Both run over a real WebSocket,
+// unless there is a bridge to WebTransport. While a line is down a stream holds its packets, and tries ever more seldom, as TCP does.
 const dialFor = (player) => (route, listener) => {
   let socket, gate, hungUp = false, tries = 0;
   const queues = [[], []];
-  const lost = () => !player.stream && random() < player.loss;
+  const lost = () => !player.stream && (player.isDown || random() < player.loss);
+  const held = [[], []];
+  function retransmit(way, afterMs) {
+    if (player.isDown) setTimeout(retransmit, 2 * afterMs, way, 2 * afterMs);
+    else held[way].splice(0).forEach((arrive) => travel(way, arrive));
+  }
   function travel(way, arrive) {
+    if (player.stream && (player.isDown || held[way].length)) {
+      const timeoutMs = 200 + 2 * player.delay;
+      if (held[way].push(arrive) === 1) setTimeout(retransmit, timeoutMs, way, timeoutMs);
+      return;
+    }
     const ms = player.delay + random() * player.jitter;
     if (!player.stream) return setTimeout(arrive, ms);
     queues[way].push(arrive);
@@ -88,9 +99,11 @@ const dialFor = (player) => (route, listener) => {
   const tell = (news) => travel(1, () => hungUp || news());
   function connect() {
     if (hungUp) return;
+    if (player.isDown) return setTimeout(connect, (player.stream ? 1000 : 300) * 2 ** tries++);
     const balanced = route.gate === ONE_ADDRESS;
     gate = balanced ? Math.floor(random() * gates.length) : gates.indexOf(route.gate);
-    const mine = (socket = new WebSocket(`ws://${gates[gate]}/play`, { perMessageDeflate: false }));
+    const url = bridge && !player.stream ? `ws://${bridge}/${gates[gate]}` : `ws://${gates[gate]}/play`;
+    const mine = (socket = new WebSocket(url, { perMessageDeflate: false }));
     let opened = false, refused = false;
     mine.on("error", (error) => (refused = error.code === "ECONNREFUSED"));
     mine.on("open", () => {
@@ -125,7 +138,8 @@ const dialFor = (player) => (route, listener) => {
     },
     close() {
       hungUp = true;
-      setTimeout(() => socket?.terminate(), player.delay + player.jitter + 2);
+      const tellTheGate = () => (player.isDown ? setTimeout(tellTheGate, 200) : socket?.terminate());
+      setTimeout(tellTheGate, player.delay + player.jitter + 2);
     },
   };
 };
@@ -139,15 +153,17 @@ function arrive(player) {
   Object.assign(player, { client, waiting: 0, place: [0, 0], made: 0 });
   client.subscribe((update) => {
     if (update.kind === "frame")
-      for (const scene of update.sections)
+      for (const scene of update.sections) {
         if (scene.section === "Final" && scene.views.length) player.place = [scene.views[0].x / 128, scene.views[0].y / 128];
+        if (player.outage?.up) watchReturn(player, scene);
+      }
     if (update.kind === "crowd") notes.showings.push([player.number, update.showing.tick, [...update.showing.body], [...update.showing.at]]);
     if (update.kind === "ended") notes.ended.push([player.number, JSON.stringify(update, (_, v) => (typeof v === "bigint" ? `${v}` : v))]);
   });
   const [x0, y0, x1, y1] = player.area;
   function act() {
     setTimeout(act, (1000 / player.rate) * (0.5 + random()));
-    if (!acting || !player.place[0] || player.waiting > 200) return;
+    if (!acting || player.outage?.stopped || !player.place[0] || player.waiting > 200) return;
     if (player.made++ % (4 * player.rate) === 0) player.goal = [x0 + random() * (x1 - x0), y0 + random() * (y1 - y0)];
     const heading = Math.atan2(player.goal[1] - player.place[1], player.goal[0] - player.place[0]);
     // Each input has a facing of its own, so every final view says which input holds.
@@ -158,14 +174,35 @@ function arrive(player) {
   act();
 }
 
+function takeDown(player, ms) {
+  const outage = (player.outage = { player: player.number, down: now(), up: null, stopped: null, back: null, obeyed: null });
+  notes.outages.push(outage);
+  player.isDown = true;
+  setTimeout(() => {
+    [outage.stopped, outage.facing] = [now(), (player.made++ * 37) % 256];
+    player.waiting++;
+    player.client.act({ facing: (outage.facing / 256) * 2 * Math.PI }).catch(() => {}).finally(() => player.waiting--);
+  }, ms / 2);
+  setTimeout(() => ([player.isDown, outage.up] = [false, now()]), ms);
+}
+
+// A player is back with a scene of a tick that began after the line came up. They make no input until a final one shows their stop.
+function watchReturn(player, scene) {
+  const { outage, client } = player;
+  if (!scene.views?.length || (origin + client.timeOf(scene.tick)) * 1000 < outage.up) return;
+  outage.back ??= now();
+  if (scene.section === "Final" && scene.views[0].facing === outage.facing) [outage.obeyed, player.outage] = [now(), null];
+}
+
 for await (const line of readline.createInterface({ input: process.stdin })) {
   const order = JSON.parse(line);
   for (const player of order.add ?? []) players.push(player), setTimeout(() => arrive(player), player.after_ms);
+  for (const player of players) if (order.down?.includes(player.number)) takeDown(player, order.for_ms);
   if (order.settle) acting = false;
   if (order.end) ending = true;
   if (order.stop) break;
   const sum = (of) => players.reduce((total, player) => total + of(player), 0);
-  console.log(JSON.stringify({ outside: sum((p) => !p.place?.[0]), waiting: sum((p) => p.waiting ?? 0) }));
+  console.log(JSON.stringify({ outside: sum((p) => !p.place?.[0]), away: sum((p) => !!p.outage), waiting: sum((p) => p.waiting ?? 0) }));
 }
 flush();
 fs.writeFileSync(`${tapePath}.json`, JSON.stringify(notes));

@@ -61,8 +61,11 @@ class Stage:
         teams |= {"sim": (5, 0), "gate": (5, 0)}
         return {f"{team}-{n}": (first + n) % MACHINES for team, (count, first) in teams.items() for n in range(count)}
 
-    def open(self, replicas=3, threads=2, cuts=None, small_disks=(), wrong_clocks=False, bots=300, bots_rate=10, players=72, awkward=8, **lines):
-        """`cuts` maps a name to two lists of prefixes of parts, whose links to each other go through a relay."""
+    def open(self, replicas=3, threads=2, cuts=None, small_disks=(), wrong_clocks=False, bots=300, bots_rate=10, players=72, awkward=8, bridges=False, **lines):
+        """`cuts` maps a name to two lists of prefixes of parts, whose links to each other go through a relay.
+
+        With `bridges`, datagram lines run over real WebTransport.
+        """
         self.machines, self.wrong_clocks = self.layout(replicas), wrong_clocks
         self.network, port = f"127.{random.randrange(2, 255)}.{random.randrange(256)}", self.options.first_port
         self.config = self.folder / "cluster.toml"
@@ -108,6 +111,7 @@ class Stage:
         for n in range(6):
             command = ["node", Path(__file__).with_name("crowd.mjs"), self.folder / f"honest-{n}.tape", str(self.random.getrandbits(32))]
             log = open(self.folder / "logs" / f"honest-{n}.log", "ab")
+            command += [self.bridge(n, log) if bridges else ""]
             self.crowds.append(subprocess.Popen(command + self.venue.publics(), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True))
         self.admit(players, 1.5, **lines)
         self.need(lambda: not self.count("outside") and self.awkward.decided(), "the players to be let in")
@@ -115,6 +119,10 @@ class Stage:
         # So that everyone has reached a partner, and the bots are in.
         time.sleep(5)
         self.notes["began"] = now()
+
+    def bridge(self, n, log):
+        process = self.processes[f"relay-to-web-transport-{n}"] = subprocess.Popen([sys.executable, "-m", "players.bridge"], stdout=subprocess.PIPE, stderr=log, text=True)
+        return process.stdout.readline().strip()
 
     def named(self, *prefixes):
         return [name for name in self.machines if name.startswith(prefixes)]
@@ -189,6 +197,11 @@ class Stage:
         if not (line := crowd.stdout.readline()):
             raise Void("a process of honest players has ended: see logs/honest-*.log")
         return json.loads(line)
+
+    def take_lines_down(self, players, seconds):
+        """Nothing passes on their lines for so long, and nobody is told. Halfway, each of them stops and turns."""
+        for crowd in self.crowds:
+            self.order(crowd, {"down": players, "for_ms": 1000 * seconds})
 
     def count(self, what):
         return sum(self.order(crowd, {})[what] for crowd in self.crowds)

@@ -12,10 +12,21 @@ first two pages lay on both sides of the jump was told of moves that had not hap
 
 **Cost.** One more kind of update in each client, which a program that plays cues should heed. A client that does not know the rule is told nothing twice, but keeps the old tick.
 
-**What is still open.** A set list's cue that was given after the end of a restored history is given again, with a new number, when the list gets there. The store is the same whether the lost cluster
-gave it or not, so it must be given; and its old number may have gone to another lost cue, so a client that had that would miss it. An expected failure in `cues/tests.rs` shows it. We also thought of leaving cues at their ticks across `upgrade`:
-then up to ten seconds of the show would be jumped over.
+## A set list's lost seconds
 
-**Review.** The fix had loosened the stories' check `a_cue_plays_once` to excuse the open case. It is as strict as before again, and `set-list-goes-on`, which then fails after its restore, is an expected failure in `audit/quick.txt`.
-A reviewer found no fix in the server alone. Giving the list's next cues their old numbers at the opening makes a client miss some, if any other cue was among the lost ones; moving the list on skips cues that nobody got.
-A cue that carried its place in the list would let clients drop the repeat. That changes the protocol and every client, and was not tried. The test that first showed the bug passes unchanged.
+**How it showed.** After `restore`, a list gave the cues of the lost seconds again under new numbers, and a client that had stayed open played them twice.
+
+**Cause.** The store is the same whether the lost cluster gave such a cue or not, so it must be given. Only the client knows that it has had it, and a cue had no name but its number.
+
+**Fix.** Each cue of a list has a *place*: the tick at which that run began, and its index in the list. Both follow from history, so the restored world gives the same. A client that asks is sent places,
+and tells a cue whose place it has had as `CueMoved`, under the old number. Running the list again is another run. The venue's page no longer calls a moved jump that it has called.
+
+**Tests.** `a_set_lists_cue_that_was_given_after_history_ends_is_told_once` in `cues/tests.rs`, also with a pause, a skip or a stop in the lost seconds; one in each client, the gate and the page; and the story `set-list-goes-on`, whose check is unchanged.
+
+**Cost.** A new message, `PlacedCues`, with 8 bytes more for a cue. A client keeps up to 8,192 places. The control group's state, a checkpoint's register and the inner protocol have new fields.
+An opening keeps its shape and lacks them, so places are not carried over if history has no sound register at all. A client of e83258b does not ask, and is still told those cues twice.
+
+**What failed.** We found no fix in the server alone, which would have served those clients too. They keep one number and take whatever is above it. If a list's cues were numbered when it starts, or given their old numbers at the opening,
+any other cue in between would lift that number past some that they never had. Moving the list on skips cues that nobody got. Leaving cues at their ticks across `upgrade` would jump over up to ten seconds of the show.
+
+**Review.** The first fix had loosened the stories' check `a_cue_plays_once` to excuse the set list. A reviewer made it as strict as before again.

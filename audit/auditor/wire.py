@@ -6,7 +6,8 @@ import time
 from collections import namedtuple
 
 HELLO, PING, INPUTS, LEAVE, ASK_EXACT, ASK_VENUE, BYE, STAND_BY, HUSH, PARTNERED = range(1, 11)
-CUES_HEARD, GIVE_CUE, PARTNER, CUES, CUE_VERDICT = 32, 33, 140, 160, 161
+CUES_HEARD, GIVE_CUE, PARTNER, CUES, CUE_VERDICT, PLACED_CUES = 32, 33, 140, 160, 161, 164
+WATCH, KNOWS_PLACES = 11, 1 << 6
 CLOSE, WELCOME, TURNED_AWAY, PONG, ANSWERS, SLOW_DOWN, FRAME, LEFT, EXACT, VENUE_PART, MOVE, READY = range(128, 140)
 ACCEPTED, LATE, EARLY, NO_BODY, TOO_OLD = range(5)
 FOUND, ABSENT, NOT_FINAL_YET, NO_LONGER_KEPT, TRY_AGAIN = range(5)
@@ -55,6 +56,11 @@ def hello(attempt, ticket, version=2, seat=0, session=None, resume_at=None, part
     purpose = b"\0" if resume_at is None else struct.pack("<BI", 1, resume_at)
     purpose = purpose if partner_of is None else struct.pack("<BH", 2, partner_of)
     return message(HELLO, struct.pack("<HIQ", version, attempt, session) + purpose + ticket.encode(), seat)
+
+
+def knows(additions):
+    """For the packet of a hello."""
+    return message(WATCH, struct.pack("<IHB", 0, 300, additions))
 
 
 def stand_by(ticket):
@@ -122,16 +128,23 @@ def read_pong(contents, arrived):
     return arrived - echo - (sent - received), (received - echo + sent - arrived) // 2, Terms(*terms)
 
 
-def take_cues(contents, heard):
-    """The cues that are new to a client, and how far it has heard then."""
-    (after, through), at, cues = struct.unpack_from("<QQ", contents), 16, []
+def take_cues(contents, heard, had=None):
+    """The cues that are new to a client, and how far it has heard then. For `PlacedCues`, it adds to the places that it has `had`."""
+    (after, through), at, cues, places = struct.unpack_from("<QQ", contents), 16, [], {}
     while at < len(contents):
         fields, at = list(struct.unpack_from("<QIQII", contents, at)), at + 28
         for _ in ("topic", "data"):
             end = at + 2 + struct.unpack_from("<H", contents, at)[0]
             fields, at = [*fields, contents[at + 2 : end].decode()], end
         cues.append(Cue(*fields))
-    return ([cue for cue in cues if cue.number > heard], max(heard, through)) if after <= heard else ([], heard)
+        if had is not None:
+            (places[cues[-1].number],), at = struct.unpack_from("<Q", contents, at), at + 8
+    if after > heard:
+        return [], heard
+    cues = [cue for cue in cues if cue.number > heard and not (had and places[cue.number] in had)]
+    if had is not None:
+        had |= {places[cue.number] for cue in cues} - {0}
+    return cues, max(heard, through)
 
 
 def _step(contents, at):

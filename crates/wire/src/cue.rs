@@ -16,6 +16,19 @@ pub const MAX_CUE_DATA_BYTES: usize = 400;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CueNumber(pub u64);
 
+/// Names one cue of one run of a set list. A restored world gives the cues of its lost seconds again under new numbers,
+/// but with the same places. 0 is that of a cue which no list gave.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ListPlace(pub u64);
+
+impl ListPlace {
+    pub const NONE: ListPlace = ListPlace(0);
+    /// What it adds to a cue in a [`CueDown::Cues`].
+    pub const BYTES: usize = 8;
+    /// No list has so many cues.
+    pub const IN_A_LIST: usize = 8_192;
+}
+
 /// What a cue says, and for when.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CueDraft {
@@ -60,6 +73,7 @@ pub type CueVerdict = Result<CueNumber, CueRefusal>;
 
 codes!(CueRefusal { NotAllowed = 1, WrongSize = 2, TooLate = 3, TooEarly = 4, TooOften = 5, Full = 6 });
 fields! { CueNumber { 0 } }
+fields! { ListPlace { 0 } }
 
 impl CueDraft {
     pub fn check_size(&self) -> Result<(), CueRefusal> {
@@ -96,6 +110,8 @@ pub enum CueDown {
         after: CueNumber,
         through: CueNumber,
         cues: Vec<Cue>,
+        /// One for each cue, or none at all. Only for a client that has asked, with `Knows::LIST_PLACES`.
+        places: Vec<ListPlace>,
     },
     Verdict {
         key: u64,
@@ -107,6 +123,7 @@ const HEARD: u8 = 32;
 const GIVE: u8 = 33;
 const CUES: u8 = 160;
 const VERDICT: u8 = 161;
+const PLACED_CUES: u8 = 164;
 
 impl CueUp {
     pub(crate) const KINDS: [u8; 2] = [HEARD, GIVE];
@@ -131,16 +148,21 @@ impl CueUp {
 }
 
 impl CueDown {
-    pub(crate) const KINDS: [u8; 2] = [CUES, VERDICT];
+    pub(crate) const KINDS: [u8; 3] = [CUES, VERDICT, PLACED_CUES];
     /// The size of a [`CueDown::Cues`] with none in it.
     pub const EMPTY_BYTES: usize = HEADER_BYTES + 16;
 
     pub(crate) fn encode(&self, seat: Seat, out: &mut Vec<u8>) {
         match self {
-            CueDown::Cues { after, through, cues } => enclose(CUES, seat, out, |out| {
-                [after, through].iter().for_each(|number| number.put(out));
-                cues.iter().for_each(|cue| cue.put(out));
-            }),
+            CueDown::Cues { after, through, cues, places } => {
+                enclose(if places.is_empty() { CUES } else { PLACED_CUES }, seat, out, |out| {
+                    [after, through].iter().for_each(|number| number.put(out));
+                    for (nth, cue) in cues.iter().enumerate() {
+                        cue.put(out);
+                        places.get(nth).inspect(|place| place.put(out));
+                    }
+                })
+            }
             CueDown::Verdict { key, verdict } => enclose(VERDICT, seat, out, |out| {
                 key.put(out);
                 verdict.unwrap_or_default().put(out);
@@ -150,12 +172,13 @@ impl CueDown {
     }
 
     pub(crate) fn read(kind: u8, from: &mut Reader) -> Result<CueDown, Malformed> {
-        if kind == CUES {
-            return Ok(CueDown::Cues {
-                after: from.get()?,
-                through: from.get()?,
-                cues: from.list(usize::MAX)?,
-            });
+        if kind != VERDICT {
+            let (after, through, mut cues, mut places) = (from.get()?, from.get()?, Vec::new(), Vec::new());
+            while !from.0.is_empty() {
+                cues.push(from.get()?);
+                places.extend((kind == PLACED_CUES).then(|| from.get::<ListPlace>()).transpose()?);
+            }
+            return Ok(CueDown::Cues { after, through, cues, places });
         }
         let (key, number) = (from.get()?, from.get()?);
         let verdict = if number == CueNumber(0) { Err(from.get()?) } else { Ok(number) };

@@ -29,7 +29,8 @@ pub use crowd::{
     Slice, Undecodable, Watch,
 };
 pub use cue::{
-    Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, CueVerdict, MAX_CUE_DATA_BYTES, MAX_TOPIC_BYTES,
+    Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, CueVerdict, ListPlace, MAX_CUE_DATA_BYTES,
+    MAX_TOPIC_BYTES,
 };
 pub use down::{
     Close, Down, Finding, MAX_ANSWERS, NO_BODY, Partner, Pong, Reason, Terms, TurnedAway, VenuePart, Welcome,

@@ -83,3 +83,19 @@ test.each([0, 3_000])(
     expect(told).toEqual([1, 1]);
   },
 );
+
+test("a set list's cue that a restored world gives again is the old one, with a later tick", () => {
+  const cues = new Cues();
+  const hear = (through: number, numbers: number[], places: number[]) => {
+    const page = numbers.map((number) => cueOf(number, through, "jump", 0));
+    const events = cues.hear(0, { kind: "Cues", after: 0, through, cues: page, places });
+    return events.map((it) => "cue" in it && `${it.kind} ${it.cue.number}`);
+  };
+  expect(hear(2, [1, 2], [0, 7])).toEqual(["cue 1", "cue 2"]);
+  expect(hear(300_003, [300_001, 300_002, 300_003], [0, 7, 8])).toEqual([
+    "cue 300001",
+    "cueMoved 2",
+    "cue 300003",
+  ]);
+  expect(hear(600_000, [300_002], [7])).toEqual(["cueMoved 2"]);
+});

@@ -67,3 +67,11 @@ test("a song's chorus is loudest on the beat, and does not clip", () => {
   for (let beat = 32; beat < 96; beat++) expect(loudness(beat)).toBeGreaterThan(1.3 * loudness(beat - 0.15));
   expect(left.every((sample) => Math.abs(sample) <= 0.9)).toBe(true);
 });
+
+test("a jump that a restore has moved is called only if it has not been", () => {
+  const jump = { by: 0, lasts: 0, elapsed: 0, topic: "jump", data: "" };
+  const show = showOf({ ...jump, tick: 300 }, { ...jump, tick: 500 });
+  expect(show.banner(300)).toBe("JUMP!");
+  [9_300, 9_500].forEach((tick, nth) => show.move({ ...jump, number: nth + 1, tick }, 9_200));
+  expect([9_300, 9_500].map((tick) => show.banner(tick))).toEqual(["", "JUMP!"]);
+});

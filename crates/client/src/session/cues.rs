@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quayside_wire::{CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Seat, Time, Up};
+use quayside_wire::{Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, ListPlace, Seat, Time, Up};
 use quayside_world::{BodyId, Tick};
 
 use super::{Event, NEVER};
@@ -29,6 +29,8 @@ pub struct Cues {
     highest: CueNumber,
     /// The last to be told. A latecomer may meet a jump between two pages, and is then sent the first again as it was.
     lately: Vec<(CueNumber, Tick)>,
+    /// The last of a set list's cues, each with the number that it was first told under.
+    placed: VecDeque<(ListPlace, CueNumber)>,
     reply_due: Option<Duration>,
     /// Each with its key.
     unjudged: VecDeque<(u64, CueDraft)>,
@@ -50,19 +52,17 @@ impl Cues {
 
     pub fn hear<'a>(&mut self, now: Duration, message: CueDown, tell: &mut impl FnMut(Event<'a>)) {
         match message {
-            CueDown::Cues { after, through, cues } => {
+            CueDown::Cues { after, through, cues, places } => {
                 self.reply_due.get_or_insert(now + REPLY_WITHIN);
                 if through.0.saturating_sub(self.highest.0) > NUMBERS_JUMP {
                     self.heard = CueNumber(0);
                 }
                 self.highest = self.highest.max(through);
                 if after <= self.heard {
-                    for cue in cues.into_iter().filter(|cue| cue.number > self.heard) {
-                        let (is_new, timed) = (cue.number > self.told, (cue.number, cue.says.tick));
-                        if is_new || !self.lately.contains(&timed) {
-                            self.lately.push(timed);
-                            tell(if is_new { Event::Cue(cue) } else { Event::CueMoved(cue) });
-                        }
+                    let places = places.into_iter().chain(std::iter::repeat(ListPlace::NONE));
+                    let heard = self.heard;
+                    for (cue, place) in cues.into_iter().zip(places).filter(|(cue, _)| cue.number > heard) {
+                        self.take(cue, place).into_iter().for_each(&mut *tell);
                     }
                     self.lately.drain(..self.lately.len().saturating_sub(MOST_LATELY));
                     (self.heard, self.told) = (self.heard.max(through), self.told.max(through));
@@ -75,6 +75,21 @@ impl Cues {
                 }
             }
         }
+    }
+
+    fn take(&mut self, cue: Cue, place: ListPlace) -> Option<Event<'static>> {
+        let first = self.placed.iter().find(|&&(had, _)| had == place).map(|&(_, number)| number);
+        let is_new = first.is_none() && cue.number > self.told;
+        if is_new && place != ListPlace::NONE {
+            self.placed.drain(..self.placed.len().saturating_sub(ListPlace::IN_A_LIST - 1));
+            self.placed.push_back((place, cue.number));
+        }
+        let cue = Cue { number: first.unwrap_or(cue.number), ..cue };
+        let timed = (cue.number, cue.says.tick);
+        (is_new || !self.lately.contains(&timed)).then(|| {
+            self.lately.push(timed);
+            if is_new { Event::Cue(cue) } else { Event::CueMoved(cue) }
+        })
     }
 
     /// The body has gone, and its verdicts with it.
@@ -104,8 +119,6 @@ impl Cues {
 
 #[cfg(test)]
 mod tests {
-    use quayside_wire::Cue;
-
     use super::*;
 
     fn cue(number: u64, tick: u64) -> Cue {
@@ -119,7 +132,7 @@ mod tests {
         for _ in 0..2 {
             for (after, through, cue) in [(0, 1, cue(1, 400)), (1, 300_000, cue(2, 420))] {
                 let (after, through) = (CueNumber(after), CueNumber(through));
-                let page = CueDown::Cues { after, through, cues: vec![cue] };
+                let page = CueDown::Cues { after, through, cues: vec![cue], places: Vec::new() };
                 cues.hear(Duration::ZERO, page, &mut |event| told.push(event));
             }
         }
@@ -130,8 +143,12 @@ mod tests {
     fn a_cue_that_a_new_generation_has_moved_is_asked_for_again_and_not_told_as_a_new_one() {
         let (mut cues, mut told) = (Cues::default(), Vec::new());
         let mut hear = |after, through, page: &[Cue]| {
-            let page =
-                CueDown::Cues { after: CueNumber(after), through: CueNumber(through), cues: page.into() };
+            let page = CueDown::Cues {
+                after: CueNumber(after),
+                through: CueNumber(through),
+                cues: page.into(),
+                places: Vec::new(),
+            };
             cues.hear(Duration::ZERO, page, &mut |event| told.push(event));
             cues.heard.0
         };
@@ -141,5 +158,23 @@ mod tests {
             assert_eq!(hear(0, 300_000, &[cue(1, 400), cue(2, 420)]), 300_000);
         }
         assert_eq!(told, [Event::Cue(cue(1, 100)), Event::CueMoved(cue(1, 400)), Event::Cue(cue(2, 420))]);
+    }
+
+    #[test]
+    fn a_set_lists_cue_that_a_restored_world_gives_again_is_the_old_one_with_a_later_tick() {
+        let (mut cues, mut told) = (Cues::default(), Vec::new());
+        let mut hear = |after, through, page: &[(Cue, u64)]| {
+            let (after, through) = (CueNumber(after), CueNumber(through));
+            let (page, places) = page.iter().map(|(cue, place)| (cue.clone(), ListPlace(*place))).unzip();
+            let page = CueDown::Cues { after, through, cues: page, places };
+            cues.hear(Duration::ZERO, page, &mut |event| told.push(event));
+        };
+        hear(0, 2, &[(cue(1, 100), 0), (cue(2, 110), 7)]);
+        hear(0, 300_003, &[(cue(300_001, 400), 0), (cue(300_002, 410), 7), (cue(300_003, 440), 8)]);
+        hear(0, 600_000, &[(cue(300_002, 710), 7)]);
+        let [new, moved] = [Event::Cue, Event::CueMoved];
+        let lost = [new(cue(1, 100)), new(cue(2, 110))];
+        let restored = [new(cue(300_001, 400)), moved(cue(2, 410)), new(cue(300_003, 440))];
+        assert_eq!(told, [&lost[..], &restored, &[moved(cue(2, 710))]].concat());
     }
 }

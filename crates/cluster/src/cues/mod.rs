@@ -9,7 +9,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use quayside_wire::{Cue, CueDraft, CueNumber, CueRefusal, CueVerdict};
+use quayside_wire::{Cue, CueDraft, CueNumber, CueRefusal, CueVerdict, ListPlace};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -70,7 +70,7 @@ impl CueBook {
                 Err(CueRefusal::TooOften)
             }
             () if count(&|it| it.ends > sealed) >= most_open + usize::from(replaces) => Err(CueRefusal::Full),
-            () => Ok(self.post(sealed, by, CueDraft { tick, ..draft.clone() })),
+            () => Ok(self.post(sealed, by, CueDraft { tick, ..draft.clone() }, ListPlace::NONE)),
         }
     }
 
@@ -84,7 +84,7 @@ impl CueBook {
     pub fn command(&mut self, sealed: Tick, command: &SetCommand) -> Result<(), BadSetList> {
         let tick = sealed.next() + USUAL_LEAD;
         let drafts = Runner::obey(&mut self.runner, command, tick)?;
-        drafts.into_iter().for_each(|draft| _ = self.post(sealed, None, draft));
+        drafts.into_iter().for_each(|draft| _ = self.post(sealed, None, draft, ListPlace::NONE));
         self.show_set(tick);
         let change = self.set_change.get_or_insert_default();
         change.playhead = self.runner.as_ref().map(|runner| runner.at);
@@ -109,14 +109,14 @@ impl CueBook {
         let Some(runner) = &mut self.runner else { return };
         let (drafts, is_new_item) = runner.advance(tick + USUAL_LEAD);
         self.runner.take_if(|runner| runner.is_over());
-        drafts.into_iter().for_each(|draft| _ = self.post(tick, None, draft));
+        drafts.into_iter().for_each(|(draft, place)| _ = self.post(tick, None, draft, place));
         if is_new_item {
             self.show_set(tick.next() + USUAL_LEAD);
         }
     }
 
-    fn post(&mut self, sealed: Tick, by: Option<BodyId>, says: CueDraft) -> CueNumber {
-        let cue = self.revise().post(sealed, by, says);
+    fn post(&mut self, sealed: Tick, by: Option<BodyId>, says: CueDraft, place: ListPlace) -> CueNumber {
+        let cue = self.revise().post(sealed, by, says, place);
         self.unrecorded.push(cue.clone());
         cue.number
     }

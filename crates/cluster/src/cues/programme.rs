@@ -1,6 +1,6 @@
 //! The cues and the set list as of one tick, in the form in which they pass from one generation to the next.
 
-use quayside_wire::CueDraft;
+use quayside_wire::{CueDraft, ListPlace};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -13,9 +13,17 @@ use crate::protocol::tick_events::TickEvents;
 pub struct Programme {
     sealed: Tick,
     sheet: CueSheet,
-    /// Cues that are not in any tick events yet, each with its performer.
-    unrecorded: Vec<(Option<BodyId>, CueDraft)>,
+    unrecorded: Vec<Unrecorded>,
     runner: Option<Runner>,
+}
+
+/// A cue that is not in any tick events yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Unrecorded {
+    by: Option<BodyId>,
+    says: CueDraft,
+    #[serde(with = "crate::protocol::added")]
+    place: ListPlace,
 }
 
 impl Programme {
@@ -23,20 +31,24 @@ impl Programme {
     pub fn follow(&mut self, tick_events: &TickEvents) {
         self.sealed = tick_events.tick;
         for cue in &tick_events.cues {
-            let known = self.unrecorded.iter().position(|(by, says)| (*by, says) == (cue.by, &cue.says));
-            known.into_iter().for_each(|at| _ = self.unrecorded.remove(at));
-            self.sheet.post_again(tick_events.tick, cue);
+            let known = self.unrecorded.iter().position(|it| (it.by, &it.says) == (cue.by, &cue.says));
+            let place = known.map_or(ListPlace::NONE, |at| self.unrecorded.remove(at).place);
+            self.sheet.post_again(tick_events.tick, cue, place);
         }
         if tick_events.tick.0.is_multiple_of(TICKS_PER_SECOND) {
             self.sheet.forget_stale(tick_events.tick);
         }
         if let Some(SetChange { list, playhead }) = tick_events.set.clone() {
-            let list = list.or(self.runner.take().map(|runner| runner.list));
-            self.runner = list.zip(playhead).map(|(list, at)| Runner { list, at });
+            let run = list.map(|list| (list, None)).or(self.runner.take().map(|it| (it.list, it.began)));
+            self.runner = run.zip(playhead).map(|((list, began), at)| Runner { list, at, began });
         }
         if let Some(runner) = &mut self.runner {
             let (drafts, _) = runner.advance(tick_events.tick + USUAL_LEAD);
-            self.unrecorded.extend(drafts.into_iter().map(|draft| (None, draft)));
+            self.unrecorded.extend(drafts.into_iter().map(|(says, place)| Unrecorded {
+                by: None,
+                says,
+                place,
+            }));
         }
         self.runner.take_if(|runner| runner.is_over());
     }
@@ -49,7 +61,7 @@ impl Programme {
     /// For a generation that opens after `tick`. The ticks in between never happened, so the show has stood still in them.
     pub fn moved_to(self, tick: Tick) -> Programme {
         let Programme { sealed, mut sheet, unrecorded, runner } = self;
-        unrecorded.into_iter().for_each(|(by, says)| _ = sheet.post(sealed, by, says));
+        unrecorded.into_iter().for_each(|it| _ = sheet.post(sealed, it.by, it.says, it.place));
         sheet.move_to(tick, tick.since(sealed));
         Programme { sealed: tick, sheet, unrecorded: Vec::new(), runner }
     }

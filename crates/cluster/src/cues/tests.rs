@@ -1,4 +1,9 @@
-use quayside_wire::{PlayerId, SessionId};
+use std::time::Duration;
+
+use quayside_client::{Event, Session};
+use quayside_wire::{
+    CueDown, Down, PlayerId, Pong, Schedule, Seat, SessionId, Terms, Time, Up, Welcome, envelopes,
+};
 
 use super::*;
 use crate::protocol::ids::SessionKey;
@@ -6,6 +11,7 @@ use crate::protocol::set_list::{Item, ItemCue, SetList};
 use crate::protocol::tick_events::TickEvents;
 
 const SINGER: BodyId = BodyId(1);
+const ENTERED_BY: Duration = Duration::from_secs(10);
 
 /// A book, and the history that its events would make.
 #[derive(Default)]
@@ -155,11 +161,11 @@ fn a_bad_set_list_leaves_the_one_that_runs_alone() {
 }
 
 /// All that holds or is to come, with its tick counted from `origin`.
-fn ahead(log: &Log, origin: Tick) -> Vec<(i64, u32, u32, String, Option<BodyId>)> {
+fn ahead(log: &Log, origin: Tick) -> Vec<(i64, u32, u32, String, Option<BodyId>, ListPlace)> {
     let open = log.book.sheet().posted().iter().filter(|posted| posted.ends > log.sealed);
-    let describe = |Posted { cue: Cue { by, says, .. }, .. }: &Posted| {
+    let describe = |Posted { cue: Cue { by, says, .. }, place, .. }: &Posted| {
         let text = format!("{} {}", says.topic, says.data);
-        (says.tick.0 as i64 - origin.0 as i64, says.lasts, says.elapsed, text, *by)
+        (says.tick.0 as i64 - origin.0 as i64, says.lasts, says.elapsed, text, *by, *place)
     };
     open.map(describe).collect()
 }
@@ -210,17 +216,63 @@ fn a_generation_that_ends_in_any_tick_hands_on_a_show_that_goes_on_as_it_would_h
     }
 }
 
-/// Bug 35. History does not say what the lost cluster gave after its end, or under which numbers.
+/// What a client that stays open is told of the sheet, as its gate would send it.
+fn tell(session: &mut Session, log: &Log, told: &mut Vec<Cue>) {
+    let sheet = log.book.sheet();
+    let (cues, places) = sheet.posted().iter().map(|it| (it.cue.clone(), it.place)).unzip();
+    let mut packet = Vec::new();
+    Down::Cue(CueDown::Cues { after: CueNumber(0), through: sheet.last(), cues, places })
+        .encode(Seat(0), &mut packet);
+    let heed = |event| told.extend(if let Event::Cue(cue) = event { Some(cue) } else { None });
+    session.receive(ENTERED_BY, &packet, heed).unwrap();
+}
+
+fn welcomed() -> Session {
+    let (mut session, mut now) = (Session::new("", SessionId(1)), Duration::ZERO);
+    session.connected(now);
+    let terms = Terms { version: 1, schedule: Schedule { tick: Tick(1), starts: Time(0) }, venue: 0 };
+    let (player, since, last_input) = (PlayerId(1), Tick(1), Default::default());
+    while !session.has_entered() {
+        let (mut said, mut replies, time) = (Vec::new(), Vec::new(), Time(0) + now);
+        session.transmit(now, Seat(0), &mut said);
+        for message in envelopes(&said).flatten().flat_map(Up::decode) {
+            let reply = match message {
+                Up::Ping { echo } => Down::Pong(Pong { echo, received: time, sent: time, terms }),
+                _ => Down::Welcome(Welcome { attempt: 1, player, body: SINGER, since, last_input, terms }),
+            };
+            reply.encode(Seat(0), &mut replies);
+        }
+        session.receive(now, &replies, drop).unwrap();
+        now += Duration::from_millis(100);
+        assert!(now < ENTERED_BY);
+    }
+    session
+}
+
+/// History does not say what the lost cluster gave after its end, or under which numbers.
 #[test]
-#[should_panic(expected = "it is told twice")]
-fn a_set_lists_cue_that_was_given_after_history_ends_keeps_its_number() {
-    let (mut lost, opening) = (Log::default(), Tick(9000));
-    lost.command_then_run(SetCommand::Run(two_songs().into()), 100);
-    let book = CueBook::opening(opening, lost.followed.clone());
-    let mut heir = Log { book, sealed: opening, ..Log::default() };
-    let [was, is] = [&mut lost, &mut heir].map(|log| {
-        log.run(150);
-        log.history.iter().find(|cue| &*cue.says.topic == "jump").unwrap().number
-    });
-    assert_eq!(was, is, "it is told twice");
+fn a_set_lists_cue_that_was_given_after_history_ends_is_told_once() {
+    let opening = Tick(9000);
+    let lost_commands = [None, Some(SetCommand::Pause), Some(SetCommand::Skip), Some(SetCommand::Stop)];
+    for (ends, lost_command) in
+        [100, 200, 201, 290].into_iter().flat_map(|it| lost_commands.clone().map(|command| (it, command)))
+    {
+        let (mut lost, mut session, mut told) = (Log::default(), welcomed(), Vec::new());
+        lost.command_then_run(SetCommand::Run(two_songs().into()), ends);
+        let book = CueBook::opening(opening, lost.followed.clone());
+        let mut heir = Log { book, sealed: opening, ..Log::default() };
+        lost.give(Some(SINGER), draft("lights", 0, 0)).unwrap();
+        lost_command.iter().for_each(|command| lost.command_then_run(command.clone(), 0));
+        for (log, ticks) in [(&mut lost, 150), (&mut heir, 600)] {
+            log.run(ticks);
+            tell(&mut session, log, &mut told);
+        }
+        heir.command_then_run(SetCommand::Run(two_songs().into()), 600);
+        tell(&mut session, &heir, &mut told);
+        // Once in each of the two runs.
+        for cue in two_songs().items.iter().flat_map(|item| &item.cues) {
+            let is_it = |it: &&Cue| (&it.says.topic, &it.says.data) == (&cue.topic, &cue.data);
+            assert_eq!(told.iter().filter(is_it).count(), 2, "{cue:?}, after {ends} and {lost_command:?}");
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{CueDown, CueNumber, CueRefusal, CueUp, Down, MAX_DATAGRAM, Time};
+use quayside_wire::{CueDown, CueNumber, CueRefusal, CueUp, Down, Knows, ListPlace, MAX_DATAGRAM, Time};
 use quayside_world::{PlayerRole, TICKS_PER_SECOND, Tick};
 
 use super::Out;
@@ -10,7 +10,7 @@ use super::connections::{Outgoing, Player};
 use crate::Layout;
 use crate::protocol::address::Group;
 use crate::protocol::control::Proposal;
-use crate::protocol::cue_sheet::{CueSheet, PerformersCue};
+use crate::protocol::cue_sheet::{CueSheet, PerformersCue, Posted};
 
 /// A gate does not wait a round trip to learn that a cue was lost. It repeats it for as long as it may be in time,
 /// and then seldom.
@@ -76,20 +76,23 @@ impl CueCursor {
 
     /// Until the player has said what they have, they are taken to lack only what is still to come. If they lack
     /// more, their reply says so. Returns the page with the last cue that it stands for, and its bytes.
-    fn next_page(&self, present: Tick, sheet: &CueSheet) -> (CueDown, CueNumber, usize) {
+    fn next_page(&self, present: Tick, sheet: &CueSheet, knows: Knows) -> (CueDown, CueNumber, usize) {
         let to_come = sheet.posted().iter().find(|it| it.cue.says.tick >= present);
         let after = self.heard.unwrap_or(to_come.map_or(sheet.last(), |it| CueNumber(it.cue.number.0 - 1)));
         let after = after.max(self.broke_off);
         let (mut bytes, mut through, mut cues) = (CueDown::EMPTY_BYTES, sheet.last(), Vec::new());
-        for posted in sheet.posted().iter().filter(|it| it.cue.number > after && it.ends >= self.came) {
-            if bytes + posted.cue.bytes() > MAX_DATAGRAM {
+        let owed = sheet.posted().iter().filter(|it| it.cue.number > after && it.ends >= self.came);
+        let (place_bytes, mut places) = (place_bytes(knows, owed.clone()), Vec::new());
+        for posted in owed {
+            if bytes + posted.cue.bytes() + place_bytes > MAX_DATAGRAM {
                 through = CueNumber(posted.cue.number.0 - 1);
                 break;
             }
-            bytes += posted.cue.bytes();
+            bytes += posted.cue.bytes() + place_bytes;
+            places.extend((place_bytes > 0).then_some(posted.place));
             cues.push(posted.cue.clone());
         }
-        (CueDown::Cues { after, through, cues }, through, bytes)
+        (CueDown::Cues { after, through, cues, places }, through, bytes)
     }
 
     /// A page has gone, which takes so long to pay for.
@@ -103,10 +106,17 @@ impl CueCursor {
     }
 }
 
+/// What each of these takes for its place in the set list. Places are sent for all of a page or for none.
+fn place_bytes<'a>(knows: Knows, mut page: impl Iterator<Item = &'a Posted>) -> usize {
+    let is_placed = knows.has(Knows::LIST_PLACES) && page.any(|it| it.place != ListPlace::NONE);
+    if is_placed { ListPlace::BYTES } else { 0 }
+}
+
 /// What a partner that has stepped in spends on cues in a tick. It hears no reply, so it repeats all that are to come.
 pub fn partners_bytes(present: Tick, sheet: &CueSheet, player: &Player) -> usize {
-    let page = sheet.posted().iter().skip_while(|it| it.cue.says.tick < present).map(|it| it.cue.bytes());
-    let Some(bytes) = page.reduce(|a, b| a + b) else { return 0 };
+    let page = sheet.posted().iter().skip_while(|it| it.cue.says.tick < present);
+    let place_bytes = place_bytes(player.knows, page.clone());
+    let Some(bytes) = page.map(|it| it.cue.bytes() + place_bytes).reduce(|a, b| a + b) else { return 0 };
     let repeats = 1_000 / REPEAT_EVERY.as_millis() as usize;
     let in_a_second =
         repeats * (MAX_DATAGRAM.min(CueDown::EMPTY_BYTES + bytes) + player.outlet.carrier.overhead());
@@ -125,7 +135,7 @@ pub fn offer(
     if !player.cues.is_due(now, sheet, player.traffic.is_shared(now)) {
         return false;
     }
-    let (page, through, bytes) = player.cues.next_page(present(), sheet);
+    let (page, through, bytes) = player.cues.next_page(present(), sheet, player.knows);
     // A partner hears no reply, so it has no use for a page that only asks for one.
     let is_needless = player.is_covered_only() && bytes == CueDown::EMPTY_BYTES;
     if !is_needless && !player.try_send(now, Down::Cue(page), outgoing) {

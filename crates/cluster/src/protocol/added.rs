@@ -26,6 +26,19 @@ pub fn deserialize<'a, T: Default + Deserialize<'a>, D: Deserializer<'a>>(from: 
     if IS_LEFT_OUT.get() { Ok(T::default()) } else { T::deserialize(from) }
 }
 
+/// For a field of a type that is in history, and so keeps its shape: whatever has been added to it is not stored there.
+pub mod never {
+    use super::*;
+
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
+        left_out(|| value.serialize(serializer))
+    }
+
+    pub fn deserialize<'a, T: Deserialize<'a>, D: Deserializer<'a>>(from: D) -> Result<T, D::Error> {
+        left_out(|| T::deserialize(from))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

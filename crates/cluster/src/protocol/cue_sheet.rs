@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict};
+use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict, ListPlace};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,8 @@ pub struct Posted {
     pub logged: Tick,
     /// When it runs out, or the next on its topic starts.
     pub ends: Tick,
+    #[serde(with = "crate::protocol::added")]
+    pub place: ListPlace,
 }
 
 /// A performer's cue, as their gate passes it on.
@@ -52,7 +54,7 @@ impl CueSheet {
     /// that nobody is told it twice. Clients know by the jump in the numbers that they should ask for the new ticks.
     pub(crate) fn move_to(&mut self, opening: Tick, skipped: u64) {
         self.last = self.last.max(CueNumber(opening.0 * NUMBERS_IN_A_TICK));
-        for Posted { cue, logged, ends } in &mut self.posted {
+        for Posted { cue, logged, ends, place: _ } in &mut self.posted {
             for tick in [&mut cue.says.tick, logged, ends] {
                 *tick = *tick + skipped;
             }
@@ -77,7 +79,7 @@ impl CueSheet {
         self.verdict(body, key).is_none() && !self.verdicts.get(&body).is_some_and(is_too_old)
     }
 
-    pub(crate) fn post(&mut self, logged: Tick, by: Option<BodyId>, says: CueDraft) -> Cue {
+    pub(crate) fn post(&mut self, logged: Tick, by: Option<BodyId>, says: CueDraft, place: ListPlace) -> Cue {
         let mut ends = says.until();
         for other in self.posted.iter_mut().filter(|other| other.cue.says.topic == says.topic) {
             if other.cue.says.tick <= says.tick {
@@ -93,15 +95,15 @@ impl CueSheet {
         }
         self.last.0 += 1;
         let cue = Cue { number: self.last, by, says };
-        self.posted.push(Posted { cue: cue.clone(), logged, ends });
+        self.posted.push(Posted { cue: cue.clone(), logged, ends, place });
         cue
     }
 
     /// Posts a cue that history has, under its own number, unless it is here already.
-    pub(crate) fn post_again(&mut self, logged: Tick, cue: &Cue) {
+    pub(crate) fn post_again(&mut self, logged: Tick, cue: &Cue, place: ListPlace) {
         if cue.number > self.last {
             self.last = CueNumber(cue.number.0 - 1);
-            self.post(logged, cue.by, cue.says.clone());
+            self.post(logged, cue.by, cue.says.clone(), place);
         }
     }
 

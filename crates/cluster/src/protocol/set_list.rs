@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quayside_wire::{CueDraft, CueRefusal};
+use quayside_wire::{CueDraft, CueRefusal, ListPlace};
 use quayside_world::{TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,9 @@ const MOST_TITLE_BYTES: usize = 64;
 const MOST_TOPICS: usize = 16;
 /// Of all topics and data together. The list is one entry of the log.
 const MOST_BYTES: usize = 48 << 10;
+/// What a cue counts for there, beside its topic and data.
+const CUE_BYTES: usize = 8;
+const _: () = assert!(MOST_BYTES / CUE_BYTES < ListPlace::IN_A_LIST);
 /// Within an item, so many cues in so many ticks.
 const MOST_DENSE: (usize, u32) = (8, TICKS_PER_SECOND as u32);
 const SHORTEST_ITEM: u32 = TICKS_PER_SECOND as u32;
@@ -91,7 +94,7 @@ impl SetList {
     pub fn check(&self) -> Result<(), BadSetList> {
         let cues = || self.items.iter().flat_map(|item| &item.cues);
         let topics = BTreeSet::from_iter(cues().map(|cue| &cue.topic)).len();
-        let bytes: usize = cues().map(|cue| 8 + cue.topic.len() + cue.data.len()).sum();
+        let bytes: usize = cues().map(|cue| CUE_BYTES + cue.topic.len() + cue.data.len()).sum();
         if !(1..=MOST_ITEMS).contains(&self.items.len()) || topics > MOST_TOPICS || bytes > MOST_BYTES {
             return Err(BadSetList::WrongSize);
         }
@@ -124,6 +127,9 @@ impl Item {
 pub(crate) struct Runner {
     pub list: Arc<SetList>,
     pub at: Playhead,
+    /// The first tick that it went on to. That tells this run from any other, in every generation.
+    #[serde(with = "crate::protocol::added")]
+    pub began: Option<Tick>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -147,7 +153,7 @@ impl Runner {
         match (command, slot.as_mut()) {
             (SetCommand::Run(list), _) => {
                 list.check()?;
-                *slot = Some(Runner { list: list.clone(), at: Playhead::default() });
+                *slot = Some(Runner { list: list.clone(), at: Playhead::default(), began: None });
             }
             (_, None) => return Err(BadSetList::NoneRuns),
             (SetCommand::Pause, Some(runner)) => runner.at.paused = true,
@@ -165,14 +171,17 @@ impl Runner {
     }
 
     /// Goes on by a tick. Returns the cues for `tick`, and whether it is the last of its item.
-    pub fn advance(&mut self, tick: Tick) -> (Vec<CueDraft>, bool) {
+    pub fn advance(&mut self, tick: Tick) -> (Vec<(CueDraft, ListPlace)>, bool) {
+        let began = *self.began.get_or_insert(tick);
         if self.at.paused {
             return (Vec::new(), false);
         }
         let (item, position) = (&self.list.items[self.at.item], self.at.position);
-        let due = item.cues[item.cues.partition_point(|cue| cue.at < position)..].iter();
-        let drafts =
-            due.take_while(|cue| cue.at == position).map(|cue| item.draft(cue, position, tick)).collect();
+        let given = item.cues.partition_point(|cue| cue.at < position);
+        let earlier: usize = self.list.items[..self.at.item].iter().map(|item| item.cues.len()).sum();
+        let places = (began.0 * ListPlace::IN_A_LIST as u64 + (earlier + given) as u64..).map(ListPlace);
+        let due = item.cues[given..].iter().take_while(|cue| cue.at == position);
+        let drafts = due.map(|cue| item.draft(cue, position, tick)).zip(places).collect();
         let is_last = position + 1 == item.ticks;
         (self.at.item, self.at.position) =
             if is_last { (self.at.item + 1, 0) } else { (self.at.item, position + 1) };

@@ -111,6 +111,8 @@ pub struct Opening {
     pub stewards: BTreeMap<String, TokenHash>,
     /// Empty unless a call has set them.
     pub ticket_keys: Vec<TicketKey>,
+    /// Without the places of a set list's cues. The checkpoint beside it has those.
+    #[serde(with = "quayside_cluster::protocol::added::never")]
     pub programme: Programme,
     /// If it stands for deleted history, in the middle of a generation.
     pub pruned: Option<Cut>,

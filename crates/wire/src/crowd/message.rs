@@ -227,7 +227,9 @@ impl Knows {
     pub const FINE_CHECKSUM: Knows = Knows(1 << 4);
     /// A scene may end in its views' sizes, and a key or delta may begin with notes.
     pub const SIZES_AND_NOTES: Knows = Knows(1 << 5);
-    pub const ALL: Knows = Knows(Knows::FINE_CHECKSUM.0 | Knows::SIZES_AND_NOTES.0);
+    /// Cues come with their places in the set list.
+    pub const LIST_PLACES: Knows = Knows(1 << 6);
+    pub const ALL: Knows = Knows(Knows::FINE_CHECKSUM.0 | Knows::SIZES_AND_NOTES.0 | Knows::LIST_PLACES.0);
 
     #[inline]
     pub fn has(self, addition: Knows) -> bool {

@@ -13,6 +13,8 @@ const MOST_UNJUDGED = 16;
 const NUMBERS_JUMP = 10_000;
 /** More than a gate has at once. */
 const MOST_LATELY = 256;
+/** No set list has so many cues. */
+const MOST_PLACED = 8_192;
 
 export type CueEvent =
   /** Each comes once, in order of number, and nearly always ahead of its tick. A latecomer gets those that hold. */
@@ -31,6 +33,8 @@ export class Cues {
   #highest = 0;
   /** The last to be told. A latecomer may meet a jump between two pages, and is then sent the first again as it was. */
   #lately: { number: number; tick: number }[] = [];
+  /** The last of a set list's cues, by their places, each with the number that it was first told under. */
+  #placed = new Map<number, number>();
   #replyDue = NEVER;
   #unjudged: (CueDraft & { key: number })[] = [];
   #lastKey = 0;
@@ -58,17 +62,26 @@ export class Cues {
     }
     if (message.through - this.#highest > NUMBERS_JUMP) this.#heard = 0;
     this.#highest = Math.max(this.#highest, message.through);
-    const [heard, told] = [this.#heard, this.#told];
     this.#replyDue = Math.min(this.#replyDue, now + REPLY_WITHIN);
-    if (message.after > heard) return [];
-    this.#heard = Math.max(heard, message.through);
-    this.#told = Math.max(told, message.through);
-    const isNews = (cue: Cue) => !this.#lately.some((it) => it.number === cue.number && it.tick === cue.tick);
-    const cues = message.cues.filter((cue) => cue.number > heard && (cue.number > told || isNews(cue)));
-    this.#lately = [...this.#lately, ...cues.map(({ number, tick }) => ({ number, tick }))].slice(
-      -MOST_LATELY,
+    if (message.after > this.#heard) return [];
+    const events = message.cues.flatMap((cue, nth) =>
+      cue.number > this.#heard ? this.#take(cue, message.places?.[nth] ?? 0) : [],
     );
-    return cues.map((cue) => ({ kind: cue.number > told ? "cue" : "cueMoved", cue }));
+    this.#lately = this.#lately.slice(-MOST_LATELY);
+    this.#heard = Math.max(this.#heard, message.through);
+    this.#told = Math.max(this.#told, message.through);
+    return events;
+  }
+
+  #take(cue: Cue, place: number): CueEvent[] {
+    const first = this.#placed.get(place);
+    const isNew = first === undefined && cue.number > this.#told;
+    if (isNew && place !== 0) this.#placed.set(place, cue.number);
+    if (this.#placed.size > MOST_PLACED) this.#placed.delete(this.#placed.keys().next().value!);
+    const [number, tick] = [first ?? cue.number, cue.tick];
+    if (!isNew && this.#lately.some((it) => it.number === number && it.tick === tick)) return [];
+    this.#lately.push({ number, tick });
+    return [{ kind: isNew ? "cue" : "cueMoved", cue: { ...cue, number } }];
   }
 
   /** The body has gone, and its verdicts with it. */

@@ -30,8 +30,8 @@ export interface Holdings {
   ages: number[];
 }
 
-/** The additions to version 2 that this client can read, as they stand in a `Watch`'s flags: the fine layer's checksum, and sizes and notes. */
-export const KNOWS = (1 << 4) | (1 << 5);
+/** The additions to version 2 that this client can read, as they stand in a `Watch`'s flags: the fine layer's checksum, sizes and notes, and cues' places. */
+export const KNOWS = (1 << 4) | (1 << 5) | (1 << 6);
 
 /** What a player wants to be sent, and what has reached them. */
 export interface Watch {

@@ -52,7 +52,7 @@ export type ShowUp =
   | { kind: "Follow"; players: bigint[] };
 
 export type CueDown =
-  | { kind: "Cues"; after: number; through: number; cues: Cue[] }
+  | { kind: "Cues"; after: number; through: number; cues: Cue[]; places?: number[] }
   | { kind: "CueVerdict"; key: number; number: number; refusal?: CueRefusal };
 
 export type WhoDown =
@@ -96,7 +96,8 @@ export function readShow(kind: number, from: Reader): CueDown | WhoDown | undefi
     () => from.text(from.unsigned(2)),
   ];
   switch (kind) {
-    case 160: {
+    case 160:
+    case 164: {
       const cue = () => ({
         number: u64(),
         by: u32(),
@@ -106,7 +107,16 @@ export function readShow(kind: number, from: Reader): CueDown | WhoDown | undefi
         topic: text(),
         data: text(),
       });
-      return { kind: "Cues", after: u64(), through: u64(), cues: from.untilEnd(cue) };
+      const [after, through] = [u64(), u64()];
+      if (kind === 160) return { kind: "Cues", after, through, cues: from.untilEnd(cue) };
+      const placed = from.untilEnd(() => ({ cue: cue(), place: u64() }));
+      return {
+        kind: "Cues",
+        after,
+        through,
+        cues: placed.map((it) => it.cue),
+        places: placed.map((it) => it.place),
+      };
     }
     case 161: {
       const [key, number] = [u64(), u64()];

@@ -7,6 +7,8 @@ const IDLE_BPM = 50;
 const MOST_BEATS = 1024;
 const COUNT_DOWN_TICKS = 60;
 const CALL_LINGERS_TICKS = 40;
+/** More than a gate has at once. */
+const MOST_CALLED = 256;
 const HOUSE_LIGHTS: Lights = { colour: "#ff9a4d", second: "#3a6bff", drive: 0 };
 
 export interface Song {
@@ -40,7 +42,9 @@ export interface Moment {
 /** What the page makes of cues. Their data is anybody's text, so each value is checked. */
 export class Show {
   readonly #programme = new Programme();
-  #jumps: number[] = [];
+  #jumps: Cue[] = [];
+  /** The numbers of the last jumps that were called. One that a restore moves is not called again. */
+  #called: number[] = [];
 
   add(cue: Cue, now: number): void {
     this.#programme.add(cue, now);
@@ -49,11 +53,11 @@ export class Show {
 
   move(cue: Cue, now: number): void {
     this.#programme.move(cue, now);
-    if (cue.tick > now) this.#noteJump(cue, now);
+    if (cue.tick > now && !this.#called.includes(cue.number)) this.#noteJump(cue, now);
   }
 
   #noteJump(cue: Cue, now: number): void {
-    if (cue.topic === "jump") this.#jumps = [...this.#jumps.filter((it) => it > now), cue.tick];
+    if (cue.topic === "jump") this.#jumps = [...this.#jumps.filter((it) => it.tick > now), cue];
   }
 
   at(tick: number): Moment {
@@ -88,9 +92,15 @@ export class Show {
 
   /** Words for the middle of the screen. */
   banner(tick: number): string {
-    const jump = this.#jumps.find((it) => tick >= it - COUNT_DOWN_TICKS && tick < it + CALL_LINGERS_TICKS);
-    if (jump !== undefined) {
-      return tick < jump ? `Everybody jump in ${Math.ceil((3 * (jump - tick)) / COUNT_DOWN_TICKS)}` : "JUMP!";
+    const jump = this.#jumps.find(
+      (it) => tick >= it.tick - COUNT_DOWN_TICKS && tick < it.tick + CALL_LINGERS_TICKS,
+    );
+    if (jump && tick < jump.tick)
+      return `Everybody jump in ${Math.ceil((3 * (jump.tick - tick)) / COUNT_DOWN_TICKS)}`;
+    if (jump) {
+      if (!this.#called.includes(jump.number))
+        this.#called = [...this.#called, jump.number].slice(-MOST_CALLED);
+      return "JUMP!";
     }
     const { text } = dataOf(this.#programme.holding("announcement", tick));
     return typeof text === "string" ? text : "";

@@ -75,9 +75,12 @@ fn concert(stage: &mut Stage, keys: &mut Vec<u64>, rng: &mut fastrand::Rng) {
             let jump = if now.as_secs() >= 12 { 300_000 } else { 0 };
             let says = CueDraft { tick: Tick(jump), ..CueDraft::default() };
             let cue = |number| Cue { number: CueNumber(number), by: None, says: says.clone() };
-            let cues = (after + 1..=through).take(3).map(cue).collect();
+            let cues = Vec::from_iter((after + 1..=through).take(3).map(cue));
+            // Some have a place that another has had, as after a restore.
+            let placed = cues.iter().filter(|_| !after.is_multiple_of(3));
+            let places = placed.map(|cue| quayside_wire::ListPlace(cue.number.0 % 5)).collect();
             let through = through + jump;
-            Down::Cue(CueDown::Cues { after: CueNumber(after), through: CueNumber(through), cues })
+            Down::Cue(CueDown::Cues { after: CueNumber(after), through: CueNumber(through), cues, places })
         }
     };
     let mut packet = Vec::new();

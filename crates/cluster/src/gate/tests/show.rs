@@ -1,7 +1,8 @@
 //! Performers, friends and cues.
 
 use quayside_wire::{
-    CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, PlayerId, Seat, Up, View, WhoDown, WhoUp,
+    CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, Knows, PlayerId, Seat, Up, View, Watch, WhoDown,
+    WhoUp,
 };
 use quayside_world::BodyId;
 
@@ -10,8 +11,10 @@ use super::rig::{Rig, ms};
 use super::small_venue;
 use crate::Address;
 use crate::cues::CueBook;
+use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::message::ControlUpdate;
+use crate::protocol::set_list::{Item, ItemCue, SetCommand, SetList};
 
 impl Rig {
     fn post_cues(&mut self, book: &CueBook) {
@@ -50,6 +53,28 @@ fn sixteen_performers_and_eight_friends_are_shown_at_ten_hertz_from_kilometres_a
         assert!(views.iter().all(|&(tick, view)| view == View::of(&rig.crowd.at(tick)[body.0 as usize - 1])));
     }
     assert!((17..=20).any(|body| shown(BodyId(body)).is_empty()), "they would have been shown anyway");
+}
+
+#[test]
+fn a_cue_comes_with_its_place_in_the_set_list_only_to_those_who_ask_and_from_the_first_page() {
+    let (mut rig, mut book) = (small_venue(), CueBook::default());
+    let cues = vec![ItemCue { at: 0, lasts: 900, topic: "song".into(), data: "".into() }];
+    let list = SetList { items: vec![Item { title: "".into(), ticks: 900, cues }] };
+    book.command(rig.tick(), &SetCommand::Run(list.into())).unwrap();
+    book.seal(rig.tick().next(), &[], std::iter::empty());
+    rig.post_cues(&book);
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+    rig.hello(2, Seat(0), 1, 2);
+    let (wants_crowd, camera, receipt, holdings) = Default::default();
+    let watch =
+        Watch { attempt: 0, budget_kbit: 300, wants_crowd, knows: Knows::ALL, camera, receipt, holdings };
+    rig.say(2, Seat(0), Up::Watch(watch));
+    rig.admit([1]);
+    rig.run(ms(300));
+    for (player, expected) in [(1, Vec::new()), (2, vec![book.sheet().posted()[0].place])] {
+        let first = rig.cue_messages(player).remove(0);
+        assert!(matches!(&first, CueDown::Cues { places, .. } if *places == expected), "{first:?}");
+    }
 }
 
 #[test]

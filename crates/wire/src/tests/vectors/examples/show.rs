@@ -6,7 +6,8 @@ use serde_json::{Value, json};
 use super::super::wide;
 use super::{BODY, TICK};
 use crate::{
-    Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, Person, PlayerId, Profile, Up, WhoDown, WhoUp,
+    Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, ListPlace, Person, PlayerId, Profile, Up,
+    WhoDown, WhoUp,
 };
 
 const KEY: u64 = 1_800_000_300_000_000;
@@ -28,16 +29,20 @@ pub fn up() -> [(&'static str, Up<'static>); 4] {
     ]
 }
 
-pub fn down() -> [(&'static str, Down<'static>); 5] {
+pub fn down() -> [(&'static str, Down<'static>); 6] {
     let jump = CueDraft { tick: TICK + 60, topic: "jump".into(), ..CueDraft::default() };
     let cues = vec![
         Cue { number: CueNumber(10), by: None, says: song() },
         Cue { number: CueNumber(12), by: Some(BODY), says: jump },
     ];
+    let page = |places| {
+        Down::Cue(CueDown::Cues { after: CueNumber(9), through: CueNumber(12), cues: cues.clone(), places })
+    };
     let profile = Profile::new(PlayerRole::Performer, "Zoë", "hat=3").unwrap();
     let people = vec![(BODY, Some(Person { player: FRIEND, profile })), (BodyId(70_000), None)];
     [
-        ("cues", Down::Cue(CueDown::Cues { after: CueNumber(9), through: CueNumber(12), cues })),
+        ("cues", page(Vec::new())),
+        ("cues with their places", page(vec![ListPlace(73_728_005), ListPlace::NONE])),
         ("a cue taken", Down::Cue(CueDown::Verdict { key: KEY, verdict: Ok(CueNumber(12)) })),
         ("a cue refused", Down::Cue(CueDown::Verdict { key: KEY, verdict: Err(CueRefusal::TooLate) })),
         ("people", Down::Who(WhoDown::People(people))),
@@ -56,7 +61,7 @@ pub fn cue_up(message: CueUp) -> Value {
 
 pub fn cue_down(message: CueDown) -> Value {
     match message {
-        CueDown::Cues { after, through, cues } => {
+        CueDown::Cues { after, through, cues, places } => {
             let cue = |cue: &Cue| {
                 with_draft(
                     json!({ "number": wide(cue.number.0), "by": cue.by.unwrap_or_default() }),
@@ -64,7 +69,12 @@ pub fn cue_down(message: CueDown) -> Value {
                 )
             };
             let cues = Value::from_iter(cues.iter().map(cue));
-            json!({ "kind": "Cues", "after": wide(after.0), "through": wide(through.0), "cues": cues })
+            let mut page =
+                json!({ "kind": "Cues", "after": wide(after.0), "through": wide(through.0), "cues": cues });
+            if !places.is_empty() {
+                page["places"] = places.iter().map(|place| wide(place.0)).collect();
+            }
+            page
         }
         CueDown::Verdict { key, verdict } => match verdict {
             Ok(number) => json!({ "kind": "CueVerdict", "key": wide(key), "number": wide(number.0) }),

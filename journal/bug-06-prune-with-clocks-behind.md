@@ -7,12 +7,15 @@
 **Fix.** A segment must also be old enough by its date in the store, in whichever generation it is. A folder's dates come from the same wrong clocks, until those are put right. That shows
 as a leap in the dates with no restart of the schedule, and all earlier files count as younger by that much.
 
-**What nothing can tell.** If the store's clock was as wrong as the cluster's until the cluster stopped, its files are, bit for bit and date for date, those of a show that long ago. A clock that is
-put right within a minute before a restart is taken for such a stop.
+Across a stop the dates look the same whether a clock was put right or the time really passed. A machine's uptime tells which. So an archive that writes to a folder notes its boot and uptime there, as it comes on duty
+and whenever its clock is set (`archive::uptimes`). Any later reading in that boot, an archive's or `prune`'s own, then gives the true dates of its files.
 
-**Tests.** `prune_keeps_young_history_though_the_clocks_were_behind_and_takes_no_stop_for_that`, and the story `clock-was-behind`. An older test of pruning now dates its files by their ticks; what it expects is the same.
+**What nothing can tell.** If every clock was wrong until the cluster stopped, and no reading is taken in that boot after they are put right, then the files and the machine are, bit for bit and date for date, those of a show that long ago.
+`prune` must delete that one. `prune_keeps_young_history_though_the_clocks_were_put_right_as_the_machine_booted_again` is expected to fail. History that e83258b wrote has no notes.
 
-**Cost.** History that was copied without its dates, as by `restore`, is kept until the copy is old enough.
+**Tests.** `prune_keeps_young_history_though_the_clocks_were_behind_and_takes_no_stop_for_that` and those after it, and the story `clock-was-behind`. An older test of pruning now dates its files by their ticks; what it expects is the same.
+
+**Cost.** History that was copied without its dates, as by `restore`, is kept until the copy is old enough. A folder has a small file more for each time that an archive came on duty.
 
 **Review.** An idle venue stores nothing for an hour, so a folder's dates did not yet show clocks that had been put right, and `prune` deleted a show that was minutes old. It now asks the cluster in its DIR which tick that
-has reached (`prune_keeps_young_history_though_the_clocks_were_put_right_while_nothing_was_stored`). The gap remains if the cluster was stopped or restarted before it stored again, or if `prune` is given only the store.
+has reached (`prune_keeps_young_history_though_the_clocks_were_put_right_while_nothing_was_stored`). The uptimes came later, for a cluster that has stopped.

@@ -3,6 +3,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use quayside_rehearsal::replay;
+use quayside_server::archive::Uptime;
 use quayside_server::launcher::Home;
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, Operator, generation, misuse};
@@ -34,7 +35,8 @@ impl Options {
         let history = replay::open(&self.dir).map_err(|error| misuse!("{error}"))?;
         let (kept, now) = (self.kept_by_its_cluster(), wall_time());
         let leap = kept.map(|kept| generation::clocks_leapt_by(&history, kept, now)).transpose()?;
-        let pruned = generation::prune(&history, now - self.older_than - leap.unwrap_or_default())?;
+        let before = now - self.older_than - leap.unwrap_or_default();
+        let pruned = generation::prune(&history, before, Uptime::now().as_ref())?;
         let (files, megabytes) = (pruned.files, pruned.bytes as f64 / 1e6);
         println!(
             "Deleted {files} files, of {megabytes:.1} MB. History begins after tick {}.",

@@ -60,7 +60,7 @@ impl HistoryError {
 pub struct History {
     store: Arc<dyn ObjectStore>,
     runtime: Runtime,
-    is_folder: bool,
+    pub(super) is_folder: bool,
 }
 
 impl History {
@@ -158,8 +158,7 @@ impl History {
     /// The last tick of each segment, and when the store says that it was written, in order.
     pub fn segment_dates(&self) -> Result<Vec<(Tick, Time)>, HistoryError> {
         let numbered = self.wait(self.list(Kind::Segment.folder(), ".bin"))?;
-        let date = |file: &ObjectMeta| Time(file.last_modified.timestamp_micros().max(0) as u64);
-        Ok(numbered.iter().map(|(tick, file)| (Tick(*tick), date(file))).collect())
+        Ok(numbered.iter().map(|(tick, file)| (Tick(*tick), date_of(file))).collect())
     }
 
     /// The tick and the size in bytes of each checkpoint, in order.
@@ -268,6 +267,10 @@ impl History {
         found.sort_by_key(|&(number, _)| number);
         Ok(found)
     }
+}
+
+pub(super) fn date_of(file: &ObjectMeta) -> Time {
+    Time(file.last_modified.timestamp_micros().max(0) as u64)
 }
 
 pub(super) fn whose(bytes: &[u8]) -> String {

@@ -13,6 +13,7 @@ pub(crate) mod stored;
 #[cfg(test)]
 mod tests;
 mod uploader;
+mod uptimes;
 
 use std::io;
 use std::path::Path;
@@ -39,6 +40,8 @@ pub use holes::Hole;
 pub use place::StorePlace;
 pub use stored::{Cut, Damaged, Header, Kind, Opening, StoredFile, Unpacked};
 pub use uploader::{Outbox, Sharing, Uploader};
+pub use uptimes::Uptime;
+use uptimes::UptimeNotes;
 
 const STORE_IS_AWAY: &str =
     "history stays in the live log until the object store takes it; check `store` in the cluster's file";
@@ -80,11 +83,16 @@ impl ArchiveWorker {
         let (uploads, outbound) = mpsc::sync_channel::<Arc<Upload>>(1);
         let (inbound, receipts) = mpsc::sync_channel(1);
         let (outbox, reach_store, mut reached) = (Outbox::of(folder), reach.clone(), None);
+        let mut uptime_notes = UptimeNotes::default();
         let mut ship = move |upload: &Upload| {
             uploader.check_has_own_name(upload)?;
             let history = reached.take().map_or_else(|| reach_store(uploader.may_begin(upload)), Ok)?;
             outbox.deliver(&history)?;
             let head = uploader.ship(&history, upload)?;
+            // A bucket dates its files by a clock of its own.
+            if let Some(uptime) = Uptime::now().filter(|_| history.is_folder) {
+                uptime_notes.keep(&history, (upload.tick_logs[0].tick_events.tick, upload.last()), uptime);
+            }
             Ok::<_, HistoryError>((head, uploader.survey(reached.insert(history))))
         };
         thread::Builder::new().name("uploader".into()).spawn(move || {

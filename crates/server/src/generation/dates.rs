@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_wire::{TICK, Time};
 use quayside_world::Tick;
 
-use crate::archive::{History, HistoryError, Kind};
+use crate::archive::{History, HistoryError, Kind, Uptime};
 
 /// A smaller step in the files' dates is taken for a slow upload, without a look at the files.
 const SMALL_STEP: Duration = Duration::from_secs(5);
@@ -27,8 +27,14 @@ pub fn clocks_leapt_by(history: &History, kept: Tick, now: Time) -> Result<Durat
 ///
 /// A file's date is as wrong as the clock was that wrote it. While a cluster runs, ticks and dates keep step. So
 /// where dates leap ahead with no restart, a clock was put right, and the earlier files are younger by that much.
-pub(super) fn first_young(history: &History, before: Time) -> Result<Option<Tick>, HistoryError> {
+/// Across a restart only the machines' uptimes can tell that from a long stop.
+pub(super) fn first_young(
+    history: &History,
+    before: Time,
+    now: Option<&Uptime>,
+) -> Result<Option<Tick>, HistoryError> {
     let (dated, openings) = (history.segment_dates()?, history.ticks(Kind::Opening)?);
+    let by_uptimes = history.dates_behind(now)?;
     let (mut young, mut behind_us) = (None, 0_i64);
     for (at, &(tick, date)) in dated.iter().enumerate().rev() {
         if let Some(&(next, next_date)) = dated.get(at + 1) {
@@ -41,7 +47,9 @@ pub(super) fn first_young(history: &History, before: Time) -> Result<Option<Tick
                 false => behind_us + step_us,
             };
         }
-        if date.0.saturating_add(behind_us.max(0) as u64) > before.0 {
+        let noted = by_uptimes[..by_uptimes.partition_point(|&(from, _)| from <= tick)].last();
+        let noted_us = noted.map_or(0, |(_, behind)| behind.as_micros() as i64);
+        if date.0.saturating_add(behind_us.max(noted_us) as u64) > before.0 {
             young = Some(tick);
         }
     }

@@ -7,7 +7,7 @@ use quayside_world::Tick;
 
 use super::dates::first_young;
 use super::register::Register;
-use crate::archive::{Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch};
+use crate::archive::{Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch, Uptime};
 
 pub struct Pruned {
     pub begins_after: Tick,
@@ -16,8 +16,8 @@ pub struct Pruned {
 }
 
 /// Keeps every tick that started after `before`, by the venue's clock or by the store's dates, and the checkpoint that they follow.
-pub fn prune(history: &History, before: Time) -> Result<Pruned, HistoryError> {
-    let (stretches, young) = (history.stretches()?, first_young(history, before)?);
+pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pruned, HistoryError> {
+    let (stretches, young) = (history.stretches()?, first_young(history, before, now)?);
     let mut begins_after = stretches[0].start.0;
     for stretch in stretches.iter().rev().filter(|stretch| stretch.is_replayable()) {
         let Some(tick) = choose_cut(history, stretch, before, young)? else { continue };
@@ -35,6 +35,7 @@ pub fn prune(history: &History, before: Time) -> Result<Pruned, HistoryError> {
         pruned.files += old.len();
         pruned.bytes += old.iter().map(|&(_, bytes)| bytes).sum::<u64>();
     }
+    history.forget_uptimes_through(begins_after)?;
     Ok(pruned)
 }
 

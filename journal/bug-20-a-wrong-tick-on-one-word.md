@@ -12,28 +12,30 @@
 - A lane that differs still stops finality with an alarm, which now names the nodes. To outvote it would hide a mixed build or a bug in the step.
 - Checkpoints no longer wait for a second lane, as every tick has had one.
 
-**Where one lane still counts.** A cluster of one or two nodes must work, and be back within 2 s of losing one (P7). So one lane counts once a director has heard nodes on only
-one machine for 750 ms, and the log has struck the others off or they say that they hang. Its log warns of that. A larger cluster that is down to one machine does the same.
+**One lane never counts.** A cluster of one or two nodes must work, and be back within 2 s of losing one (P7). But every cluster has three machines, for its log. So while sim nodes are heard on
+fewer than three, the leading director calls the archives on the others as *verifiers* (`archive::verifier`). Each steps the whole venue from the log and its own copy of the kept checkpoint, and its reports
+count as those of a lane on its machine. It sends no halo and no scene, so its key gains nothing but a way to raise an alarm, and only while it is wanted.
+Silence now only calls for more verifiers, so a director that is wrong about who is alive cannot make a tick wrong. One that hears fewer machines than another gives way to it.
+With no second machine at all the venue waits, and `status` says why.
 
 **Tests.** `one_nodes_wrong_result_is_never_final` in the simulator, whose oracle used to look away while a node miscomputed, and now judges every digest, scene and exact state.
-Beside it, `with_three_machines_a_node_that_dies_or_stalls_costs_no_late_tick` and `a_cluster_of_two_nodes_goes_on_with_one_within_two_seconds`. More are in `quorum.rs` and `tally.rs`.
+Beside it, `with_three_machines_a_node_that_dies_or_stalls_costs_no_late_tick` and `a_cluster_of_two_nodes_goes_on_with_one_within_two_seconds`. For few machines:
+`the_last_machines_wrong_result_is_never_final`, `a_wrong_result_is_never_final_though_the_leading_director_hears_no_other_machine` and `a_cluster_of_two_nodes_goes_on_while_one_cannot_hear_the_log`, which were expected failures, and those after them. More are in `quorum.rs` and `tally.rs`.
 
-**Cost.** Half as many final lanes again, with their memory, pulls and halos. With sim nodes on only two machines, the loss of one now costs about a second of late ticks, and a slow one
-slows every tick. A lot that has lost two lanes waits for a new one, which needs an archive. Reports, halos, scenes and announcements have new fields, in inner protocol 6.
+**Cost.** Half as many final lanes again, with their memory, pulls and halos. A lot that has lost two lanes waits for a new one, which needs an archive. Reports, halos, scenes and announcements have new fields, in inner protocol 6.
 In virtual time the worst lag is 311 to 316 ms in a calm and when an owner dies, as before. When a whole machine dies it is 330 to 350.
 On real processes, with 900 players on 9 nodes, sim nodes took 0.40 cores against 0.33, and the server 1.30 against 1.17. The median tick was final at 357 ms against 334. That is one run of each, in the dev profile, on a computer
 so busy that both were void. A cluster of two nodes was back 0.95 s after one was killed, and one of four lost no time.
+A cluster with sim nodes on two machines steps the venue once more, and one with them on one twice more, or once for each archive that is elsewhere. A verifier has one thread, so it bounds the crowd of a
+cluster that has only one sim machine left. An archive's loop now runs at the priority of finality, and only its writing gives way. There are two new messages, in inner protocol 7.
 
-**What failed.** Three lanes showed two faults of the assigner, both mended: a new lot's owner changed by the order of heartbeats, which cost frames, and the last idle
+**What failed.** At first one lane counted once the other machines had been silent for 750 ms and were struck off. A reviewer showed that the last machine's wrong result then became final, and so did that of one
+of three if the leading director was deaf to the others, as the log strikes nodes off on its word. With two nodes, one that could not hear the log stopped finality.
+Verifiers in the directors would not do: the last director can be on the last sim node's machine, and a venue must go on from that.
+Three lanes showed two faults of the assigner, both mended: a new lot's owner changed by the order of heartbeats, which cost frames, and the last idle
 nodes could all be on one machine, so that another got two lanes. To wait for a second lane only until 330 ms narrows the hole, and leaves it open whenever that lane is late.
 
 **Spares.** As many spares stayed awake as there were lanes, so a third lane woke half as many nodes again, and the story of dormant spares no longer met one. Now one stays awake for each lot,
 which keeps as many nodes awake as before. If more die at once, dormant ones take over, within the 2 s that the story asks.
 
-**Review.** Three holes were shown in the simulator. They are open, and each has an expected failure in `tests::stalls`.
-
-- The last machine's wrong result becomes final.
-- So does a faulty node's among three machines, if the leading director cannot hear the other two. The log strikes nodes off on that director's word, so it is no second witness. Asking the other directors would stop finality for as long as the leader is deaf, unless they also replace it. That was not built.
-- With two nodes, one that cannot hear the log stops finality for as long as that lasts (P7), as its heartbeats still come. This is a cost of the fix.
-
-The assigner was read only: no way was found for it to leave a lot on one machine while another has a free node.
+**Review.** The assigner was read only: no way was found for it to leave a lot on one machine while another has a free node.

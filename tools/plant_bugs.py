@@ -60,7 +60,7 @@ BUGS = {
                 .filter(|_| self.owner_state.is_none() && tick_events.handoffs.is_empty()).map_or(tick_events, |next| next), """,
         ),
         ("director/tally.rs", "try_for_each(|report| check(report, tick_events))", "try_for_each(|_| Ok::<_, Alarm>(()))"),
-        ("director/tally.rs", "*first != report {", "*first != report && false {"),
+        ("director/tally.rs", "*first != report =>", "*first != report && false =>"),
     ],
     # A shard accepts an input for the tick that it has just sealed.
     "accept-after-seal": [

@@ -1,10 +1,11 @@
 //! Works out where each lot can be a few ticks from now, which is what a [`FootprintMap`] holds.
 
-use quayside_world::{Body, BodyId, Bounds, MAX_MOVE, Tick};
+use quayside_world::{Body, BodyId, Bounds, MAX_MOVE, MemberHash, StateSum, Tick};
 
 use crate::control_client::ControlClient;
-use crate::protocol::finality::{FootprintMap, HORIZON};
+use crate::protocol::finality::{CHECKPOINT_EVERY, FootprintMap, HORIZON, LotHash};
 use crate::protocol::ids::LotId;
+use crate::protocol::message::Report;
 use crate::protocol::tick_events::TickEvents;
 
 /// The events of the [`HORIZON`] ticks after some tick: enough to tell whose each body will be by then.
@@ -20,6 +21,21 @@ impl<'a> Lookahead<'a> {
         let tick_events =
             std::array::from_fn(|i| &**control.tick_events(tick + 1 + i as u64).expect("consecutive"));
         Some(Lookahead { tick_events })
+    }
+
+    /// What to tell the directors of a lot that has come to these bodies, apart from the halos that it read.
+    pub fn report(&self, tick_events: &TickEvents, lot: LotId, bodies: &[Body]) -> Report {
+        let TickEvents { tick, plan, .. } = *tick_events;
+        Report {
+            tick,
+            lot,
+            plan,
+            member_hash: MemberHash::of(bodies.iter().map(|body| body.id)),
+            sum: StateSum::of(bodies),
+            hash: tick.0.is_multiple_of(CHECKPOINT_EVERY).then(|| LotHash::of(bodies)),
+            read: Vec::new(),
+            ahead: self.ahead(lot, bodies),
+        }
     }
 
     /// Where the bodies of `lot` are, by the lot that they will be in at the horizon.

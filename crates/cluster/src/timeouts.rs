@@ -135,9 +135,12 @@ pub const MISSED_HEARTBEATS: u32 = 4;
 pub const SHORTEST_FATAL_SILENCE: Duration = NODE_HEARTBEAT_EVERY.saturating_mul(MISSED_HEARTBEATS - 1);
 /// How often a spare, of which there may be hundreds, tells the directors how it is.
 pub const SPARE_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
-/// A director that has heard the sim nodes of one machine, and no others, for this long takes it for the only one, and
-/// no longer waits for a second lane. The rest of P7's 2 s is for catching up.
-pub const ALONE_AFTER: Duration = Duration::from_millis(750);
+/// A machine counts as one that can step lots for this long after a heartbeat from it.
+pub const MACHINE_COUNTS_FOR: Duration = Duration::from_millis(250);
+/// A director that has counted too few for this long calls the archives as verifiers. The rest of P7's 2 s is for catching up.
+pub const CALL_VERIFIERS_AFTER: Duration = Duration::from_millis(250);
+/// A verifier goes on for this long after its last call.
+pub const VERIFIER_STAYS_FOR: Duration = Duration::from_millis(1500);
 /// How often a leader of the control group that may seal no more tells the directors so.
 pub const WAITING_EVERY: Duration = Duration::from_millis(50);
 /// The control group seals every tick, and a log that waits says so nearly as often. This long without either
@@ -156,8 +159,13 @@ const _: () = {
         "while the log waits, one lost message would keep a dead node from being replaced"
     );
     assert!(
-        outlasts(ALONE_AFTER, SPARE_HEARTBEAT_EVERY, 2),
-        "two lost heartbeats of a spare would have a director go by one lane"
+        outlasts(MACHINE_COUNTS_FOR, SPARE_HEARTBEAT_EVERY, 0)
+            && outlasts(CALL_VERIFIERS_AFTER, SPARE_HEARTBEAT_EVERY, 0),
+        "a director would call verifiers before it had heard the spares"
+    );
+    assert!(
+        outlasts(VERIFIER_STAYS_FOR, SUCCEED_AFTER, 4),
+        "a change of director would send the verifiers home"
     );
     assert!(outlasts(BLACKOUT, WAITING_EVERY, 2), "a log that waits would seem to be gone");
     assert!(

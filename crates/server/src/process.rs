@@ -25,7 +25,7 @@ pub enum Priority {
     Players = 3,
     /// Real players use none of their gate's processor, so bots run at a lower priority than it.
     Bots = 6,
-    /// What can be put off: plans and archives.
+    /// What can be put off: plans, and archives' writing.
     Spare = 8,
 }
 

@@ -19,9 +19,6 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
         misuse!("cannot make {}; give --data a folder that you can write to", data.display())
     })?;
     allow_many_sockets();
-    if let Address::Archive(_) = me {
-        Priority::Spare.assume();
-    }
     let Some(shell) = Shell::open(launch)? else { return Ok(()) };
     tracing::info!(part = %me, time = shell.now().0, "started");
     match me {

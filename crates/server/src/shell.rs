@@ -407,10 +407,12 @@ fn log(event: &Event) {
         Event::StoreRefused(None) => tracing::info!("history reaches the object store again"),
         Event::Trusted => tracing::info!("this replica lacks nothing, and is trusted"),
         Event::Waits(what) => tracing::warn!("the venue waits: {what}"),
-        Event::OneMachine(true) => {
-            tracing::warn!("sim nodes run on one machine only, so ticks rest on one lane")
+        Event::FewMachines(true) => {
+            tracing::info!(
+                "sim nodes are heard on fewer than three machines, so archives check their results"
+            )
         }
-        Event::OneMachine(false) => tracing::info!("sim nodes run on two machines again"),
+        Event::FewMachines(false) => tracing::info!("sim nodes are heard on three machines"),
         Event::Restored { tick, lot } => tracing::info!(tick = tick.0, lot = lot.0, "restored a lot"),
         _ => tracing::trace!(?event),
     }

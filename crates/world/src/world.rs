@@ -74,6 +74,11 @@ impl World {
         Moved { world: self, pieces: None }
     }
 
+    /// Takes up a tick again, for a caller that has dropped what [`World::advance`] gave it.
+    pub fn resume(&mut self) -> Moved<'_> {
+        Moved { world: self, pieces: None }
+    }
+
     /// The first half of the next tick, from pieces of [`World::bodies`] that the caller has advanced.
     pub fn gather<'a>(&'a mut self, pieces: &'a [Piece]) -> Moved<'a> {
         let owned: usize = pieces.iter().map(|piece| piece.own().len()).sum();

@@ -112,6 +112,15 @@ impl CheckpointStore {
         }
     }
 
+    /// The kept checkpoint with its bodies, once they are all here.
+    pub fn whole(&self, kept: &Arc<Checkpoint>) -> Option<FullCheckpoint> {
+        let lot = |&(lot, ..): &(LotId, _, _)| Some((lot, self.slots.get(&kept.tick)?.bodies(lot)?));
+        Some(FullCheckpoint {
+            checkpoint: kept.clone(),
+            lots: kept.lots.iter().map(lot).collect::<Option<_>>()?,
+        })
+    }
+
     pub fn saved(&mut self, now: Time, tick: Tick, synced: bool, out: &mut Outbox<Job>) {
         if std::mem::replace(&mut self.disk_refuses, !synced) == synced {
             out.note(Event::DiskRefuses(!synced));

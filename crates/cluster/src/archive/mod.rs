@@ -1,5 +1,6 @@
 //! An archive keeps two things: the latest checkpoints, on its own disk, for lanes to start from; and the
-//! venue's history, in the object store, so that the live log can stay short.
+//! venue's history, in the object store, so that the live log can stay short. Where sim nodes are on few
+//! machines, it also checks their results.
 
 mod checkpoint_store;
 mod history_checkpoint;
@@ -7,6 +8,7 @@ mod history_writer;
 mod replayer;
 #[cfg(test)]
 mod tests;
+mod verifier;
 
 use std::sync::Arc;
 
@@ -15,7 +17,7 @@ use quayside_wire::Time;
 use quayside_world::{Input, Tick};
 
 use crate::control_client::ControlClient;
-use crate::protocol::address::ArchiveId;
+use crate::protocol::address::{ArchiveId, MachineId};
 use crate::protocol::finality::{Checkpoint, FullCheckpoint};
 use crate::protocol::history::Head;
 use crate::protocol::lineage::Lineage;
@@ -26,6 +28,7 @@ use crate::{Address, Layout, Message, Outbox, Part};
 use checkpoint_store::CheckpointStore;
 use history_writer::HistoryWriter;
 pub use replayer::Replayer;
+use verifier::Verifier;
 
 /// All that the log holds about one tick.
 #[derive(Clone, Debug, PartialEq)]
@@ -108,20 +111,21 @@ enum StoreSurvey {
     HasHistory(bool),
 }
 
-#[derive(Debug)]
 pub struct Archive {
     control: ControlClient,
     checkpoint_store: CheckpointStore,
     history_writer: HistoryWriter,
+    verifier: Verifier,
     store: StoreSurvey,
 }
 
 impl Archive {
-    pub fn new(layout: Layout, id: ArchiveId) -> Archive {
+    pub fn new(layout: Layout, id: ArchiveId, machine: MachineId) -> Archive {
         Archive {
             control: ControlClient::new(layout, id.index()),
             checkpoint_store: CheckpointStore::new(layout, id),
             history_writer: HistoryWriter::new(layout, id),
+            verifier: Verifier::new(layout, id, machine),
             store: StoreSurvey::Unknown,
         }
     }
@@ -166,9 +170,17 @@ impl Part for Archive {
                 }
             }
             Message::FetchCheckpointPart(fetch) => self.checkpoint_store.fetch_part(from, fetch, out),
+            Message::CallVerifiers(call) => self.verifier.hear_call(now, &call),
+            Message::ResendReports(request) => self.verifier.resend(from, request, out),
+            Message::Inputs(inputs) if Verifier::has_asked_for(&inputs) => {
+                self.verifier.hear_inputs(now, from, inputs)
+            }
             Message::Inputs(inputs) => self.history_writer.hear(now, from, inputs),
             Message::Register(register) => self.history_writer.history_checkpoint.hear(register),
-            Message::ControlUpdate(control_update) => self.control.hear(control_update),
+            Message::ControlUpdate(control_update) => {
+                self.verifier.hear_log(&control_update);
+                self.control.hear(control_update)
+            }
             Message::AskOpened(ask) => self.answer_roll_call(from, ask, out),
             Message::NotLeader(hint) => self.control.redirect(hint),
             _ => {}
@@ -194,12 +206,14 @@ impl Part for Archive {
             self.history_writer.history_checkpoint.replace(history_checkpoint);
         }
         if let Some(cluster_state) = cluster_state {
+            self.verifier.wake(now, &cluster_state, &self.checkpoint_store, out);
             self.history_writer.wake(now, &cluster_state, &mut self.control, out);
         }
         self.control.wake(now, out);
     }
 
     fn next_wake(&self) -> Time {
-        self.control.next_wake().min(self.checkpoint_store.next_wake()).min(self.history_writer.next_wake())
+        let own = self.control.next_wake().min(self.verifier.next_wake());
+        own.min(self.checkpoint_store.next_wake()).min(self.history_writer.next_wake())
     }
 }

@@ -12,6 +12,8 @@ use crate::protocol::tick_events::TickEvents;
 pub struct Replayer {
     world: World,
     lots: BTreeMap<BodyId, LotId>,
+    /// The first half of the next tick is done.
+    has_moved: bool,
 }
 
 impl Replayer {
@@ -21,6 +23,7 @@ impl Replayer {
         Replayer {
             world: World::restore(checkpoint.tick, checkpoint.digest, venue, crowd),
             lots: bodies().map(|(body, lot)| (body.id, lot)).collect(),
+            has_moved: false,
         }
     }
 
@@ -33,6 +36,13 @@ impl Replayer {
         &self.world
     }
 
+    /// Does the half of the next tick that needs nothing from the log, unless that is done. The bodies are then of no tick.
+    pub fn move_crowd(&mut self) {
+        if !std::mem::replace(&mut self.has_moved, true) {
+            _ = self.world.advance();
+        }
+    }
+
     /// `tick_events` are the next tick's, and `inputs` are sorted.
     pub fn step(&mut self, tick_events: &TickEvents, inputs: &[Input]) {
         assert_eq!(tick_events.tick, self.world.tick().next(), "ticks are replayed in order");
@@ -43,7 +53,9 @@ impl Replayer {
         let joins = Vec::from_iter(tick_events.joins.iter().map(|join| join.newcomer()));
         let leaves = Vec::from_iter(tick_events.leaves.iter().map(|&(body, _)| body));
         leaves.iter().for_each(|body| _ = self.lots.remove(body));
-        self.world.step(Events {
+        self.move_crowd();
+        self.has_moved = false;
+        self.world.resume().act(Events {
             joins: &joins,
             leaves: &leaves,
             relocations: &tick_events.relocated(),

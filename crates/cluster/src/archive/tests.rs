@@ -104,7 +104,7 @@ impl Rig {
     }
 
     fn start(&mut self, at: usize) {
-        self.machines[at].archive = Some(Archive::new(LAYOUT, ArchiveId(at as u8)));
+        self.machines[at].archive = Some(Archive::new(LAYOUT, ArchiveId(at as u8), Default::default()));
     }
 
     fn offer(&mut self, at: usize, tick: u64) {

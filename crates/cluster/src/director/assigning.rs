@@ -17,7 +17,7 @@ const OWNING: u32 = 3;
 const UNDERSTUDYING: u32 = 1;
 
 /// How many machines step each lot, if there are so many. Two must agree, so with three one may be dead or slow.
-const LANES: usize = 3;
+pub const LANES: usize = 3;
 
 /// A live sim node that could be given a lane.
 pub struct Candidate<'a> {

@@ -142,7 +142,8 @@ mod tests {
         };
         let (mut checkpointer, tally, mut control) =
             (Checkpointer::default(), Tally::start(&opening), ControlClient::new(LAYOUT, 0));
-        let mut archives = [0, 1, 2].map(|id| (Archive::new(LAYOUT, ArchiveId(id)), None));
+        let mut archives =
+            [0, 1, 2].map(|id| (Archive::new(LAYOUT, ArchiveId(id), Default::default()), None));
         let bodies = [Body::arrive(BodyId(1), Place::default())];
         let lots = vec![(LotId(0), MemberHash::of([BodyId(1)]), StateSum::of(&bodies))];
         let mut worst = 0;

@@ -108,8 +108,7 @@ impl Health {
             node.assigned_since.keys().filter(|lot| node.done.get(lot).copied().is_some_and(caught_up)),
         );
 
-        let deaf =
-            heartbeat.tick_events.is_none_or(|tick_events| tick_events + DEAF_TICKS < show.last_tick_events);
+        let deaf = heartbeat.tick_events.is_none() || is_deaf(heartbeat, show.last_tick_events);
         let lost = heartbeat.stalled.max(node.lag(now, show, deaf));
         self.charge(now, id, lost);
     }
@@ -191,6 +190,11 @@ impl Health {
         self.nodes.retain(|_, node| now.since(node.heard) < REMEMBERED);
         self.nodes.values().filter(|node| !node.draining).count()
     }
+}
+
+/// Whether a node has lanes, and is not hearing the log.
+pub fn is_deaf(heartbeat: &NodeHeartbeat, last_tick_events: Tick) -> bool {
+    heartbeat.tick_events.is_some_and(|tick_events| tick_events + DEAF_TICKS < last_tick_events)
 }
 
 impl Node {

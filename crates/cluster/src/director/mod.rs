@@ -22,7 +22,7 @@ use quayside_world::Tick;
 
 use self::checkpointer::Checkpointer;
 use self::contact::LogContact;
-use self::health::{Health, ShowProgress};
+use self::health::{Health, ShowProgress, is_deaf};
 use self::overload::Overload;
 use self::placing::Placing;
 use self::quorum::Quorum;
@@ -35,7 +35,7 @@ use crate::placement::{PlanInput, Planner, Sizing};
 use crate::protocol::address::{DirectorId, Group, NodeId};
 use crate::protocol::control::{ClusterState, Plan, Proposal};
 use crate::protocol::ids::AssignmentId;
-use crate::protocol::message::{DirectorHeartbeat, Report, ResendReports};
+use crate::protocol::message::{CallVerifiers, DirectorHeartbeat, Report, ResendReports, VerifierReport};
 use crate::stall::{StallMeter, Trouble};
 use crate::timeouts::{
     ANNOUNCEMENTS_SENT_FOR, DIRECTOR_HEARTBEAT_EVERY, SETTLE_AFTER_BLACKOUT, SHORTEST_FATAL_SILENCE,
@@ -153,6 +153,28 @@ impl Director {
         }
     }
 
+    /// An archive has no say while there are sim nodes enough.
+    fn hear_verifier(&mut self, from: Address, verifier_report: VerifierReport, out: &mut Outbox<PlanInput>) {
+        if let Some(tally) = self.tally.as_mut().filter(|_| self.quorum.wants_verifiers())
+            && let Err(alarm) = tally.hear_verifier(from, verifier_report)
+        {
+            self.raise(alarm, out);
+        }
+    }
+
+    fn call_verifiers(&mut self, now: Time, out: &mut Outbox<PlanInput>) {
+        let wanted = self.quorum.wants_verifiers();
+        self.quorum.review(now);
+        if self.quorum.wants_verifiers() != wanted {
+            out.note(Event::FewMachines(!wanted));
+        }
+        let stepping = Vec::from_iter(self.quorum.stepping());
+        if self.leads && self.quorum.wants_verifiers() && !stepping.is_empty() {
+            let call = CallVerifiers { stepping };
+            self.layout.archives().for_each(|archive| out.send(archive, call.clone()));
+        }
+    }
+
     fn raise(&mut self, Alarm { tick, what }: Alarm, out: &mut Outbox<PlanInput>) {
         if !std::mem::replace(&mut self.alarmed, true) {
             out.note(Event::Alarm { tick, what });
@@ -170,12 +192,11 @@ impl Director {
             if is_empty && now < cluster_state.schedule.window_closes(next) {
                 return;
             }
-            let (announcement, checkpoint) =
-                match tally.close(&self.control, &self.quorum, &cluster_state.assignment) {
-                    Ok(Some(closed)) => closed,
-                    Ok(None) => return,
-                    Err(alarm) => return self.raise(alarm, out),
-                };
+            let (announcement, checkpoint) = match tally.close(&self.control, &self.quorum) {
+                Ok(Some(closed)) => closed,
+                Ok(None) => return,
+                Err(alarm) => return self.raise(alarm, out),
+            };
             // A gate needs only one director's word, so each begins with another share of them.
             let mut gates: Vec<_> = self.gates.ids().map(Address::Gate).collect();
             let first = gates.len() * self.me.index() / usize::from(self.layout.directors);
@@ -208,10 +229,12 @@ impl Director {
             return;
         }
         self.next_ask = now + ASK_FOR_REPORTS_EVERY;
-        for lot in tally.missing(tick_events, &self.quorum, &cluster_state.assignment) {
+        for lot in tally.missing(tick_events, &self.quorum) {
             let nodes = cluster_state.assignment.of(lot).into_iter().flat_map(|assigned| assigned.nodes());
-            let nodes = nodes.filter(|node| !tally.reporters(from, lot).contains(node));
-            nodes.for_each(|node| out.send(Address::Sim(node), ResendReports { lot, from }));
+            let verifiers = self.layout.archives().filter(|_| self.quorum.wants_verifiers());
+            let silent =
+                nodes.map(Address::Sim).chain(verifiers).filter(|&it| !tally.has_heard(it, from, lot));
+            silent.for_each(|part| out.send(part, ResendReports { lot, from }));
         }
     }
 
@@ -230,7 +253,9 @@ impl Director {
             return;
         }
         self.next_heartbeat = now + DIRECTOR_HEARTBEAT_EVERY;
-        let heartbeat = DirectorHeartbeat { last_final: self.last_final(), fit };
+        self.call_verifiers(now, out);
+        let machines = self.quorum.stepping().len() as u8;
+        let heartbeat = DirectorHeartbeat { last_final: self.last_final(), fit, machines };
         let others = self.layout.directors().filter(|&other| other != Address::Director(self.me));
         // One that does not hear the log cannot lead, and must not keep the others from taking over.
         others.filter(|_| since.is_some()).for_each(|other| out.send(other, heartbeat));
@@ -282,18 +307,17 @@ impl Part for Director {
             }
             (Address::Log(Group::Control, _), Message::NotLeader(hint)) => self.control.redirect(hint),
             (Address::Sim(node), Message::Report(report)) => self.hear_report(node, report, out),
+            (Address::Archive(_), Message::VerifierReport(verifier_report)) => {
+                self.hear_verifier(from, verifier_report, out)
+            }
             (Address::Sim(node), Message::NodeHeartbeat(heartbeat)) => {
-                let was_alone = self.quorum.sole_machine().is_some();
-                self.quorum.hear(now, node, heartbeat.machine);
-                if self.quorum.sole_machine().is_some() != was_alone {
-                    out.note(Event::OneMachine(!was_alone));
-                }
+                let deaf = self.control.last_tick_events().is_some_and(|last| is_deaf(&heartbeat, last));
+                self.quorum.hear(now, node, heartbeat.machine, !deaf);
                 let Some(show) = show_progress(&self.control, last_final) else { return };
                 self.health.hear(now, node, &heartbeat, show);
                 self.overload.hear(node, &heartbeat);
             }
             (Address::Sim(node), Message::Busy(_)) => {
-                self.quorum.hear_busy(node);
                 let Some(show) = show_progress(&self.control, last_final) else { return };
                 self.health.hear_busy(now, node, show);
             }
@@ -316,7 +340,7 @@ impl Part for Director {
                 self.resend_announcements(from, subscribe.next.unwrap_or(last_final).max(recent), out);
             }
             (Address::Director(other), Message::DirectorHeartbeat(heartbeat)) => {
-                self.succession.hear(now, other, heartbeat, last_final)
+                self.succession.hear(now, other, heartbeat, last_final, self.quorum.stepping().len())
             }
             (Address::Archive(archive), Message::CheckpointSynced(stored)) => {
                 self.checkpointer.stored(archive, stored.tick, self.layout);

@@ -1,64 +1,67 @@
-//! Whose word makes a lot's result final: that of two nodes on different machines, so that no one faulty machine can
-//! make a wrong tick final. Only a cluster whose sim nodes all run on one machine goes by one lane, as it has no other.
+//! Whose word makes a lot's result final: that of two machines, always, so that no one faulty machine can make a wrong
+//! tick final. Where sim nodes are on too few, the second is an archive that has been called as a *verifier*.
+//!
+//! Silence only ever calls for more verifiers. So a director that is wrong about who is alive costs work, and no more.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use quayside_wire::Time;
 
+use super::assigning::LANES;
+use crate::Address;
 use crate::protocol::address::{MachineId, NodeId};
-use crate::protocol::assignment::LotAssignment;
-use crate::timeouts::{ALONE_AFTER, SPARE_HEARTBEAT_EVERY};
+use crate::timeouts::{CALL_VERIFIERS_AFTER, MACHINE_COUNTS_FOR};
 
-/// A machine that is silent for this long may have stalled together with all the others, or this director has.
-const BREAK: Duration = SPARE_HEARTBEAT_EVERY.saturating_mul(2);
+/// Those who have reported the same of one lot in one tick.
+#[derive(Default)]
+pub struct Agreeing {
+    pub nodes: Vec<NodeId>,
+    pub verifiers: Vec<(Address, MachineId)>,
+}
+
+impl Agreeing {
+    pub fn parts(&self) -> impl Iterator<Item = Address> {
+        self.nodes.iter().copied().map(Address::Sim).chain(self.verifiers.iter().map(|&(part, _)| part))
+    }
+}
 
 #[derive(Default)]
 pub struct Quorum {
     machines: BTreeMap<NodeId, MachineId>,
-    /// Those whose last word was that one turn goes on and on.
-    busy: BTreeSet<NodeId>,
-    run: Option<Run>,
-}
-
-/// Heartbeats that all came from one machine.
-struct Run {
-    machine: MachineId,
-    first: Time,
-    last: Time,
+    /// Those on which a node can step a lot, and when one last said so.
+    stepping: BTreeMap<MachineId, Time>,
+    short_since: Option<Time>,
+    wants_verifiers: bool,
 }
 
 impl Quorum {
-    pub fn hear(&mut self, now: Time, node: NodeId, machine: MachineId) {
+    pub fn hear(&mut self, now: Time, node: NodeId, machine: MachineId, hears_the_log: bool) {
         self.machines.insert(node, machine);
-        self.busy.remove(&node);
-        let knows_no_other = || self.machines.values().all(|&other| other == machine);
-        match &mut self.run {
-            Some(run) if run.machine == machine && (now.since(run.last) < BREAK || knows_no_other()) => {
-                run.last = now
-            }
-            run => *run = Some(Run { machine, first: now, last: now }),
-        }
+        self.stepping.extend(hears_the_log.then_some((machine, now)));
     }
 
-    pub fn hear_busy(&mut self, node: NodeId) {
-        self.busy.insert(node);
+    /// Forgets the machines that have fallen silent.
+    pub fn review(&mut self, now: Time) {
+        self.stepping.retain(|_, &mut heard| now.since(heard) <= MACHINE_COUNTS_FOR);
+        self.short_since = (self.stepping.len() < LANES).then(|| self.short_since.unwrap_or(now));
+        self.wants_verifiers = self.short_since.is_some_and(|since| now.since(since) >= CALL_VERIFIERS_AFTER);
     }
 
-    /// The only machine on which sim nodes still run, if it has come to that.
-    pub fn sole_machine(&self) -> Option<MachineId> {
-        self.run.as_ref().filter(|run| run.last.since(run.first) >= ALONE_AFTER).map(|run| run.machine)
+    /// Whether a lot cannot have all its lanes, so that one more failure would stop finality, or has.
+    pub fn wants_verifiers(&self) -> bool {
+        self.wants_verifiers
     }
 
-    /// Whether it is enough that these nodes agree.
-    pub fn is_met(&self, agreeing: &[NodeId], assigned: Option<&LotAssignment>) -> bool {
-        let mut machines = agreeing.iter().filter_map(|node| self.machines.get(node));
-        let Some(&first) = machines.next() else { return false };
-        // This director may be deaf to the other machines. So the log must have struck their nodes off, or they
-        // must say themselves that they are stuck.
-        let is_no_help = |node| self.machines.get(&node) == Some(&first) || self.busy.contains(&node);
-        machines.any(|&other| other != first)
-            || self.sole_machine() == Some(first) && assigned.is_some_and(|it| it.nodes().all(is_no_help))
+    /// As many of the machines that can step as a lot has use for.
+    pub fn stepping(&self) -> impl ExactSizeIterator<Item = MachineId> {
+        self.stepping.keys().copied().take(LANES)
+    }
+
+    /// One of the two must be a sim node's, as gates have their scenes from those.
+    pub fn is_met(&self, agreeing: &Agreeing) -> bool {
+        let mut machines = agreeing.nodes.iter().filter_map(|node| self.machines.get(node));
+        let Some(first) = machines.next() else { return false };
+        machines.chain(agreeing.verifiers.iter().map(|(_, machine)| machine)).any(|other| other != first)
     }
 }
 
@@ -66,49 +69,48 @@ impl Quorum {
 mod tests {
     use super::*;
 
-    /// Nodes 0 and 1 share a machine, and so do 2 and 3.
+    /// Nodes 0 and 1 share a machine, and so do 2 and 3, and 4 and 5.
     fn after(heartbeats: impl IntoIterator<Item = (u64, u16)>) -> Quorum {
         let mut quorum = Quorum::default();
         for (ms, node) in heartbeats {
-            quorum.hear(Time(1000 * ms), NodeId(node), MachineId(node / 2));
+            quorum.hear(Time(1000 * ms), NodeId(node), MachineId(node / 2), true);
+            quorum.review(Time(1000 * ms));
         }
         quorum
     }
 
-    fn is_met(quorum: &Quorum, agreeing: &[u16], understudies: &[u16]) -> bool {
-        let nodes = |ids: &[u16]| Vec::from_iter(ids.iter().copied().map(NodeId));
-        quorum.is_met(
-            &nodes(agreeing),
-            Some(&LotAssignment { owner: NodeId(0), understudies: nodes(understudies) }),
-        )
+    fn is_met(quorum: &Quorum, nodes: &[u16], verifiers: &[u16]) -> bool {
+        quorum.is_met(&Agreeing {
+            nodes: nodes.iter().copied().map(NodeId).collect(),
+            verifiers: verifiers
+                .iter()
+                .map(|&it| (Address::Archive(Default::default()), MachineId(it)))
+                .collect(),
+        })
     }
 
-    fn node_0_for_a_second() -> impl Iterator<Item = (u64, u16)> {
-        (0..20).map(|nth| (50 * nth, 0))
+    fn for_ten_seconds(nodes: &[u16]) -> impl Iterator<Item = (u64, u16)> {
+        (0..200).flat_map(move |nth| nodes.iter().map(move |&node| (50 * nth, node)))
     }
 
     #[test]
-    fn two_nodes_on_one_machine_are_one_witness() {
+    fn all_that_run_on_one_machine_count_as_one() {
         let quorum = after([(0, 0), (0, 1), (0, 2)]);
-        assert!(!is_met(&quorum, &[0, 1], &[1, 2]) && !is_met(&quorum, &[0], &[]));
-        assert!(is_met(&quorum, &[1, 2], &[1, 2]));
+        assert!(!is_met(&quorum, &[0, 1], &[0]) && !is_met(&quorum, &[0], &[]));
+        assert!(is_met(&quorum, &[1, 2], &[]) && is_met(&quorum, &[1], &[1]));
     }
 
     #[test]
-    fn a_director_that_is_deaf_to_the_other_machines_does_not_go_by_one_lane() {
-        let mut quorum = after([(0, 2)].into_iter().chain(node_0_for_a_second()));
-        assert!(!is_met(&quorum, &[0], &[2]));
-        assert!(is_met(&quorum, &[0], &[]), "the log has struck the other off");
-        quorum.hear_busy(NodeId(2));
-        assert!(is_met(&quorum, &[0], &[2]), "the other hangs");
+    fn no_silence_of_the_other_machines_lets_one_lane_count() {
+        for others in [&[][..], &[(0, 2), (0, 4)]] {
+            let quorum = after(others.iter().copied().chain(for_ten_seconds(&[0])));
+            assert!(!is_met(&quorum, &[0], &[]) && quorum.wants_verifiers());
+        }
     }
 
     #[test]
-    fn the_first_machine_to_come_back_waits_for_the_others() {
-        assert!(!is_met(&after([(0, 2), (0, 0), (5000, 0), (5050, 0)]), &[0], &[]));
-        assert!(
-            is_met(&after(node_0_for_a_second().chain([(5000, 0)])), &[0], &[]),
-            "there never were others"
-        );
+    fn three_machines_need_no_verifier_even_if_the_director_was_paused() {
+        assert!(after(for_ten_seconds(&[0, 1, 2])).wants_verifiers());
+        assert!(!after(for_ten_seconds(&[0, 2, 4]).chain([(20_000, 0)])).wants_verifiers());
     }
 }

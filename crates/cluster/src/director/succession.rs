@@ -23,10 +23,19 @@ pub struct Succession {
 }
 
 impl Succession {
-    pub fn hear(&mut self, now: Time, from: DirectorId, heartbeat: DirectorHeartbeat, last_final: Tick) {
+    /// One that hears fewer `machines` than this director would take the lanes from nodes that are well.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        from: DirectorId,
+        heartbeat: DirectorHeartbeat,
+        last_final: Tick,
+        machines: usize,
+    ) {
         if heartbeat.last_final + BEHIND_TICKS >= last_final {
             self.working.insert(from, now);
-            self.fit.extend(heartbeat.fit.then_some((from, now)));
+            let is_fit = heartbeat.fit && usize::from(heartbeat.machines) >= machines;
+            self.fit.extend(is_fit.then_some((from, now)));
         }
     }
 

@@ -2,20 +2,21 @@
 //! does it, and no tick waits for any one director.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::fmt::Display;
 use std::sync::Arc;
 
 use quayside_world::{Digest, StateSum, Tick, Venue};
 
-use super::quorum::Quorum;
+use super::quorum::{Agreeing, Quorum};
+use crate::Address;
 use crate::control_client::ControlClient;
 use crate::lookahead::Lookahead;
 use crate::protocol::address::NodeId;
-use crate::protocol::assignment::Assignment;
 use crate::protocol::finality::{
     Announcement, CHECKPOINT_EVERY, Checkpoint, FootprintMap, LotHashes, sum_of,
 };
 use crate::protocol::ids::LotId;
-use crate::protocol::message::Report;
+use crate::protocol::message::{Report, VerifierReport};
 use crate::protocol::tick_events::TickEvents;
 
 /// Announcements are remembered from this long before the kept checkpoint. A lane that is behind that starts afresh.
@@ -31,8 +32,8 @@ pub struct Tally {
     footprint_maps: VecDeque<FootprintMap>,
     /// What each lot came to in `last`.
     sums: Vec<(LotId, StateSum)>,
-    /// Of ticks after `last`, each with the nodes that have sent it.
-    reports: BTreeMap<(Tick, LotId), (Report, Vec<NodeId>)>,
+    /// Of ticks after `last`, each with those who have sent it.
+    reports: BTreeMap<(Tick, LotId), (Report, Agreeing)>,
     /// Consecutive, up to `last`.
     announced: VecDeque<Announcement>,
 }
@@ -64,63 +65,82 @@ impl Tally {
         self.last
     }
 
-    /// Every report of a lot must match every other, however late it comes.
     pub fn hear(&mut self, node: NodeId, report: Report) -> Result<(), Alarm> {
+        if let Some(Agreeing { nodes, .. }) = self.compare(Address::Sim(node), report)?
+            && !nodes.contains(&node)
+        {
+            nodes.push(node);
+        }
+        Ok(())
+    }
+
+    pub fn hear_verifier(
+        &mut self,
+        from: Address,
+        VerifierReport { machine, report }: VerifierReport,
+    ) -> Result<(), Alarm> {
+        if let Some(Agreeing { verifiers, .. }) = self.compare(from, report)?
+            && !verifiers.iter().any(|&(other, _)| other == from)
+        {
+            verifiers.push((from, machine));
+        }
+        Ok(())
+    }
+
+    /// Every report of a lot must match every other, however late it comes. Returns who else has sent it, if its tick
+    /// is still to be final.
+    fn compare(&mut self, from: Address, mut report: Report) -> Result<Option<&mut Agreeing>, Alarm> {
         let (tick, lot) = (report.tick, report.lot);
-        let differs_from = |others: &str| {
-            let what =
-                format!("two lanes of lot {} came to different states: sim-{} and {others}", lot.0, node.0);
+        let differs_from = |others: &dyn Display| {
+            let what = format!("two lanes of lot {} came to different states: {from} and {others}", lot.0);
             Err(Alarm { tick, what })
         };
         if tick <= self.last {
             let announced = self.announced_from(tick).next().filter(|announced| announced.tick == tick);
             if announced.is_some_and(|announced| sum_of(&announced.lots, lot) != report.sum) {
-                return differs_from("those that made the tick final");
-            }
-        } else if tick < self.last + HELD_TICKS {
-            let (first, nodes) =
-                self.reports.entry((tick, lot)).or_insert_with(|| (report.clone(), Vec::new()));
-            if *first != report {
-                return differs_from(&format!("sim-{}", nodes[0].0));
-            }
-            if !nodes.contains(&node) {
-                nodes.push(node);
+                return differs_from(&"those that made the tick final");
             }
         }
-        Ok(())
+        if !(self.last.next()..self.last + HELD_TICKS).contains(&tick) {
+            return Ok(None);
+        }
+        let (first, agreeing) =
+            self.reports.entry((tick, lot)).or_insert_with(|| (report.clone(), Agreeing::default()));
+        // A verifier has read no halo.
+        match from {
+            Address::Sim(_) if agreeing.nodes.is_empty() => first.read.clone_from(&report.read),
+            Address::Sim(_) => {}
+            _ => report.read.clone_from(&first.read),
+        }
+        let other = agreeing.parts().next();
+        match other {
+            Some(other) if *first != report => differs_from(&other),
+            _ => Ok(Some(agreeing)),
+        }
     }
 
-    /// Who has reported a lot, in a tick that is not final yet.
-    pub fn reporters(&self, tick: Tick, lot: LotId) -> &[NodeId] {
-        self.reports.get(&(tick, lot)).map_or(&[], |(_, nodes)| nodes)
+    /// Whether this part has reported a lot, in a tick that is not final yet.
+    pub fn has_heard(&self, part: Address, tick: Tick, lot: LotId) -> bool {
+        self.reports
+            .get(&(tick, lot))
+            .is_some_and(|(_, agreeing)| agreeing.parts().any(|other| other == part))
     }
 
     /// The lots that this tick is waiting for.
-    pub fn missing(
-        &self,
-        tick_events: &TickEvents,
-        quorum: &Quorum,
-        assignment: &Assignment,
-    ) -> impl Iterator<Item = LotId> {
-        tick_events
-            .peopled()
-            .filter(|&lot| !quorum.is_met(self.reporters(tick_events.tick, lot), assignment.of(lot)))
+    pub fn missing(&self, tick_events: &TickEvents, quorum: &Quorum) -> impl Iterator<Item = LotId> {
+        let agreeing = |lot| self.reports.get(&(tick_events.tick, lot));
+        tick_events.peopled().filter(move |&lot| !agreeing(lot).is_some_and(|(_, it)| quorum.is_met(it)))
     }
 
     /// Makes the next tick final, if enough lanes have reported every lot.
-    pub fn close(
-        &mut self,
-        control: &ControlClient,
-        quorum: &Quorum,
-        assignment: &Assignment,
-    ) -> Result<Option<FinalTick>, Alarm> {
+    pub fn close(&mut self, control: &ControlClient, quorum: &Quorum) -> Result<Option<FinalTick>, Alarm> {
         let tick = self.last.next();
         let (Some(tick_events), Some(lookahead)) =
             (control.tick_events(tick), Lookahead::after(tick, control))
         else {
             return Ok(None);
         };
-        if self.missing(tick_events, quorum, assignment).next().is_some() {
+        if self.missing(tick_events, quorum).next().is_some() {
             return Ok(None);
         }
         let reports =
@@ -239,9 +259,9 @@ mod tests {
         control.hear(ControlUpdate { tick_events, sealed: Tick(1000), ..ControlUpdate::default() });
         let (mut tally, mut quorum) = (Tally::start(&Checkpoint::opening(Venue::plaza())), Quorum::default());
         for (node, report) in reports {
-            quorum.hear(Time(0), NodeId(node), MachineId(node));
+            quorum.hear(Time(0), NodeId(node), MachineId(node), true);
             tally.hear(NodeId(node), report)?;
-            tally.close(&control, &quorum, &Assignment::default())?;
+            tally.close(&control, &quorum)?;
         }
         Ok(tally.last())
     }

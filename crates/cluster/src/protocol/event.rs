@@ -72,8 +72,8 @@ pub enum Event {
     StoreHasHole(Option<String>),
     /// A part's disk is full or failing, or takes writes again.
     DiskRefuses(bool),
-    /// A director finds sim nodes on one machine only, so that no second lane checks its ticks; or finds a second again.
-    OneMachine(bool),
+    /// A director finds sim nodes on fewer than three machines, so that archives step the venue too; or on enough again.
+    FewMachines(bool),
 }
 
 /// The longest of each kind of wait.

@@ -237,25 +237,19 @@ impl FinalLane {
         let (tick, lot, plan, owner) =
             (tick_events.tick, self.lot, tick_events.plan, self.owner_state.is_some());
         act_all(&mut bodies, inputs);
-        let (member_hash, sum) = fingerprint(&bodies);
-        let report = (!member_hash.is_empty() || !tick_events.member_hash(lot).is_empty()).then(|| Report {
-            tick,
-            lot,
-            plan,
-            member_hash,
-            sum,
-            hash: tick.0.is_multiple_of(CHECKPOINT_EVERY).then(|| LotHash::of(&bodies)),
+        let report = (!bodies.is_empty() || !tick_events.member_hash(lot).is_empty()).then(|| Report {
             read: std::mem::take(&mut self.read),
-            ahead: lookahead.ahead(lot, &bodies),
+            ..lookahead.report(tick_events, lot, &bodies)
         });
+        let count = bodies.len() as u32;
         if let Some(report) = &report {
             context.layout.directors().for_each(|director| context.out.send(director, report.clone()));
-            context.out.note(Event::Stepped { tick, lot, plan, bodies: member_hash.count, owner });
+            context.out.note(Event::Stepped { tick, lot, plan, bodies: count, owner });
         }
         self.history.push(Stepped { tick, bodies: bodies.into(), report }, context.cluster_state.kept.tick);
         (self.done, self.phase) = (tick, Phase::Gathering);
 
-        if owner && tick.0.is_multiple_of(CHECKPOINT_EVERY) && !member_hash.is_empty() {
+        if owner && tick.0.is_multiple_of(CHECKPOINT_EVERY) && count > 0 {
             let checkpoint_part = self.checkpoint_part(tick).expect("just stepped");
             context.layout.archives().for_each(|archive| context.out.send(archive, checkpoint_part.clone()));
         }

@@ -38,6 +38,7 @@ impl Diagnosis<'_> {
             problems.extend(self.none_runs("director", |part| matches!(part, Address::Director(_))));
         }
         problems.extend(self.none_runs("sim node", |part| matches!(part, Address::Sim(_))));
+        problems.extend(finality.iter().filter_map(|_| self.one_machine()));
         problems.extend(finality.iter().filter_map(|_| self.checkpoint()));
         problems.extend(self.clock());
         // While finality is stopped the gates hear of no tick and the doors are shut, which is no news.
@@ -131,6 +132,20 @@ impl Diagnosis<'_> {
         let how =
             if self.running(is_one).next().is_some() { "has heard from the control group" } else { "runs" };
         (all_are_seen && !works).then(|| format!("no {kind} {how}"))
+    }
+
+    fn one_machine(&self) -> Option<String> {
+        let steps = |part: &Address| matches!(part, Address::Sim(_) | Address::Archive(_));
+        let may_run = |part: &Address| self.parts.get(part).is_none_or(|it| it.is_some_and(|it| it.healthy));
+        let posts = self.config.parts.iter().filter(|(part, _)| steps(part) && may_run(part));
+        let machines = BTreeSet::from_iter(posts.map(|(_, post)| post.machine));
+        machines.first().filter(|_| machines.len() == 1).map(|machine| {
+            format!(
+                "sim nodes and archives run only on machine {}, and a tick is final only when two machines agree; \
+                 start one on another",
+                machine.0
+            )
+        })
     }
 
     fn checkpoint(&self) -> Option<String> {
@@ -274,6 +289,7 @@ mod tests {
             (&[STOPPED, ("shard0", |it| it.disk_refuses = true)], "full or failing at shard0-0, shard0-1"),
             (&[gone("director")], "no director runs"),
             (&[gone("sim")], "no sim node runs"),
+            (&[STOPPED, gone("archive"), gone("sim-1")], "only when two machines agree"),
             (&[STOPPED, gone("archive")], "0 of 3 archives run"),
             (
                 &[STOPPED, ("", |it| it.kept_tick = Some(Tick(30)))],

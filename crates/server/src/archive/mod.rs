@@ -22,6 +22,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use quayside_cluster::Address;
 use quayside_cluster::Worker;
 use quayside_cluster::archive::{Archive, Done, Job, Shipping, Upload};
 use quayside_cluster::protocol::address::ArchiveId;
@@ -49,13 +50,13 @@ const ASK_STORE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let Launch { config, data, build, .. } = shell.launch.clone();
-    let archive = Archive::new(config.layout, id).having_served(shell.knows_of_a_world());
+    let machine = config.post(Address::Archive(id))?.machine;
+    let archive = Archive::new(config.layout, id, machine).having_served(shell.knows_of_a_world());
     let place = StorePlace::of(&config)?;
     let uploader = Uploader::new(Sharing::of(&config, &place), build).in_copy_of(shell.copy_of());
     let reach = move |may_create| if may_create { History::create(&place) } else { History::open(&place) };
     let worker = ArchiveWorker::open(&data, uploader, reach)?;
-    // The whole process already gives way to finality, so its worker need not give way any further.
-    drive(shell, archive, worker, Priority::Finality)
+    drive(shell, archive, worker, Priority::Spare)
 }
 
 /// Opens the object store. It is told whether a folder that is not there may be made.
@@ -96,6 +97,7 @@ impl ArchiveWorker {
             Ok::<_, HistoryError>((head, uploader.survey(reached.insert(history))))
         };
         thread::Builder::new().name("uploader".into()).spawn(move || {
+            Priority::Spare.assume();
             for upload in outbound {
                 // If nobody is listening the worker has gone, and the loop is about to end.
                 let _ = inbound.send(match ship(&upload) {

@@ -133,6 +133,7 @@ impl Config {
         StorePlace::of(self).map_err(|error| format!("store: {error}"))?;
         let teams = teams(self.layout);
         teams.iter().try_for_each(|team| self.validate_team(team))?;
+        self.validate_second_machine()?;
         self.parts.iter().try_for_each(|(&part, post)| {
             let comes_and_goes = matches!(part, Address::Sim(_) | Address::Gate(_));
             if !comes_and_goes && !teams.iter().any(|team| team.contains(&part)) {
@@ -140,6 +141,19 @@ impl Config {
             }
             post.validate(part)
         })
+    }
+
+    /// A tick is final only when a sim node agrees with another, or with an archive, on another machine.
+    fn validate_second_machine(&self) -> Result<(), String> {
+        let steps = |part: &Address| matches!(part, Address::Sim(_) | Address::Archive(_));
+        let machines =
+            Vec::from_iter(self.parts.iter().filter(|(part, _)| steps(part)).map(|(_, it)| it.machine));
+        if machines.len() > 1 && machines.iter().all(|&machine| machine == machines[0]) {
+            return Err(
+                "no tick could be final with every sim node and archive on one machine; move one".into()
+            );
+        }
+        Ok(())
     }
 
     fn validate_team(&self, team: &[Address]) -> Result<(), String> {

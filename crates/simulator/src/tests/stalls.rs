@@ -193,9 +193,7 @@ fn the_schedule_holds_while_no_tick_is_final_for_25_seconds() {
     assert_eq!(shows[0].schedule_restarts, 0, "the schedule restarted");
 }
 
-/// Bug 20. Every tick waits for both machines, and one that still sends heartbeats is not done without.
 #[test]
-#[should_panic(expected = ", took ")]
 fn a_cluster_of_two_nodes_goes_on_while_one_cannot_hear_the_log() {
     let faults = vec![fault(Harm::LoseLog, Victim::Owner, 4, 4)];
     let profile = FaultProfile::SingleFaults;
@@ -219,17 +217,56 @@ fn with_a_faulty_node(nodes: u16, others: &[Fault]) {
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 
-/// Bug 20. One lane counts once no other machine is left.
 #[test]
-#[should_panic(expected = "is not what the acknowledged inputs make it")]
 fn the_last_machines_wrong_result_is_never_final() {
     with_a_faulty_node(2, &[fault(Harm::Kill, sim(1), 3, 4)]);
 }
 
-/// Bug 20. The log strikes nodes off on the leading director's word, so it is no second witness of their death.
 #[test]
-#[should_panic(expected = "is not what the acknowledged inputs make it")]
 fn a_wrong_result_is_never_final_though_the_leading_director_hears_no_other_machine() {
     let deaf_to = |node| fault(Harm::DeafTo(Address::Sim(NodeId(node))), director(0), 3, 4);
     with_a_faulty_node(3, &[deaf_to(1), deaf_to(2)]);
+}
+
+#[test]
+fn an_only_nodes_wrong_result_is_never_final() {
+    with_a_faulty_node(1, &[]);
+}
+
+#[test]
+fn a_wrong_result_is_never_final_though_no_director_hears_another_machine_and_no_archive_runs() {
+    let deaf = |(id, node)| fault(Harm::DeafTo(Address::Sim(NodeId(node))), director(id), 3, 4);
+    let mut faults = Vec::from_iter((0..3).flat_map(|id| [(id, 1), (id, 2)]).map(deaf));
+    faults.extend(archives().map(|archive| fault(Harm::Kill, archive, 3, 4)));
+    with_a_faulty_node(3, &faults);
+}
+
+#[test]
+fn with_two_nodes_one_that_is_dead_slow_or_deaf_costs_no_late_tick() {
+    for harm in [Harm::Kill, Harm::Slow, Harm::Hang, Harm::LoseLog] {
+        let faults = vec![fault(harm, Victim::Understudies, 4, 4)];
+        let profile = FaultProfile::SingleFaults;
+        let shows = shows(2, |calm| Script { profile, nodes: 2, faults: faults.clone(), ..calm });
+        assert!(shows.iter().all(|show| show.late_ticks == 0), "{harm:?}");
+    }
+}
+
+#[test]
+fn the_last_of_three_machines_goes_on_within_two_seconds() {
+    let faults = vec![fault(Harm::Kill, Victim::Understudies, 4, 4)];
+    shows(4, |calm| Script { profile: FaultProfile::SingleFaults, nodes: 3, faults: faults.clone(), ..calm });
+}
+
+/// It cannot call the archives, so none makes up for the machines that it would strike off.
+#[test]
+fn a_leading_director_that_hears_one_machine_gives_way() {
+    let deaf_to = |node| fault(Harm::DeafTo(Address::Sim(NodeId(node))), director(0), 4, 5);
+    let mut faults = vec![deaf_to(1), deaf_to(2)];
+    faults.extend(
+        (0..3).map(|id| fault(Harm::LoseDirectors, Victim::Part(Address::Archive(ArchiveId(id))), 4, 5)),
+    );
+    stand_still_for_at_most(
+        seconds(1),
+        &shows(4, |calm| Script { nodes: 3, faults: faults.clone(), ..calm }),
+    );
 }

@@ -168,7 +168,7 @@ fn a_world_whose_disks_all_go_back_together_stops_if_a_director_has_seen_later_t
     rig.witness.is_away = true;
     rig.start_all();
     let director = Address::Director(DirectorId(0));
-    let heartbeat = DirectorHeartbeat { last_final: rig.last_seal(SHARD), fit: true };
+    let heartbeat = DirectorHeartbeat { last_final: rig.last_seal(SHARD), fit: true, machines: 3 };
     rig.arrive(rig.layout.replicas_of(Group::Control).map(|to| (director, to, heartbeat.into())).collect());
     rig.run_for(seconds(3));
     assert!(rig.says_that_it_has_stopped(Group::Control));

@@ -6,6 +6,8 @@ use bytes::Bytes;
 use quayside_world::{Body, Tick};
 use serde::{Deserialize, Serialize};
 
+use super::Report;
+use crate::protocol::address::MachineId;
 use crate::protocol::finality::{Checkpoint, LotHashes};
 use crate::protocol::ids::LotId;
 use crate::protocol::packed::Packed;
@@ -43,6 +45,20 @@ pub struct SyncCheckpoint {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointSynced {
     pub tick: Tick,
+}
+
+/// The leading director to every archive, again and again, while sim nodes are on too few machines: step the venue
+/// too, unless you are on one of these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallVerifiers {
+    pub stepping: Vec<MachineId>,
+}
+
+/// An archive that has been so called, to every director. It steps all lots together, so it has read no halo.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VerifierReport {
+    pub machine: MachineId,
+    pub report: Report,
 }
 
 /// The archive on duty to a control replica, which answers with a [`Register`] or, if it has none of this tick, not at all.

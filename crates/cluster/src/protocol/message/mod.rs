@@ -134,7 +134,7 @@ messages! {
     Announcement: Director => Gate | Sim;
     Survey: Sim => Director;
     Report: Sim => Director;
-    ResendReports: Director => Sim;
+    ResendReports: Director => Sim | Archive;
     ResendAnnouncements: Sim => Director;
     NodeHeartbeat: Sim => Director;
     Busy: Sim => Director;
@@ -161,6 +161,8 @@ messages! {
     FetchCheckpointPart: Sim | Archive => Sim | Archive;
     SyncCheckpoint: Director => Archive;
     CheckpointSynced: Archive => Director;
+    CallVerifiers: Director => Archive;
+    VerifierReport: Archive => Director;
     AskRegister: Archive => Control;
     Register: Control => Archive;
 

@@ -49,7 +49,7 @@ pub struct Report {
     pub ahead: Vec<(LotId, Bounds)>,
 }
 
-/// A director to a lot's nodes: send me your reports again, from this tick on.
+/// A director to a lot's nodes, and to verifiers: send me your reports again, from this tick on.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ResendReports {
     pub lot: LotId,
@@ -92,4 +92,6 @@ pub struct DirectorHeartbeat {
     pub last_final: Tick,
     /// It is neither stalling nor leaving.
     pub fit: bool,
+    /// On how many machines it hears sim nodes, up to as many as a lot has lanes.
+    pub machines: u8,
 }

@@ -27,6 +27,13 @@ const SPARED_FOR: Duration = Duration::from_secs(5);
 /// About what the players of one referral will add, and how much of that each later report already shows.
 const REFERRAL: u8 = 6;
 const SHOWN_BY_A_REPORT: u8 = 2;
+/// Of a pressed gate's players, for each referral. There are five a second at most.
+const ONE_IN: u32 = 40;
+const OVERLOADED_ONE_IN: u32 = 8;
+/// A gate is sent no more players than would make it this busy, at what each of its own costs it.
+const FILLED_TO: u8 = 75;
+/// From a referral until the farthest of its players has moved, and shows in a report.
+const MOVED_WITHIN: Duration = Duration::from_millis(2500);
 
 /// Those that have lately asked for announcements.
 #[derive(Default)]
@@ -39,6 +46,8 @@ struct Known {
     spared_until: Time,
     /// Added to its load, for players who are on their way to it.
     expected: u8,
+    /// While some are: how many more a thread it can take, and when the last will have come.
+    intake: Option<(u32, Time)>,
 }
 
 impl Known {
@@ -48,7 +57,22 @@ impl Known {
 
     fn has_room(&self, now: Time) -> bool {
         let is_open = self.load.address.is_some() && now.since(self.heard) < LOAD_FRESH_FOR;
-        is_open && now >= self.spared_until && self.prospect() <= ROOM_UP_TO
+        let is_filled = self.intake.is_some_and(|(left, _)| left == 0);
+        is_open && now >= self.spared_until && self.prospect() <= ROOM_UP_TO && !is_filled
+    }
+
+    /// How many of `wanted` players a thread it takes, from a gate that has `givers`. Its reports cannot show those who
+    /// are on their way, so its room is reckoned once and then counted down.
+    fn take(&mut self, now: Time, wanted: u32, givers: u32) -> u32 {
+        let (busy, players) = (u64::from(self.load.busy_percent), u64::from(self.load.players_a_thread));
+        let spare = u64::from(FILLED_TO).saturating_sub(busy);
+        // The load of one that has few players is mostly not theirs. The giver's are too many, but seldom twice over.
+        let room = (spare * players / busy.max(1)).max(spare * u64::from(givers) / 200);
+        let room = u32::try_from(room).unwrap_or(u32::MAX).max(1);
+        let left = self.intake.map_or(room, |(left, _)| left);
+        self.intake = Some((left.saturating_sub(wanted), now + MOVED_WITHIN));
+        self.expected += REFERRAL;
+        wanted.min(left)
     }
 
     fn prospect(&self) -> u8 {
@@ -67,7 +91,8 @@ impl Gates {
         let pressed_since = (load.busy_percent >= PRESSED_FROM).then_some(since);
         let expected = before.map_or(0, |known| known.expected.saturating_sub(SHOWN_BY_A_REPORT));
         let spared_until = before.map(|known| known.spared_until).unwrap_or_default();
-        let mut known = Known { load, heard: now, pressed_since, spared_until, expected };
+        let intake = before.and_then(|known| known.intake).filter(|&(_, until)| now < until);
+        let mut known = Known { load, heard: now, pressed_since, spared_until, expected, intake };
         if known.needs_relief(now) {
             known.spared_until = now + SPARED_FOR;
         }
@@ -99,6 +124,7 @@ impl Gates {
     pub fn relieve(&mut self, now: Time, gate: GateId) -> Option<Relief> {
         let giver = self.0.get(&gate)?;
         let (is_pressed, players) = (giver.needs_relief(now), giver.load.players_a_thread);
+        let one_in = if giver.load.overloaded { OVERLOADED_ONE_IN } else { ONE_IN };
         let open = self.0.values().filter(|known| known.load.address.is_some());
         let mean = open
             .clone()
@@ -108,7 +134,9 @@ impl Gates {
         let mean = mean as u32;
         let takers = self.0.iter_mut().filter(|(other, known)| **other != gate && known.has_room(now));
         let ((&gate, taker), who) = if is_pressed {
-            (takers.min_by_key(|(_, known)| known.prospect())?, Movers::Some)
+            let (gate, taker) = takers.min_by_key(|(_, known)| known.prospect())?;
+            let count = taker.take(now, players.div_ceil(one_in), players);
+            ((gate, taker), Movers::Some(count))
         } else {
             let surplus = players.checked_sub(mean.saturating_add(mean / 8 + UNEVEN_BY))?;
             let (gate, taker) = takers.min_by_key(|(_, known)| known.load.players_a_thread)?;
@@ -117,7 +145,6 @@ impl Gates {
             taker.load.players_a_thread += count;
             ((gate, taker), Movers::Newcomers(count))
         };
-        taker.expected += if is_pressed { REFERRAL } else { 0 };
         Some(Relief { gate, address: taker.load.address.clone()?, who })
     }
 }
@@ -161,7 +188,11 @@ mod tests {
         let mut gates = Gates::default();
         for (gate, &players_a_thread) in (0..).zip(players) {
             let (machine, address) = (MachineId(gate / 2), Some(gate.to_string()));
-            gates.hear(Time(0), GateId(gate), Load { machine, busy_percent: 30, players_a_thread, address });
+            gates.hear(
+                Time(0),
+                GateId(gate),
+                Load { machine, busy_percent: 30, overloaded: false, players_a_thread, address },
+            );
         }
         gates
     }
@@ -191,6 +222,49 @@ mod tests {
         let loads =
             |nth| if nth <= 10 { vec![(30, true), (100, true)] } else { vec![(100, true), (30, true)] };
         assert!(referrals(34, loads).is_empty() && !referrals(35, loads).is_empty());
+    }
+
+    /// For a minute. A gate is fully busy with a thousand players a thread, or the first with a `slowness`th of that. A
+    /// move takes two seconds, as it does from far away. Returns the players who moved, and what each gate came to.
+    fn relieve_for_a_minute(mut players: Vec<u32>, slowness: u32) -> (u32, Vec<u32>) {
+        let (mut gates, mut moving, mut moved) =
+            (Gates::default(), Vec::<(u64, usize, usize, u32)>::new(), 0);
+        for report in 1..300 {
+            for (_, from, to, count) in moving.extract_if(.., |(due, ..)| *due == report) {
+                (players[from], players[to], moved) =
+                    (players[from] - count, players[to] + count, moved + count);
+            }
+            for (from, &players_a_thread) in players.iter().enumerate() {
+                let (now, gate) = (Time(report * 200_000), GateId(from as u16));
+                let busy = players_a_thread * if from == 0 { slowness } else { 1 } / 10;
+                let (busy_percent, overloaded) = (busy.min(100) as u8, busy > 100);
+                let address = Some(from.to_string());
+                gates.hear(
+                    now,
+                    gate,
+                    Load { busy_percent, overloaded, players_a_thread, address, ..Load::default() },
+                );
+                if let Some(Relief { gate: to, who: Movers::Some(count), .. }) = gates.relieve(now, gate) {
+                    let leaving: u32 = moving.iter().filter(|it| it.1 == from).map(|it| it.3).sum();
+                    moving.push((report + 10, from, to.index(), count.min(players_a_thread - leaving)));
+                }
+            }
+        }
+        (moved, players)
+    }
+
+    #[test]
+    fn relief_does_not_overload_the_gate_that_gives_it_and_send_the_players_back() {
+        for players in [vec![1100, 400], vec![1200, 100], vec![1100, 1100, 500, 300]] {
+            let (moved, after) = relieve_for_a_minute(players.clone(), 1);
+            assert!(moved < players[0], "{moved} were moved among {players:?}");
+            assert!(after.iter().all(|&players| players < 850), "{players:?} became {after:?}");
+        }
+    }
+
+    #[test]
+    fn a_slow_gate_is_emptied_into_one_that_has_nobody() {
+        assert!(relieve_for_a_minute(vec![450, 0], 10).1[0] < 85);
     }
 
     #[test]

@@ -181,6 +181,7 @@ impl Backend {
         Load {
             machine,
             busy_percent,
+            overloaded: self.is_overloaded(),
             players_a_thread,
             address: (!self.draining).then(|| self.me.address.clone()),
         }

@@ -227,7 +227,7 @@ impl Frontend {
     }
 
     fn handle(&mut self, now: Time, from: Address, message: Message) {
-        let Frontend { context, connections, sessions, ingress, egress, lookups, .. } = self;
+        let Frontend { context, connections, sessions, ingress, lookups, .. } = self;
         match (from, message) {
             (Address::Log(Group::Shard(shard), replica), Message::Answers(answers)) => {
                 ingress.hear_answers(
@@ -256,7 +256,7 @@ impl Frontend {
             }
             (_, Message::Announcement(announcement)) => _ = context.announcements.hear(now, &announcement),
             (Address::Director(_), Message::Relief(relief)) => {
-                sessions.hear_relief(now, relief, egress.is_overloaded(), connections);
+                sessions.hear_relief(now, relief, connections);
             }
             (_, Message::People(_) | Message::ExactReply(_)) if !context.may_serve() => {}
             (_, Message::People(people)) => {

@@ -186,15 +186,9 @@ impl Sessions {
         self.hear_session_reply(SessionReply { ended, ..SessionReply::default() }, context, connections);
     }
 
-    pub fn hear_relief(
-        &mut self,
-        now: Time,
-        relief: Relief,
-        is_overloaded: bool,
-        connections: &mut Connections,
-    ) {
+    pub fn hear_relief(&mut self, now: Time, relief: Relief, connections: &mut Connections) {
         let Connections { players, outgoing, .. } = connections;
-        self.referrals.hear(now, relief, is_overloaded, players, &self.partners, outgoing);
+        self.referrals.hear(now, relief, players, &self.partners, outgoing);
     }
 
     pub fn start_drain(&mut self) {

@@ -9,9 +9,6 @@ use super::partnership::{Duty, Matchmaker};
 use crate::gate::connections::{Outgoing, Player, Players};
 use crate::protocol::message::{Movers, Relief};
 
-/// Of its players, for each referral. There are five a second at most.
-const ONE_IN: usize = 40;
-const OVERLOADED_ONE_IN: usize = 8;
 /// A referral of newcomers holds until the next is due.
 const NEWCOMERS_WITHIN: Duration = Duration::from_millis(250);
 
@@ -30,16 +27,14 @@ impl Referrals {
         &mut self,
         now: Time,
         relief: Relief,
-        overloaded: bool,
         players: &mut Players,
         partners: &Matchmaker,
         outgoing: &mut Outgoing,
     ) {
-        if let Movers::Newcomers(_) = relief.who {
+        let Movers::Some(mut wanted) = relief.who else {
             self.for_newcomers = Some((relief, now + NEWCOMERS_WITHIN));
             return;
-        }
-        let mut wanted = players.served().div_ceil(if overloaded { OVERLOADED_ONE_IN } else { ONE_IN });
+        };
         for _ in 0..players.order().len() {
             if wanted == 0 {
                 break;

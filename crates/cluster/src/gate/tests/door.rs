@@ -223,7 +223,7 @@ fn a_relieved_gate_asks_each_player_in_turn_to_move_and_keeps_those_who_will_not
     for referrals in 1..=3 {
         rig.tell(
             Address::Director(DirectorId(0)),
-            Relief { gate: GateId(1), address: "there:1".into(), who: Movers::Some }.into(),
+            Relief { gate: GateId(1), address: "there:1".into(), who: Movers::Some(1) }.into(),
         );
         rig.run(ms(5));
         let times = [1, 2, 3].map(|player| asked(&rig, player));

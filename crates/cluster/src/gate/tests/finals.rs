@@ -91,7 +91,7 @@ fn a_gate_fetches_what_it_lacked_of_a_tick_once_it_can_and_sends_it_to_one_who_a
 fn a_player_who_was_asked_to_move_and_has_not_is_sent_the_ticks_that_they_ask_for() {
     let mut rig = small_venue();
     rig.admit([1]);
-    let relief = Relief { gate: GateId(1), address: "there:1".into(), who: Movers::Some };
+    let relief = Relief { gate: GateId(1), address: "there:1".into(), who: Movers::Some(1) };
     rig.tell(Address::Director(DirectorId(0)), relief.into());
     let newest = rig.tick() - 20;
     rig.packets.clear();

@@ -22,6 +22,7 @@ pub struct Load {
     pub machine: MachineId,
     /// Of its busiest thread.
     pub busy_percent: u8,
+    pub overloaded: bool,
     pub players_a_thread: u32,
     /// Where other gates' players can come to, unless the gate takes none.
     pub address: Option<String>,
@@ -43,8 +44,8 @@ pub struct Relief {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Movers {
-    /// The gate is hard pressed, and picks a share of those whom it has.
-    Some,
+    /// The gate is hard pressed. Each thread picks this many of those whom it has.
+    Some(u32),
     /// It only has more than its share. Each thread sends on this many of those who join next.
     Newcomers(u32),
 }

@@ -1,8 +1,23 @@
-# Bug 76: a newcomer's gate fails before they have a partner (open)
+# Bug 76: a newcomer's gate failed before they had a partner
 
-**How it shows.** A far player whose gate dies within two or three round trips of their welcome gets final ticks up to 2.4 s late, and may lose some. `a_gates_death_costs_a_newcomer_no_final_tick` is expected to fail.
+**How it showed.** A far player whose gate died within two or three round trips of their welcome got final ticks up to 2.4 s late, lost some, and had in-window inputs refused.
 
-**Cause.** The partner is named with the welcome, and the body's ticks are owed from then.
+**Cause.** The partner was named with the welcome, and the body's ticks were owed from then.
 
-**Not built.** The join would have to wait until the player has a connection to their partner. That takes a name before there is a seat, a word from the client, and a partner that waits for a session which the log does not know yet,
-in the gate and in both clients. Every join would take two or three round trips longer. It does nothing for a player who resumes, whose body is already there. Holding back only the welcome would hide the late ticks from the check, and not mend them.
+**Fix.** The partner comes first. A newcomer's client puts `Partnered` after its hello, which a gate used to ignore there. The gate names a partner, and holds the join until the client says that it is ready.
+The partner keeps a seat for the session. Both ask the control group whether the session has begun, and seat it at once if so, in case a gate that failed had got the join through. A join on the partner's seat now makes it the
+player's gate, as a resume does. A gate with more than its share sends newcomers on before they join, and not after. A client of e83258b does not ask, and is let in as before.
+
+A new test found a relative. A gate that woke from a pause took its partners for lost, since they had not heard it, and told its players to drop them just as they were needed. It now judges none for 200 ms.
+
+**Tests.** `a_gates_death_costs_a_newcomer_no_final_tick` and `nor_does_its_death_or_pause_at_any_moment_of_a_join` in the simulator, `a_join_is_held_until_the_partner_is_reached_but_not_for_long_and_only_if_the_client_asks` at the gate,
+and `a_newcomer_waits_at_one_gate_while_they_reach_their_partner_or_joins_where_they_are_sent` in the client. The recorded conversations have such joins.
+
+**Cost.** A welcome takes three to five round trips longer: 0.2 s nearby, and 1.8 to 3 s from 300 ms away, where up to 1.5 s of that went on reading the clock anyway. It takes 5 s longer if a firewall hides the partner.
+Meanwhile the control leader is asked about each newcomer ten times a second, from memory. It says if it would turn them away, so that a rush at closed doors costs no second handshake.
+The director sees later what its referrals of newcomers have done. The inner protocol has `awaited` and `unwelcome`. The players' protocol has no new message.
+
+**What failed.** Holding back only the welcome would have hidden the late ticks from the check, and not mended them.
+
+**Still open.** A player who has changed gate has a body already, so nothing can be held. If the new gate fails before they have reached its partner, ticks are late as they were: `a_gates_death_costs_a_player_who_has_just_come_to_it_no_final_tick` is expected to fail.
+After a move the old gate could cover until then. That takes a third connection which lasts for seconds, in every client, and has not been built. After a player's own line has dropped there is no gate that could.

@@ -121,7 +121,9 @@ fn is_modest(message: &Message) -> bool {
 fn names_in(message: &Message) -> usize {
     match message {
         Message::Heard(heard) => heard.bodies.len() + heard.callers.len(),
-        Message::SessionRequest(it) => it.joins.len() + it.resumes.len() + it.leaves.len() + it.present.len(),
+        Message::SessionRequest(it) => {
+            it.joins.len() + it.resumes.len() + it.awaited.len() + it.leaves.len() + it.present.len()
+        }
         _ => 0,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Down, Malformed, Purpose, Seat, TICK, Up, VERSION, envelopes};
+use quayside_wire::{Down, Malformed, PartnerState, Purpose, Seat, TICK, Up, VERSION, envelopes};
 
 use super::inputs::Inputs;
 use super::standby::{Kind, open_line_kept_until};
@@ -141,6 +141,9 @@ impl Session {
                 Kind::AnyGate => Up::StandBy { ticket }.encode(seat, out),
                 Kind::Partner => {
                     Up::Hello { version: VERSION, attempt, session, purpose, ticket }.encode(seat, out);
+                    if self.inputs.is_none() {
+                        Up::Partnered { serial: 0, state: PartnerState::Dialling }.encode(seat, out);
+                    }
                     let unwatched = out.len();
                     self.viewing.write_for_partner(attempt, seat, out);
                     if out.len() == unwatched {
@@ -167,7 +170,14 @@ impl Session {
     ) -> Result<(), Malformed> {
         for envelope in envelopes(packet) {
             match Down::decode(envelope?)? {
-                Some(Down::Ready | Down::Welcome(_) | Down::Pong(_)) => self.standby.on_ready(now),
+                Some(Down::Ready) => self.standby.on_standing_by(now),
+                Some(Down::Welcome(welcome)) => {
+                    self.standby.on_ready(now);
+                    if self.is_joining() && welcome.attempt == self.attempt {
+                        self.expect_finals_of(&welcome);
+                    }
+                }
+                Some(Down::Pong(_)) => self.standby.on_ready(now),
                 Some(Down::Close(_) | Down::Left { .. }) => self.standby.on_refused(),
                 Some(Down::Frame(frame)) => {
                     self.standby.on_frame(now);
@@ -227,6 +237,12 @@ impl Session {
             // A gate that is leaving still serves, so there is time to hear that the other is sound.
             (Line::Seated, ready) if self.asked_to_move.is_some_and(|asked| ready > Some(asked)) => {
                 (Duration::ZERO, ConnectionAction::Move)
+            }
+            // A newcomer who is sent on joins there.
+            (Line::Greeting { .. }, None)
+                if self.is_joining() && self.asked_to_move.is_some() && call.awaits.is_some() =>
+            {
+                (Duration::ZERO, ConnectionAction::Switch)
             }
             // A body's first provisional state comes long before its first final tick.
             (Line::Seated | Line::Greeting { .. }, Some(_))

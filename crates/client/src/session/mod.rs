@@ -357,6 +357,10 @@ impl Session {
                 let purpose = self.inputs.as_ref().map_or(Purpose::Join, resume);
                 let (attempt, session, ticket) = (self.attempt, self.id, &*self.ticket);
                 Up::Hello { version: VERSION, attempt, session, purpose, ticket }.encode(seat, out);
+                // With a join, it asks for a partner first.
+                if self.inputs.is_none() {
+                    self.standby.naming.report(self.standby.has_former_partner(), seat, out);
+                }
             }
             Line::Seated => self.write_play(now, seat, out),
             _ => {}
@@ -402,6 +406,11 @@ impl Session {
         self.standby.on_new_gate();
         self.finals.on_new_gate();
         self.viewing.on_new_gate();
+    }
+
+    /// Whether the player has no body, and the present gate has yet to welcome them.
+    fn is_joining(&self) -> bool {
+        self.inputs.is_none() && matches!(self.line, Line::Greeting { welcome: None, .. })
     }
 
     fn see_leave_through(&mut self, now: Duration) {

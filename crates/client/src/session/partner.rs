@@ -32,6 +32,11 @@ impl Naming {
         self.address.as_deref().filter(|_| self.state != PartnerState::Unreachable)
     }
 
+    /// Whether a partner has been named, and neither reached nor given up.
+    pub fn is_dialling(&self) -> bool {
+        self.address.is_some() && self.state == PartnerState::Dialling
+    }
+
     pub fn advance(&mut self, state: PartnerState) {
         if state > self.state {
             (self.state, self.is_news) = (state, true);

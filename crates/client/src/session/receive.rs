@@ -115,17 +115,16 @@ impl Session {
                 if greeting {
                     self.watch.on_first_word(now);
                 }
+                if self.is_joining() && self.standby.naming.is_dialling() {
+                    self.watch.on_held(now + self.round_trip());
+                }
                 self.enter(now, tell);
             }
             Down::Welcome(welcome) if welcome.attempt == self.attempt && self.gone != Some(welcome.body) => {
                 self.on_terms(welcome.terms);
                 if let Line::Greeting { welcome: kept, .. } = &mut self.line {
                     *kept = Some(Box::new(welcome));
-                    // A newcomer who changes gate before they have read the clock keeps the ticks that they have had.
-                    let stay = (self.id, welcome.body);
-                    if self.welcomed.replace(stay) != Some(stay) {
-                        self.finals = Finals::after(welcome.since - 1);
-                    }
+                    self.expect_finals_of(&welcome);
                 }
                 self.enter(now, tell);
             }
@@ -154,6 +153,7 @@ impl Session {
                 self.questions.on_venue_part(part).map(Event::Venue).into_iter().for_each(tell)
             }
             Down::Partner(partner) if partner.attempt == self.attempt => self.standby.on_named(partner),
+            Down::Move { .. } if self.is_joining() => _ = self.asked_to_move.get_or_insert(now),
             Down::Move { address } if self.is_seated() && self.asked_to_move.is_none() => {
                 self.asked_to_move = Some(now);
                 self.standby.ask_at_once(now);
@@ -165,6 +165,14 @@ impl Session {
             Down::Close(close) => self.on_close(now, close, tell),
             // A reply to something that is over.
             _ => {}
+        }
+    }
+
+    /// A newcomer who changes gate before they have read the clock keeps the ticks that they have had.
+    pub(super) fn expect_finals_of(&mut self, welcome: &Welcome) {
+        let stay = (self.id, welcome.body);
+        if self.welcomed.replace(stay) != Some(stay) {
+            self.finals = Finals::after(welcome.since - 1);
         }
     }
 

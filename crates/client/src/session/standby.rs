@@ -60,6 +60,8 @@ pub struct Call {
     ask_due: Duration,
     /// When its gate last said so.
     pub ready: Option<Duration>,
+    /// When a partner last said that it keeps a seat for a session which has yet to begin.
+    pub awaits: Option<Duration>,
     pub is_open: bool,
     /// It has been refused, or another partner has been named.
     is_over: bool,
@@ -163,8 +165,8 @@ impl Standby {
 
     pub fn dial(&mut self, now: Duration) {
         let kind = if self.naming.address().is_some() { Kind::Partner } else { Kind::AnyGate };
-        let (ready, is_open, is_over, covered) = Default::default();
-        self.call = Some(Call { dialled: now, ask_due: now, ready, is_open, is_over, kind, covered });
+        let (ready, awaits, is_open, is_over, covered) = Default::default();
+        self.call = Some(Call { dialled: now, ask_due: now, ready, awaits, is_open, is_over, kind, covered });
         self.rests_until = now + REST * (1 << self.tries.min(MOST_DOUBLINGS));
         self.tries = self.tries.saturating_add(1);
     }
@@ -173,7 +175,7 @@ impl Standby {
     pub fn drop_due(&self, round_trip: Duration, served: Option<Duration>) -> Duration {
         let Some(call) = self.call else { return NEVER };
         let is_needless = call.kind == Kind::AnyGate && self.far_from.is_none();
-        let due = match call.ready {
+        let due = match call.ready.or(call.awaits) {
             _ if call.is_over || (is_needless && served > Some(call.dialled + KEPT_FOR)) => Duration::ZERO,
             Some(ready) if call.kind == Kind::Partner => {
                 ready + ASK_EVERY + round_trip + PARTNER_READY_WITHIN
@@ -233,6 +235,18 @@ impl Standby {
 
     pub fn on_frame(&mut self, now: Duration) {
         self.call.iter_mut().for_each(|call| call.covered = Some(now));
+    }
+
+    /// From a partner, `Ready` is no welcome yet, so the hellos go on.
+    pub fn on_standing_by(&mut self, now: Duration) {
+        match &mut self.call {
+            Some(call) if call.kind == Kind::Partner => {
+                (call.is_open, call.awaits, self.tries) = (true, Some(now), 0);
+                self.naming.advance(PartnerState::Ready);
+            }
+            Some(call) if call.kind == Kind::FormerPartner => {}
+            _ => self.on_ready(now),
+        }
     }
 
     pub fn on_ready(&mut self, now: Duration) {

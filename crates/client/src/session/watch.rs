@@ -95,6 +95,11 @@ impl Watch {
         }
     }
 
+    /// The gate holds a newcomer's join until it hears that they have reached their partner.
+    pub fn on_held(&mut self, answer_due: Duration) {
+        self.answered = answer_due;
+    }
+
     pub fn on_welcome(&mut self, now: Duration) {
         (self.answered, self.welcomed) = (now, now);
         self.shown_at = now + FIRST_FRAME_WITHIN - SILENT.give_up;

@@ -146,6 +146,9 @@ impl Frontend {
                     .into_iter()
                     .for_each(|it| (it.budget_kbit, it.knows) = (Some(watch.budget_kbit), watch.knows));
             }
+            (Ok(Up::Partnered { serial, state }), None) => {
+                sessions.hear_partnered(connection, seat, (serial, state), context, connections)
+            }
             (Ok(_), None) => connections.repeat_ending(connection, seat),
             (Ok(message), Some(own)) => self.serve(now, arrived, own, message),
         }
@@ -284,6 +287,7 @@ impl Frontend {
 
         let Some(cluster_state) = context.config.as_ref().map(|config| &config.cluster_state) else { return };
         sessions.check_tickets(now, context, connections);
+        sessions.pair(now, context, connections);
         sessions.pending.send_session_request(
             now,
             egress.is_overloaded(),

@@ -38,6 +38,8 @@ const PARTING: Duration = Duration::from_secs(10);
 const ORPHANS_MOVE_WITHIN: Duration = Duration::from_secs(2);
 /// So are those of one that has sent nothing for this long. They may have hung up on it, and their hellos be on their way.
 const PLAYERS_WAIT_FOR: Duration = Duration::from_millis(500);
+/// A gate that has itself stood still judges no partner until they have had this long to hear it again. Its players are about to need theirs.
+const HEARD_AGAIN_WITHIN: Duration = Duration::from_millis(200);
 /// After a tick of which a scene is missing, for a partner to notice that it has not been sent.
 const TORN_FOR: Duration = Duration::from_millis(100);
 /// As many as a frontend can still send.
@@ -113,6 +115,7 @@ pub struct Peers {
     told: (Tick, Tick, Time),
     /// Players may lack some of the ticks after this one. Until then, heartbeats tell of no progress.
     torn: Option<(Tick, Time)>,
+    judges_from: Time,
     table: PeerTable,
     next_cover: Option<Time>,
 }
@@ -187,6 +190,9 @@ impl Peers {
             stepped_in |= !was_covering && now < peer.covering_until;
         }
         let (told_heard, told_sent, told_at) = self.told;
+        if told_at > Time::default() && now >= told_at + PLAYERS_WAIT_FOR {
+            self.judges_from = now + HEARD_AGAIN_WITHIN;
+        }
         if stepped_in || (heard, own.sent) != (told_heard, told_sent) || now >= told_at + GATE_HEARTBEAT_EVERY
         {
             self.told = (heard, own.sent, now);
@@ -196,8 +202,11 @@ impl Peers {
                     .for_each(|it| out.send(Address::Gate(gate), it));
             }
         }
-        let states =
-            self.peers.iter().map(|(&gate, peer)| peer.state(now, gate, self.regulars.contains(&gate)));
+        let states = self.peers.iter().map(|(&gate, peer)| {
+            let state = peer.state(now, gate, self.regulars.contains(&gate));
+            let before = || self.table.get(gate).filter(|_| now < self.judges_from)?.address.clone();
+            PeerState { address: state.address.or_else(before), ..state }
+        });
         if states.clone().eq(self.table.iter().cloned()) {
             return None;
         }

@@ -32,6 +32,7 @@ export interface SessionStatus extends Deadlines {
   /** When the present gate was last heard, and when it first asked the player to move. */
   heard: number | undefined;
   askedToMove: number | undefined;
+  isJoining: boolean;
   blindFrom: number;
   hasShown: boolean;
   cutOffSince: number | undefined;
@@ -71,9 +72,12 @@ export function dueConnectionAction(
 
 function change(standing: SessionStatus): [number, ConnectionAction] {
   const { line, standby, heard, askedToMove = NEVER, blindFrom, doubt, giveUp } = standing;
-  const { ready, isOpen, coversUntil, hasCovered } = standby.call!;
+  const { ready, awaits, isOpen, coversUntil, hasCovered } = standby.call!;
   // A gate that is leaving still serves, so there is time to hear that the other is sound.
   if (line.is === "seated" && ready !== undefined && ready > askedToMove) return [0, "move"];
+  // A newcomer who is sent on joins there.
+  if (standing.isJoining && askedToMove < NEVER && ready === undefined && awaits !== undefined)
+    return [0, "switch"];
   // A body's first provisional state comes long before its first final tick.
   const isInUse = line.is === "seated" || line.is === "greeting";
   if (isInUse && ready !== undefined && hasCovered && !standing.hasShown) return [0, "switch"];

@@ -20,6 +20,11 @@ export class Naming {
     return this.#address && this.#state !== "Unreachable" ? this.#address : undefined;
   }
 
+  /** Whether a partner has been named, and neither reached nor given up. */
+  get isDialling(): boolean {
+    return this.#address !== "" && this.#state === "Dialling";
+  }
+
   /** Returns whether it is a new name, which ends the use of any earlier partner. */
   hear({ serial, gate, address }: Partner): boolean {
     const isNew = serial > this.#serial;

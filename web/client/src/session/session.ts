@@ -1,5 +1,5 @@
 import type { Showing } from "../crowd/showing.js";
-import type { Answer, Down, Finding, Reason, Turnaway } from "../wire/down.js";
+import type { Answer, Down, Finding, Reason, Turnaway, Welcome } from "../wire/down.js";
 import type { Section } from "../wire/frame.js";
 import type { Intent } from "../wire/intent.js";
 import { startOf, type Terms, TICKS_PER_SECOND } from "../wire/time.js";
@@ -203,6 +203,8 @@ export class Session {
       messages.push(
         this.#hello(lastInput === undefined ? { purpose: "Join" } : { purpose: "Resume", lastInput }),
       );
+      // With a join, it asks for a partner first.
+      if (!this.#inputs) messages.push(standby.naming.report(standby.hasFormerPartner));
     } else if (line.is === "greeting" && line.takesInputs) {
       // In a packet of their own, as a hello may fill one.
       messages.push(...(this.#inputs?.take(now, this.roundTrip, false) ?? []));
@@ -230,6 +232,7 @@ export class Session {
     if (call!.kind === "partner")
       return this.viewing.introduced([
         this.#hello({ purpose: "Partner", gate: naming.gate }),
+        ...(this.#inputs ? [] : [{ kind: "Partnered", serial: 0, state: "Dialling" } as const]),
         ...this.viewing.forPartner(this.#attempt),
       ]);
     return call!.kind === "anyGate" ? [{ kind: "StandBy", ticket: this.ticket }] : [];
@@ -257,7 +260,10 @@ export class Session {
   receiveFromStandby(now: number, messages: Down[]): Event[] {
     return messages.flatMap((message): Event[] => {
       const [{ kind }, inputs] = [message, this.#inputs];
-      if (kind === "Ready" || kind === "Welcome" || kind === "Pong") this.standby.onReady(now);
+      if (kind === "Ready") this.standby.onStandingBy(now);
+      if (kind === "Welcome" || kind === "Pong") this.standby.onReady(now);
+      if (message.kind === "Welcome" && this.#isJoining && message.attempt === this.#attempt)
+        this.#expectFinalsOf(message);
       if (kind === "Close" || kind === "Left") this.standby.onRefused();
       if (message.kind === "Frame") {
         this.standby.onFrame(now);
@@ -278,11 +284,16 @@ export class Session {
     return this.#inputs?.waitingSince === undefined;
   }
 
+  /** Whether the player has no body, and the present gate has yet to welcome them. */
+  get #isJoining(): boolean {
+    return !this.#inputs && this.#line.is === "greeting" && !this.#line.welcome;
+  }
+
   get #standing(): SessionStatus {
     const [line, askedToMove, { standby, roundTrip }] = [this.#line, this.#askedToMove, this];
     const { heard, cutOffSince, blindFrom, hasShown } = this.#watch;
     const watched = { ...this.#deadlines, heard, cutOffSince, blindFrom, hasShown };
-    return { ...watched, line, standby, askedToMove, roundTrip };
+    return { ...watched, line, standby, askedToMove, roundTrip, isJoining: this.#isJoining };
   }
 
   get #deadlines(): Deadlines {
@@ -398,15 +409,13 @@ export class Session {
         if (line.is === "greeting") this.#watch.onFirstWord(now);
         // A gate returns pings before it has read the ticket, and tells the log nothing of those.
         else this.#inputs?.onPong(now);
+        if (this.#isJoining && this.standby.naming.isDialling) this.#watch.onHeld(now + this.roundTrip);
         return this.#onTerms(now, message.terms);
       case "Welcome":
         if (!isOurs || message.body === this.#gone) return [];
         if (line.is === "greeting") {
           line.welcome = message;
-          // A newcomer who changes gate before they have read the clock keeps the ticks that they have had.
-          if (this.#welcomed?.id !== this.id || this.#welcomed.body !== message.body)
-            this.#finals = new Finals(Math.max(message.since - 1, 0));
-          this.#welcomed = { id: this.id, body: message.body };
+          this.#expectFinalsOf(message);
         }
         return this.#onTerms(now, message.terms);
       case "TurnedAway":
@@ -435,6 +444,7 @@ export class Session {
         if (isOurs) this.standby.onNamed(message);
         return [];
       case "Move":
+        if (this.#isJoining) this.#askedToMove ??= now;
         if (line.is !== "seated" || this.#askedToMove !== undefined) return [];
         this.#askedToMove = now;
         this.standby.askAtOnce(now);
@@ -450,6 +460,13 @@ export class Session {
       case "Close":
         return isOurs || message.attempt === 0 ? this.#onClose(now, isOurs, message) : [];
     }
+  }
+
+  /** A newcomer who changes gate before they have read the clock keeps the ticks that they have had. */
+  #expectFinalsOf({ body, since }: Welcome): void {
+    if (this.#welcomed?.id !== this.id || this.#welcomed.body !== body)
+      this.#finals = new Finals(Math.max(since - 1, 0));
+    this.#welcomed = { id: this.id, body };
   }
 
   #onFrame(now: number, sections: Section[]): Event[] {

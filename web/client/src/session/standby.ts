@@ -37,6 +37,8 @@ export class Call {
   askDue: number;
   /** When its gate last said so. */
   ready: number | undefined;
+  /** When a partner last said that it keeps a seat for a session which has yet to begin. */
+  awaits: number | undefined;
   isOpen = false;
   /** It has been refused, or another partner has been named. */
   isOver = false;
@@ -134,7 +136,7 @@ export class Standby {
 
   /** `served` is when the present gate last gave no cause to keep it. */
   dropDue(roundTrip: number, served = -Infinity): number {
-    const { dialled, ready, kind, isOver, coversUntil } = this.call!;
+    const { dialled, awaits, ready = awaits, kind, isOver, coversUntil } = this.call!;
     const isNeedless = kind === "anyGate" && this.#farFrom === NEVER;
     // A WebSocket's handshake takes three.
     const silent =
@@ -191,6 +193,14 @@ export class Standby {
 
   onFrame(now: number): void {
     if (this.call) this.call.coversUntil = now + COVERS_FOR;
+  }
+
+  /** From a partner, `Ready` is no welcome yet, so the hellos go on. */
+  onStandingBy(now: number): void {
+    if (this.call?.kind === "anyGate") this.onReady(now);
+    if (this.call?.kind !== "partner") return;
+    [this.call.isOpen, this.call.awaits, this.#tries] = [true, now, 0];
+    this.naming.advance("Ready");
   }
 
   onReady(now: number): void {

@@ -55,6 +55,11 @@ export class Watch {
     this.heard = now;
   }
 
+  /** The gate holds a newcomer's join until it hears that they have reached their partner. */
+  onHeld(answerDue: number): void {
+    this.#answered = answerDue;
+  }
+
   onWelcome(now: number): void {
     this.#shownAt = this.#finalAt = now + FIRST_FRAME_WITHIN - SILENT.giveUp;
     [this.#answered, this.#welcomed, this.heard] = [now, now, this.#shownAt];

@@ -98,6 +98,7 @@ fn converse(seed: u64) -> String {
     let mut stage = Stage::arriving(seed, Link { loss, ..usual(rng.u64(15..320)) });
     stage.session.record = Some(format!("session {seed}\n"));
     (stage.handshake, stage.names_partners) = (rng.u32(1..=3), !seed.is_multiple_of(4));
+    (stage.pairs_newcomers, stage.referrals) = (seed % 2 == 1, u32::from(seed % 6 == 1));
     let mut keys = Vec::new();
     for _ in 0..TROUBLES {
         for _ in (0..8).filter(|_| seed >= CONVERSATIONS) {

@@ -324,3 +324,19 @@ fn an_intent_is_made_again_after_a_long_wait_for_a_seat() {
     }
     assert_eq!(acted[0], acted[1]);
 }
+
+#[test]
+fn a_newcomer_waits_at_one_gate_while_they_reach_their_partner_or_joins_where_they_are_sent() {
+    for (handshake, referrals) in (1..=3).flat_map(|trips| [(trips, 0), (trips, 1)]) {
+        let link = Link { loss: 0.0, ..usual(300) };
+        let mut stage = Stage::arriving(0, link);
+        (stage.handshake, stage.referrals) = (handshake, referrals);
+        (stage.names_partners, stage.pairs_newcomers) = (true, true);
+        while stage.session.body().is_none() {
+            stage.play(ms(1), 0);
+            assert!(stage.now < seconds(10));
+        }
+        assert!(stage.has_standby() && !stage.pairs_newcomers);
+        assert_eq!(stage.gates_used, 1 + referrals, "with a handshake of {handshake} round trips");
+    }
+}

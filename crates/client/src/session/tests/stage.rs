@@ -79,6 +79,10 @@ pub struct Stage {
     /// Until then all that is sent is lost, and no handshake begins.
     pub line_down_until: Duration,
     pub names_partners: bool,
+    /// A gate holds a join until the newcomer has reached their partner.
+    pub pairs_newcomers: bool,
+    /// So many gates send the newcomer on to that partner instead.
+    pub referrals: u32,
     /// What the player asks for whenever they act.
     pub intent: Intent,
     /// Every gate is dead.
@@ -137,6 +141,8 @@ impl Stage {
             down_queue: Duration::ZERO,
             line_down_until: Duration::ZERO,
             names_partners: false,
+            pairs_newcomers: false,
+            referrals: 0,
             intent: Intent::default(),
             outage: false,
             dead_ahead: 0,
@@ -356,6 +362,21 @@ impl Stage {
             let reply = match (Up::decode(envelope.unwrap()).unwrap(), ailment) {
                 (_, Some(Ailment::Dead)) => continue,
                 (Up::Ping { echo }, _) => Down::Pong(Pong { echo, received: time, sent: read, terms }),
+                (Up::Hello { purpose: Purpose::Partner { .. }, .. }, None) if self.pairs_newcomers => {
+                    Down::Ready
+                }
+                (Up::Hello { attempt, .. }, None) if self.pairs_newcomers => {
+                    self.calls[call].attempt = attempt;
+                    if self.referrals < self.gates_used {
+                        continue;
+                    }
+                    Down::Move { address: "partner:1" }
+                }
+                (Up::Partnered { serial: 1.., state: PartnerState::Ready }, None) if self.pairs_newcomers => {
+                    self.pairs_newcomers = self.referrals >= self.gates_used;
+                    continue;
+                }
+                (Up::Partnered { .. }, None) if self.roles[1] == Some(call) => continue,
                 (Up::Hello { attempt, session, purpose, .. }, None) => {
                     self.hellos.push((session, purpose));
                     let covers = matches!(purpose, Purpose::Partner { .. }) && !self.is_own(call);

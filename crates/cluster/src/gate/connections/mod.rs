@@ -18,6 +18,7 @@ pub use self::player::Player;
 pub use self::players::{Players, Slot};
 pub use self::seat::{Ending, SeatAttempt, SeatEntry, SeatState};
 use super::context::Context;
+use super::sessions::Pairing;
 
 /// For this many seconds a seat remembers how it ended, in case the message that said so was lost.
 const ENDING_KEPT: u8 = 10;
@@ -173,6 +174,12 @@ impl Connections {
         self.waiting_since(caller).is_some()
     }
 
+    pub fn pairing_of(&mut self, caller: SeatAttempt) -> Option<(&mut Pairing, &mut Outgoing)> {
+        let entry = self.by_id.get_mut(&caller.outlet.connection)?.seats.get_mut(&caller.seat)?;
+        let waits = entry.waits_with(caller.attempt);
+        Some((entry.pairing.as_deref_mut().filter(|_| waits)?, &mut self.outgoing))
+    }
+
     /// Stops keeping a seat for a caller, as if their hello had been lost.
     pub fn forget(&mut self, caller: SeatAttempt) {
         if self.is_waiting(caller) {
@@ -218,7 +225,8 @@ impl Connections {
     pub fn bye(&mut self, connection: ConnectionId, seat: Seat, attempt: u32) {
         let player = self.players.slot_at(connection, seat).and_then(|slot| self.players.at(slot));
         let is_partner = attempt == 0 && player.is_some_and(|player| player.is_covered_only());
-        if is_partner || self.entry(connection, seat).is_some_and(|entry| entry.attempt == attempt) {
+        let is_meant = |it: &mut SeatEntry| it.attempt == attempt || (attempt == 0 && it.pairing.is_some());
+        if is_partner || self.entry(connection, seat).is_some_and(is_meant) {
             self.end_seat(connection, seat, Ending::Bye);
             // A stranger's seat is not remembered, as no ticket pays for the memory.
             if let Some(open) = self.by_id.get_mut(&connection).filter(|open| open.meter.holders == 0) {

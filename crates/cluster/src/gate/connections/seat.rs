@@ -4,6 +4,7 @@ use quayside_wire::{Close, Down, Knows, PlayerId, Reason, Seat, Time, TurnedAway
 use quayside_world::BodyId;
 
 use super::Outlet;
+use crate::gate::sessions::Pairing;
 use crate::protocol::ids::Epoch;
 
 /// One attempt to get into one seat.
@@ -29,6 +30,8 @@ pub struct SeatEntry {
     /// From a `Watch` that came with the hello. They hold from the first frame.
     pub budget_kbit: Option<u16>,
     pub knows: Knows,
+    /// While a newcomer finds their partner, at both gates.
+    pub pairing: Option<Box<Pairing>>,
     /// Its session has ended, and may still ask for the answers that it had under this epoch.
     pub retired: Option<(BodyId, Epoch)>,
 }

@@ -5,6 +5,7 @@ mod bans;
 mod doubts;
 mod drain;
 mod fair_queue;
+mod pairing;
 mod partnership;
 mod pending;
 mod relief;
@@ -13,13 +14,15 @@ mod spectators;
 mod standby;
 
 use quayside_wire::{
-    NO_BODY, PlayerId, Purpose, Reason, Seat, TicketChecker, Time, Turnaway, TurnedAway, VERSION,
+    NO_BODY, PartnerState, PlayerId, Purpose, Reason, Seat, TicketChecker, Time, Turnaway, TurnedAway,
+    VERSION,
 };
 use quayside_world::{BodyId, PlayerRole, Tick};
 
 pub use self::ban_lease::SanctionFeed;
 use self::bans::BanList;
 use self::drain::{DRAINING, Drain};
+pub use self::pairing::Pairing;
 pub use self::partnership::{Bill, Duty, Matchmaker, Partnership};
 pub use self::pending::Hello;
 use self::pending::{Arrival, PendingSessions};
@@ -27,7 +30,9 @@ use self::relief::Referrals;
 pub use self::retired::Retired;
 use self::spectators::SpectatorSeats;
 use self::standby::Standbys;
-use super::connections::{Connections, Ending, Outlet, Player, SeatAttempt, SeatEntry, SeatState};
+use super::connections::{
+    ConnectionId, Connections, Ending, Outlet, Player, SeatAttempt, SeatEntry, SeatState,
+};
 use super::context::Context;
 use super::cues::CueCursor;
 use crate::Layout;
@@ -110,6 +115,28 @@ impl Sessions {
         }
     }
 
+    /// On a seat that is not in, it asks for a partner before the join, or says how that stands.
+    pub fn hear_partnered(
+        &mut self,
+        connection: ConnectionId,
+        seat: Seat,
+        (serial, state): (u32, PartnerState),
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        match connections.entry(connection, seat) {
+            Some(SeatEntry { state: SeatState::Waiting, pairing, .. }) => {
+                let pairing = pairing.get_or_insert_with(|| Box::new(Pairing::new(context.now)));
+                pairing.partnership.hear(serial, state, context.announcements.latest().next());
+            }
+            _ => connections.repeat_ending(connection, seat),
+        }
+    }
+
+    pub fn pair(&mut self, now: Time, context: &Context, connections: &mut Connections) {
+        self.pending.pair(now, &mut self.partners, &mut self.referrals, context, connections);
+    }
+
     pub fn leave(&mut self, body: BodyId, connections: &mut Connections) {
         let player = connections.players.get(body).expect("a seat's player is in");
         self.pending.queue_leave(player.session);
@@ -143,9 +170,14 @@ impl Sessions {
             if let Some(caller) = connections.players.seat_of(session, body) {
                 self.retire(caller, session.player, end, context, connections);
             }
-            if let Some((caller, ..)) = self.pending.take_joining(session, connections) {
+            if let Some((caller, purpose, _)) = self.pending.take_joining(session, connections) {
+                let is_own = !matches!(purpose, Purpose::Partner { .. });
+                self.turned_away += u32::from(is_own && matches!(end, SessionEnd::TurnedAway(_)));
                 self.retire(caller, session.player, end, context, connections);
             }
+        }
+        for session in session_reply.unwelcome {
+            self.pending.expect_a_refusal(context.now, session, connections);
         }
         for (body, session) in session_reply.surplus {
             if let Some(SeatAttempt { outlet, seat, .. }) = connections.players.seat_of(session, body) {
@@ -197,6 +229,7 @@ impl Sessions {
 
     pub fn wake_drain(&mut self, now: Time, connections: &mut Connections) {
         if let Some(drain) = &mut self.drain {
+            self.pending.dismiss_awaited(connections);
             drain.wake(now, &self.partners.peers, &mut self.standbys, connections);
         }
     }
@@ -239,7 +272,10 @@ impl Sessions {
         let (SeatAttempt { outlet, seat, attempt }, players) = (caller, &mut connections.players);
         let player = players.slot_at(outlet.connection, seat).and_then(|slot| players.at(slot));
         let player = player.filter(|player| player.session.id == hello.session);
-        let (Some(player), Purpose::Resume { last_input }) = (player, hello.purpose) else { return false };
+        // A newcomer whose gate has failed may not know yet that they have a body.
+        let (Some(player), Purpose::Join | Purpose::Resume { .. }) = (player, hello.purpose) else {
+            return false;
+        };
         let Duty::Cover(former) = player.duty else { return false };
         // It goes on where the former gate says that it has got to, which is not believed of ticks that are yet to be final.
         // The last of those may still be on their way when the player hangs up on that gate, so they are sent again.
@@ -251,20 +287,22 @@ impl Sessions {
         if sent.is_some_and(|sent| sent + MOST_BEHIND_IF_SOUND >= context.announcements.latest()) {
             player.traffic.follow_a_sound_gate();
         }
-        player.answers.resume_at(last_input);
+        if let Purpose::Resume { last_input } = hello.purpose {
+            player.answers.resume_at(last_input);
+        }
         player.attempt = attempt;
         let body = player.body;
         players.promote(body);
         connections.entry(outlet.connection, seat).expect("the player sits there").attempt = attempt;
-        self.welcome(body, hello.purpose, context, connections);
+        self.welcome(body, false, context, connections);
         true
     }
 
     /// Welcomes a player who has just been seated, and names a partner to them.
-    fn welcome(&mut self, body: BodyId, purpose: Purpose, context: &Context, connections: &mut Connections) {
+    fn welcome(&mut self, body: BodyId, may_send_on: bool, context: &Context, connections: &mut Connections) {
         connections.welcome(context, body);
         let player = connections.players.get(body).expect("the player has just been seated");
-        if purpose == Purpose::Join {
+        if may_send_on {
             self.referrals.meet_newcomer(context.now, player, &self.partners, &mut connections.outgoing);
         }
         if let Duty::Serve(partnership) = &mut player.duty {
@@ -349,10 +387,14 @@ impl Sessions {
                 connections.displace(other.outlet, other.seat);
             }
         }
+        let pairing =
+            connections.entry(caller.outlet.connection, caller.seat).and_then(|it| it.pairing.take());
+        let is_paired =
+            purpose == Purpose::Join && pairing.as_ref().is_some_and(|it| it.partnership.names() > 0);
         let duty = match purpose {
             Purpose::Partner { gate } => Duty::Cover(GateId(gate)),
             Purpose::Resume { .. } => Duty::Serve(Partnership::resuming(context.now)),
-            Purpose::Join => Duty::Serve(Partnership::default()),
+            Purpose::Join => Duty::Serve(pairing.map(|it| it.partnership).unwrap_or_default()),
         };
         let Some(player) = connections.seat(Player::new(context.now, admitted, caller, duty)) else { return };
         if let Purpose::Resume { last_input } = purpose {
@@ -363,9 +405,12 @@ impl Sessions {
             // Not by the clock, which during an outage runs far ahead of the ticks.
             player.cues = CueCursor::of_newcomer(context.announcements.latest().max(since));
         }
+        if is_paired {
+            player.traffic.leave_room_for_a_partner();
+        }
         player.heard.note(context.now);
         player.sight.next_final = first_timely_tick(context).max(Some(since));
-        self.welcome(body, purpose, context, connections);
+        self.welcome(body, purpose == Purpose::Join && !is_paired, context, connections);
     }
 
     /// Tells a seat that its session is over. The connection stays, as it may want answers or to join anew.
@@ -380,7 +425,6 @@ impl Sessions {
         let closed = |reason: Reason| Ending::Closed(reason, reason.ending().into());
         let ending = match end {
             SessionEnd::TurnedAway(reason) => {
-                self.turned_away += 1;
                 Ending::TurnedAway(TurnedAway { attempt, reason, retry_ms: retry_ms(reason, player) })
             }
             SessionEnd::BadTicket => {

@@ -78,6 +78,15 @@ impl Partnership {
         self.is_understood
     }
 
+    /// How many names the player has been given.
+    pub fn names(&self) -> u32 {
+        self.serial
+    }
+
+    pub fn state(&self) -> Option<PartnerState> {
+        self.state
+    }
+
     pub fn is_ready(&self) -> bool {
         self.state == Some(PartnerState::Ready)
     }
@@ -119,10 +128,12 @@ impl Partnership {
     pub fn tell<'a>(&mut self, me: GateId, attempt: u32, peers: &'a PeerTable) -> Option<Down<'a>> {
         let is_due = self.telling > 0 && self.telling.is_multiple_of(ROUNDS_BETWEEN_TELLINGS);
         self.telling = self.telling.saturating_sub(1);
-        is_due.then(|| {
-            let address = self.peer(peers).and_then(|peer| peer.address.as_deref()).unwrap_or_default();
-            Down::Partner(Partner { attempt, serial: self.serial, gate: me.0, address })
-        })
+        is_due.then(|| self.message(me, attempt, peers))
+    }
+
+    pub fn message<'a>(&self, me: GateId, attempt: u32, peers: &'a PeerTable) -> Down<'a> {
+        let address = self.peer(peers).and_then(|peer| peer.address.as_deref()).unwrap_or_default();
+        Down::Partner(Partner { attempt, serial: self.serial, gate: me.0, address })
     }
 
     /// Whether another gate may be sending the player final ticks, for which their traffic must have room.
@@ -184,6 +195,10 @@ impl Matchmaker {
         Matchmaker { me, peers: PeerTable::default(), dealt: 0 }
     }
 
+    pub fn has_any(&self) -> bool {
+        self.peers.iter().any(is_fit)
+    }
+
     /// Gives the player a partner if they need one, and if it can be helped not the same again. Returns whether it did.
     #[inline]
     pub fn review(&mut self, partnership: &mut Partnership) -> bool {
@@ -191,7 +206,7 @@ impl Matchmaker {
         if !partnership.wants_another(&self.peers) {
             return false;
         }
-        let fit = self.peers.iter().filter(|peer| peer.is_regular && peer.address.is_some());
+        let fit = self.peers.iter().filter(|peer| is_fit(peer));
         let others = fit.clone().filter(|peer| Some(peer.gate) != partnership.gate);
         self.dealt += 1;
         let gate = others.clone().nth(self.dealt % others.count().max(1)).or(fit.clone().next());
@@ -201,4 +216,8 @@ impl Matchmaker {
         }
         is_news
     }
+}
+
+fn is_fit(peer: &PeerState) -> bool {
+    peer.is_regular && peer.address.is_some()
 }

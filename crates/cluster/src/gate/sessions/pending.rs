@@ -11,7 +11,11 @@ use quayside_wire::{
 use quayside_world::PlayerRole;
 
 use super::doubts::Doubts;
+use super::drain::DRAINING;
 use super::fair_queue::FairQueue;
+use super::partnership::Matchmaker;
+use super::relief::Referrals;
+use super::standby::say_ready;
 use crate::gate::Out;
 use crate::gate::connections::{ConnectionId, Connections, SeatAttempt};
 use crate::gate::context::Context;
@@ -65,6 +69,8 @@ struct Joining {
     role: PlayerRole,
     ticket: Arc<str>,
     asked: Option<Time>,
+    /// The control group is only asked whether the session has begun: see `pairing`.
+    is_awaited: bool,
     /// The friend to arrive beside, and until when they are looked for.
     beside: Option<(PlayerId, Time)>,
 }
@@ -213,6 +219,7 @@ impl PendingSessions {
             role: ticket.profile.role,
             ticket: token,
             asked: None,
+            is_awaited: false,
             beside,
         };
         if let Some(mut other) =
@@ -245,6 +252,53 @@ impl PendingSessions {
         self.leaving.remove(&session);
     }
 
+    /// Before each request, sees to the newcomers who are finding their partners.
+    pub fn pair(
+        &mut self,
+        now: Time,
+        partners: &mut Matchmaker,
+        referrals: &mut Referrals,
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        if now < self.next_session_request {
+            return;
+        }
+        for joining in self.joining.values_mut().filter(|it| it.role != PlayerRole::Spectator) {
+            let Joining { caller, purpose, asked, is_awaited, .. } = joining;
+            let Some((pairing, outgoing)) = connections.pairing_of(*caller) else { continue };
+            let is_still_awaited = match purpose {
+                Purpose::Join => pairing.advance(now, *caller, partners, referrals, outgoing),
+                Purpose::Partner { .. } => {
+                    if asked.is_none_or(|asked| now >= asked + ASK_AGAIN_AFTER) {
+                        say_ready(now, caller.outlet, caller.seat, context, connections);
+                    }
+                    true
+                }
+                Purpose::Resume { .. } => false,
+            };
+            if std::mem::replace(is_awaited, is_still_awaited) != is_still_awaited {
+                *asked = None;
+            }
+        }
+    }
+
+    pub fn expect_a_refusal(&self, now: Time, session: SessionKey, connections: &mut Connections) {
+        let joining = self.joining.get(&session.player).filter(|joining| joining.session == session);
+        if let Some((pairing, _)) = joining.and_then(|joining| connections.pairing_of(joining.caller)) {
+            pairing.expect_a_refusal(now);
+        }
+    }
+
+    /// A gate that is leaving waits for no session to begin.
+    pub fn dismiss_awaited(&mut self, connections: &mut Connections) {
+        for (_, Joining { caller, .. }) in self.joining.extract_if(.., |_, joining| joining.is_awaited) {
+            if connections.is_waiting(caller) {
+                connections.close_seat(caller.outlet.connection, caller.seat, Reason::Draining, DRAINING);
+            }
+        }
+    }
+
     /// What is asked for the first time goes to the leader. What is asked again goes to every replica.
     pub fn send_session_request(
         &mut self,
@@ -266,7 +320,9 @@ impl PendingSessions {
             due
         };
         let mut session_request = SessionRequest { crowded, ..SessionRequest::default() };
-        for Joining { caller, session, purpose, ticket, asked, beside, .. } in self.joining.values_mut() {
+        for Joining { caller, session, purpose, ticket, asked, is_awaited, beside, .. } in
+            self.joining.values_mut()
+        {
             let friend = beside.map_or(Some(None), |(friend, until)| {
                 directory.seek(now, friend).or((now >= until).then_some(None))
             });
@@ -275,6 +331,9 @@ impl PendingSessions {
             }
             let Some(greeted) = connections.waiting_since(*caller) else { continue };
             match purpose {
+                _ if *is_awaited => {
+                    session_request.awaited.extend((now <= greeted + RESUME_WANTED_FOR).then_some(*session))
+                }
                 Purpose::Resume { .. } | Purpose::Partner { .. } if now > greeted + RESUME_WANTED_FOR => {}
                 Purpose::Resume { .. } | Purpose::Partner { .. } => session_request.resumes.push(*session),
                 Purpose::Join => session_request.joins.push(JoinRequest {
@@ -294,6 +353,7 @@ impl PendingSessions {
                 .for_each(|replica| out.send(replica, session_request.clone()));
         } else if !session_request.joins.is_empty()
             || !session_request.resumes.is_empty()
+            || !session_request.awaited.is_empty()
             || !session_request.leaves.is_empty()
         {
             out.send(Address::Log(Group::Control, self.leader), session_request);

@@ -54,12 +54,17 @@ impl Referrals {
         partners: &Matchmaker,
         outgoing: &mut Outgoing,
     ) {
-        if let Some((relief, _)) = self.for_newcomers.as_mut().filter(|(_, until)| now < *until)
-            && let Movers::Newcomers(left @ 1..) = relief.who
-        {
-            relief.who = Movers::Newcomers(left - 1);
-            self.asked += u32::from(send_on(now, relief, player, partners, outgoing));
+        if let Some(relief) = self.refer_newcomer(now) {
+            send_on(now, &relief, player, partners, outgoing);
         }
+    }
+
+    /// Where the next newcomer is to be sent, if anywhere.
+    pub fn refer_newcomer(&mut self, now: Time) -> Option<Relief> {
+        let (relief, _) = self.for_newcomers.as_mut().filter(|(_, until)| now < *until)?;
+        let Movers::Newcomers(left @ 1..) = relief.who else { return None };
+        (relief.who, self.asked) = (Movers::Newcomers(left - 1), self.asked + 1);
+        Some(relief.clone())
     }
 }
 

@@ -1,13 +1,17 @@
 //! What a gate tells its partners, and believes of them. The simulator has them at work.
 
-use quayside_wire::{Missed, PartnerState, Purpose, Seat, SessionId, TICK, Time, Up, VERSION, Watch};
+use std::time::Duration;
+
+use quayside_wire::{
+    Down, Missed, PartnerState, Purpose, Reason, Seat, SessionId, TICK, Time, Up, VERSION, Watch, envelopes,
+};
 use quayside_world::{InputNumber, Tick};
 
-use super::rig::{Rig, SCHEDULE, ms, ticket};
+use super::rig::{Rig, SCHEDULE, hello, ms, ticket};
 use super::small_venue;
 use crate::gate::{Carrier, ConnectionId};
-use crate::protocol::address::GateId;
-use crate::protocol::message::GateHeartbeat;
+use crate::protocol::address::{DirectorId, GateId};
+use crate::protocol::message::{GateHeartbeat, Partners};
 use crate::{Address, Part};
 
 /// Partners step in for all of a gate's players at once, which doubles their final frames and thins all else.
@@ -140,4 +144,63 @@ fn a_player_who_asks_for_every_old_tick_in_every_packet_gets_two_whole_gaps_and_
     };
     let repeats = [repeats_in(90), repeats_in(300)];
     assert!((128..=141).contains(&repeats[0]) && (39..=41).contains(&repeats[1]), "{repeats:?}");
+}
+
+/// The player says hello ten times a second, with `report` if there is one, to a gate that has a sound partner. Returns how long the welcome took.
+fn time_to_join(report: impl Fn(u32) -> Option<PartnerState>) -> Duration {
+    let (mut rig, ticket, mut serial) = (small_venue(), ticket(1), 0);
+    let tell_of_partner = |rig: &mut Rig| {
+        rig.tell(Address::Director(DirectorId(0)), Partners { gates: vec![GateId(1)] }.into());
+        let (heard, sent, address) = (rig.tick(), rig.tick(), Some("partner:1".into()));
+        rig.tell(
+            Address::Gate(GateId(1)),
+            GateHeartbeat { heard, sent, address, ..Default::default() }.into(),
+        );
+        rig.run(ms(100));
+    };
+    tell_of_partner(&mut rig);
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
+    for tenths in 1..100 {
+        rig.say(1, Seat(0), hello(VERSION, 1, &ticket));
+        report(serial).into_iter().for_each(|state| rig.say(1, Seat(0), Up::Partnered { serial, state }));
+        tell_of_partner(&mut rig);
+        for envelope in rig.packets.iter().flat_map(|(.., packet)| envelopes(packet).flatten()) {
+            match Down::decode(envelope).unwrap() {
+                Some(Down::Partner(partner)) => serial = partner.serial,
+                Some(Down::Welcome(_)) => return ms(100 * tenths),
+                _ => {}
+            }
+        }
+    }
+    panic!("the player was never let in");
+}
+
+#[test]
+fn a_join_is_held_until_the_partner_is_reached_but_not_for_long_and_only_if_the_client_asks() {
+    let once_named = |state| move |serial| Some(if serial == 0 { PartnerState::Dialling } else { state });
+    assert_eq!(time_to_join(|_| None), ms(100));
+    assert_eq!(time_to_join(once_named(PartnerState::Ready)), ms(200));
+    assert!(time_to_join(once_named(PartnerState::Unreachable)) < ms(500));
+    assert_eq!(time_to_join(once_named(PartnerState::Dialling)), ms(5100));
+}
+
+/// A resume on the seat of a player whom it covers is no new seat, and makes it their gate as at any partner.
+#[test]
+fn a_draining_gate_gives_nobody_a_seat_and_keeps_none_for_a_newcomer() {
+    let mut rig = small_venue();
+    let greet = |rig: &mut Rig, player: u32, purpose| {
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(player.into()), Carrier::Datagrams);
+        let (session, ticket) = (SessionId(0), &ticket(player));
+        rig.say(player, Seat(0), Up::Hello { version: VERSION, attempt: 1, session, purpose, ticket });
+    };
+    greet(&mut rig, 1, Purpose::Partner { gate: 1 });
+    rig.say(1, Seat(0), Up::Partnered { serial: 0, state: PartnerState::Dialling });
+    rig.run(ms(100));
+    rig.gate.drain();
+    let purposes =
+        [Purpose::Join, Purpose::Resume { last_input: InputNumber(0) }, Purpose::Partner { gate: 1 }];
+    (2..).zip(purposes).for_each(|(player, purpose)| greet(&mut rig, player, purpose));
+    rig.run(ms(100));
+    rig.closes.sort_by_key(|&(connection, _)| connection);
+    assert_eq!(rig.closes, [1, 2, 3, 4].map(|player| (ConnectionId(player), Reason::Draining)));
 }

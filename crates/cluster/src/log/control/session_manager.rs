@@ -60,6 +60,8 @@ pub struct SessionManager {
     spent: BTreeSet<BodyId>,
     /// Leaving bodies that their shards have closed, each with a tick after which it has no input.
     closed: BTreeMap<BodyId, Tick>,
+    /// As of the last tick.
+    is_full: bool,
     next_inquiry: Time,
     replies: BTreeMap<Address, SessionReply>,
 }
@@ -84,6 +86,17 @@ impl SessionManager {
         for session in session_request.resumes {
             self.answer_soon((session, gate), state);
         }
+        for session in session_request.awaited {
+            if state.has_decided(session) {
+                if self.seats.may_ask(now, session.player) {
+                    self.answer((session, gate), state);
+                }
+            } else if !state.bodies.contains_key(&session.player)
+                && self.is_shut(session_request.crowded, state)
+            {
+                self.replies.entry(gate).or_default().unwelcome.push(session);
+            }
+        }
         for session in session_request.present {
             match state.body_of(session).or(state.spectators.has(session).then_some(NO_BODY)) {
                 Some(body) if !self.seats.count(now, session.player, (gate, session_request.thread)) => {
@@ -107,6 +120,12 @@ impl SessionManager {
                 None => self.answer_soon((session, gate), state),
             }
         }
+    }
+
+    /// Whether newcomers are being turned away.
+    fn is_shut(&self, crowded: bool, state: &ControlState) -> bool {
+        let cluster_state = state.open_cluster_state();
+        crowded || cluster_state.closed || cluster_state.overloaded || self.is_full
     }
 
     /// Returns false if the log has no record of the session.
@@ -184,6 +203,7 @@ impl SessionManager {
         if tick.0 <= HORIZON || cluster_state.assignment.by_lot.is_empty() {
             return;
         }
+        self.is_full = state.members.len() - state.leaving.len() >= capacity as usize;
         let mut allocator = PlaceAllocator::new(state, &mut self.landings);
         let (mut decided, mut first_put_off) = (FxHashSet::default(), None);
         self.joins.decide(|joiner| {

@@ -84,6 +84,8 @@ pub struct SessionRequest {
     pub crowded: bool,
     /// The leader answers these from memory, and logs nothing.
     pub resumes: Vec<SessionKey>,
+    /// Newcomers who are still finding their partners. These are answered like resumes, but not before they have begun.
+    pub awaited: Vec<SessionKey>,
     pub leaves: Vec<SessionKey>,
     /// Seated at this gate. A body that no gate has named for a long time is shown out. Only those that
     /// have ended are answered.
@@ -108,6 +110,8 @@ pub struct JoinRequest {
 pub struct SessionReply {
     pub admitted: Vec<Admitted>,
     pub ended: Vec<(SessionKey, SessionEnd)>,
+    /// Those that are awaited, and would be turned away if they asked to join now.
+    pub unwelcome: Vec<SessionKey>,
     /// These have too many seats elsewhere, and lose those at this gate.
     pub surplus: Vec<(BodyId, SessionKey)>,
 }

@@ -14,4 +14,9 @@ It ends as a fan's does: by leaving, a newer session, a steward, or 90 s in whic
 The control group's entries and snapshots have new fields. The players' protocol does not change.
 
 **Review.** A reviewer saw each of the three tests fail: with a gate that believes the claim, with a log that ignores the doors or takes any session, and with a removal that ends none.
-`an_upgrade_keeps_a_spectators_session` is new, as the test of `upgrade` had no spectator in it. By reading, a spectator who was watching under e83258b has no session, so after that one upgrade they are shown out and must join again, as after `restore`.
+`an_upgrade_keeps_a_spectators_session` is new, as the test of `upgrade` had no spectator in it.
+
+A second reviewer upgraded a world of e83258b while spectators watched. They had no session, so all were shown out. For 90 s after such an upgrade the log now answers that an unknown session is `Unrecorded`, unless
+its player has had another since, and the gate then asks to join for a spectator, whose client notices nothing. It costs a field in the control group's state and a kind of ending.
+If the doors are closed or the venue is overloaded just then, they are still shown out: e83258b kept nothing that tells them from a newcomer who claims to resume, so letting them in would be this bug again.
+The tests are `only_just_after_an_upgrade_from_e83258b_...` and `a_spectator_from_before_the_log_recorded_them_...`.

@@ -11,4 +11,8 @@ generation's with its opening. Lanes check them. So do archives, or a thief coul
 
 **Cost.** Each lane hashes its lot once a second, 84 KB for 1,500 bodies, and the control log grows by 33 bytes a lot in that time. The cluster state and two messages have a new field. History's format is the same.
 
-**Review.** Read only. No gap was found in what lanes and archives take from each other.
+**Review.** No gap was found in what lanes and archives take from each other. But `upgrade` took the latest checkpoint in any archive's folder and checked nothing, so one robbed machine could move every body.
+It now goes on from the kept checkpoint, with bodies that have the log's sums and hashes. Logs of e83258b have no hashes, so copies that differ are put to the vote. A later checkpoint counts only if the kept one is lost
+and most archives have the same. The test is `upgrade_takes_no_bodies_from_an_archive_that_are_not_those_of_the_log`. It costs a second or so more of replay.
+
+`restore` holds a checkpoint only to the digests that were announced after it. Hashes in the store would add nothing: whoever can write a checkpoint there can write the segments that vouch for it. That takes the store's credentials.

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::Time;
-use quayside_world::{Body, MemberHash, StateSum, Tick};
+use quayside_world::{Body, Tick};
 
 use super::Job;
 use crate::protocol::address::ArchiveId;
 use crate::protocol::assignment::LotAssignment;
 use crate::protocol::control::ClusterState;
-use crate::protocol::finality::{CHECKPOINT_EVERY, Checkpoint, FullCheckpoint, LotHash, LotHashes};
+use crate::protocol::finality::{CHECKPOINT_EVERY, Checkpoint, FullCheckpoint, LotHashes};
 use crate::protocol::history::HISTORY_CHECKPOINT_EVERY;
 use crate::protocol::ids::LotId;
 use crate::protocol::message::{CheckpointPart, CheckpointSynced, FetchCheckpointPart};
@@ -248,14 +248,14 @@ impl CheckpointStore {
 impl CheckpointSlot {
     fn set_checkpoint(&mut self, now: Time, checkpoint: Arc<Checkpoint>, hashes: LotHashes) {
         if self.checkpoint.is_none() {
-            self.lots.retain(|&lot, bodies| matches(&checkpoint, &hashes, lot, bodies));
+            self.lots.retain(|&lot, bodies| checkpoint.has(&hashes, lot, bodies));
             (self.checkpoint, self.hashes) = (Some(checkpoint), hashes);
             self.retry_at = if self.missing().next().is_some() { now + ASK_AFTER } else { now };
         }
     }
 
     fn put(&mut self, lot: LotId, bodies: Packed<Body>) {
-        let wanted = |checkpoint: &Arc<Checkpoint>| matches(checkpoint, &self.hashes, lot, &bodies);
+        let wanted = |checkpoint: &Arc<Checkpoint>| checkpoint.has(&self.hashes, lot, &bodies);
         if !self.lots.contains_key(&lot) && self.checkpoint.as_ref().is_none_or(wanted) {
             self.lots.insert(lot, bodies);
             if self.missing().next().is_none() {
@@ -286,16 +286,12 @@ impl CheckpointSlot {
     }
 }
 
-fn matches(checkpoint: &Checkpoint, hashes: &LotHashes, lot: LotId, bodies: &[Body]) -> bool {
-    checkpoint.lots.contains(&(lot, MemberHash::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies)))
-        && hashes.get(lot).is_none_or(|hash| hash == LotHash::of(bodies))
-}
-
 #[cfg(test)]
 mod tests {
-    use quayside_world::{BodyId, Place, Venue};
+    use quayside_world::{BodyId, MemberHash, Place, StateSum, Venue};
 
     use super::*;
+    use crate::protocol::finality::LotHash;
 
     /// Sums are blind to order, so this is the simplest forgery. Lanes would refuse it, and be left with nothing.
     #[test]

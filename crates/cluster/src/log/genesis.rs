@@ -15,11 +15,13 @@ use super::{HardState, Unreadable, Write, check_entry, check_snapshot, control, 
 use crate::Layout;
 use crate::protocol::address::{Group, NodeId};
 use crate::protocol::assignment::{Assignment, LotAssignment};
+use crate::protocol::control::ClusterState;
 use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::finality::{Checkpoint, FootprintMap, FullCheckpoint, HORIZON};
 use crate::protocol::history::{Head, Link};
 use crate::protocol::ids::{AssignmentId, LotId};
 use crate::protocol::lineage::Lineage;
+use crate::protocol::packed::Packed;
 use crate::protocol::tick_events::TickEvents;
 
 /// The first schedule lies this far in the past, so that the first leader starts it afresh.
@@ -69,6 +71,22 @@ impl Remains {
             Group::Shard(_) => self.read_shard(group, snapshot, entries),
         }
         Ok(())
+    }
+
+    /// The kept checkpoint, if these are its bodies as the log describes them.
+    pub fn kept_with(&self, lots: &[(LotId, Packed<Body>)]) -> Option<FullCheckpoint> {
+        let ClusterState { kept, kept_hashes, venue, .. } =
+            &**self.legacy.control.as_ref()?.cluster_state.as_ref()?;
+        let is_whole = kept.lots.iter().map(|it| it.0).eq(lots.iter().map(|it| it.0));
+        (is_whole && lots.iter().all(|(lot, bodies)| kept.has(kept_hashes, *lot, bodies)))
+            .then(|| FullCheckpoint { checkpoint: kept.on(&venue.terrain).into(), lots: lots.to_vec() })
+    }
+
+    /// For logs of build e83258b, which had no sessions of spectators.
+    pub fn lack_spectators(&mut self) {
+        if let Some(state) = &mut self.legacy.control {
+            state.spectators_unrecorded_until = Tick(u64::MAX);
+        }
     }
 
     /// A group whose log is older than the others', as if from a backup: it has lost acknowledged entries. The

@@ -72,6 +72,12 @@ impl Checkpoint {
     pub fn on(&self, terrain: &Terrain) -> Checkpoint {
         Checkpoint { venue: self.venue.on(terrain), ..self.clone() }
     }
+
+    /// Whether these are the bodies of one of its lots.
+    pub fn has(&self, hashes: &LotHashes, lot: LotId, bodies: &[Body]) -> bool {
+        self.lots.contains(&(lot, MemberHash::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies)))
+            && hashes.get(lot).is_none_or(|hash| hash == LotHash::of(bodies))
+    }
 }
 
 /// The SHA-256 of a lot's bodies. Anyone can make up bodies that have a given [`StateSum`], but none that have this.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use quayside_cluster::log::{Disk, HardState, Write};
 use quayside_cluster::protocol::address::{Group, ShardId};
 use quayside_cluster::protocol::message::LogEnd;
-use quayside_server::archive::{History, Kind};
+use quayside_server::archive::{Checkpoints, History, Kind, decode_full_checkpoint};
 use quayside_server::files::Files;
 use quayside_server::launcher::{Home, Launcher, Signal};
 use quayside_server::log::EngineDisk;
@@ -58,6 +58,39 @@ fn a_prepared_folder_is_refused_with_an_old_cluster_file_and_by_another_part() {
         assert!(output.status.code() == Some(2) && said.contains("it belongs to"), "{said}");
     }
     assert!(refused(folder, "upgrade --data show --anew").contains("it belongs to"));
+}
+
+/// Has the first two bodies change their numbers, in every checkpoint of these archives.
+fn forge_checkpoints(folder: &Path, archives: &[&str]) {
+    for disk in archives.iter().map(|archive| folder.join("show/parts").join(archive)) {
+        let files = contents(&disk)
+            .into_iter()
+            .filter(|(path, _)| path.extension().is_some_and(|it| it == "checkpoint"));
+        for (_, bytes) in files {
+            let mut forged = decode_full_checkpoint(&bytes).unwrap();
+            let mut bodies = forged.lots[0].1.to_vec();
+            (bodies[0].id, bodies[1].id) = (bodies[1].id, bodies[0].id);
+            bodies.swap(0, 1);
+            forged.lots[0].1 = bodies.into();
+            Checkpoints::open(Files::real(), &disk).unwrap().save(&forged).unwrap();
+        }
+    }
+}
+
+#[test]
+fn upgrade_takes_no_bodies_from_an_archive_that_are_not_those_of_the_log() {
+    let (honest, robbed) = (old_world(), old_world());
+    let bodies = |folder: &Path| {
+        let history = History::in_folder(&folder.join("show/history")).unwrap();
+        history.checkpoint(history.checkpoints().unwrap().pop().unwrap().0).unwrap().lots
+    };
+    for archives in [&["archive-2"][..], &["archive-0", "archive-2"]] {
+        forge_checkpoints(robbed.path(), archives);
+        [&honest, &robbed].iter().for_each(|top| _ = succeed(top.path(), "upgrade --data show --anew"));
+        assert!(bodies(robbed.path()) == bodies(honest.path()), "{archives:?} have moved bodies");
+    }
+    forge_checkpoints(robbed.path(), &["archive-0", "archive-1", "archive-2"]);
+    assert!(refused(robbed.path(), "upgrade --data show --anew").contains("as the log describes it"));
 }
 
 /// Runs `show` until a ban is archived, and stops it.

@@ -86,6 +86,9 @@ impl Stopped {
                 misuse!("cannot read the log of {}", Address::Log(group, Default::default()))
             })?;
         }
+        if self.is_of_second_format {
+            remains.lack_spectators();
+        }
         let sealed =
             *remains.tick_events.keys().next_back().ok_or_else(|| misuse!("no world has opened here"))?;
         let unmet = marks.iter().find(|(group, mark)| ends.get(group) < Some(&(mark.term, mark.index)));
@@ -126,7 +129,7 @@ impl Stopped {
         }
 
         let rules = self.rules_for(&header)?;
-        let full_checkpoint = self.latest_checkpoint(&remains, sealed)?;
+        let full_checkpoint = self.checkpoint(&remains, sealed)?;
         let (from, mut replayer, mut inputs) =
             (full_checkpoint.checkpoint.tick, Replayer::new(&full_checkpoint).under(rules), 0);
         for tick in from.next().through(last) {
@@ -262,8 +265,8 @@ impl Stopped {
         if self.is_of_second_format { added::left_out(read) } else { read() }
     }
 
-    /// An archive saves only what is final, so one that is later than the kept one is as good.
-    fn latest_checkpoint(&self, remains: &Remains, sealed: Tick) -> anyhow::Result<FullCheckpoint> {
+    /// An archive saves only what is final, so any that is later than the logs shows that they are old.
+    fn checkpoint(&self, remains: &Remains, sealed: Tick) -> anyhow::Result<FullCheckpoint> {
         let folders = self.layout.archives().map(|archive| self.parts.join(archive.to_string()));
         let paths = folders.flat_map(|folder| Files::real().list(&folder).unwrap_or_default());
         let decode = |bytes: Vec<u8>| match self.lineage {
@@ -271,7 +274,12 @@ impl Stopped {
             None => first_format::full_checkpoint(&bytes).ok(),
         };
         let paths = paths.filter(|path| path.extension().is_some_and(|it| it == "checkpoint"));
-        let full_checkpoints = paths.filter_map(|path| decode(fs::read(path).ok()?));
+        // Under its own name, or one archive could have several votes.
+        let full_checkpoints = paths.filter_map(|path| {
+            let named = path.file_stem()?.to_str()?.to_owned();
+            decode(fs::read(path).ok()?)
+                .filter(|it| self.lineage.is_none() || named == format!("{:012}", it.checkpoint.tick.0))
+        });
         let opening = remains.tick_events.get(&Tick(1)).and_then(|tick_events| tick_events.venue.clone());
         let opening = opening
             .map(|venue| FullCheckpoint { checkpoint: Checkpoint::opening(venue).into(), lots: Vec::new() });
@@ -290,13 +298,30 @@ impl Stopped {
                 ));
             }
         }
+        let chosen = match self.lineage {
+            Some(_) => self.trusted(remains, usable),
+            // The fewer of its ticks are stepped again, the better.
+            None => usable.into_iter().max_by_key(|it| it.checkpoint.tick),
+        };
         let kept = remains.kept;
-        let lost =
-            || misuse!("no archive has the checkpoint of tick {kept}; run the world until one is kept");
-        Ok(usable
-            .into_iter()
-            .max_by_key(|full_checkpoint| full_checkpoint.checkpoint.tick)
-            .ok_or_else(lost)?)
+        let lost = || {
+            misuse!(
+                "no archive has the checkpoint of tick {kept} as the log describes it; run the world until one is kept"
+            )
+        };
+        Ok(chosen.ok_or_else(lost)?)
+    }
+
+    /// No one archive's word is taken. Build e83258b logged only sums, which can be forged, so its copies that differ are
+    /// put to the vote. So are later checkpoints, of which the log says nothing.
+    fn trusted(&self, remains: &Remains, found: Vec<FullCheckpoint>) -> Option<FullCheckpoint> {
+        let of_most = |copies: &[FullCheckpoint], among: usize| {
+            copies.iter().find(|it| 2 * copies.iter().filter(|other| other == it).count() > among).cloned()
+        };
+        let kept = found.iter().filter(|it| it.checkpoint.tick == remains.kept);
+        let kept = Vec::from_iter(kept.filter_map(|it| remains.kept_with(&it.lots)));
+        let later = Vec::from_iter(found.into_iter().filter(|it| it.checkpoint.tick > remains.kept));
+        of_most(&kept, kept.len()).or_else(|| of_most(&later, self.layout.archives.into()))
     }
 }
 

@@ -166,11 +166,19 @@ impl Sessions {
     ) {
         for (session, end) in session_reply.ended {
             self.pending.note_ended(session);
+            if end == SessionEnd::Unrecorded && self.pending.join_as_spectator(session) {
+                continue;
+            }
             let body = end.body().map_or(NO_BODY, |(body, _)| body);
             if let Some(caller) = connections.players.seat_of(session, body) {
                 self.retire(caller, session.player, end, context, connections);
             }
-            if let Some((caller, purpose, _)) = self.pending.take_joining(session, connections) {
+            if let Some((caller, purpose, role)) = self.pending.take_joining(session, connections) {
+                // One who was in is not told to wait, as a joiner would be.
+                let is_put_out = matches!(end, SessionEnd::TurnedAway(_))
+                    && role == PlayerRole::Spectator
+                    && purpose != Purpose::Join;
+                let end = if is_put_out { SessionEnd::Unknown } else { end };
                 let is_own = !matches!(purpose, Purpose::Partner { .. });
                 self.turned_away += u32::from(is_own && matches!(end, SessionEnd::TurnedAway(_)));
                 self.retire(caller, session.player, end, context, connections);
@@ -436,7 +444,9 @@ impl Sessions {
             SessionEnd::Replaced(..) => closed(Reason::Replaced),
             SessionEnd::Removed(..) => closed(Reason::Removed),
             SessionEnd::Banned(_) => closed(Reason::Banned),
-            SessionEnd::ShownOut(..) | SessionEnd::Unknown | SessionEnd::Lost(_) => closed(Reason::ShownOut),
+            SessionEnd::ShownOut(..) | SessionEnd::Unknown | SessionEnd::Unrecorded | SessionEnd::Lost(_) => {
+                closed(Reason::ShownOut)
+            }
         };
         connections.end_seat(outlet.connection, seat, ending);
         if let (Some(had), Some(entry)) = (end.body(), connections.entry(outlet.connection, seat)) {

@@ -71,6 +71,8 @@ struct Joining {
     asked: Option<Time>,
     /// The control group is only asked whether the session has begun: see `pairing`.
     is_awaited: bool,
+    /// A spectator who resumes, and has to join as the log has no record of them.
+    is_unrecorded: bool,
     /// The friend to arrive beside, and until when they are looked for.
     beside: Option<(PlayerId, Time)>,
 }
@@ -220,6 +222,7 @@ impl PendingSessions {
             ticket: token,
             asked: None,
             is_awaited: false,
+            is_unrecorded: false,
             beside,
         };
         if let Some(mut other) =
@@ -242,6 +245,15 @@ impl PendingSessions {
         self.joining.get(&session.player).filter(|joining| joining.session == session)?;
         let Joining { caller, purpose, role, .. } = self.joining.remove(&session.player)?;
         connections.is_waiting(caller).then_some((caller, purpose, role))
+    }
+
+    /// Returns false unless a spectator is waiting to resume this session.
+    pub fn join_as_spectator(&mut self, session: SessionKey) -> bool {
+        let joining = self.joining.get_mut(&session.player);
+        let joining = joining.filter(|it| {
+            it.session == session && it.role == PlayerRole::Spectator && it.purpose != Purpose::Join
+        });
+        joining.map(|it| (it.is_unrecorded, it.asked) = (true, None)).is_some()
     }
 
     pub fn queue_leave(&mut self, session: SessionKey) {
@@ -320,7 +332,7 @@ impl PendingSessions {
             due
         };
         let mut session_request = SessionRequest { crowded, ..SessionRequest::default() };
-        for Joining { caller, session, purpose, ticket, asked, is_awaited, beside, .. } in
+        for Joining { caller, session, purpose, ticket, asked, is_awaited, is_unrecorded, beside, .. } in
             self.joining.values_mut()
         {
             let friend = beside.map_or(Some(None), |(friend, until)| {
@@ -330,7 +342,7 @@ impl PendingSessions {
                 continue;
             }
             let Some(greeted) = connections.waiting_since(*caller) else { continue };
-            match purpose {
+            match if *is_unrecorded { Purpose::Join } else { *purpose } {
                 _ if *is_awaited => {
                     session_request.awaited.extend((now <= greeted + RESUME_WANTED_FOR).then_some(*session))
                 }

@@ -95,6 +95,8 @@ pub struct Rig {
 
     /// With the tick in which each began.
     spectators: BTreeMap<SessionKey, Tick>,
+    /// As just after an upgrade from a build that recorded none.
+    pub lacks_spectators: bool,
     publishers: Vec<Publisher>,
     committing: VecDeque<(Time, Address, Message)>,
     next_provisional: Tick,
@@ -151,6 +153,7 @@ impl Rig {
             caller_reports: Vec::new(),
             spent: Default::default(),
             spectators: BTreeMap::new(),
+            lacks_spectators: false,
             publishers: (0..lots).map(|_| Publisher::default()).collect(),
             committing: VecDeque::new(),
             next_provisional: SCHEDULE.tick,
@@ -415,6 +418,9 @@ impl Rig {
                         last_input,
                         role,
                     }),
+                    None if self.lacks_spectators && session_request.joins.is_empty() => {
+                        session_reply.ended.push((session, SessionEnd::Unrecorded))
+                    }
                     None => session_reply.ended.push((session, SessionEnd::TurnedAway(Turnaway::Closed))),
                 }
                 continue;

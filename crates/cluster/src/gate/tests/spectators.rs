@@ -182,6 +182,18 @@ fn a_spectator_who_was_never_in_does_not_pass_closed_doors_by_claiming_to_resume
 }
 
 #[test]
+fn a_spectator_from_before_the_log_recorded_them_stays_in_unless_the_doors_are_closed() {
+    for closed in [false, true] {
+        let mut rig = small_venue();
+        (rig.lacks_spectators, rig.cluster_state.closed) = (true, closed);
+        resume(&mut rig, 0, 1, 1);
+        assert_eq!(is_served(&rig, 1), !closed);
+        let is_shown_out = |(_, it)| matches!(it, Down::Close(close) if close.reason == Reason::ShownOut);
+        assert_eq!(rig.heard(1).any(is_shown_out), closed);
+    }
+}
+
+#[test]
 fn a_spectator_has_one_seat_among_all_of_a_gates_threads_and_it_is_that_of_their_highest_attempt() {
     let mut rig = small_venue();
     rig.restart_gate(4);

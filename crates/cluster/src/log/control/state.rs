@@ -141,6 +141,9 @@ pub struct ControlState {
     pub(super) cursors: Vec<(Bounds, u64)>,
     #[serde(with = "crate::protocol::added")]
     pub spectators: Spectators,
+    /// Until this tick, a spectator who resumes may have been watching under a build that kept no record of them.
+    #[serde(with = "crate::protocol::added")]
+    pub spectators_unrecorded_until: Tick,
 }
 
 impl ControlState {
@@ -164,7 +167,13 @@ impl ControlState {
     /// How a session has ended of which there is no record. One from before a restore may still ask for its answers.
     pub fn end_of_unknown(&self, session: SessionKey) -> SessionEnd {
         let restored = self.bodies.get(&session.player).filter(|&&body| body <= self.restored_through);
-        restored.map_or(SessionEnd::Unknown, |&body| SessionEnd::Lost(body))
+        let has_had_none =
+            self.spectators.since(session.player).or(self.past.last_end(session.player)).is_none();
+        match restored {
+            Some(&body) => SessionEnd::Lost(body),
+            None if self.sealed < self.spectators_unrecorded_until && has_had_none => SessionEnd::Unrecorded,
+            None => SessionEnd::Unknown,
+        }
     }
 
     /// The last tick in which a session of this player's began or ended, as far as that is remembered.

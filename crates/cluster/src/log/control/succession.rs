@@ -23,6 +23,7 @@ use crate::protocol::history::{Head, Link};
 use crate::protocol::ids::{Epoch, LotId, PlanId, SessionKey};
 use crate::protocol::lineage::Lineage;
 use crate::protocol::tick_events::TickEvents;
+use crate::timeouts::SHOWN_OUT_TICKS;
 
 /// More than the cluster state could ever change in a tick. Clients believe the terms with the highest version, so a
 /// generation's versions start above all that came before, also those that a restore knows nothing of.
@@ -125,6 +126,7 @@ impl ControlState {
             // History has no sessions.
             past: _,
             spectators: _,
+            spectators_unrecorded_until: _,
             restored_through: _,
             // These follow from the rest, or from the bodies.
             bodies: _,
@@ -183,6 +185,8 @@ impl ControlState {
             members,
             past,
             spectators,
+            spectators_unrecorded_until,
+            sealed,
             restored_through,
             staff,
             bans,
@@ -194,7 +198,6 @@ impl ControlState {
             known_keys: _,
             cues: _,
             // These follow from the rest, or from the checkpoint.
-            sealed: _,
             bodies: _,
             ground: _,
             member_hashes: _,
@@ -248,6 +251,8 @@ impl ControlState {
             last_body,
             past,
             spectators,
+            spectators_unrecorded_until: tick
+                + spectators_unrecorded_until.since(sealed).min(SHOWN_OUT_TICKS),
             restored_through,
             pending: PendingChanges::default(),
             ground: None,

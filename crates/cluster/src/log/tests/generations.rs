@@ -163,6 +163,25 @@ fn a_restore_keeps_the_residents_raises_the_version_and_lets_a_lost_session_ask_
 }
 
 #[test]
+fn only_just_after_an_upgrade_from_e83258b_may_a_spectator_be_one_of_whom_there_is_no_record() {
+    let session = SessionKey { player: PlayerId(70), id: SessionId(1) };
+    for (is_old, end) in [(false, SessionEnd::Unknown), (true, SessionEnd::Unrecorded)] {
+        let mut remains = stop(&Rig::new(1, 2, 3, u32::MAX).with_players(1));
+        if is_old {
+            remains.lack_spectators();
+        }
+        // Twice, with no start in between.
+        let Remains { residents, legacy, .. } = open_next(remains.residents, remains.legacy);
+        let mut state = open_next(residents, legacy).legacy.control.unwrap();
+        assert_eq!(state.end_of_unknown(session), end);
+        state.spectators.begin(state.sealed, SessionKey { id: SessionId(2), ..session });
+        assert_eq!(state.end_of_unknown(session), SessionEnd::Unknown, "it replaces no newer session");
+        state.sealed = state.sealed + crate::timeouts::SHOWN_OUT_TICKS;
+        assert_eq!(state.end_of_unknown(SessionKey { player: PlayerId(71), ..session }), SessionEnd::Unknown);
+    }
+}
+
+#[test]
 fn an_upgrade_keeps_a_spectators_session() {
     let mut rig = Rig::new(1, 2, 3, u32::MAX).with_players(1);
     let session = SessionKey { player: PlayerId(70), id: SessionId(1) };

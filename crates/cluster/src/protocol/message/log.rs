@@ -146,6 +146,8 @@ pub enum SessionEnd {
     Unknown,
     /// It was from before a restore, which has kept its player's body.
     Lost(BodyId),
+    /// It is unknown, but may be a spectator's from before an upgrade. If so, it may ask to join.
+    Unrecorded,
 }
 
 impl SessionEnd {
@@ -158,7 +160,7 @@ impl SessionEnd {
             | Self::Removed(body, epoch) => Some((body, epoch)),
             Self::Banned(had) => had,
             Self::Lost(body) => Some((body, Epoch(0))),
-            Self::TurnedAway(_) | Self::BadTicket | Self::Unknown => None,
+            Self::TurnedAway(_) | Self::BadTicket | Self::Unknown | Self::Unrecorded => None,
         };
         had.filter(|&(body, _)| body != NO_BODY)
     }

@@ -10,3 +10,6 @@ that had a backlog stored it at once, under the original's claim.
 **Test.** `a_backup_that_is_tried_out_leaves_productions_store_alone_until_an_operator_gives_it_that` now makes its backup with a backlog.
 
 **Cost.** If most control replicas were moved and one was not, an archive that was moved too may wait until it is restarted, and says so.
+
+**Review.** A reviewer tried out a backup without its archives' folders. An empty folder is no copy, so in the third of four trials the archives added four segments to production's store. A part with an empty
+folder now goes by what most control replicas say of theirs (`a_part_with_an_empty_folder_knows_a_copy_by_its_control_replicas`), and four more trials added nothing.

@@ -62,7 +62,7 @@ pub(crate) struct Membership {
     /// None for a part without a disk.
     disk: Option<Disk>,
     /// Control replicas that have said that their folders are copies.
-    copies: BTreeSet<Address>,
+    copies: BTreeMap<Address, ClusterId>,
     /// Control replicas that were last heard to be of another world or course.
     strangers: BTreeMap<Address, (LineageMismatch, Lineage)>,
     contradiction: Option<(LineageMismatch, Lineage)>,
@@ -143,7 +143,9 @@ impl Membership {
                 // An empty disk may be the only other that knew, and it contradicts nothing.
                 let vouches = theirs.lineage.starts >= self.settled || theirs.folder == Folder::Blank;
                 self.vouching.extend(vouches.then_some(peer));
-                self.copies.extend((is_control && theirs.folder == Folder::Copy).then_some(peer));
+                self.copies.extend(
+                    (is_control && theirs.folder == Folder::Copy).then_some((peer, theirs.lineage.cluster)),
+                );
                 if peer.has_disk()
                     && (self.provenance.folder, theirs.folder) == (Folder::Copy, Folder::Original)
                 {
@@ -172,8 +174,16 @@ impl Membership {
 
     /// For a part that has met a majority of the control replicas: whose copy this whole cluster is, if it is one.
     pub fn copy_of(&self) -> Option<ClusterId> {
-        let is_copy = self.provenance.folder == Folder::Copy && self.is_majority(1 + self.copies.len());
-        is_copy.then_some(self.provenance.lineage.cluster)
+        match self.provenance.folder {
+            Folder::Copy => {
+                self.is_majority(1 + self.copies.len()).then_some(self.provenance.lineage.cluster)
+            }
+            // A backup may leave out the archives' folders.
+            Folder::Blank => {
+                self.copies.values().next().copied().filter(|_| self.is_majority(self.copies.len()))
+            }
+            Folder::Original => None,
+        }
     }
 
     /// Why a replica must not open its log yet, if it must not. A copy that was made of whole machines takes its folders

@@ -54,6 +54,15 @@ fn a_cluster_is_a_copy_only_if_a_majority_of_its_control_replicas_are_and_none_i
 }
 
 #[test]
+fn a_part_with_an_empty_folder_knows_a_copy_by_its_control_replicas() {
+    let mut part = replica(Provenance::default());
+    part.meet(control(1), &says(Folder::Copy, &[1]));
+    assert_eq!(part.copy_of(), None);
+    part.meet(control(2), &says(Folder::Copy, &[1]));
+    assert_eq!(part.copy_of(), Some(ClusterId(1)));
+}
+
+#[test]
 fn a_damaged_stamp_is_never_read_as_another_world() {
     let (folder, stamp) = (tempfile::tempdir().unwrap(), Stamp::new(says(Folder::Blank, &[1, 2]).lineage));
     stamp.write(&Files::real(), folder.path()).unwrap();

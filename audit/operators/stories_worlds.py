@@ -322,6 +322,17 @@ async def restore_rotten_checkpoint(s):
     await restore_past(s, lambda store: rot(sorted((store / "checkpoints").glob("*.bin"))[-1]))
 
 
+@story(60)
+async def rot_under_a_live_cluster(s):
+    """An old segment rots while the show runs. `status` must tell, until an operator accepts that."""
+    c = await s.open(outside=True)
+    await until("four segments are stored", lambda: len(segments(c.store)) >= 4)
+    rot(file := segments(c.store)[1])
+    await s.status_says("a segment has rotted", 1, file.name)
+    await c.run("claim", "--config", c.config)
+    await s.status_says("the rot is accepted", 0)
+
+
 @story(30)
 async def restore_new_keys(s):
     """A restore into a folder with no keys/ accepts only its new ticket key, and keeps the rest."""

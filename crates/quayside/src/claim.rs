@@ -7,7 +7,8 @@ use quayside_server::{Config, Operator, misuse};
 /// Gives the object store to a running cluster whose archives refuse it, and shuts out whichever had it.
 ///
 /// It is for a cluster that has been moved to other disks, for a copy that has been given an empty store, and for
-/// a store that has lost files for good, or whose claim is damaged. Nothing in the store is replaced, and a hole stays a hole.
+/// a store that has lost files for good, or in which some have rotted. Nothing in the store is replaced, and a hole stays a hole.
+/// The archives go on at once. It then reads the whole store, to accept the rot that is there.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  quayside claim --config show/cluster.toml")]
 pub struct Options {

@@ -23,13 +23,25 @@ pub struct Claim {
     /// What was missing when the claim was made. Whatever else goes missing is reported.
     #[serde(default)]
     pub holes: Vec<Hole>,
+    /// Likewise, the names of the files that had rotted.
+    #[serde(default)]
+    pub flawed: Vec<String>,
 }
 
 impl Claim {
     pub fn after(earlier: Option<&Claim>, lineage: &Lineage) -> Claim {
         let Lineage { world, generation, cluster, .. } = *lineage;
         let number = earlier.map_or(1, |earlier| earlier.number + 1);
-        Claim { number, world, generation, cluster, excused_through: Tick::OPENING, holes: Vec::new() }
+        let flawed = earlier.map_or_else(Vec::new, |earlier| earlier.flawed.clone());
+        Claim {
+            number,
+            world,
+            generation,
+            cluster,
+            excused_through: Tick::OPENING,
+            holes: Vec::new(),
+            flawed,
+        }
     }
 
     pub fn is_of(&self, lineage: &Lineage) -> bool {
@@ -69,7 +81,13 @@ impl History {
     pub fn add_claim(&self, ours: &Lineage, excused_through: Tick) -> Result<(), HistoryError> {
         let number = self.wait(self.list(FOLDER, ".json"))?.last().map_or(1, |&(number, _)| number + 1);
         let holes = self.holes(excused_through)?;
-        self.put(&[Claim { number, excused_through, holes, ..Claim::after(None, ours) }.file()])
+        let claim = Claim { number, excused_through, holes, ..Claim::after(None, ours) };
+        self.put(&[claim.file()])?;
+        // Only now, as it takes long and the archives may be waiting.
+        match self.flawed_files()? {
+            flawed if flawed.is_empty() => Ok(()),
+            flawed => self.put(&[Claim { number: number + 1, flawed, ..claim }.file()]),
+        }
     }
 
     /// The same for a running cluster, whose last stored file ends at `archived`, unless that would mix two histories.

@@ -9,6 +9,7 @@ mod format;
 mod history;
 mod holes;
 mod place;
+mod scrub;
 pub(crate) mod stored;
 #[cfg(test)]
 mod tests;

@@ -13,6 +13,7 @@ use quayside_world::Tick;
 use super::course::another_course;
 use super::history::whose;
 use super::holes::{Hole, HoleFinder};
+use super::scrub::Scrubber;
 use super::stored::{Header, Kind, StoredFile};
 use super::{Claim, History, HistoryError, Segment, StorePlace};
 use crate::Config;
@@ -57,10 +58,12 @@ pub struct Uploader {
     recent: VecDeque<Shipment>,
     /// By the latest claim.
     accepted: Vec<Hole>,
+    accepted_flaws: Vec<String>,
     /// What the last survey found, and how many uploads go before the next.
     hole: Option<String>,
     uploads_to_survey: usize,
     hole_finder: HoleFinder,
+    scrubber: Scrubber,
 }
 
 struct Shipment {
@@ -88,6 +91,8 @@ impl Uploader {
             hole,
             uploads_to_survey,
             hole_finder,
+            accepted_flaws: Vec::new(),
+            scrubber: Scrubber::default(),
         }
     }
 
@@ -127,6 +132,7 @@ impl Uploader {
             self.check_claim(history, claim.as_ref(), upload, before.as_ref().ok().copied().flatten())?;
         let is_excused = claim.as_ref().is_some_and(|claim| upload.after.stored() <= claim.excused_through);
         self.accepted = claim.as_ref().map_or_else(Vec::new, |claim| claim.holes.clone());
+        self.accepted_flaws = claim.as_ref().map_or_else(Vec::new, |claim| claim.flawed.clone());
         let (before, mut lacking) = match before {
             Err(HistoryError::Damaged(..)) if is_excused => (None, lacking?),
             before => (before?, lacking?),
@@ -166,17 +172,24 @@ impl Uploader {
         Ok(head)
     }
 
-    /// Follows each upload that has arrived. Says what older history the store has lost, unless it can be mended:
+    /// Follows each upload that has arrived. Says what older history the store has lost or let rot, unless it can be mended:
     /// `replay` stops at a hole, and an operator must know that before it is needed.
     pub fn survey(&mut self, history: &History) -> Option<String> {
         self.uploads_to_survey = self.uploads_to_survey.saturating_sub(1);
-        if self.uploads_to_survey == 0 && self.sharing != Sharing::Scattered {
+        let (is_due, is_whole_store) = (self.uploads_to_survey == 0, self.sharing != Sharing::Scattered);
+        if is_due && !is_whole_store {
+            self.uploads_to_survey = UPLOADS_TO_A_SURVEY;
+        } else if is_due {
             match self.first_missing(history) {
                 Ok(missing) => self.hole = missing.map(|name| HistoryError::Hole(name).to_string()),
                 Err(error) => tracing::warn!(%error, "cannot look for holes in the history"),
             }
         }
-        self.hole.clone()
+        let refilled = if is_due { self.scrubber.refill(history, is_whole_store) } else { Ok(()) };
+        if let Err(error) = refilled.and_then(|()| self.scrubber.take_a_turn(history)) {
+            tracing::warn!(%error, "cannot look for rot in the history");
+        }
+        self.hole.clone().or_else(|| self.scrubber.first_flaw(&self.accepted_flaws))
     }
 
     fn first_missing(&mut self, history: &History) -> Result<Option<String>, HistoryError> {

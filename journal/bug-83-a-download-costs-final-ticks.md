@@ -13,8 +13,10 @@ no old tick fitted before it was out of reach. So one that is 100 ticks old no l
 
 **Cost.** A gate holds 256 final ticks of the crowd, not 64: by arithmetic, 200 to 300 MB more at a full house. `Missed` has a longer form, which an older gate refuses.
 
-**Still open.** A queue of 1.5 s that comes all at once skips more than the 128 ticks that a player may ask for at once, and 14 never come. That limit protects other players (P11), so it
-stays. Probing a quarter sooner left 7. Probing sooner still took a narrow line's own queue for a longer path. `nor_one_of_a_second_and_a_half` is expected to fail.
+**A queue that comes all at once.** One of 1.5 s still skipped more than the 128 ticks that a player may ask for, and 14 never came. The gate waited three long round trips: for the first acknowledgement, for the window to drain, and for the probe.
+But nothing except the trickle had left during the first, so it had been draining all along. The drain now counts from the last packet that filled the window, which saves a round trip and proves as much.
+`nor_one_of_a_second_and_a_half` shows it. None is lost up to 1.9 s. At 2 s, the longest round trip that the window allows for, 2 are, and at 2.5 s, 34.
 
-**Review.** Read only. The gate's tests of greedy players still ask for only the last 64 ticks, so none of them meets the ticks that now pass the pace.
-By the code, those are held to the same allowance and ceiling.
+**What failed.** Probing a quarter sooner left 7. Probing sooner still took a narrow line's own queue for a longer path.
+
+**Review.** Read only. It found that the gate's tests of greedy players asked for only the last 64 ticks. They now ask for all: see bug 73.

@@ -48,6 +48,8 @@ pub struct FreshWindow {
     least_round_trip: Duration,
     acked: Option<Acked>,
     probe: Probe,
+    /// When a packet last left that was neither the trickle nor a bare acknowledgement.
+    last_filled: Option<Instant>,
 }
 
 /// What the acknowledgement that is being read has covered so far.
@@ -63,7 +65,7 @@ enum Probe {
     Resting {
         until: Option<Instant>,
     },
-    /// `full` is the round trip with a full window, which has been halved `since` then.
+    /// `full` is the round trip with a full window, and nothing but the trickle has left `since` then.
     Draining {
         full: Duration,
         since: Instant,
@@ -104,6 +106,7 @@ impl Default for FreshWindow {
             least_round_trip: Self::ASSUMED_ROUND_TRIP,
             acked: None,
             probe: Probe::Resting { until: None },
+            last_filled: None,
         }
     }
 }
@@ -122,6 +125,9 @@ impl Controller for FreshWindow {
         }
         // On a long path the trickle alone fills half a window, so after a round trip one of its packets is the probe.
         let is_trickle = self.gauges.lets_one_through.swap(false, Ordering::Relaxed);
+        if !is_trickle {
+            self.last_filled = Some(now);
+        }
         if let Probe::Draining { full, since } = self.probe
             && (!is_trickle || now >= since + full)
         {
@@ -149,7 +155,8 @@ impl Controller for FreshWindow {
             Probe::Resting { until } => {
                 let was_full = in_flight + bytes + u64::from(PACKET_BYTES) >= self.whole();
                 if was_full && allowed > self.least_round_trip + Self::LEAST_GROWTH && Some(now) > until {
-                    self.probe = Probe::Draining { full: round_trip, since: now };
+                    // A path that has grown all at once has been draining for a round trip before anything tells of it.
+                    self.probe = Probe::Draining { full: round_trip, since: self.last_filled.unwrap_or(now) };
                 }
             }
             Probe::Sent { full, at, .. } if now >= at + round_trip => {

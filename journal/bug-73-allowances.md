@@ -9,6 +9,10 @@
 After an outage of seconds every honest player lacks more than that share would bring before the gate forgets them, and the gate cannot tell them from the greedy.
 So a thread whose rounds take under a third of a tick also sends each player one tick a frame that is over 100 ticks old. Those who ask only for such ticks can still double that thread's searches, until its rounds take a third of a tick or their 128 are spent.
 
+**Still open.** That is more than the quarter that we want: 6,508 searches beside 6,000 frames. `players_who_ask_for_every_old_tick_add_at_most_a_quarter_to_a_threads_searches` is expected to fail.
+No rule can keep both that and every tick for those who have all lost four seconds, who need 12,800 searches beside 15,000 frames: the greedy can send just the same bytes at the same times. We weighed keeping each player's scenes, so that
+a resend needs no search, but after an outage they have changed gate. Catching those who lack a tick that they had said they have would only pass the test. Keeping ticks until the share has brought them takes 21 s, and over three times the memory.
+
 **Tests.** `gate::tests::allowances`.
 
 **Cost.** When all of a thread's players lack many ticks at once, each gets about six a second: on a busy thread throughout, and on another until those ticks are 100 old. A player's meter is 24 bytes larger.

@@ -94,7 +94,7 @@ impl Pair {
         self.inputs += 1;
         for rig in &mut self.gates {
             players().for_each(|player| rig.say(player, Seat(0), input(player, self.inputs, rig.tick())));
-            let all = Missed::of(rig.tick() - 12, u64::MAX >> 6);
+            let all = Missed { newest: rig.tick() - 12, lacks: [u64::MAX; 4] };
             players().filter(|_| self.is_greedy).for_each(|player| rig.say(player, Seat(0), Up::Missed(all)));
         }
     }

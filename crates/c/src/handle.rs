@@ -117,7 +117,10 @@ impl Handle {
         if self.has_ended {
             return Err(Status::Ended);
         }
-        let event = self.last_event.take().or_else(|| self.events.try_recv().ok()).ok_or(Status::NotYet)?;
+        let next = || {
+            self.events.try_recv().ok().inspect(|_| _ = self.shared.unread.fetch_sub(1, Ordering::Relaxed))
+        };
+        let event = self.last_event.take().or_else(next).ok_or(Status::NotYet)?;
         if event.is_reply() {
             let open = self.open_requests.iter().position(|&request| request == event.request);
             open.and_then(|at| self.open_requests.remove(at));

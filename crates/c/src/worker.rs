@@ -1,13 +1,13 @@
 //! The thread that owns the [`Client`] and draws its pictures, so that a game's own thread waits for nothing.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quayside_client::{Admission, Client, Error, Figure, Update};
+use quayside_client::{Admission, Backlog, Client, Error, Figure, Update};
 use quayside_wire::{Answer, Cue, CueDraft, Person, PlayerId, Refusal, Watch};
 use quayside_world::{BodyId, Intent, Place, TICKS_PER_SECOND, Tick};
 use tokio::sync::{Notify, mpsc::Receiver};
@@ -20,6 +20,9 @@ use crate::types::{Event, EventKind, Viewing};
 const REDRAW_AFTER: Duration = Duration::from_millis(100);
 /// For the game to answer [`EventKind::Renew`], before it may be asked again.
 const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
+
+/// While the game has so many events to take, further news waits in a [`Backlog`], which has a bound.
+const MOST_UNREAD: isize = 1_024;
 
 /// The first number of a request is the caller's name for it.
 pub enum Command {
@@ -64,13 +67,28 @@ pub struct Buffer {
 #[derive(Default)]
 pub struct Shared {
     pub has_joined: AtomicBool,
+    /// How many events the game has still to take, but for the last.
+    pub unread: AtomicIsize,
     /// Held only to swap.
     pub waiting: Mutex<Buffer>,
     pub was_taken: Notify,
 }
 
+impl Shared {
+    fn has_room(&self) -> bool {
+        self.unread.load(Ordering::Relaxed) < MOST_UNREAD
+    }
+
+    /// The game may have freed its client.
+    fn tell(&self, events: &mpsc::Sender<Event>, event: Event) {
+        self.unread.fetch_add(1, Ordering::Relaxed);
+        let _ = events.send(event);
+    }
+}
+
 pub struct Worker {
     events: mpsc::Sender<Event>,
+    news: Backlog,
     shared: Arc<Shared>,
     stage: Stage,
     crowd: Vec<Figure>,
@@ -83,8 +101,8 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(events: mpsc::Sender<Event>, shared: Arc<Shared>) -> Worker {
-        let (stage, crowd, drawn, clock, wish, replies) = Default::default();
-        Worker { events, shared, stage, crowd, drawn, clock, wish, replies }
+        let (news, stage, crowd, drawn, clock, wish, replies) = Default::default();
+        Worker { events, news, shared, stage, crowd, drawn, clock, wish, replies }
     }
 
     /// Returns the last event.
@@ -104,6 +122,9 @@ impl Worker {
                 }
             })
         });
+        while let Some(update) = self.news.pop() {
+            self.tell_news(update);
+        }
         while let Some(Some(reply)) = self.replies.next().now_or_never() {
             self.tell(reply);
         }
@@ -126,9 +147,9 @@ impl Worker {
     ) -> Result<(), Error> {
         let mut client = Client::join(&gates, &trust, &ticket).await?;
         if let Some(renewals) = renewals {
-            let events = self.events.clone();
+            let (events, shared) = (self.events.clone(), self.shared.clone());
             client.renew_with(move || {
-                events.send(Event::new(EventKind::Renew)).ok()?;
+                shared.has_room().then(|| shared.tell(&events, Event::new(EventKind::Renew)))?;
                 let first = renewals.recv_timeout(RENEWAL_PATIENCE).ok()?;
                 renewals.try_iter().last().or(Some(first))
             })?;
@@ -148,6 +169,7 @@ impl Worker {
                 () = self.shared.was_taken.notified() => redraw = self.draw(&client),
                 () = sleep_until(redraw) => redraw = self.draw(&client),
             }
+            self.pass_news_on();
         }
     }
 
@@ -196,15 +218,36 @@ impl Worker {
         match update {
             Update::Connected { body, .. } => {
                 self.stage.own = body;
-                self.tell(Event { body: body.0, ..Event::new(EventKind::Connected) });
+                self.news.push(update);
             }
-            Update::Reconnecting => self.tell(Event::new(EventKind::Reconnecting)),
             Update::Venue(venue) => self.stage.set_venue(venue),
             Update::Scene { tick, tier, views, sizes } => {
+                self.news.set_present(tick);
                 self.clock = client.start_of(tick).map(|start| Clock(tick, start)).or(self.clock);
                 self.stage.see(self.now(), tick, tier, views.into_iter().zip(sizes));
             }
             Update::Grid { .. } => {}
+            Update::Reconnecting | Update::Cue(_) | Update::CueMoved(_) | Update::Following(_) => {
+                self.news.push(update)
+            }
+        }
+    }
+
+    fn pass_news_on(&mut self) {
+        while let Some(update) = self.shared.has_room().then(|| self.news.pop()).flatten() {
+            self.tell_news(update);
+        }
+    }
+
+    fn tell_news(&mut self, update: Update) {
+        match update {
+            Update::Venue(_) | Update::Scene { .. } | Update::Grid { .. } => {
+                unreachable!("it is drawn, and not told")
+            }
+            Update::Connected { body, .. } => {
+                self.tell(Event { body: body.0, ..Event::new(EventKind::Connected) })
+            }
+            Update::Reconnecting => self.tell(Event::new(EventKind::Reconnecting)),
             Update::Cue(cue) => self.tell_cue(EventKind::Cue, cue),
             Update::CueMoved(cue) => self.tell_cue(EventKind::CueMoved, cue),
             Update::Following(friends) => friends.into_iter().for_each(|(PlayerId(number), body)| {
@@ -234,9 +277,8 @@ impl Worker {
         self.clock.map_or(0.0, Clock::now)
     }
 
-    /// The game may have freed its client.
     fn tell(&self, event: Event) {
-        let _ = self.events.send(event);
+        self.shared.tell(&self.events, event);
     }
 }
 
@@ -259,4 +301,29 @@ fn found(body: BodyId, person: Option<Person>) -> Event {
     Event { body: body.0, number: player.0, ..Event::new(EventKind::Person) }
         .named(&profile.name)
         .saying(profile.look)
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::CueNumber;
+
+    use super::*;
+
+    #[test]
+    fn a_game_that_takes_no_event_is_kept_only_so_many_and_then_gets_the_latest_in_order() {
+        let ((teller, events), shared) = (mpsc::channel(), Arc::<Shared>::default());
+        let mut worker = Worker::new(teller, shared.clone());
+        for number in (1..=20_000).map(CueNumber) {
+            worker.news.push(Update::Cue(Cue { number, by: None, says: CueDraft::default() }));
+            worker.pass_news_on();
+        }
+        let mut numbers = Vec::new();
+        while let Ok(event) = events.try_recv() {
+            numbers.push(event.number);
+            shared.unread.fetch_sub(1, Ordering::Relaxed);
+            worker.pass_news_on();
+        }
+        assert!(numbers.len() < 6_000 && numbers.is_sorted(), "{}", numbers.len());
+        assert_eq!(numbers.last(), Some(&20_000));
+    }
 }

@@ -8,7 +8,7 @@ mod client;
 mod crowd;
 mod session;
 
-pub use client::{Admission, Client, Error, Update};
+pub use client::{Admission, Backlog, Client, Error, Update};
 pub use crowd::{Figure, WholeCrowd};
 pub use quayside_transport as transport;
 pub use quayside_wire as wire;

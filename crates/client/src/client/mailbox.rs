@@ -1,17 +1,11 @@
 //! Updates on their way from the client's thread to a caller who may be slow, as a game is while it loads.
 
-use std::collections::VecDeque;
-use std::mem::discriminant;
 use std::sync::{Mutex, MutexGuard};
 
 use tokio::sync::Notify;
 
-use super::Update;
+use super::{Backlog, Update};
 
-/// Of each kind but cues, which are all kept. It is about two seconds' worth of scenes, and far more of the rest than a show brings.
-const KEPT: usize = 256;
-
-/// A caller who falls behind misses the oldest of the kinds that keep coming. Those never push out a rarer one.
 #[derive(Default)]
 pub struct Mailbox {
     contents: Mutex<Contents>,
@@ -20,20 +14,13 @@ pub struct Mailbox {
 
 #[derive(Default)]
 struct Contents {
-    updates: VecDeque<Update>,
+    updates: Backlog,
     is_closed: bool,
 }
 
 impl Mailbox {
     pub fn post(&self, update: Update) {
-        let updates = &mut self.contents().updates;
-        let is_alike = |other: &Update| discriminant(other) == discriminant(&update);
-        if !matches!(update, Update::Cue(_) | Update::CueMoved(_))
-            && updates.iter().filter(|other| is_alike(other)).count() == KEPT
-        {
-            updates.remove(updates.iter().position(is_alike).expect("there are many"));
-        }
-        updates.push_back(update);
+        self.contents().updates.push(update);
         self.has_changed.notify_one();
     }
 
@@ -47,7 +34,7 @@ impl Mailbox {
         loop {
             let (update, is_closed) = {
                 let mut contents = self.contents();
-                (contents.updates.pop_front(), contents.is_closed)
+                (contents.updates.pop(), contents.is_closed)
             };
             if update.is_some() || is_closed {
                 return update;

@@ -1,5 +1,6 @@
 //! One player, for programs that would rather not know about gates and transports.
 
+mod backlog;
 mod dialler;
 mod driver;
 mod hosts;
@@ -22,6 +23,7 @@ use quayside_wire::{
 use quayside_world::{BodyId, Intent, Place, Tick, Venue};
 use tokio::sync::oneshot;
 
+pub use self::backlog::Backlog;
 use self::dialler::Dialler;
 use self::driver::{Driver, Login, Shared, lock};
 use self::hosts::{Hosts, is_pattern};
@@ -55,7 +57,7 @@ pub enum Update {
         first: u16,
         cells: Vec<Cell>,
     },
-    /// Each comes once, however far behind the caller is. [`Client::start_of`] says when its tick starts.
+    /// Each comes once. A caller who leaves thousands unread misses the oldest that are over. [`Client::start_of`] says when its tick starts.
     Cue(Cue),
     /// The world has been restored or upgraded, and the cue of this number has a later tick than it had.
     CueMoved(Cue),
@@ -231,7 +233,7 @@ impl Client {
     }
 
     /// The next thing that the player sees, or why there will be no more. A caller who falls behind misses old
-    /// scenes and grids, and nothing else.
+    /// scenes and grids: see [`Backlog`].
     pub async fn next(&mut self) -> Result<Update, Error> {
         self.updates.take().await.ok_or_else(|| ending(&self.shared))
     }

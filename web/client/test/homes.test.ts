@@ -130,12 +130,8 @@ test("a ticket that is refused at a reconnect is replaced, and the session and i
   expect(renew).toHaveBeenCalledTimes(5);
 });
 
-test.each([
-  { outageMs: 9_000, withinMs: 2_000 },
-  { outageMs: 45_000, withinMs: 5_000 },
-  { outageMs: 280_000, withinMs: 5_000 },
-])("an outage of $outageMs ms costs too few handshakes for Chromium to mind", async (it) => {
-  const gates = new Gates(50);
+/** How many handshakes an outage costs a browser that knocks first, and how long after it the player is back. */
+async function knockThrough(outageMs: number, gates: Gates) {
   const silent: Dial = () => ((failed += 1), { send() {}, close() {} });
   let failed = 0;
   const dial = knockingFirst(
@@ -146,20 +142,42 @@ test.each([
         if (waitMs > 64_000) return false;
         await new Promise((resolve) => setTimeout(resolve, waitMs));
       }
-      return new Promise((resolve) => setTimeout(resolve, 300, true));
+      // TCP, TLS and the request take a round trip each.
+      return new Promise((resolve) => setTimeout(resolve, 6 * gates.delayMs, true));
     },
   );
   const client = new Client(ADMISSION, { dial });
-  await pass(4_000);
+  await pass(80 * gates.delayMs);
   gates.dead.add("a:1").add("b:1");
-  await pass(it.outageMs);
+  await pass(outageMs);
   gates.dead.clear();
   const [returned, back] = [performance.now(), client.next("connected").then(() => performance.now())];
   await pass(10_000);
+  return { failed, backMs: (await back) - returned };
+}
+
+test.each([
+  { outageMs: 9_000, withinMs: 2_000 },
+  { outageMs: 45_000, withinMs: 5_000 },
+  { outageMs: 280_000, withinMs: 5_000 },
+])("an outage of $outageMs ms costs too few handshakes for Chromium to mind", async (it) => {
+  const { failed, backMs } = await knockThrough(it.outageMs, new Gates(50));
   // Seven would make it wait up to a second.
   expect(failed).toBeLessThanOrEqual(7);
-  expect((await back) - returned).toBeLessThan(it.withinMs);
+  expect(backMs).toBeLessThan(it.withinMs);
 });
+
+// What is left of bug 87: the knock takes three round trips before the handshake can begin.
+test.fails.each([
+  { handshakeTrips: 2, outageMs: 55_823 },
+  { handshakeTrips: 3, outageMs: 82_791 },
+])(
+  "from 300 ms away it is back within 5 s too, with a handshake of $handshakeTrips round trips",
+  async (it) => {
+    const gates = Object.assign(new Gates(300), { handshakeTrips: it.handshakeTrips });
+    expect((await knockThrough(it.outageMs, gates)).backMs).toBeLessThan(5_000);
+  },
+);
 
 test("a gate whose handshake has failed is dialled again only once it answers a knock, or has a new certificate", async () => {
   const [handshake, listener] = [

@@ -14,6 +14,10 @@ pub const WORD_WITHIN: Duration = Duration::from_millis(250);
 /// Beyond that. A sound gate's handshakes queue when all of a dead one's players come at once, and whoever
 /// gives up goes to the back of another queue. So a silent gate is raced early, and left late.
 const UNHEARD: Patience = Patience::millis(0, 1_500);
+/// A handshake's first packet is sent again for the last useful time after 2.1 or 3 s. So a far player whose line may be down
+/// waits no longer than this for a first word, however many gates they have tried, or they could not be back in 5 s.
+const UNHEARD_IN_AN_OUTAGE: Duration = Duration::from_millis(2_850);
+const FAR_ABOVE: Duration = Duration::from_millis(200);
 const UNWELCOMED: Patience = Patience::millis(500, 1_500);
 /// For the first frame after a welcome, since a new body joins a few ticks later.
 const FIRST_FRAME_WITHIN: Duration = Duration::from_millis(1_500);
@@ -158,6 +162,8 @@ impl Watch {
     pub fn for_welcome(&self, round_trip: Duration) -> Deadlines {
         let patience = if self.heard.is_some() { UNWELCOMED } else { UNHEARD };
         let Deadlines { doubt, give_up } = self.after(self.answered, patience);
+        let is_pressed = self.cut_off_since().is_some() && round_trip > FAR_ABOVE;
+        let give_up = if is_pressed { give_up.min(self.answered + UNHEARD_IN_AN_OUTAGE) } else { give_up };
         // Some handshakes take a round trip more than was reckoned with.
         Deadlines { doubt, give_up: give_up + round_trip }
     }

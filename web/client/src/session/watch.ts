@@ -14,6 +14,12 @@ const UNANSWERED = { doubt: 500 * MS, giveUp: 700 * MS };
 export const WORD_WITHIN = 250 * MS;
 /** Beyond that. Whoever gives up a busy gate goes to the back of a queue, so it is raced early and left late. */
 const UNHEARD = { doubt: 0, giveUp: 1500 * MS };
+/**
+ * A handshake's first packet is sent again for the last useful time after 2.1 or 3 s. So a far player whose line may be down
+ * waits no longer than this for a first word, however many gates they have tried, or they could not be back in 5 s.
+ */
+const UNHEARD_IN_AN_OUTAGE = 2850 * MS;
+const FAR_ABOVE = 200 * MS;
 const UNWELCOMED = { doubt: 500 * MS, giveUp: 1500 * MS };
 /** A new body joins a few ticks after its welcome. */
 const FIRST_FRAME_WITHIN = 1500 * MS;
@@ -110,8 +116,10 @@ export class Watch {
 
   forWelcome(roundTrip: number): Deadlines {
     const { doubt, giveUp } = this.#after(this.#answered, this.heard === undefined ? UNHEARD : UNWELCOMED);
+    const isPressed = this.cutOffSince !== undefined && roundTrip > FAR_ABOVE;
+    const latest = isPressed ? this.#answered + UNHEARD_IN_AN_OUTAGE : NEVER;
     // A WebSocket's handshake takes a round trip more.
-    return { doubt, giveUp: giveUp + roundTrip };
+    return { doubt, giveUp: Math.min(giveUp, latest) + roundTrip };
   }
 
   /**

@@ -229,12 +229,18 @@ fn a_browser_that_is_300_ms_away_is_back_within_2_s_of_its_line() {
     assert!(slowest.iter().all(|&it| it <= seconds(2)), "{slowest:?}");
 }
 
-/// What is left of bug 87: no connection outlasts such an outage.
 #[test]
-#[should_panic(expected = "to be back")]
 fn and_within_5_s_after_an_outage_of_over_10_s() {
     let slowest = [2, 3].map(|handshake| slowest_return(handshake, 300, (10_000..=80_000).step_by(997)));
     assert!(slowest.iter().all(|&it| it <= seconds(5)), "{slowest:?} to be back");
+}
+
+#[test]
+fn and_so_is_one_at_any_distance_between() {
+    for (handshake, delay_ms) in [(2, 140), (3, 140), (2, 250), (3, 250)] {
+        let slowest = slowest_return(handshake, delay_ms, (10_000..=45_000).step_by(997));
+        assert!(slowest <= seconds(5), "{handshake} round trips of twice {delay_ms} ms: {slowest:?}");
+    }
 }
 
 #[test]

@@ -1,41 +1,94 @@
 //! How much a venue's blocks and zones can add to the cost of a move. Each that is near a body is looked at many
 //! times in a tick, so a pile of them on a crowd would make ticks late.
 
+use std::collections::BTreeSet;
+
 use super::MARGIN;
-use crate::strips::Strips;
-use crate::{Bounds, Venue};
+use crate::strips::{Strips, in_both};
+use crate::{Block, Bounds, Venue, Zone};
 
 /// A zone's outline costs as much as one more block for so many corners.
 const CORNERS_A_BLOCK: usize = 4;
 /// And so many that are far away cost as much as one that is near.
 const FAR_A_BLOCK: usize = 128;
+/// A lot of 1,500 who are all inside so many blocks is still stepped within a tick.
+const MOST_IN_A_CHANGE: usize = 16;
+/// And so is one that walks on and against so many. Nobody is inside what a world opens with.
+const MOST_AT_OPENING: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the venue has the like of {found} blocks and zones in one place, and over {most} can make ticks late; use fewer, \
+     with fewer corners, or spread them out"
+)]
+pub struct Cluttered {
+    found: usize,
+    most: usize,
+}
 
 impl Venue {
-    /// A lot of 1,500 who are all inside so many blocks is still stepped within a tick.
-    pub const MOST_CLUTTER: usize = 16;
+    /// Whether a new world may open in it.
+    pub fn check_opening(&self) -> Result<(), Cluttered> {
+        at_most(MOST_AT_OPENING, self.clutter())
+    }
+
+    /// Whether it may take the place of any other.
+    pub fn is_uncluttered(&self) -> bool {
+        self.clutter() <= MOST_IN_A_CHANGE
+    }
+
+    /// Whether it may take the place of `now`. A pile that is there may stay, but nothing new goes on it or beside it.
+    pub fn check_change(&self, now: &Venue) -> Result<(), Cluttered> {
+        at_most(MOST_IN_A_CHANGE.max(now.clutter()), self.clutter())?;
+        let key = |&Block { rect: Bounds { min, max }, height }: &Block| [min.x, min.y, max.x, max.y, height];
+        let had = BTreeSet::from_iter(now.blocks.iter().map(key));
+        let is_new_zone = |name: &str, zone: &Zone| now.zones.get(name) != Some(zone);
+        at_most(MOST_IN_A_CHANGE, self.highest_pile(|block| !had.contains(&key(block)), is_new_zone).0)
+    }
 
     /// The most blocks, and zones with rules, that the step finds near any one place: within a metre or two, or more
     /// in a venue of over a kilometre.
-    pub fn clutter(&self) -> usize {
-        let zones = self.zones.values().filter(|zone| zone.has_rules());
-        let zones =
-            zones.flat_map(|zone| std::iter::repeat_n(zone.rect, 1 + zone.outline.len() / CORNERS_A_BLOCK));
-        let rects = self.blocks.iter().map(|block| block.rect).chain(zones);
-        let near: Vec<Bounds> = rects.map(|rect| rect.grown(MARGIN)).collect();
+    fn clutter(&self) -> usize {
+        let (near, all) = self.highest_pile(|_| true, |_, _| true);
+        near + all / FAR_A_BLOCK
+    }
+
+    /// Of the piles that have a chosen block or zone in them. With how many there are in the whole venue.
+    fn highest_pile(
+        &self,
+        block: impl Fn(&Block) -> bool,
+        zone: impl Fn(&str, &Zone) -> bool,
+    ) -> (usize, usize) {
+        let zones = self.zones.iter().filter(|(_, it)| it.has_rules()).flat_map(|(name, it)| {
+            std::iter::repeat_n((it.rect, zone(name, it)), 1 + it.outline.len() / CORNERS_A_BLOCK)
+        });
+        let rects = self.blocks.iter().map(|it| (it.rect, block(it))).chain(zones);
+        let (near, chosen): (Vec<Bounds>, Vec<bool>) =
+            rects.map(|(rect, is)| (rect.grown(MARGIN), is)).unzip();
         let columns = Strips::new(self.size.x, near.iter().map(|near| near.min.x..=near.max.x));
         let rows = Strips::new(self.size.y, near.iter().map(|near| near.min.y..=near.max.y));
-        let in_both = |column: &[u64], row: &[u64]| -> u32 {
+        let pile = |column: &[u64], row: &[u64]| -> u32 {
             column.iter().zip(row).map(|(one, other)| (one & other).count_ones()).sum()
         };
-        let piles = columns.all().flat_map(|column| rows.all().map(move |row| in_both(column, row)));
-        piles.max().unwrap_or(0) as usize + near.len() / FAR_A_BLOCK
+        let mut highest = 0;
+        for (column, row) in columns.all().flat_map(|column| rows.all().map(move |row| (column, row))) {
+            let pile = pile(column, row);
+            if pile > highest && in_both(column, row).any(|nth| chosen[nth]) {
+                highest = pile;
+            }
+        }
+        (highest as usize, near.len())
     }
+}
+
+fn at_most(most: usize, found: usize) -> Result<(), Cluttered> {
+    if found <= most { Ok(()) } else { Err(Cluttered { found, most }) }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Block, Place, Zone, units};
+    use crate::{Place, units};
 
     #[test]
     fn clutter_counts_what_is_piled_up_and_hardly_what_is_spread_out() {
@@ -58,5 +111,18 @@ mod tests {
             Zone { outline: vec![Place::default(); 100], ..Zone::stage(venue.bounds()) },
         );
         assert_eq!(venue.clutter(), 26);
+    }
+
+    #[test]
+    fn a_pile_may_stay_or_go_but_is_never_moved_onto_a_crowd_or_built_on() {
+        let block = |x: f64, height| Block { rect: Bounds::from_metres([x, 0.0, x + 9.0, 9.0]), height };
+        let hall = |piles: &[(f64, i32)]| {
+            let blocks = piles.iter().flat_map(|&(x, count)| (1..=count).map(move |nth| block(x, nth)));
+            Venue::hall(Place::from_metres(99.0, 99.0), blocks.collect())
+        };
+        let now = hall(&[(0.0, 40)]);
+        let is_taken = |piles| hall(piles).check_change(&now).is_ok();
+        assert!(is_taken(&[(0.0, 40), (50.0, 16)]) && is_taken(&[(0.0, 30)]) && is_taken(&[]));
+        assert!(!is_taken(&[(50.0, 40)]) && !is_taken(&[(0.0, 39), (1.0, 1)]) && !is_taken(&[(0.0, 41)]));
     }
 }

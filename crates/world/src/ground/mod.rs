@@ -13,6 +13,7 @@ use fearless_simd::prelude::*;
 use crate::body::{FURTHEST, MAX_RADIUS};
 use crate::strips::{Strips, in_both};
 use crate::{Axis, Body, Bounds, Footing, Place, PlayerRole, Rules, Terrain, Venue, Zone, units};
+pub use clutter::Cluttered;
 pub(crate) use slabs::SlabIndex;
 use solid::{Intrusion, Solid};
 pub(crate) use walk::Walk;

@@ -12,7 +12,9 @@ whose digests for version 4 were taken before the step was touched.
 
 **Cost.** Each later change to the step must leave the old one selectable, for as long as its worlds are to be upgraded.
 
-**What is left.** A world of 0b08bf4 still has its last ticks stepped by other rules (version 4), which `upgrade` and the history say. Its version 3 has another body, other legs, other contacts and another ground,
-so keeping it means keeping a second solver. Refusing such a world would shut it out for good, as its own build cannot close it with a checkpoint. `a_world_of_0b08bf4_opens_with_no_final_tick_changed` is expected to fail.
+**Version 3,** of 0b08bf4, has another body, other legs, other contacts and another ground. At first its last ticks were stepped by version 4, which left a pit up to 0.6 m off. Now it is kept in `crates/world/src/third`:
+700 lines of plain code, without SIMD, pieces or halos, which only `upgrade` uses. It takes only a checkpoint whose bodies add up to its own sums.
+It was stepped beside that build's own code on 119 riots of 400 ticks, with joins, leaves, surfers and blocks, and every body had the same bits in every tick. Two of those digests are pinned in `third/tests.rs`, and
+`a_world_of_0b08bf4_opens_with_no_final_tick_changed` upgrades a real pit.
 
 **Review.** Version 4 was stepped beside the code of e83258b on 146 random sites of 600 ticks, with terrain, outlines, joins, and blocks and zones that come and go. Every digest was the same.

@@ -5,6 +5,7 @@ pub const RULES_VERSION: u32 = Rules::LATEST as u32;
 
 /// A live world is always stepped by the latest. An earlier version is kept for the ticks that it made: no other
 /// gives them as they were final, for `upgrade`, `restore` and `replay`. The `pinned` tests hold each to its bits.
+/// Version 3 is too unlike these to share their code, and is in [`crate::third`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rules {
     Fourth = 4,

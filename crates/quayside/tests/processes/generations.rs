@@ -186,13 +186,12 @@ fn the_ticks_of_e83258b_are_replayed_restored_and_upgraded_by_the_rules_that_mad
     assert_eq!(opening.unwrap().checkpoint.digest.to_string(), "85909a82743a65bb");
 }
 
-/// Bug 11, as far as it is open: the rules of that build are not kept. Its pit of 300 was pressing.
+/// Its pit of 300 was pressing. The places are those that its own `replay` came to.
 #[test]
-#[should_panic(expected = "from where history ends")]
 fn a_world_of_0b08bf4_opens_with_no_final_tick_changed() {
     let top = tempfile::tempdir().unwrap();
     unpack(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/pit-0b08bf4.tar.zst"), top.path());
-    assert!(succeed(top.path(), "upgrade --data show").contains("were stepped again by version 4"));
+    assert!(succeed(top.path(), "upgrade --data show").contains("every body where it was in tick 481"));
     let checkpoints = Checkpoints::open(Files::real(), &top.path().join("show/parts/archive-0")).unwrap();
     let lots = checkpoints.load(Tick(600)).unwrap().lots;
     for row in fs::read_to_string(top.path().join("places.csv")).unwrap().lines() {

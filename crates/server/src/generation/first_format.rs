@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Context;
+use quayside_cluster::archive::Replayer;
 use quayside_cluster::log::Remains;
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
@@ -13,15 +14,17 @@ use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::tick_events::{Handoff, Join, TickEvents};
 use quayside_wire::PlayerId;
 use quayside_world::{
-    Block, Body, BodyId, Bounds, Digest, Input, InputNumber, Intent, Place, Tick, Venue, Zone,
+    Block, Body, BodyId, Bounds, Digest, Input, InputNumber, Intent, Place, Tick, Venue, Zone, third,
 };
 
-use super::stopped::{Log, inputs};
+use super::stopped::{Log, entry, inputs};
 use crate::archive::stored::{compress, decompress, encode};
 use crate::archive::{Kind, StoredFile};
+use crate::misuse;
 
-const BODY_BYTES: usize = 48;
 const INPUT_BYTES: usize = 12;
+
+type Lots = BTreeMap<BodyId, LotId>;
 
 #[expect(dead_code, reason = "every field must be read to reach the next")]
 mod frozen {
@@ -59,7 +62,7 @@ mod frozen {
         pub tick: u64,
         pub digest: u64,
         pub venue: Venue,
-        lots: Vec<(u16, MemberHash, u64)>,
+        pub lots: Vec<(u16, MemberHash, u64)>,
         footprint_maps: Vec<Vec<(u16, Bounds)>>,
     }
 
@@ -205,6 +208,36 @@ impl Tail {
         Ok(())
     }
 
+    /// Steps from `start` through `last` by the rules of that build. Its own bodies are in one of the `checkpoints`,
+    /// unless it is the opening.
+    pub fn replay(
+        &self,
+        start: &FullCheckpoint,
+        checkpoints: impl Iterator<Item = Vec<u8>>,
+        remains: &Remains,
+        last: Tick,
+    ) -> anyhow::Result<Replayer> {
+        anyhow::ensure!(
+            remains.rules == 3,
+            misuse!("this program lacks version {} of the rules", remains.rules)
+        );
+        let Checkpoint { tick, digest, ref venue, .. } = *start.checkpoint;
+        let opening = (tick == Tick::OPENING)
+            .then(|| (third::World { tick, digest, venue: venue.clone(), bodies: Vec::new() }, Lots::new()));
+        let mut found = checkpoints.filter_map(|bytes| read_checkpoint(&bytes).ok()).chain(opening);
+        let (mut world, mut lots) =
+            found.find(|(world, _)| world.tick == tick).context("a checkpoint can no longer be read")?;
+        for tick in tick.next().through(last) {
+            let TickEvents { handoffs, joins, leaves, venue, .. } = &*entry(remains, tick)?.tick_events;
+            lots.extend(handoffs.iter().flat_map(|it| it.bodies.iter().map(|&body| (body, it.taker))));
+            lots.extend(joins.iter().map(|join| (join.body, join.lot)));
+            let joins = Vec::from_iter(joins.iter().map(|join| (join.body, join.place)));
+            let leaves = Vec::from_iter(leaves.iter().map(|&(body, _)| body));
+            world.step(&joins, &leaves, venue.as_ref(), inputs(remains, tick));
+        }
+        Ok(Replayer::new(&carried_over(&world, &lots)))
+    }
+
     /// The segments of the ticks after `stored`, of which the last may be short.
     pub fn last_segments(
         &self,
@@ -273,19 +306,36 @@ fn read_shard<'a>(
 
 /// A checkpoint, as bodies of today's rules. It has no sums and no footprint maps.
 pub fn full_checkpoint(bytes: &[u8]) -> anyhow::Result<FullCheckpoint> {
+    let (world, lots) = read_checkpoint(bytes)?;
+    Ok(carried_over(&world, &lots))
+}
+
+fn read_checkpoint(bytes: &[u8]) -> anyhow::Result<(third::World, Lots)> {
     let plain = decompress(bytes.strip_prefix(b"QCP\x01").context("it has the wrong mark")?)?;
-    let (old, lots): (frozen::Checkpoint, Vec<(u16, Vec<u8>)>) = postcard::from_bytes(&plain)?;
-    let body = |bytes: &[u8]| {
-        let [x, y, z] = [4, 8, 12].map(|at| word(bytes, at) as i32);
-        let velocity = [16, 18, 20].map(|at| word(bytes, at) as i16);
-        let (id, last_input) = (BodyId(word(bytes, 0)), InputNumber(word(bytes, 28)));
-        Body::carried_over(id, Place { x, y }, z, intent(bytes, 24), last_input).moving(velocity)
-    };
-    let lots =
-        lots.iter().map(|(lot, bytes)| (LotId(*lot), bytes.chunks_exact(BODY_BYTES).map(body).collect()));
-    let (tick, digest) = (Tick(old.tick), Digest(old.digest));
-    let checkpoint = Checkpoint { tick, digest, ..Checkpoint::opening(venue(&old.venue)) }.into();
-    Ok(FullCheckpoint { checkpoint, lots: lots.collect() })
+    let (old, packed): (frozen::Checkpoint, Vec<(u16, Vec<u8>)>) = postcard::from_bytes(&plain)?;
+    let (mut bodies, mut lots) = (Vec::new(), Lots::new());
+    for (lot, bytes) in packed {
+        let some = third::Body::all_in(&bytes);
+        lots.extend(some.iter().map(|body| (body.id, LotId(lot))));
+        bodies.extend(some);
+    }
+    bodies.sort_by_key(|body| body.id);
+    let sum = old.lots.iter().fold(0u64, |sum, &(.., of_lot)| sum.wrapping_add(of_lot));
+    anyhow::ensure!(third::Body::sum(&bodies) == sum, "its bodies do not add up to its sums");
+    Ok((
+        third::World { tick: Tick(old.tick), digest: Digest(old.digest), venue: venue(&old.venue), bodies },
+        lots,
+    ))
+}
+
+fn carried_over(third::World { tick, digest, venue, bodies }: &third::World, lots: &Lots) -> FullCheckpoint {
+    let mut by_lot = BTreeMap::<LotId, Vec<Body>>::new();
+    bodies.iter().for_each(|body| by_lot.entry(lots[&body.id]).or_default().push(body.carried_over()));
+    let checkpoint = Checkpoint { tick: *tick, digest: *digest, ..Checkpoint::opening(venue.clone()) }.into();
+    FullCheckpoint {
+        checkpoint,
+        lots: by_lot.into_iter().map(|(lot, bodies)| (lot, bodies.into())).collect(),
+    }
 }
 
 /// As much as is needed to step a tick.
@@ -334,7 +384,6 @@ fn word(bytes: &[u8], at: usize) -> u32 {
 
 #[cfg(test)]
 mod tests {
-    use quayside_cluster::archive::Replayer;
     use quayside_cluster::log::Residents;
     use quayside_cluster::protocol::history::Link;
     use quayside_cluster::protocol::lineage::WorldId;
@@ -351,9 +400,9 @@ mod tests {
         let stage = ((point(blocks[0].rect.min), point(blocks[0].rect.max)), blocks[0].height);
         let venue: frozen::Venue = (point(size), BTreeMap::new(), vec![stage]);
         let mut body = [1, at.x, at.y, blocks[0].height].map(i32::to_le_bytes).concat();
-        body.resize(BODY_BYTES, 0);
-        let nothing = Vec::<u8>::new;
-        let file = ((60u64, 0u64, venue, nothing(), nothing()), vec![(0u16, body)]);
+        body.resize(size_of::<third::Body>(), 0);
+        let sums = vec![(0u16, (1u32, 0u64), third::Body::sum(&third::Body::all_in(&body)))];
+        let file = ((60u64, 0u64, venue, sums, Vec::<u8>::new()), vec![(0u16, body)]);
         [b"QCP\x01", &compress(&encode(&file))[..]].concat()
     }
 

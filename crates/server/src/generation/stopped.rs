@@ -128,31 +128,23 @@ impl Stopped {
             store.check_course(head, &files, last).map_err(|error| misuse!("{error}"))?;
         }
 
-        let rules = self.rules_for(&header)?;
-        let full_checkpoint = self.checkpoint(&remains, sealed)?;
-        let (from, mut replayer, mut inputs) =
-            (full_checkpoint.checkpoint.tick, Replayer::new(&full_checkpoint).under(rules), 0);
-        for tick in from.next().through(last) {
-            let entry = entry(&remains, tick)?;
-            replayer.step(&entry.tick_events, &entry.inputs);
-            inputs += entry.inputs.len();
-        }
+        let start = self.checkpoint(&remains, sealed)?;
+        let replayer = match self.lineage {
+            Some(_) => replay(&start, &header, &remains, last)?,
+            None => old.replay(
+                &start,
+                self.checkpoint_paths().filter_map(|it| fs::read(it).ok()),
+                &remains,
+                last,
+            )?,
+        };
         let account = match header.rules {
-            RULES_VERSION if self.lineage.is_some() => {
-                format!("opened anew, with every body where it was in tick {last}.")
-            }
-            version if self.lineage.is_some() => {
+            RULES_VERSION => format!("opened anew, with every body where it was in tick {last}."),
+            version => {
                 format!(
                     "upgraded from version {version} of the rules, with every body where it was in tick {last}."
                 )
             }
-            version => format!(
-                "upgraded from version {version} of the rules. Bodies are exact as of tick {from}. The last {} ticks, \
-                 with {inputs} accepted inputs, were stepped again by version {}, so whoever was moving \
-                 then may stand a little off.",
-                last.since(from),
-                rules as u32
-            ),
         };
         Ok((
             Ending {
@@ -169,13 +161,10 @@ impl Stopped {
         ))
     }
 
-    /// Ticks that may be final are stepped by the rules that made them. Only those of the first format are not kept,
-    /// and the account then says what took their place.
-    fn rules_for(&self, Header { rules, build, .. }: &Header) -> anyhow::Result<Rules> {
-        let rules = Rules::of(*rules).or(self.lineage.is_none().then_some(Rules::Fourth)).ok_or_else(|| {
-            misuse!("this program cannot step version {rules} of the rules, which made this world; use build {build}")
-        });
-        Ok(rules?)
+    fn checkpoint_paths(&self) -> impl Iterator<Item = PathBuf> {
+        let folders = self.layout.archives().map(|archive| self.parts.join(archive.to_string()));
+        let paths = folders.flat_map(|folder| Files::real().list(&folder).unwrap_or_default());
+        paths.filter(|path| path.extension().is_some_and(|it| it == "checkpoint"))
     }
 
     fn header(&self, store: &History, stored: Tick, rules: u32) -> anyhow::Result<Header> {
@@ -267,15 +256,12 @@ impl Stopped {
 
     /// An archive saves only what is final, so any that is later than the logs shows that they are old.
     fn checkpoint(&self, remains: &Remains, sealed: Tick) -> anyhow::Result<FullCheckpoint> {
-        let folders = self.layout.archives().map(|archive| self.parts.join(archive.to_string()));
-        let paths = folders.flat_map(|folder| Files::real().list(&folder).unwrap_or_default());
         let decode = |bytes: Vec<u8>| match self.lineage {
             Some(_) => decode_full_checkpoint(&bytes).ok(),
             None => first_format::full_checkpoint(&bytes).ok(),
         };
-        let paths = paths.filter(|path| path.extension().is_some_and(|it| it == "checkpoint"));
         // Under its own name, or one archive could have several votes.
-        let full_checkpoints = paths.filter_map(|path| {
+        let full_checkpoints = self.checkpoint_paths().filter_map(|path| {
             let named = path.file_stem()?.to_str()?.to_owned();
             decode(fs::read(path).ok()?)
                 .filter(|it| self.lineage.is_none() || named == format!("{:012}", it.checkpoint.tick.0))
@@ -300,7 +286,6 @@ impl Stopped {
         }
         let chosen = match self.lineage {
             Some(_) => self.trusted(remains, usable),
-            // The fewer of its ticks are stepped again, the better.
             None => usable.into_iter().max_by_key(|it| it.checkpoint.tick),
         };
         let kept = remains.kept;
@@ -351,7 +336,28 @@ impl Log {
     }
 }
 
-fn entry(remains: &Remains, tick: Tick) -> anyhow::Result<archive::Entry> {
+/// Ticks that may be final are stepped by the rules that made them.
+fn replay(
+    start: &FullCheckpoint,
+    header: &Header,
+    remains: &Remains,
+    last: Tick,
+) -> anyhow::Result<Replayer> {
+    let Header { rules, build, .. } = header;
+    let rules = Rules::of(*rules).ok_or_else(|| {
+        misuse!(
+            "this program cannot step version {rules} of the rules, which made this world; use build {build}"
+        )
+    })?;
+    let mut replayer = Replayer::new(start).under(rules);
+    for tick in start.checkpoint.tick.next().through(last) {
+        let entry = entry(remains, tick)?;
+        replayer.step(&entry.tick_events, &entry.inputs);
+    }
+    Ok(replayer)
+}
+
+pub fn entry(remains: &Remains, tick: Tick) -> anyhow::Result<archive::Entry> {
     let tick_events = match (remains.tick_events.get(&tick), remains.tick_events.range(..tick).next_back()) {
         (Some(tick_events), _) => tick_events.clone(),
         (None, Some((_, last))) => Arc::new(TickEvents {

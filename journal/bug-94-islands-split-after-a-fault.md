@@ -1,8 +1,18 @@
-# Bug 94: islands are left split after a fault (open)
+# Bug 94: islands were left split
 
 **How it showed.** In `chaos.toml` with 400 nodes, 91.5% of bodies were on one node with their island, against 95. It fell to 25% for some seconds after a log leader was paused.
+Three earlier runs on 12 nodes had 86 to 90%.
 
-**What we found.** The planner is not at fault: on that crowd, with 400 nodes, it kept 100% whole for 20 s in six seeds. But no plan is made while the log or the leading director recovers, and the next takes
-a third of a second more to hold. After 2 s without plans the share is 88% in the following second. That is shorter than what was seen, and the run with 400 nodes has not been traced or repeated.
+**Cause.** Neither the nodes nor the fault. At about that time the pit grows past a node's budget of 1,500, and from then on the guard counts few bodies. But the pit jumps, and a mosh brushes against it,
+so its size flickers: in a run that we traced tick by tick, between 1,365 and 2,136. The planner sees one tick in six. It cut the pit when a survey found it large, and gathered it only when one found it
+within the budget. Each tick in which it fitted then counted 1,200 split bodies, and those ticks were all but 9 of the split bodies of the run.
 
-**Test,** expected to fail: `islands_are_whole_as_soon_as_a_fault_is_over`.
+**Fix.** An island is kept whole up to a quarter past the budget, whether or not it is whole already. And one that was kept whole stays together for 2 s after it has become part of a larger one (`placement::swallowed`).
+
+**Tests.** `a_pit_whose_size_flickers_about_the_budget_is_whole_whenever_it_fits` had 94.3%, and has 100. Over three sizes of that crowd and three seeds, the worst went from 85.9% to 99.9.
+
+**Cost.** A tenth more handoffs in such a crowd. A lot can be as large as before, half past the budget, and is so for longer.
+
+**What failed.** We first blamed the plans that are not made while the log or a director recovers, and showed 88% after 2 s without any. But there is no such gap. With 400 simulated nodes and the faults of `chaos.toml`
+the longest was 18 ticks, and while a majority is lost no tick passes. `no_fault_holds_up_plans_for_a_second` now holds the cluster to that, and `islands_are_whole_as_soon_as_a_fault_is_over` allows it the whole second.
+Either half of the fix alone left 92% or 98% in the worst seed.

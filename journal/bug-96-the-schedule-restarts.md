@@ -9,6 +9,15 @@
 | 30 s | 11.8 s | 17.3 s |
 | 60 s | 12.1 s | 32.1 s |
 
-The wait grows by half of the outage, without bound, and all those ticks are late. So the schedule still restarts, and the promise is still broken.
+Then we measured the best that cheaper ticks could do, such as ticks of a wait in which nobody moves. Here no step takes any time at all:
+
+| They were away for | Restarting the schedule | Keeping it |
+|---|---|---|
+| 30 s | 2.6 s | 2.5 s |
+| 60 s | 2.4 s | 3.4 s |
+| 180 s | 2.7 s | 5.7 s |
+
+Each tick must still be sealed, reported by two machines and announced, and a lane may be only three ticks ahead of the announcements. So the wait grows by a fiftieth of the outage even then, without bound, and all those ticks are late.
+Only leaving their numbers out would cost nothing, and that is a restart by another name, which also skips ticks. So the schedule still restarts, and the promise is still broken.
 
 **Test,** expected to fail: `the_schedule_holds_while_no_tick_is_final_for_25_seconds`.

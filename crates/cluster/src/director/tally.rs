@@ -245,6 +245,7 @@ mod tests {
     }
 
     /// The last tick that becomes final from these nodes' reports. Each node has a machine of its own.
+    /// Number 9 is no node, but a verifier.
     fn last_final(reports: impl IntoIterator<Item = (u16, Report)>) -> Result<Tick, Alarm> {
         let mut control = ControlClient::new(Layout { shards: 1, replicas: 3, directors: 1, archives: 1 }, 0);
         control.keep_from(Some(Tick(1)));
@@ -260,7 +261,11 @@ mod tests {
         let (mut tally, mut quorum) = (Tally::start(&Checkpoint::opening(Venue::plaza())), Quorum::default());
         for (node, report) in reports {
             quorum.hear(Time(0), NodeId(node), MachineId(node), true);
-            tally.hear(NodeId(node), report)?;
+            let (archive, machine) = (Address::Archive(Default::default()), MachineId(node));
+            match node {
+                9 => tally.hear_verifier(archive, VerifierReport { machine, report }),
+                _ => tally.hear(NodeId(node), report),
+            }?;
             tally.close(&control, &quorum)?;
         }
         Ok(tally.last())
@@ -310,6 +315,24 @@ mod tests {
         };
         assert_eq!(having_read(7), Ok(Tick(2)));
         assert!(having_read(8).is_err());
+    }
+
+    #[test]
+    fn a_verifier_counts_as_a_lane_but_for_halos_whether_it_is_first_or_last() {
+        for order in [[0, 9], [9, 0]] {
+            let with = |halo, verifiers_sum| {
+                let second = |who, lot| match who {
+                    9 => Report { tick: Tick(2), sum: StateSum(verifiers_sum), ..report(lot) },
+                    _ => {
+                        Report { tick: Tick(2), read: vec![(LotId(1 - lot), StateSum(halo))], ..report(lot) }
+                    }
+                };
+                let seconds = order.into_iter().flat_map(|who| [0, 1].map(|lot| (who, second(who, lot))));
+                last_final(from_two_nodes([report(0), report(1)]).chain(seconds))
+            };
+            assert_eq!(with(7, 7), Ok(Tick(2)));
+            assert!(with(8, 7).is_err() && with(7, 8).is_err());
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The whole crowd and its islands, put together from its lots' surveys.
 
-use quayside_world::{BodyId, Groups, Place};
+use quayside_world::{BodyId, Groups, Place, Tick};
 
 use crate::protocol::ids::LotId;
 use crate::protocol::message::{Sighting, Survey};
@@ -8,6 +8,7 @@ use crate::protocol::tick_events::Handoff;
 
 /// Bodies are known by their index here: survey after survey, and by id within each.
 pub struct Census<'a> {
+    pub tick: Tick,
     /// Each with the index of its first body.
     surveys: Vec<(usize, &'a Survey)>,
     pub people: Vec<Person>,
@@ -28,7 +29,8 @@ impl<'a> Census<'a> {
     pub fn of(surveys: &'a [Survey]) -> Census<'a> {
         let everyone = surveys.iter().map(|survey| survey.sightings.len()).sum();
         let people = Vec::with_capacity(everyone);
-        let mut census = Census { surveys: Vec::new(), people, islands: Groups::new(everyone) };
+        let tick = surveys.first().map_or(Tick::OPENING, |survey| survey.tick);
+        let mut census = Census { tick, surveys: Vec::new(), people, islands: Groups::new(everyone) };
         surveys.iter().for_each(|survey| census.add(survey));
         census.join_across_lots();
         census

@@ -10,6 +10,7 @@ mod placement_units;
 mod planner;
 mod sizing;
 mod survey;
+mod swallowed;
 #[cfg(test)]
 mod tests;
 

@@ -4,6 +4,7 @@ use quayside_world::{Groups, Place, PlacementUnit};
 
 use super::approaching;
 use super::census::{Census, Person};
+use super::swallowed::LatelyWhole;
 use crate::protocol::ids::LotId;
 
 pub struct PlacementUnits {
@@ -14,8 +15,9 @@ pub struct PlacementUnits {
 }
 
 impl PlacementUnits {
-    pub fn of(census: &mut Census, budget: usize) -> PlacementUnits {
-        let islands = islands_that_fit(census, budget as u32);
+    pub fn of(census: &mut Census, budget: usize, lately_whole: &mut LatelyWhole) -> PlacementUnits {
+        let mut islands = islands_that_fit(census, budget as u32);
+        lately_whole.keep_together(census, budget as u32, &mut islands);
         let mut groups = approaching::gather(&census.people, islands, budget as u32 * 3 / 2);
 
         let mut label_of_root = vec![None; census.people.len()];
@@ -36,25 +38,13 @@ impl PlacementUnits {
     }
 }
 
-/// Each body of a larger island is left on its own. An island that is whole may grow a quarter past the
-/// budget, or one of about that size would be cut and gathered again and again.
+/// Each body of a larger island is left on its own. A pit that jumps loses a quarter of its members and has them back
+/// several times a second, so one that a survey finds a quarter past the budget may fit it in the next tick.
 fn islands_that_fit(census: &mut Census, budget: u32) -> Groups {
     let mut groups = Groups::new(census.people.len());
-    let mut borderline = Vec::new();
     for index in 0..census.people.len() as u32 {
-        let (root, size) = (census.islands.root(index), census.islands.size(index));
-        if size <= budget {
-            groups.join(root, index);
-        } else if size <= budget + budget / 4 {
-            borderline.push((root, index));
-        }
-    }
-    borderline.sort_unstable();
-    for island in borderline.chunk_by(|a, b| a.0 == b.0) {
-        let mut totals = Totals::default();
-        island.iter().for_each(|&(_, index)| totals.count(&census.people[index as usize]));
-        if totals.lead > totals.bodies * 3 / 4 {
-            island.iter().for_each(|&(root, index)| groups.join(root, index));
+        if census.islands.size(index) <= budget + budget / 4 {
+            groups.join(census.islands.root(index), index);
         }
     }
     groups

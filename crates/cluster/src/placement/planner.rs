@@ -7,6 +7,7 @@ use quayside_world::{Bounds, Cutter, Headcount};
 use super::Sizing;
 use super::census::Census;
 use super::placement_units::PlacementUnits;
+use super::swallowed::LatelyWhole;
 use crate::protocol::control::Plan;
 use crate::protocol::ids::LotId;
 use crate::protocol::message::Survey;
@@ -27,11 +28,12 @@ pub struct PlanInput {
     pub sizing: Sizing,
 }
 
-/// Turns surveys into handoffs. It remembers its cuts only so as to move few bodies, so a new one can take over at
+/// Turns surveys into handoffs. It remembers its cuts and islands only so as to move few bodies, so a new one can take over at
 /// any time.
 #[derive(Debug, Default)]
 pub struct Planner {
     cutter: Cutter,
+    lately_whole: LatelyWhole,
 }
 
 impl Planner {
@@ -44,7 +46,7 @@ impl Planner {
             .flat_map(|tick_events| &tick_events.handoffs)
             .for_each(|handoff| census.hand_off(handoff));
         let budget = plan_input.sizing.budget(census.people.len(), plan_input.lots);
-        let mut placement_units = PlacementUnits::of(&mut census, budget);
+        let mut placement_units = PlacementUnits::of(&mut census, budget, &mut self.lately_whole);
         self.cutter.cut(&mut placement_units.list, plan_input.lots);
         let landings = self.cutter.cells(EVERYWHERE).into_iter().map(|(lot, cell)| (LotId(lot), cell));
         let places = census.people.iter().map(|person| person.place);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::placement::Sizing;
-use quayside_cluster::protocol::address::{ArchiveId, DirectorId, NodeId};
-use quayside_world::Tick;
+use quayside_cluster::protocol::address::{ArchiveId, DirectorId, Group, NodeId, ReplicaId};
+use quayside_world::{TICKS_PER_SECOND, Tick};
 use rayon::prelude::*;
 
 use crate::{Fault, FaultProfile, Harm, Script, SlowTicks, Summary, Victim, play};
@@ -182,6 +182,24 @@ fn a_cluster_of_two_nodes_goes_on_with_one_within_two_seconds() {
         shows(4, |calm| Script { profile, nodes: 2, faults: faults.clone(), ..calm });
     }
     shows(2, |calm| Script { profile: FaultProfile::Calm, nodes: 1, ..calm });
+}
+
+/// Those of `scenarios/chaos.toml`, among so many nodes that some are dormant. Islands drift apart while there is no plan.
+#[test]
+fn no_fault_holds_up_plans_for_a_second() {
+    let cut = Harm::Cut { hears: false, is_heard: false };
+    let timekeeper = Victim::Part(Address::Log(Group::Control, ReplicaId(0)));
+    let faults = vec![
+        fault(Harm::Pause, timekeeper, 3, 2),
+        fault(Harm::Kill, Victim::Leader, 6, 1),
+        fault(Harm::Kill, Victim::Director, 8, 1),
+        fault(cut, Victim::Machine, 10, 1),
+        fault(Harm::Slow, Victim::Owner, 12, 2),
+        fault(Harm::Kill, Victim::All, 15, 3),
+    ];
+    let shows = shows(2, |calm| Script { length: seconds(20), nodes: 48, faults: faults.clone(), ..calm });
+    let gaps = Vec::from_iter(shows.iter().map(|show| show.most_unplanned_ticks));
+    assert!(gaps.iter().all(|ticks| (1..=TICKS_PER_SECOND).contains(ticks)), "{gaps:?}");
 }
 
 /// Bug 96. P4: the schedule restarts only after a loss of the majority. Every replica runs throughout.

@@ -63,6 +63,7 @@ pub fn all() -> Vec<Show> {
         show("club", 8, &[(1200, [90.0, 10.0, 110.0, 25.0], pit), (800, BACK, back)]),
         show("crush", 16, &[(8500, [78.0, 10.0, 122.0, 46.0], pit)]),
         show("gig", 12, &[(3000, [85.0, 10.0, 115.0, 40.0], gig)]),
+        show("brink", 12, &[(3600, [85.0, 10.0, 115.0, 40.0], gig)]),
         show("mosh", 8, &[(2500, FLOOR, |_, _, _| mosh(FLOOR))]),
         show("throng", 16, &[(9000, PIT, |_, _, _| wander(PIT))]),
         show("standing", 16, &[(8500, [78.0, 10.0, 122.0, 46.0], |n, at, _| sway(n, at))]),

@@ -16,6 +16,7 @@ It is refused there and not by the log's state machine, which must go on reading
 A crowd that is eased into a nook costs too, as each is then near all the others (see the review). So does one that falls into a well. Now nobody goes further toward a *throng*: over 24 small bodies
 within 34 cm on one side (`solver/leeway.rs`). Grown bodies need no count, as a heap shrinks them. Whoever is eased toward a full nook takes another way out, or waits. That bounds how many stand on any spot, and so
 the halos too, which a limit on each body's neighbours would not: every lot would still be sent the whole nook. 2,000 who were swept into one corner by two zones had at most 24 pairs each, against 3 in a pit.
+Of 4,000 who were eased toward 4 m², 245 got in, and a step of them all took 13 to 21 ms on a busy computer, most of it for being inside the zone.
 
 **Tests.** `no_series_of_zones_sweeps_…`, `a_crowd_that_presses_into_a_well_…` and `whoever_finds_a_nook_full_…` count pairs. `a_pile_may_stay_or_go_…`, `no_world_opens_with_a_pile_…` and `bad_usage_exits_2_…` try piles. `a_pile_of_blocks_that_would_make_ticks_late_…` in `quayside-server`. `a_step_stays_quick_…` and `a_crowd_that_earlier_rules_left_under_a_block_…`, in `tests/closing.rs` of `quayside-world`. They count lookups, and read no clock.
 

@@ -12,7 +12,7 @@
   A body of under 6 cm radius and each neighbour keep to their sides of a line for the tick. Staying put is always allowed, so the limits never conflict, and walls keep the last word.
 
 **Tests.** `a_pit_stays_solid_…`, `nobody_is_eased_through_another_in_a_nook` and `a_crowd_that_presses_off_a_terrace_stays_solid`, in `tests/closing.rs` of `quayside-world`. The worst tick's p99 is under 6 cm for
-what is built, and 7.3 cm for the terrace. A whole pit that shoves at once went from 8.4 to 6.3. For specks: `not_even_specks_go_through_each_other`, `whoever_is_eased_straight_at_a_speck_goes_round_it`, and the nooks and the well of [bug 16](bug-16-a-large-block-stops-the-show.md).
+what is built, and 7.3 cm for the terrace. A whole pit that shoves at once went from 8.4 to 6.3. For specks: `not_even_specks_go_through_each_other`, `whoever_is_eased_straight_at_a_speck_goes_round_it`, 400 random sites, and the nooks and the well of [bug 16](bug-16-a-large-block-stops-the-show.md).
 
 **Cost.** New rules. More bodies are small, and for longer: the last of 4,000 who join a crush at once is grown after 57 s, not 47. It was 78, until newcomers were let grow a little more boldly, which shrinking makes safe.
 300 who join on one very spot are grown after 11 s, not 3. While anyone in a lot is small, its step makes one more pass over the pairs.

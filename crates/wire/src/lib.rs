@@ -25,8 +25,8 @@ pub use answer::{Answer, PlayerId, Refusal, SessionId, Turnaway};
 pub use bytes::Malformed;
 pub use crowd::{
     Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdPacket, CrowdWriter, Disc, FarView, Fine, FineLayer,
-    Fragment, Held, Holdings, Knows, Level, Member, Notes, PieceKind, Pieces, Receipt, SAMPLE_EVERY, SLICES,
-    Slice, Undecodable, Watch,
+    Fragment, Held, Holdings, Knows, Level, Member, Notes, Passage, PieceKind, Pieces, Receipt, SAMPLE_EVERY,
+    SLICES, Slice, Undecodable, Watch,
 };
 pub use cue::{
     Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, CueVerdict, ListPlace, MAX_CUE_DATA_BYTES,

@@ -1,6 +1,7 @@
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { CrowdDecoder } from "../src/crowd/decoder.js";
+import type { Member } from "../src/crowd/model.js";
 import { showingOf } from "../src/crowd/showing.js";
 import { decodeFine, decodeSlice, type Slice } from "../src/crowd/slice.js";
 import { type Build, buildOf, decode, encode, Malformed, type Up, viewOf, WholeCrowd } from "../src/index.js";
@@ -103,9 +104,14 @@ test("decodes the whole crowd's keys, its deltas and its fine layer", () => {
 test("decodes the notes before a showing, refuses them if they are damaged, and draws the small small", () => {
   const noted = vectors.crowd.filter((it) => it.notesHex);
   expect(noted.length).toBeGreaterThan(3);
-  for (const { tick, keyHex, notesHex, sizes } of noted) {
+  for (const { tick, keyHex, notesHex, sizes, newcomers, leavers } of noted) {
     const [piece, crowd] = [bytes(notesHex + keyHex), new WholeCrowd()];
-    crowd.add(showingOf(decodeSlice(tick, piece) as Slice));
+    const slice = decodeSlice(tick, piece) as Slice;
+    const listed = [slice.notes!.newcomers, slice.notes!.leavers].map((all) =>
+      [...all].map(([body, it]) => ({ body, ...it })),
+    );
+    expect(listed).toEqual([newcomers, leavers]);
+    crowd.add(showingOf(slice));
     crowd.draw(tick);
     expect([...crowd.size.subarray(0, crowd.count)]).toEqual(sizes);
     for (let bit = 0; bit < 4 * notesHex.length; bit++)
@@ -143,6 +149,23 @@ test("draws one who has left until the showing that lacks them", () => {
   for (const { body } of slice.members) expect(crowd.body[crowd.indexOf(body)]).toBe(body);
   crowd.draw(slice.tick + 30);
   expect([crowd.count, crowd.indexOf(leaver!.body)]).toEqual([rest.length, -1]);
+});
+
+test("draws a newcomer and a leaver on the way that the notes give, and only while they may have been there", () => {
+  const slice = decodeSlice(vectors.crowd[0].tick, bytes(vectors.crowd[0].keyHex)) as Slice;
+  const [crowd, [leaver, newcomer]] = [new WholeCrowd(), slice.members as [Member, Member]];
+  const passage = ({ body }: Member) => new Map([[body, { thirds: 1, way: [2, 0] }]]);
+  const notes = { sizes: [], leavers: passage(leaver), newcomers: passage(newcomer) };
+  const first = showingOf({ ...slice, members: [leaver] });
+  crowd.add(first);
+  crowd.add(showingOf({ ...slice, tick: slice.tick + 30, members: [newcomer], notes }, first));
+  const east = ({ body }: Member, after: number) => (
+    crowd.draw(slice.tick + after),
+    crowd.position[3 * crowd.indexOf(body)]!
+  );
+  expect(east(leaver, 10) - east(leaver, 0)).toBeCloseTo(0.5);
+  expect(east(newcomer, 30) - east(newcomer, 20)).toBeCloseTo(0.5);
+  expect([9, 10, 19, 20].map((after) => (crowd.draw(slice.tick + after), crowd.count))).toEqual([1, 2, 2, 1]);
 });
 
 test("a slice that the stream has passed over is not left frozen, but a crowd whose stream stops stays", () => {

@@ -1,6 +1,6 @@
 //! One showing of a slice, in metres: where each of its bodies is, and how it came there.
 
-use quayside_wire::{FarView, Fine, Member, SAMPLE_EVERY, SLICES, Size, Slice};
+use quayside_wire::{FarView, Fine, Member, Passage, SAMPLE_EVERY, SLICES, Size, Slice};
 use quayside_world::{BodyId, Tick};
 
 const SURFING: u8 = 1;
@@ -41,6 +41,8 @@ struct Track {
     size: Size,
     earlier_size: Size,
     walks: bool,
+    /// It is drawn only between these many ticks after its showing, if it is a newcomer or a leaver.
+    stay: [i8; 2],
 }
 
 #[derive(Debug)]
@@ -49,7 +51,7 @@ pub struct Showing {
     /// One for each member.
     tracks: Vec<Track>,
     fines: Vec<(usize, Fine)>,
-    /// The tick of the showing before, and those of its members who have gone since. Nothing says when they went.
+    /// The tick of the showing before, and those of its members who have gone since.
     leavers: (Tick, Vec<(FarView, Track)>),
 }
 
@@ -85,6 +87,7 @@ impl Showing {
                 size,
                 earlier_size: old.map_or(size, |(_, old)| old.size),
                 walks,
+                stay: [i8::MIN, i8::MAX],
             };
             // One who has not come on foot is not drawn on the way.
             let has_walked = |old: &Track| {
@@ -98,13 +101,16 @@ impl Showing {
                 track.from = [0, 1, 2].map(|axis| track.at[axis] + (old.at[axis] - track.at[axis]) / periods);
                 (track.facing, track.earlier_pose) = (track.facing.or(old.facing), member.view.pose);
             }
+            passage_of(&slice.notes.newcomers, view).into_iter().for_each(|passage| track.arrive(passage));
             track
         };
         let leavers = last.map_or_else(Default::default, |last| {
             let has_gone = |(view, _): &(FarView, Track)| {
                 slice.members.binary_search_by_key(&view.body, |member| member.view.body).is_err()
             };
-            (last.tick(), last.members().filter(has_gone).collect())
+            let passages = if periods == 1.0 { &slice.notes.leavers[..] } else { &[] };
+            let leave = |(view, track): (FarView, Track)| (view, track.leaving(passage_of(passages, view)));
+            (last.tick(), last.members().filter(has_gone).map(leave).collect())
         });
         Showing {
             tracks: slice.members.iter().enumerate().map(track).collect(),
@@ -137,19 +143,42 @@ impl Showing {
         self.fines = fines.to_vec();
     }
 
-    /// Those who left in the period before it go on as they were going, until it is over.
     pub fn at(&self, tick: f64) -> impl Iterator<Item = Figure> {
         let (earlier, leavers) = &self.leavers;
-        let may_be_here = (0.0..SLICES as f64).contains(&(tick - earlier.0 as f64));
-        let leavers = leavers.iter().take_while(move |_| may_be_here);
-        (self.members().map(move |(view, track)| track.figure(view, self.tick(), tick)))
-            .chain(leavers.map(move |(view, track)| track.figure(*view, *earlier, tick)))
+        (self.members().filter_map(move |(view, track)| track.figure(view, self.tick(), tick)))
+            .chain(leavers.iter().filter_map(move |(view, track)| track.figure(*view, *earlier, tick)))
     }
 }
 
+fn passage_of(passages: &[Passage], view: FarView) -> Option<Passage> {
+    passages.binary_search_by_key(&view.body, |it| it.body).ok().map(|nth| passages[nth])
+}
+
 impl Track {
-    fn figure(&self, view: FarView, shown: Tick, tick: f64) -> Figure {
+    /// It came as a speck, at most a third of a period before it was first seen.
+    fn arrive(&mut self, passage: Passage) {
+        self.go_along(passage);
+        (self.stay[0], self.earlier_size) = (-((passage.ticks() + SAMPLE_EVERY) as i8), Size::SPECK);
+    }
+
+    /// It goes to where it was last seen, and on for a third of a period. Without a `passage` it goes on as it was going, for all of it.
+    fn leaving(mut self, passage: Option<Passage>) -> Track {
+        passage.into_iter().for_each(|passage| self.go_along(passage));
+        Track { stay: [0, passage.map_or(SLICES, |it| it.ticks() + SAMPLE_EVERY) as i8], ..self }
+    }
+
+    fn go_along(&mut self, passage: Passage) {
+        if passage.thirds > 0 {
+            let [east, north] = passage.metres().map(|it| it * 3.0 / f32::from(passage.thirds));
+            (self.from, self.walks) = ([self.at[0] - east, self.at[1] - north, self.at[2]], true);
+        }
+    }
+
+    fn figure(&self, view: FarView, shown: Tick, tick: f64) -> Option<Figure> {
         let ticks = (tick - shown.0 as f64) as f32;
+        if !(self.stay[0]..self.stay[1]).contains(&(ticks.floor().min(SLICES as f32) as i8)) {
+            return None;
+        }
         let periods = (ticks / SLICES as f32).clamp(-3.0, MOST_GUESSED);
         let periods = if self.walks { periods } else { periods.clamp(-1.0, 0.0) };
         let mut metres = [0, 1, 2].map(|axis| self.at[axis] + (self.at[axis] - self.from[axis]) * periods);
@@ -167,6 +196,6 @@ impl Track {
             metres[2] += if pose & 1 == 0 { 4.0 * JUMP_METRES * jump * (1.0 - jump) } else { 0.0 };
         }
         let size = if ticks < 0.0 { self.size.min(self.earlier_size) } else { self.size };
-        Figure { body: view.body, metres, facing: self.facing, pose, size, shown }
+        Some(Figure { body: view.body, metres, facing: self.facing, pose, size, shown })
     }
 }

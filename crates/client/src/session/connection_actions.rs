@@ -136,7 +136,7 @@ impl Session {
                 _ if call.is_seated() => {
                     // With the true time: by when its pong comes, the partner may be the player's own gate.
                     Up::Ping { echo: now.as_micros() as u64 }.encode(seat, out);
-                    self.viewing.write_for_partner(attempt, seat, out);
+                    self.viewing.write_for_partner(now, attempt, seat, out);
                 }
                 Kind::AnyGate => Up::StandBy { ticket }.encode(seat, out),
                 Kind::Partner => {
@@ -145,7 +145,7 @@ impl Session {
                         Up::Partnered { serial: 0, state: PartnerState::Dialling }.encode(seat, out);
                     }
                     let unwatched = out.len();
-                    self.viewing.write_for_partner(attempt, seat, out);
+                    self.viewing.write_for_partner(now, attempt, seat, out);
                     if out.len() == unwatched {
                         self.viewing.introduce(seat, out);
                     }
@@ -182,10 +182,15 @@ impl Session {
                 Some(Down::Frame(frame)) => {
                     self.standby.on_frame(now);
                     self.finals.on_frame(now, frame);
+                    let heard = self.watch.heard().filter(|_| self.is_seated());
+                    if heard.is_some_and(|heard| self.viewing.on_covered(now, heard)) {
+                        self.standby.ask_at_once(now);
+                    }
                     if self.inputs.is_some() {
                         tell(Event::Frame(frame));
                     }
                 }
+                Some(Down::Crowd(packet)) => self.viewing.on_partners_packet(packet),
                 Some(Down::Cue(message)) if self.inputs.is_some() => self.cues.hear(now, message, &mut tell),
                 Some(Down::Answers(body, answers)) => {
                     for (number, answer) in answers {

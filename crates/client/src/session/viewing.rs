@@ -18,6 +18,9 @@ const TELLINGS: u8 = 3;
 /// A message is taken for lost once one this much later has come.
 const OVERTAKEN_BY: u32 = 2;
 
+/// A partner that covers is asked for the whole crowd once the player's gate has been silent for this long, and then as often.
+const STAND_IN_AFTER: Duration = Duration::from_millis(100);
+
 /// What a session does about the whole crowd.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum CrowdWish {
@@ -41,6 +44,8 @@ pub struct Viewing {
     tellings: u8,
     /// A gate that has been told nothing sends all that the ceiling allows, but for the whole crowd.
     has_asked: bool,
+    /// Until then, what is said to the partner asks it for the whole crowd.
+    asks_partner_until: Duration,
 }
 
 impl Default for Viewing {
@@ -54,6 +59,7 @@ impl Default for Viewing {
             told: Duration::ZERO,
             tellings: 0,
             has_asked: false,
+            asks_partner_until: Duration::ZERO,
         }
     }
 }
@@ -114,9 +120,29 @@ impl Viewing {
         }
     }
 
-    /// A partner needs only the budget.
-    pub fn write_for_partner(&self, attempt: u32, seat: Seat, out: &mut Vec<u8>) {
-        if self.budget_kbit < *Watch::BUDGETS_KBIT.end() {
+    /// The partner has sent a frame, and the player's gate was last `heard` then. Returns whether to ask the partner for the whole crowd.
+    pub fn on_covered(&mut self, now: Duration, heard: Duration) -> bool {
+        let wants = self.crowd.is_some() && self.budget_kbit >= *Watch::BUDGETS_KBIT.end();
+        let is_due = wants && now >= self.asks_partner_until.max(heard + STAND_IN_AFTER);
+        if is_due {
+            self.asks_partner_until = now + STAND_IN_AFTER;
+        }
+        is_due
+    }
+
+    /// Receipts are only for the player's own gate.
+    pub fn on_partners_packet(&mut self, packet: CrowdPacket) {
+        self.crowd.iter_mut().for_each(|crowd| crowd.receive(packet));
+    }
+
+    /// A partner needs only the budget, unless it is to stand in.
+    pub fn write_for_partner(&self, now: Duration, attempt: u32, seat: Seat, out: &mut Vec<u8>) {
+        if let Some(crowd) = self.crowd.as_ref().filter(|_| now < self.asks_partner_until) {
+            let (budget_kbit, camera, holdings) = (self.budget_kbit, self.camera, Some(crowd.holdings()));
+            let (wants_crowd, knows, receipt) = (true, Knows::ALL, None);
+            Up::Watch(Watch { attempt, budget_kbit, wants_crowd, knows, camera, receipt, holdings })
+                .encode(seat, out);
+        } else if self.budget_kbit < *Watch::BUDGETS_KBIT.end() {
             self.write_bare(attempt, seat, out);
         }
     }

@@ -144,7 +144,7 @@ impl Frontend {
                 connections
                     .entry(connection, seat)
                     .into_iter()
-                    .for_each(|it| (it.budget_kbit, it.knows) = (Some(watch.budget_kbit), watch.knows));
+                    .for_each(|it| it.watch = Some(Box::new(watch)));
             }
             (Ok(Up::Partnered { serial, state }), None) => {
                 sessions.hear_partnered(connection, seat, (serial, state), context, connections)

@@ -40,6 +40,8 @@ const ORPHANS_MOVE_WITHIN: Duration = Duration::from_secs(2);
 const PLAYERS_WAIT_FOR: Duration = Duration::from_millis(500);
 /// A gate that has itself stood still judges no partner until they have had this long to hear it again. Its players are about to need theirs.
 const HEARD_AGAIN_WITHIN: Duration = Duration::from_millis(200);
+/// Three ticks.
+const STILL_AFTER: Duration = Duration::from_millis(100);
 /// After a tick of which a scene is missing, for a partner to notice that it has not been sent.
 const TORN_FOR: Duration = Duration::from_millis(100);
 /// As many as a frontend can still send.
@@ -65,6 +67,8 @@ pub struct PeerState {
     pub it_covered: Option<RangeInclusive<Tick>>,
     /// Until then it is known to be sending our players nothing.
     pub quiet_until: Time,
+    /// It has told of no tick sent for a while. It may be covered for long after that has ended.
+    pub stands_still: bool,
 }
 
 impl PeerTable {
@@ -91,6 +95,8 @@ struct Peer {
     /// The last tick that it said it had sent, and when we first covered for it after that.
     claimed: Tick,
     stuck_since: Option<Time>,
+    /// When it last said that it had sent more.
+    went_on: Time,
     /// Until then, what it says that it has heard and sent does not count.
     has_orphans_until: Time,
 }
@@ -138,6 +144,7 @@ impl Peers {
         let is_in_touch = heartbeat.heard.min(heartbeat.sent) + MOST_TICKS_BEHIND >= self.heard();
         let peer = self.peers.entry(from).or_default();
         let has_gone_on = heartbeat.sent > std::mem::replace(&mut peer.claimed, heartbeat.sent);
+        peer.went_on = if has_gone_on { now } else { peer.went_on };
         let was_stuck =
             peer.stuck_since.take_if(|_| has_gone_on).is_some_and(|it| now >= it + PLAYERS_WAIT_FOR);
         let has_restarted = peer.last.first_heard.is_some_and(|first| heartbeat.first_heard != Some(first));
@@ -282,6 +289,7 @@ impl Peer {
             we_cover: self.we_cover.clone(),
             it_covered: self.last.covered.clone(),
             quiet_until: quiet_from.map_or(Time::default(), |heard| heard + QUIET_FOR),
+            stands_still: now >= self.went_on + STILL_AFTER,
         }
     }
 }

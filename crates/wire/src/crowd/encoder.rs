@@ -7,7 +7,7 @@ use quayside_world::{BodyId, Tick};
 use super::districts::{self, DISTRICTS};
 use super::fine::FineLayer;
 use super::level::{self, Past, among};
-use super::notes::Notes;
+use super::notes::{Notes, Passage};
 use super::pieces::{Held, LONGEST_LEAP, Pieces};
 use super::slice::Slice;
 use super::view::{FarView, Level, SAMPLE_EVERY, SLICES};
@@ -190,13 +190,30 @@ impl SliceEncoder {
         self.chains.resize(count, first);
         let chains = self.chains.iter_mut().zip(centres).zip(&members);
         let districts = chains.map(|((chain, centre), (views, poses))| {
-            (centre, chain.show(tick, level, views, poses, &Notes { sizes: shown.sizes_of(views) }))
+            let mut notes = Notes { sizes: shown.sizes_of(views), ..Notes::default() };
+            if let Some(before) = self.turns[0].taken(SLICES, tick) {
+                let is_new = |view: &&View| among(before, view).is_none();
+                let newcomer = |view| Passage::of(view, [earlier[1], earlier[0]], false);
+                notes.newcomers.extend(views.iter().filter(is_new).map(newcomer));
+                let has_left =
+                    |view: &&View| among(&shown.views, view).is_none() && chain.last_had(view.body);
+                notes
+                    .leavers
+                    .extend(before.iter().filter(has_left).map(|view| Passage::of(view, earlier, true)));
+            }
+            (centre, chain.show(tick, level, views, poses, &notes))
         });
         Some(CodedTick { districts: districts.collect() })
     }
 }
 
 impl Chain {
+    fn last_had(&self, body: BodyId) -> bool {
+        self.showings
+            .first()
+            .is_some_and(|last| last.members.binary_search_by_key(&body, |it| it.view.body).is_ok())
+    }
+
     fn show(&mut self, tick: Tick, level: Level, views: &[View], poses: &[[u8; 2]], notes: &Notes) -> Pieces {
         self.showings.retain(|old| old.tick < tick && tick.since(old.tick) <= LONGEST_LEAP as u64 * SLICES);
         let far_views =

@@ -1,6 +1,9 @@
 import { unzigzag } from "../wire/list.js";
 import { type Counts, countsFor, type RansReader } from "./entropy.js";
 
+/** How many slices the crowd is dealt into, which is also the ticks between two showings of a body. */
+export const SLICES = 30;
+export const MOST_MEMBERS = 8192;
 /** One body of a slice, as it is sent. */
 export interface Member {
   body: number;

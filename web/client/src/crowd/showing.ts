@@ -1,4 +1,5 @@
 import { GROWN } from "../wire/view.js";
+import type { Passage } from "./notes.js";
 import { gridOffset, type Slice, SLICES } from "./slice.js";
 
 /** A body that hardly moves is put as near to where it was as its cell allows, and then this much nearer to the middle. */
@@ -26,6 +27,10 @@ export interface Showing {
   /** In eighths of its full radius. Then the lesser of that and what it was in the showing before. */
   size: Uint8Array;
   leastSize: Uint8Array;
+  /** For how many ticks before this showing each newcomer may have been there, or after it each leaver. 0 if that is not known. */
+  stay?: Uint8Array;
+  /** What is known of those who have left since a period before. */
+  leavers?: Map<number, Passage>;
 }
 
 const cornerOf = (body: number, cell: number, side: number, axis: number) =>
@@ -93,10 +98,42 @@ export function showingOf({ tick, side, members, notes }: Slice, last?: Showing)
     turn[nth] = between(last.facing[old]!, facing[nth]!);
     earlierPose[nth] = last.pose[old]!;
   });
-  return { tick, body, at, way, facing, turn, pose, earlierPose, onset, walks, size, leastSize };
+  const showing: Showing = {
+    tick,
+    body,
+    at,
+    way,
+    facing,
+    turn,
+    pose,
+    earlierPose,
+    onset,
+    walks,
+    size,
+    leastSize,
+  };
+  if (notes?.leavers.size) showing.leavers = notes.leavers;
+  // A newcomer comes as a speck.
+  if (notes?.newcomers.size)
+    goAlong(showing, notes.newcomers).forEach((stay, nth) => stay && (leastSize[nth] = 0));
+  return showing;
 }
 
-/** Those of one showing who are not in the next. Nothing says when in between they went. */
+/** Has each go as they were seen to, and for a third of a period more. */
+function goAlong(showing: Showing, passages: Map<number, Passage>): Uint8Array {
+  return (showing.stay = Uint8Array.from(showing.body, (body, nth) => {
+    const passage = passages.get(body);
+    if (!passage) return 0;
+    const { thirds, way } = passage;
+    if (thirds > 0) {
+      showing.way.set([...way.map((quarters) => (0.75 * quarters) / thirds), 0], 3 * nth);
+      showing.walks[nth] = 1;
+    }
+    return ((thirds + 1) * SLICES) / 3;
+  }));
+}
+
+/** Those of one showing who are not in the next. */
 export function leaversOf(last: Showing, next: Showing): Showing | undefined {
   const gone: number[] = [];
   for (let nth = 0, at = 0; nth < last.body.length; nth++) {
@@ -106,7 +143,7 @@ export function leaversOf(last: Showing, next: Showing): Showing | undefined {
   if (gone.length === 0) return undefined;
   const pick = (all: ArrayLike<number>, each = 1) =>
     gone.flatMap((nth) => Array.from({ length: each }, (_, axis) => all[each * nth + axis]!));
-  return {
+  const leavers: Showing = {
     tick: last.tick,
     body: Uint32Array.from(pick(last.body)),
     at: Float32Array.from(pick(last.at, 3)),
@@ -120,6 +157,8 @@ export function leaversOf(last: Showing, next: Showing): Showing | undefined {
     size: Uint8Array.from(pick(last.size)),
     leastSize: Uint8Array.from(pick(last.leastSize)),
   };
+  if (next.leavers && last.tick + SLICES === next.tick) goAlong(leavers, next.leavers);
+  return leavers;
 }
 
 /** Puts in what the fine layer says of some of its bodies: the quarter of their cell, and their facing. */

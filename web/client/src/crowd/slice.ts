@@ -1,10 +1,9 @@
 import { type Counts, countsFor, crcByte, crcWord, NUMBER_CONTEXTS, RansReader } from "./entropy.js";
-import { emptyCounts, type Member, Model, squareOf } from "./model.js";
+import { emptyCounts, type Member, Model, MOST_MEMBERS, SLICES, squareOf } from "./model.js";
 import { type Notes, readNotes } from "./notes.js";
 
-/** How many slices the crowd is dealt into, which is also the ticks between two showings of a body. */
-export const SLICES = 30;
-const MOST_MEMBERS = 8192;
+export { SLICES };
+
 const CELL_MASK = (1 << 19) - 1;
 const FINEST_SIDE = 16;
 /** In a piece's first byte, beside its periods: the base is taken to have no history. */
@@ -43,7 +42,8 @@ export function decodeSlice(tick: number, piece: Uint8Array, held?: Slice): Slic
   ];
   if (typeof slice === "string") return slice;
   if (~code.reduce(crcByte, ~checksumOf(slice)) !== header.getInt32(3, true)) return "Damaged";
-  return { ...slice, notes: readNotes(code, slice.members) };
+  const notes = readNotes(code, tick, slice.members);
+  return notes ? { ...slice, notes } : "Damaged";
 }
 
 function decodeMembers(tick: number, piece: Uint8Array, held?: Slice): Slice | "LacksBase" | "Damaged" {

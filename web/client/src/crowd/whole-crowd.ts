@@ -39,7 +39,7 @@ export class WholeCrowd {
   size = new Uint8Array(0);
   /** By slice, oldest first. */
   readonly #showings = Array.from({ length: SLICES }, (): Showing[] => []);
-  /** Those who were in the showing before each. They go on as they were going, until its period is over. */
+  /** Those who were in the showing before each. They go on until they were last seen, or if that is not known until its period is over. */
   readonly #leavers = new WeakMap<Showing, Showing>();
   /** Where each slice starts in the arrays, then where its leavers do, and at last where they all end. */
   readonly #starts = new Uint32Array(2 * SLICES + 1);
@@ -71,11 +71,11 @@ export class WholeCrowd {
     this.count = this.slices = 0;
     for (let slice = 0; slice < SLICES; slice++) {
       const showing = this.#showingFor(slice, tick);
-      if (showing) this.#place(showing, tick, sinceBeat);
+      if (showing) this.#place(showing, tick, sinceBeat, false);
       if (showing) this.slices++;
       this.#starts[2 * slice + 1] = this.count;
       const leavers = showing && this.#leaversAt(showing, tick);
-      if (leavers) this.#place(leavers, tick, sinceBeat);
+      if (leavers) this.#place(leavers, tick, sinceBeat, true);
       this.#starts[2 * slice + 2] = this.count;
     }
   }
@@ -120,16 +120,17 @@ export class WholeCrowd {
     ];
   }
 
-  #place(showing: Showing, tick: number, beat: number): void {
-    const { at, way, walks, facing, turn, pose, earlierPose, onset } = showing;
+  #place(showing: Showing, tick: number, beat: number, areLeavers: boolean): void {
+    const { at, way, walks, facing, turn, pose, earlierPose, onset, stay } = showing;
     const { position, velocity } = this;
     const ticks = tick - showing.tick;
     // One whose next showing is late walks on for a second.
     const walked = Math.max(-3, Math.min(1, ticks / SLICES));
     const swayed = Math.max(-1, Math.min(0, walked));
-    this.body.set(showing.body, this.count);
-    this.size.set(ticks < 0 ? showing.leastSize : showing.size, this.count);
-    for (let nth = 0, to = this.count; nth < walks.length; nth++, to++) {
+    const size = ticks < 0 ? showing.leastSize : showing.size;
+    for (let nth = 0; nth < walks.length; nth++) {
+      if (stay?.[nth] && (areLeavers ? ticks >= stay[nth]! : ticks < -stay[nth]!)) continue;
+      const to = this.count++;
       const periods = walks[nth] ? walked : swayed;
       // Its jump or emote began in the third of the period that its onset names.
       const sinceOnset = ticks + SLICES - 10 * onset[nth]!;
@@ -147,7 +148,8 @@ export class WholeCrowd {
       velocity[2 * to + 1] = way[3 * nth + 1]! * walks[nth]!;
       this.facing[to] = facing[nth]! + turn[nth]! * swayed;
       this.pose[to] = drawn;
+      this.body[to] = showing.body[nth]!;
+      this.size[to] = size[nth]!;
     }
-    this.count += walks.length;
   }
 }

@@ -228,12 +228,12 @@ export class Session {
     if (!this.standby.ask(now, this.roundTrip)) return copies;
     // With the true time: by when its pong comes, the partner may be the player's own gate.
     if (call!.isSeated)
-      return [...copies, { kind: "Ping", echo: BigInt(now) }, ...this.viewing.forPartner(this.#attempt)];
+      return [...copies, { kind: "Ping", echo: BigInt(now) }, ...this.viewing.forPartner(now, this.#attempt)];
     if (call!.kind === "partner")
       return this.viewing.introduced([
         this.#hello({ purpose: "Partner", gate: naming.gate }),
         ...(this.#inputs ? [] : [{ kind: "Partnered", serial: 0, state: "Dialling" } as const]),
-        ...this.viewing.forPartner(this.#attempt),
+        ...this.viewing.forPartner(now, this.#attempt),
       ]);
     return call!.kind === "anyGate" ? [{ kind: "StandBy", ticket: this.ticket }] : [];
   }
@@ -268,8 +268,12 @@ export class Session {
       if (message.kind === "Frame") {
         this.standby.onFrame(now);
         this.#finals.onFrame(now, message.sections);
+        const heard = this.#line.is === "seated" ? this.#watch.heard : undefined;
+        if (heard !== undefined && this.viewing.onCovered(now, heard)) this.standby.askAtOnce(now);
         return inputs ? [{ kind: "frame", sections: message.sections }] : [];
       }
+      if (message.kind === "Crowd")
+        return this.viewing.onPartnersPacket(message).map((showing) => ({ kind: "crowd", showing }));
       if (message.kind === "Cues" && inputs) return this.#cues.hear(now, message);
       if (message.kind !== "Answers" || !inputs || message.body !== inputs.body) return [];
       return message.answers.flatMap((answer): Event[] => {

@@ -13,6 +13,8 @@ const NEWS_GOES_AFTER = 100 * MS;
 const TELLINGS = 3;
 /** A message is taken for lost once one this much later has come. */
 const OVERTAKEN_BY = 2n;
+/** A partner that covers is asked for the whole crowd once the player's gate has been silent for this long, and then as often. */
+const STAND_IN_AFTER = 100 * MS;
 const ALL = (1n << 64n) - 1n;
 
 /** What the player wants to be sent, and telling the gate what has come. That rides with other packets where it can. */
@@ -26,6 +28,8 @@ export class Viewing {
   /** How many more times news is to be told. */
   #tellings = 0;
   #hasAsked = false;
+  /** Until then, what is said to the partner asks it for the whole crowd. */
+  #asksPartnerUntil = 0;
 
   /** When it needs a packet of its own. */
   get due(): number {
@@ -70,8 +74,25 @@ export class Viewing {
     return this.#decoder?.receive(packet) ?? [];
   }
 
-  /** A partner needs only the budget. */
-  forPartner(attempt: number): Up[] {
+  /** The partner has sent a frame, and the player's gate was last `heard` then. Says whether to ask the partner for the whole crowd. */
+  onCovered(now: number, heard: number): boolean {
+    const wants = this.#decoder !== undefined && this.#budgetKbit >= 300;
+    const isDue = wants && now >= Math.max(this.#asksPartnerUntil, heard + STAND_IN_AFTER);
+    if (isDue) this.#asksPartnerUntil = now + STAND_IN_AFTER;
+    return isDue;
+  }
+
+  /** Receipts are only for the player's own gate. */
+  onPartnersPacket(packet: CrowdPacket): Showing[] {
+    return this.#decoder?.receive(packet) ?? [];
+  }
+
+  /** A partner needs only the budget, unless it is to stand in. */
+  forPartner(now: number, attempt: number): Up[] {
+    if (this.#decoder && now < this.#asksPartnerUntil) {
+      const wish = { budgetKbit: this.#budgetKbit, wantsCrowd: true, knows: KNOWS, camera: this.#camera };
+      return [{ kind: "Watch", attempt, ...wish, receipt: null, holdings: this.#decoder.holdings }];
+    }
     return this.#budgetKbit < 300 ? [this.#bare(attempt)] : [];
   }
 

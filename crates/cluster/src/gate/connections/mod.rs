@@ -192,8 +192,10 @@ impl Connections {
         let seats = &mut self.by_id.get_mut(&player.outlet.connection)?.seats;
         let entry = seats.get_mut(&player.seat)?;
         entry.state = SeatState::In(player.body);
-        entry.budget_kbit.into_iter().for_each(|kbit| player.traffic.set_limits(kbit, None));
-        player.knows = entry.knows;
+        if let Some(watch) = &entry.watch {
+            player.traffic.set_limits(watch.budget_kbit, None);
+            (player.knows, player.first_watch) = (watch.knows, watch.wants_crowd.then(|| watch.clone()));
+        }
         player.shares = seats.len() > 1;
         Some(self.players.insert(player))
     }

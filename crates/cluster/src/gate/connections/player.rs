@@ -1,6 +1,6 @@
 //! A player who is in, through this gate. Nothing here matters if the gate dies.
 
-use quayside_wire::{Down, Knows, MAX_ANSWERS, NO_BODY, PartnerState, Seat, Terms, Time, Welcome};
+use quayside_wire::{Down, Knows, MAX_ANSWERS, NO_BODY, PartnerState, Seat, Terms, Time, Watch, Welcome};
 use quayside_world::{BodyId, PlayerRole, Tick};
 
 use super::meters::PlayerMeter;
@@ -53,6 +53,8 @@ pub struct Player {
     pub friends: Friends,
     pub cues: CueCursor,
     pub viewer: Option<Box<Viewer>>,
+    /// It came before they had a seat, and asks for the whole crowd. Their first frame takes it up.
+    pub first_watch: Option<Box<Watch>>,
     pub session: SessionKey,
     pub warnings: TokenBucket<4, 1>,
     /// A partner's welcomes and pongs, of which a far player's repeated hellos would draw many. The player's own gate reserves room for so many.
@@ -93,6 +95,7 @@ impl Player {
             cues: CueCursor::of_mover(admitted.since),
             role: admitted.role,
             viewer: None,
+            first_watch: None,
         }
     }
 

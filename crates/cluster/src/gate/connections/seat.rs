@@ -1,6 +1,6 @@
 //! One seat of a connection: who waits for it, who has it, or how it ended.
 
-use quayside_wire::{Close, Down, Knows, PlayerId, Reason, Seat, Time, TurnedAway};
+use quayside_wire::{Close, Down, PlayerId, Reason, Seat, Time, TurnedAway, Watch};
 use quayside_world::BodyId;
 
 use super::Outlet;
@@ -27,9 +27,8 @@ pub struct SeatEntry {
     pub greeted: Time,
     /// Whose ticket it has shown, once that is checked, if they may have a body already.
     pub caller: Option<PlayerId>,
-    /// From a `Watch` that came with the hello. They hold from the first frame.
-    pub budget_kbit: Option<u16>,
-    pub knows: Knows,
+    /// One that came with the hello. It holds from the first frame.
+    pub watch: Option<Box<Watch>>,
     /// While a newcomer finds their partner, at both gates.
     pub pairing: Option<Box<Pairing>>,
     /// Its session has ended, and may still ask for the answers that it had under this epoch.

@@ -158,6 +158,11 @@ impl BandwidthBudget {
         now < self.moving_until
     }
 
+    /// Whether the player has asked for no lower budget.
+    pub fn is_full(&self) -> bool {
+        self.ceiling == CEILING
+    }
+
     pub fn is_narrow(&self) -> bool {
         self.pace < NARROW
     }

@@ -59,6 +59,11 @@ impl CoverPass {
     }
 }
 
+/// Whether the player's own gate seems to be sending nothing at all.
+pub fn is_alone(player: &Player, peers: &PeerTable) -> bool {
+    matches!(player.duty, Duty::Cover(gate) if peers.get(gate).is_some_and(|peer| peer.stands_still))
+}
+
 /// Points the player at the first tick that they are to be covered for, and returns the last.
 pub fn aim(player: &mut Player, peers: &PeerTable) -> Option<Tick> {
     let Duty::Cover(gate) = player.duty else { return None };

@@ -21,6 +21,8 @@ const LONGEST_WAIT: u64 = 75;
 const LONGEST_HOPELESS_WAIT: u64 = 20;
 /// The room is averaged over so many frames. Until half of them have been sent, it says nothing against any slice.
 const ROOM_OVER_FRAMES: u8 = 90;
+/// After a change of budget the old average is wrong, and so many frames have to do.
+const ROOM_AGAIN_OVER_FRAMES: u8 = 8;
 /// Another district costs a key for each slice, so its centre must be this many steps nearer.
 const DISTRICT_MARGIN: u64 = 6 * STEPS_PER_METRE as u64;
 /// A player with no room to spare gives up a slice of their old district this often. That pays for the new one's keys.
@@ -33,6 +35,8 @@ const OVERTAKEN_BY: u16 = 2;
 /// so many messages later, which outlasts a burst of loss.
 const FAR_IN_MESSAGES: u16 = 7;
 const SECOND_COPY_AFTER: u16 = 4;
+/// A delta that has waited this many ticks leaves a far player no time to ask for it again.
+const LATE_AFTER: u64 = 6;
 /// About two seconds' worth. Older ones are taken to have arrived, and if they have not, the player's holdings will say so.
 const MOST_IN_FLIGHT: usize = 128;
 /// In tiles, of 2.5 m.
@@ -78,10 +82,17 @@ pub struct CrowdSender {
     repairs: VecDeque<Span>,
     /// Each with the serial of the message that it is due in.
     second_copies: VecDeque<Span>,
+    /// Deltas that were so late that there is no time to repair them. They go a second time, if nothing else needs the room.
+    spares: VecDeque<Span>,
     in_flight: VecDeque<Span>,
+    /// This gate is only the player's partner, and so gets no receipts.
+    pub is_standing_in: bool,
+    /// What it has sent as that, each with the newest tick then. Only the player's holdings tell whether they came.
+    unconfirmed: VecDeque<(Tick, Span)>,
     /// In bytes a tick.
     mean_room: f32,
     frames: u8,
+    has_changed_budget: bool,
     /// It has been sending keys, and has not run out of those that there is room for.
     is_joining: bool,
     next_fine: Tick,
@@ -113,6 +124,11 @@ impl CrowdSender {
             if self.shown_tick(tick) < Some(tick) {
                 self.shown[slice] = Some(Shown { held: Held::in_full(tick), district: None });
             }
+        }
+        let is_overtaken = |(sent, _): &mut (Tick, _)| *sent + u64::from(OVERTAKEN_BY) < holdings.newest;
+        while let Some((_, span)) = self.unconfirmed.pop_front_if(is_overtaken) {
+            let has_come = holdings.ticks().any(|it| it >= span.tick && it.since(span.tick) % SLICES == 0);
+            self.repairs.extend((!has_come && self.repairs.len() < MOST_IN_FLIGHT).then_some(span));
         }
         if pieces.newest() > self.keyed.1 + KEY_GRACE && self.key.is_none() {
             self.keyed.0 = 0;
@@ -147,6 +163,10 @@ impl CrowdSender {
         self.mean_room += (bytes_a_tick as f32 - self.mean_room) / f32::from(self.frames);
     }
 
+    pub fn note_new_budget(&mut self) {
+        (self.frames, self.has_changed_budget) = (0, true);
+    }
+
     /// Fills the message with this `serial`. Returns whether nothing is left to send, but for the fine layer.
     pub fn fill(
         &mut self,
@@ -157,6 +177,7 @@ impl CrowdSender {
     ) -> bool {
         self.at = at.or(self.at);
         self.shed(pieces);
+        self.spares.retain(|span| pieces.newest().since(span.tick) <= LONGEST_WAIT);
         while let Some(span) =
             self.second_copies.pop_front_if(|span| serial.wrapping_sub(span.serial) as i16 >= 0)
         {
@@ -168,7 +189,7 @@ impl CrowdSender {
                 return false;
             }
         }
-        while let Some(span) = self.delta.take().or_else(|| self.next_delta(pieces)) {
+        while let Some(span) = self.delta.take().or_else(|| self.next_delta(pieces, serial)) {
             self.delta = self.write(span, pieces, serial, writer);
             if self.delta.is_some() {
                 return false;
@@ -182,6 +203,13 @@ impl CrowdSender {
             }
         }
         self.is_joining = false;
+        let is_due = |span: &mut Span| serial.wrapping_sub(span.serial) as i16 >= 0;
+        while let Some(span) = self.spares.pop_front_if(is_due) {
+            if let Some(rest) = self.write(span, pieces, serial, writer) {
+                self.spares.push_front(rest);
+                return false;
+            }
+        }
         true
     }
 
@@ -207,9 +235,9 @@ impl CrowdSender {
     /// A line that is too thin gets fewer slices, not later ones.
     fn shed(&mut self, pieces: &PieceRing) {
         self.cursor = self.cursor.max(pieces.newest() - (LONGEST_WAIT + SLICES));
+        let enough = if self.has_changed_budget { ROOM_AGAIN_OVER_FRAMES } else { ROOM_OVER_FRAMES / 2 };
         loop {
-            let is_hopeless =
-                || self.frames >= ROOM_OVER_FRAMES / 2 && self.load(self.follows.count_ones(), pieces) > 1.0;
+            let is_hopeless = || self.frames >= enough && self.load(self.follows.count_ones(), pieces) > 1.0;
             match pieces.newest().since(self.cursor) {
                 waited if waited > LONGEST_WAIT || (waited > LONGEST_HOPELESS_WAIT && is_hopeless()) => {
                     if self.shown_tick(self.cursor) < Some(self.cursor) {
@@ -222,7 +250,7 @@ impl CrowdSender {
         }
     }
 
-    fn next_delta(&mut self, pieces: &PieceRing) -> Option<Span> {
+    fn next_delta(&mut self, pieces: &PieceRing, serial: u16) -> Option<Span> {
         while self.cursor <= pieces.newest() {
             let tick = self.cursor;
             self.cursor = tick.next();
@@ -244,6 +272,10 @@ impl CrowdSender {
                 continue;
             }
             self.follow(shown);
+            let is_late = pieces.newest().since(span.tick) >= LATE_AFTER && !self.is_standing_in;
+            if is_late && self.spares.len() < MOST_IN_FLIGHT {
+                self.spares.push_back(Span { serial: serial.wrapping_add(1), ..span });
+            }
             return Some(span);
         }
         None
@@ -305,10 +337,14 @@ impl CrowdSender {
         if to > from {
             let (bytes, is_last) = (&piece[from.into()..to.into()], usize::from(to) == piece.len());
             writer.fragment(Fragment { tick, kind, offset: from, is_last, bytes });
-            if self.in_flight.len() == MOST_IN_FLIGHT {
-                self.in_flight.pop_front();
+            let sent = Span { to, serial, ..span };
+            if self.is_standing_in {
+                self.unconfirmed.drain(..self.unconfirmed.len().saturating_sub(MOST_IN_FLIGHT - 1));
+                self.unconfirmed.push_back((pieces.newest(), sent));
+            } else {
+                self.in_flight.drain(..self.in_flight.len().saturating_sub(MOST_IN_FLIGHT - 1));
+                self.in_flight.push_back(sent);
             }
-            self.in_flight.push_back(Span { to, serial, ..span });
         }
         (to < span.to).then_some(Span { from: to, ..span })
     }

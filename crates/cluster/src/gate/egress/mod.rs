@@ -196,11 +196,20 @@ impl Egress {
         let pace = self.strain.pace(self.under_way.map_or(Duration::ZERO, |round| now.since(round.started)));
         let (slice, snapshots) = (self.next_slice(), &self.snapshots);
         let show = Visible { now, schedule, pace, round: self.tick, snapshots };
-        let mut sender = Sender { show, may_serve, frame: &mut self.frame, found: &mut self.found, outgoing };
+        let mut sender = Sender {
+            show,
+            may_serve,
+            may_stand_in: false,
+            frame: &mut self.frame,
+            found: &mut self.found,
+            outgoing,
+        };
         self.cover.advance(now, players.slots(), slice, |slot| {
             let player = players.at(Slot(slot as u32))?;
             let last = cover::aim(player, &partners.peers)?;
+            sender.may_stand_in = cover::is_alone(player, &partners.peers);
             sender.send_finals(player, last);
+            sender.may_stand_in = false;
             Some(if player.traffic.is_low() { player.next_pair } else { now })
         });
         if let Some(round) = &mut self.under_way {
@@ -284,6 +293,8 @@ struct Sender<'a> {
     show: Visible<'a>,
     /// If not, rounds go on and send nothing, so partners hear that no final tick was sent.
     may_serve: bool,
+    /// The player who is being covered may be sent the whole crowd too.
+    may_stand_in: bool,
     frame: &'a mut FrameBuilder,
     found: &'a mut Neighbours,
     outgoing: &'a mut Outgoing,
@@ -361,7 +372,7 @@ impl Sender<'_> {
         player.sight.next_final == chosen
     }
 
-    /// Sends the final ticks up to `last`, and nothing else. Returns whether any were sent.
+    /// Sends the final ticks up to `last`, and nothing else, but for a partner that stands in with the whole crowd. Returns whether any were sent.
     fn send_finals(&mut self, player: &mut Player, last: Tick) -> bool {
         if !self.may_serve {
             return false;
@@ -378,7 +389,16 @@ impl Sender<'_> {
             self.frame.begin(self.show.now, player, self.show.pace);
             self.frame.hold_only_finals();
             self.show.choose_only_finals(player, last, self.frame, self.found);
-            self.finish(player, next_final);
+            if let Some(in_packet) = self.finish(player, next_final).filter(|_| self.may_stand_in) {
+                viewer::fill_packet(
+                    player,
+                    self.show.now,
+                    1,
+                    in_packet,
+                    &self.show.snapshots.pieces,
+                    self.outgoing,
+                );
+            }
             if player.sight.next_final == next_final {
                 return next_final != first;
             }

@@ -1,4 +1,9 @@
 //! A player who has said what they want to be sent: their budget, their camera and the whole crowd.
+//!
+//! A partner *stands in* with the whole crowd in the frames with which it covers, but only while their own gate is silent both to it
+//! and to the player, who shows that by asking again and again. So it uses room that their own gate has left unused.
+
+use std::time::Duration;
 
 use quayside_wire::{CrowdWriter, MAX_DATAGRAM, Time, Watch};
 
@@ -10,25 +15,53 @@ use crate::gate::view::PieceRing;
 
 /// The places of the largest venue, in a view's steps.
 const FURTHEST: u32 = (1 << 22) - 1;
+/// A player asks a partner to stand in every 100 ms, so one asking may be lost.
+const STANDS_IN_FOR: Duration = Duration::from_millis(250);
+/// What it has sent is remembered for this much longer, in case it becomes their own gate.
+const REMEMBERED_FOR: Duration = Duration::from_millis(500);
+/// Its packets are no longer than this. The rest is for their own gate, which may wake with a burst.
+const STANDING_IN_BYTES: usize = 950;
 
 #[derive(Debug, Default)]
 pub struct Viewer {
     attempt: u32,
     /// Of the next `Crowd` message.
     serial: u16,
+    budget_kbit: u16,
     pub camera: Option<[u32; 2]>,
     crowd: Option<CrowdSender>,
     congestion: Congestion,
+    stands_in_until: Option<Time>,
+}
+
+impl Viewer {
+    /// Whether the player has just told their partner that their own gate is silent.
+    fn asks_to_stand_in(&self, now: Time) -> bool {
+        self.stands_in_until.is_some_and(|until| now < until)
+    }
 }
 
 pub fn hear_watch(player: &mut Player, arrived: Time, watch: Watch, pieces: &PieceRing) {
-    player.knows = watch.knows;
+    (player.knows, player.first_watch) = (watch.knows, None);
     if watch.attempt != player.attempt {
         return;
     }
-    player.viewer.take_if(|viewer| viewer.attempt != watch.attempt);
+    let is_partner = player.is_covered_only();
+    if let Some(viewer) = &mut player.viewer {
+        if viewer.stands_in_until.take_if(|until| *until + REMEMBERED_FOR < arrived).is_some() {
+            viewer.crowd = None;
+        }
+        if viewer.attempt != watch.attempt {
+            let crowd = viewer.crowd.take().filter(|crowd| crowd.is_standing_in);
+            **viewer = Viewer { attempt: watch.attempt, crowd, ..Viewer::default() };
+        }
+    }
     let viewer =
         player.viewer.get_or_insert_with(|| Box::new(Viewer { attempt: watch.attempt, ..Viewer::default() }));
+    if ![0, watch.budget_kbit].contains(&std::mem::replace(&mut viewer.budget_kbit, watch.budget_kbit)) {
+        viewer.crowd.iter_mut().for_each(CrowdSender::note_new_budget);
+    }
+    viewer.stands_in_until = (is_partner && watch.wants_crowd).then(|| arrived + STANDS_IN_FOR);
     viewer.camera = watch.camera.map(|at| at.map(|steps| steps.min(FURTHEST)));
     match (&mut viewer.crowd, watch.wants_crowd) {
         (crowd, false) => *crowd = None,
@@ -53,11 +86,17 @@ pub fn fill_packet(
     pieces: &PieceRing,
     outgoing: &mut Outgoing,
 ) {
+    if let Some(watch) = player.first_watch.take() {
+        hear_watch(player, now, *watch, pieces);
+    }
+    let is_partner = player.is_covered_only();
     let Some(viewer) = &mut player.viewer else { return };
-    if !player.traffic.may_fill(now) {
+    let is_asked = viewer.asks_to_stand_in(now) && player.traffic.is_full();
+    if !player.traffic.may_fill(now) || (is_partner && !is_asked) {
         return;
     }
-    let most = MAX_DATAGRAM.saturating_sub(in_packet).min(player.traffic.room(now));
+    let longest = if is_partner { STANDING_IN_BYTES } else { MAX_DATAGRAM };
+    let most = longest.saturating_sub(in_packet).min(player.traffic.room(now));
     let room = player.traffic.left_over(now, ticks).clamp(CrowdWriter::EMPTY_BYTES, MAX_DATAGRAM).min(most);
     viewer
         .crowd
@@ -70,9 +109,9 @@ pub fn fill_packet(
     let mut writer =
         CrowdWriter::new(player.seat, viewer.attempt as u8, serial, pieces.newest(), room, packet);
     if let Some(crowd) = &mut viewer.crowd {
-        crowd.knows = player.knows;
+        (crowd.knows, crowd.is_standing_in) = (player.knows, is_partner);
         let at = viewer.camera.or(player.sight.finals.at).or(player.sight.near.at);
-        if crowd.fill(pieces, at, serial, &mut writer) {
+        if crowd.fill(pieces, at, serial, &mut writer) && !is_partner {
             writer.end_within(player.traffic.left_for_detail());
             crowd.add_fine(pieces, player.knows, &mut writer);
         }

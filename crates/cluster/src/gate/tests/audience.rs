@@ -190,7 +190,7 @@ impl Viewer {
     }
 
     /// Draws the crowd, and holds it against the truth.
-    fn look(&mut self, rig: &Rig) {
+    pub fn look(&mut self, rig: &Rig) {
         let Some(tick) = self.session.crowd_tick(uptime(rig.now)).map(|tick| Tick(tick as u64)) else {
             return;
         };

@@ -54,9 +54,7 @@ fn a_crowd_that_wanders_is_drawn_where_it_was() {
 }
 
 /// As in `too-much.toml`: 1,750 of 1,950 go at once. Only ticks in which a body was still there are held against it.
-/// Bug 85 is open.
 #[test]
-#[should_panic(expected = "cm out")]
 fn a_leaver_is_drawn_where_they_were() {
     let leave = |tick, scene: &mut Scene| {
         if tick == 240 {
@@ -69,9 +67,7 @@ fn a_leaver_is_drawn_where_they_were() {
 }
 
 /// As in `too-much.toml`: 100 latecomers in 2 s, who join 200 and walk off.
-/// Bug 85 is open.
 #[test]
-#[should_panic(expected = "cm out")]
 fn a_newcomer_is_drawn_where_they_were() {
     let join = |tick: i64, scene: &mut Scene| {
         if !(240..300).contains(&tick) || tick % 3 != 0 {
@@ -112,9 +108,7 @@ fn two_seconds_after_their_gate_has_died_a_near_player_sees_the_crowd_where_it_w
     assert!(after_a_gate_has_died(30) <= 75.0);
 }
 
-/// Bug 85 is open.
 #[test]
-#[should_panic(expected = "cm out")]
 fn so_does_a_far_player() {
     let cm = after_a_gate_has_died(300);
     assert!(cm <= 75.0, "{cm} cm out");

@@ -5,8 +5,8 @@ use serde_json::{Value, json};
 
 use super::{hex, wide};
 use crate::{
-    Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdWriter, Down, Fragment, Held, Knows, Level, Record,
-    Seat, Size, Slice, View, envelopes,
+    Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdWriter, Down, Fragment, Held, Knows, Level, Passage,
+    Record, Seat, Size, Slice, View, envelopes,
 };
 
 const FIRST: u64 = 9_000;
@@ -31,9 +31,15 @@ fn everyone(tick: u64) -> Vec<Record> {
             pose,
         }
     };
-    let is_in = |nth: &u32| !((*nth == 5 && time > 170) || (*nth == 11 && time < 150));
+    let is_in = |nth: &u32| match nth {
+        5 => time <= 170,
+        11 => time >= 150,
+        27 => time >= 352,
+        28 => (340..=365).contains(&time),
+        _ => true,
+    };
     let size = |nth: u32| if nth % 9 == 2 { Size((time * nth / 300).min(8) as u8) } else { Size::GROWN };
-    (1..27).filter(is_in).map(|nth| Record::new(view(nth)).with_size(size(nth))).collect()
+    (1..29).filter(is_in).map(|nth| Record::new(view(nth)).with_size(size(nth))).collect()
 }
 
 /// Slice 0, whose fourth showing is never made, and whose cells grow and shrink.
@@ -54,6 +60,10 @@ fn coarse_showings() -> Vec<CodedTick> {
     let levels = Vec::from_iter(showings.iter().map(|coded| coded.district(0).fine.level()));
     assert!(matches!(levels[..], [key, delta] if key == delta && delta > Level::USUAL), "{levels:?}");
     showings
+}
+
+fn passages(all: &[Passage]) -> Value {
+    all.iter().map(|it| json!({ "body": it.body, "thirds": it.thirds, "way": it.way })).collect()
 }
 
 pub fn vectors() -> Value {
@@ -94,6 +104,7 @@ pub fn vectors() -> Value {
         let sizes = Vec::from_iter((0..slice.members.len()).map(|nth| notes.size_of(nth).eighths()));
         let vector = json!({
             "notes_hex": hex(&noted[..noted.len() - key.len()]), "sizes": sizes,
+            "newcomers": passages(&notes.newcomers), "leavers": passages(&notes.leavers),
             "tick": wide(tick.0), "key_hex": hex(key), "delta_hex": hex(delta), "fine_hex": hex(fine),
             "side": slice.level.0, "members": members.collect::<Value>(), "fines": fines,
         });

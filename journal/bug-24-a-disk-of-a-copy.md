@@ -2,23 +2,26 @@
 
 **How it showed.** A cluster was copied by snapshots of its machines, and the copy was run. One of its disks was then put in the live cluster, whose control group had not started since. Its log had a later term, so it won, and sealed ticks changed or the shard stopped.
 
-**Cause.** Such a folder takes itself for the original. Its lineage was the live one with one more start, and hellos take a longer chain for the same course.
+**Cause.** Such a folder takes itself for the original. Its lineage was the live one with one more start, and hellos take a longer chain for the same course. Raft cannot tell either: both courses count their terms on from the same one.
 
-**Fix.** A log replica does not open its log until a majority of some group, itself counted, have shown in their hellos that they know of its folder's starts. A whole machine of the copy brings one replica of each group, which is no majority.
-Meanwhile it waits and says why, and it ends with code 2 as soon as the live world logs another start.
+**Fix.** Two checks, for the two ways in which a copy can differ.
 
-A power cut can leave a true start in one stamp alone, and a replica must not wait for ever for that. So a stamp says how many of its starts are *settled*: it has run for half a second since the control group told of them. Only those are asked for.
+- *It contradicts the live log.* That is rule 9 of [recovery](../docs/recovery.md). Terms rise by a stride that comes from the replicas' nonces, so no two courses share one, and a replica that starts compares where everybody's terms begin. A log that contradicts
+  a majority counts as an empty disk, and never votes. Two that contradict each other, beside an empty or lagging third, stop the group. This needs no stamp, so it holds however briefly the copy ran.
+- *It only goes further,* as the live world has stood still. Each control replica tells the other replicas when a start is in its stamp, and they note that in their own. A folder by which most control replicas have gone back is not opened, unless a majority of some group know its starts.
+  One that was only away for that start has not gone back, so a sound folder does not wait beside one old disk.
 
-**What is left.** A copy that was stopped within half a second of its start has none that is settled. If its disk wins an election, only the marks of [bug 22](bug-22-most-disks-are-old.md) then stop its group. A test of this is expected to fail.
+**What cannot be told.** Stop a cluster of A, B and C. In one story A and C start, and later C is put back from a backup. In the other, snapshots of A and C start elsewhere, and later that A takes the real one's place. The disks are the same to the byte, and no process remembers.
+P10 says that the first goes on, so the second does. The live world had answered nothing since the snapshots, so it loses nothing. `a_folder_of_a_copy_that_ran_without_one_machine_stays_in_doubt` is expected to fail.
+By the same argument nothing tells if, on top of a live world that wrote no commit after the snapshots, the copy was killed before its stamps were written.
 
-**Tests.** `a_folder_with_a_start_that_no_majority_knows_of_stays_in_doubt`, and on real processes `a_disk_of_a_copy_of_whole_machines_is_kept_from_its_group`.
+**What failed.** The first fix asked a majority to know of every start that was half a second old. That missed a copy which ran for less, and it stopped a sound cluster with one machine behind and another rewound. Letting an empty folder vouch then let a copy in beside one.
 
-**Cost.** A field in the stamp, which is written once more after each start of a control leader. A replica needs the hellos of a majority before it reads its log.
+The model broke the first form of rule 9: a replica that was already catching up could copy a foreign log that had started after its witnesses had spoken. Now it copies only a log that has been compared with theirs.
 
-**Review.** On real processes a running cluster was copied, the copy was run, and one of its shard's folders was put in the live one. Without the fix no more ticks became final. With it the folder was left unopened, and the show went on.
+**Tests.** `log::tests::copies`, the model's `a_log_of_a_copy_changes_nothing_that_is_committed_whatever_befalls_a_second_replica` (which also shows both halves of the rule to be needed), those of `membership`, and on real processes `a_disk_of_a_copy_of_whole_machines_is_kept_from_its_group`.
+With an odd seed the log's rig counts terms by one, as does the adversary, so that rivals still meet in one term after a restart.
 
-The wait could stop a sound cluster. The control leader's machine died, and the other two logged a start. One of those then lost its disks, and everything was restarted. The last machine waited for ever for a second that knew of that start, and the
-others waited for it as their witness. Now an empty folder counts with those that know (`a_folder_is_not_doubted_for_a_start_that_only_an_emptied_disk_shared`), and that run goes on.
-If that machine's disks have gone back to before the start instead, the three stamps are those of one copy and two sound machines. So the cluster waits, and says to empty whichever is wrong. A test of this is expected to fail.
+**Cost.** Terms take about five bytes and not one. A status has up to 64 terms, and so has a snapshot, under a new key. A field in the stamp, and a new inner message once a second. A suspect replica tells its marks only after it has heard one more of its group.
 
-That mend has a price, which a second reviewer found by reading: beside an empty control replica, a copy's disks are not doubted. It takes two bad machines of three, and has an expected failure too.
+**Review** of the first fix. On real processes a running cluster was copied, the copy was run, and one of its shard's folders was put in the live one. Without the fix no more ticks became final. With it the folder was left unopened, and the show went on.

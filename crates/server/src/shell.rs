@@ -239,6 +239,7 @@ impl Shell {
     pub fn dispatch<Job>(&mut self, out: &mut Outbox<Job>) {
         let local = self.local();
         self.clock.wake(local, &mut self.outbox);
+        self.membership.tell_of_stamp(&mut self.outbox);
         self.monitor.compare_clocks(self.clock.now(local.uptime), self.clock.wall_offset(), local.wall);
         self.monitor.oversee(&out.messages);
         // Events first: a tick that others have heard of must not be missing from the record after a kill.
@@ -331,6 +332,10 @@ impl Shell {
                 && let Some(cluster_state) = &control_update.cluster_state
                 && !self.membership.learn(&cluster_state.lineage)
             {
+                continue;
+            }
+            if let Message::StartsOnDisk(stamped) = message {
+                self.membership.hear_of_stamp(from, stamped);
                 continue;
             }
             self.monitor.overhear(from, &message);

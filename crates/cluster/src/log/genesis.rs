@@ -21,6 +21,7 @@ use crate::protocol::finality::{Checkpoint, FootprintMap, FullCheckpoint, HORIZO
 use crate::protocol::history::{Head, Link};
 use crate::protocol::ids::{AssignmentId, LotId};
 use crate::protocol::lineage::Lineage;
+use crate::protocol::message::LogEnd;
 use crate::protocol::packed::Packed;
 use crate::protocol::tick_events::TickEvents;
 
@@ -185,7 +186,12 @@ impl Genesis {
         let hard_state =
             HardState { term: 1, commit: 1 + entries.len() as u64, recovered: true, ..HardState::default() };
         Write {
-            snapshot: Some(LogSnapshot { index: 1, term: 1, summary: summary.into() }),
+            snapshot: Some(LogSnapshot {
+                index: 1,
+                term: 1,
+                summary: summary.into(),
+                terms: vec![LogEnd { term: 1, index: 1 }],
+            }),
             entries,
             hard_state,
             ..Write::default()

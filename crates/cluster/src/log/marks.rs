@@ -9,7 +9,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use super::Job;
-use super::consensus::Consensus;
+use super::consensus::{Consensus, Standing};
 use crate::protocol::address::Group;
 use crate::protocol::message::{LogEnd, Marks};
 use crate::{Address, Layout, Outbox};
@@ -85,11 +85,15 @@ impl MarkKeeper {
             (self.told, self.told_at, self.is_stuck) = (ours, now, false);
             listeners = self.kept.keys().flat_map(|&group| self.layout.replicas_of(group)).collect();
         }
+        // The marks on a copy's disk are of entries that this world never had, and would stop it.
+        let standing = log.standing();
+        listeners.retain(|_| matches!(standing, Standing::Agreed | Standing::Foreign));
         for listener in listeners {
             let Address::Log(group, _) = listener else { continue };
             let found =
                 self.heard.get(&listener).copied().filter(|&mark| log.holds(mark)).unwrap_or_default();
-            out.send(listener, Marks { yours: self.kept[&group], ours, found, asks });
+            let yours = if standing == Standing::Agreed { self.kept[&group] } else { LogEnd::default() };
+            out.send(listener, Marks { yours, ours, found, asks });
         }
         for job in &mut out.jobs {
             if let Job::Write(write) = job

@@ -56,6 +56,8 @@ pub struct Settings {
     pub most_unkept_ticks: u64,
     /// A shard's leader decides no more than this between two looks at its clock. See [`INPUTS_DECIDED_IN_A_WAKE`].
     pub inputs_in_a_wake: usize,
+    /// A candidate raises its term by no more than this. See [`LONGEST_STRIDE`].
+    pub longest_stride: u64,
     /// For a control replica: the cluster from whose folders this whole cluster has been copied, if it has.
     pub copy_of: Option<ClusterId>,
 }
@@ -66,6 +68,9 @@ pub const MOST_UNKEPT_TICKS: u64 = 20 * 60 * TICKS_PER_SECOND;
 
 /// About a millisecond's work.
 pub const INPUTS_DECIDED_IN_A_WAKE: usize = 2048;
+
+/// So a copy of a world comes upon the original's next term once in this many times. Terms last for 2^36 elections.
+pub const LONGEST_STRIDE: u64 = 1 << 28;
 
 /// A group's replicated state machine: a shard, or the control group.
 trait Machine: Send {

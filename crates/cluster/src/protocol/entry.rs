@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::message::LogEnd;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub index: u64,
@@ -17,4 +19,12 @@ pub struct LogSnapshot {
     pub index: u64,
     pub term: u64,
     pub summary: Bytes,
+    /// The first entries of the latest terms up to `index`, oldest first. Raft fills it as it cuts its log.
+    pub terms: Vec<LogEnd>,
+}
+
+impl LogSnapshot {
+    pub fn through(entry: &Entry, summary: Bytes) -> LogSnapshot {
+        LogSnapshot { index: entry.index, term: entry.term, summary, terms: Vec::new() }
+    }
 }

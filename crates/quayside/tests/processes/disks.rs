@@ -87,7 +87,7 @@ fn a_disk_of_a_copy_of_whole_machines_is_kept_from_its_group() {
     });
     let mut stamp = Stamp::new(logged.unwrap());
     stamp.lineage.add(Start { id: StartId(1), copy_of: None });
-    stamp.settled = stamp.lineage.starts;
+    stamp.stamped = vec![stamp.lineage.starts; 3];
     stamp.write(&Files::real(), &folder).unwrap();
     let before = contents(&folder);
 

@@ -25,6 +25,8 @@ use crate::files::Files;
 /// The engine can hold many groups. A process has one.
 const GROUP: u64 = 1;
 const SNAPSHOT_KEY: &[u8] = b"base";
+/// Those of the snapshot. An earlier format has none.
+const TERMS_KEY: &[u8] = b"terms";
 const HARD_STATE_KEY: &[u8] = b"pledge";
 const MARKS_KEY: &[u8] = b"marks";
 /// The number of the oldest file, and the last index in each file but the newest. The engine does not tell.
@@ -155,7 +157,8 @@ impl EngineDisk {
 
     /// Every format so far has written it in the same way, unlike the rest of the durable state.
     pub(crate) fn snapshot(&self) -> io::Result<Option<LogSnapshot>> {
-        self.get(SNAPSHOT_KEY)
+        let terms = self.get(TERMS_KEY)?.unwrap_or_default();
+        Ok(self.get(SNAPSHOT_KEY)?.map(|(index, term, summary)| LogSnapshot { index, term, summary, terms }))
     }
 
     /// An earlier format has none.
@@ -187,9 +190,10 @@ impl EngineDisk {
         if write.clear {
             batch.add_command(GROUP, Command::Clean);
         }
-        if let Some(snapshot) = &write.snapshot {
-            batch.add_command(GROUP, Command::Compact { index: snapshot.index + 1 });
-            batch.put(GROUP, SNAPSHOT_KEY.to_vec(), encode(snapshot))?;
+        if let Some(LogSnapshot { index, term, summary, terms }) = &write.snapshot {
+            batch.add_command(GROUP, Command::Compact { index: index + 1 });
+            batch.put(GROUP, SNAPSHOT_KEY.to_vec(), encode(&(index, term, summary)))?;
+            batch.put(GROUP, TERMS_KEY.to_vec(), encode(terms))?;
         }
         let entries = write.entries.iter().cloned();
         let entries = entries.map(|Entry { index, term, data }| eraftpb::Entry {
@@ -251,7 +255,7 @@ impl Disk for EngineDisk {
 
     fn durable_state(&mut self) -> io::Result<DurableState> {
         Ok(DurableState {
-            snapshot: self.get(SNAPSHOT_KEY)?,
+            snapshot: self.snapshot()?,
             hard_state: self.get(HARD_STATE_KEY)?.unwrap_or_default(),
             marks: self.marks()?,
             set_aside: self.set_aside,

@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use quayside_cluster::Address;
-use quayside_cluster::log::{INPUTS_DECIDED_IN_A_WAKE, MOST_UNKEPT_TICKS, Replica, Settings};
+use quayside_cluster::log::{INPUTS_DECIDED_IN_A_WAKE, LONGEST_STRIDE, MOST_UNKEPT_TICKS, Replica, Settings};
 use quayside_cluster::protocol::address::{Group, ReplicaId};
 
 pub use self::engine::EngineDisk;
@@ -36,6 +36,7 @@ pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result
         tickets: crate::keys::ticket_checker(config)?,
         most_unkept_ticks: MOST_UNKEPT_TICKS,
         inputs_in_a_wake: INPUTS_DECIDED_IN_A_WAKE,
+        longest_stride: LONGEST_STRIDE,
         copy_of: shell.copy_of(),
     };
     let began = Instant::now();

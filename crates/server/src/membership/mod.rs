@@ -5,21 +5,25 @@ mod stamp;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::lineage::{ClusterId, Lineage, LineageMismatch};
-use quayside_cluster::{Address, Layout};
+use quayside_cluster::protocol::message::StartsOnDisk;
+use quayside_cluster::{Address, Layout, Outbox};
 use serde::{Deserialize, Serialize};
 
+use self::stamp::Stamper;
 pub use self::stamp::{FOLDER_FORMAT, Found, Stamp};
-use self::stamp::{Source, Stamper};
 use crate::files::Files;
 use crate::log::owner;
 use crate::{Launch, Misuse, misuse};
+
+const TELL_OF_STAMP_EVERY: Duration = Duration::from_secs(1);
 
 /// What a part says of itself in its hello.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,9 +70,12 @@ pub(crate) struct Membership {
     /// Control replicas that were last heard to be of another world or course.
     strangers: BTreeMap<Address, (LineageMismatch, Lineage)>,
     contradiction: Option<(LineageMismatch, Lineage)>,
-    /// How many of the starts in its folder's stamp the cluster must know of, and the replicas that do.
-    settled: u64,
-    vouching: BTreeSet<Address>,
+    /// See [`Stamp::stamped`].
+    stamped: Vec<u64>,
+    /// How many starts each replica of this world and course has, by its latest hello. None in an empty folder.
+    shown: BTreeMap<Address, u64>,
+    /// What a control replica last told the others of its stamp, and when.
+    told: Option<(u64, Instant)>,
 }
 
 struct Disk {
@@ -91,13 +98,13 @@ impl Membership {
             owner::is_claimed_by(&Files::real(), *me, config.layout, data)
                 .with_context(|| misuse!("cannot go on with the log in {}", data.display()))?;
         }
-        let provenance = stamp.map_or_else(Provenance::default, |stamp| {
+        let provenance = stamp.as_ref().map_or_else(Provenance::default, |stamp| {
             let folder = if Stamp::is_copy(data, &host) { Folder::Copy } else { Folder::Original };
             Provenance { lineage: stamp.lineage, folder }
         });
         let disk = me.has_disk().then(|| Disk { folder: data.clone(), host, stamper: None });
-        let settled = stamp.map_or(0, |stamp| stamp.settled);
-        Ok(Membership { settled, ..Membership::new(*me, config.layout, provenance, disk) })
+        let stamped = stamp.map(|stamp| stamp.stamped).unwrap_or_default();
+        Ok(Membership { stamped, ..Membership::new(*me, config.layout, provenance, disk) })
     }
 
     fn new(me: Address, layout: Layout, provenance: Provenance, disk: Option<Disk>) -> Membership {
@@ -110,8 +117,9 @@ impl Membership {
             copies,
             strangers,
             contradiction: None,
-            settled: 0,
-            vouching: [me].into(),
+            stamped: Vec::new(),
+            shown: [(me, provenance.lineage.starts)].into(),
+            told: None,
         }
     }
 
@@ -129,7 +137,7 @@ impl Membership {
         if let Some(disk) = &mut self.disk {
             disk.stamper = stamper;
         }
-        self.restamp(Source::Folder);
+        self.restamp();
     }
 
     /// Takes in a peer's hello, whether or not the mesh has refused it.
@@ -140,17 +148,17 @@ impl Membership {
             Err(_) => {}
             Ok(()) => {
                 self.strangers.remove(&peer);
-                // An empty disk may be the only other that knew, and it contradicts nothing.
-                let vouches = theirs.lineage.starts >= self.settled || theirs.folder == Folder::Blank;
-                self.vouching.extend(vouches.then_some(peer));
                 self.copies.extend(
                     (is_control && theirs.folder == Folder::Copy).then_some((peer, theirs.lineage.cluster)),
                 );
+                if matches!(peer, Address::Log(..)) {
+                    self.shown.insert(peer, theirs.lineage.starts);
+                }
                 if peer.has_disk()
                     && (self.provenance.folder, theirs.folder) == (Folder::Copy, Folder::Original)
                 {
                     self.provenance.folder = Folder::Original;
-                    self.restamp(Source::Folder);
+                    self.restamp();
                 }
             }
         }
@@ -167,9 +175,33 @@ impl Membership {
                 *folder = Folder::Original;
             }
             *lineage = *logged;
-            self.restamp(Source::ControlGroup);
+            self.restamp();
         }
         self.contradiction.is_none()
+    }
+
+    /// A control replica tells the other replicas how far its stamp has got, at once and then now and again.
+    pub fn tell_of_stamp(&mut self, out: &mut Outbox<()>) {
+        let Address::Log(Group::Control, _) = self.me else { return };
+        let starts = self.disk.as_ref().and_then(|disk| disk.stamper.as_ref()).map_or(0, Stamper::starts);
+        if starts > 0
+            && self.told.is_none_or(|(told, at)| told < starts || at.elapsed() > TELL_OF_STAMP_EVERY)
+        {
+            self.told = Some((starts, Instant::now()));
+            let replicas = self.groups().flat_map(|group| self.layout.replicas_of(group));
+            replicas
+                .filter(|&it| it != self.me)
+                .for_each(|replica| out.send(replica, StartsOnDisk { starts }));
+        }
+    }
+
+    pub fn hear_of_stamp(&mut self, from: Address, StartsOnDisk { starts }: StartsOnDisk) {
+        let Address::Log(Group::Control, replica) = from else { return };
+        self.stamped.resize(self.layout.replicas.into(), 0);
+        if let Some(known) = self.stamped.get_mut(replica.index()).filter(|known| **known < starts) {
+            *known = starts;
+            self.restamp();
+        }
     }
 
     /// For a part that has met a majority of the control replicas: whose copy this whole cluster is, if it is one.
@@ -187,19 +219,27 @@ impl Membership {
     }
 
     /// Why a replica must not open its log yet, if it must not. A copy that was made of whole machines takes its folders
-    /// for the originals, and shows only by having started where this cluster has not. Its logs have later terms, and
-    /// would win an election.
+    /// for the originals, and shows by having started where this cluster has not. To such a folder it seems that most
+    /// control replicas have gone back, and no group knows better.
     pub fn doubt(&self) -> Option<String> {
-        let vouches = |group| {
-            self.is_majority(self.layout.replicas_of(group).filter(|it| self.vouching.contains(it)).count())
+        let most_show = |group, is_right: &dyn Fn(usize, u64) -> bool| {
+            let shown = self.layout.replicas_of(group).map(|replica| self.shown.get(&replica));
+            self.is_majority(
+                shown.enumerate().filter(|&(nth, it)| it.is_some_and(|&it| is_right(nth, it))).count(),
+            )
         };
-        let mut groups = [Group::Control].into_iter().chain(self.layout.shards().map(Group::Shard));
-        (self.settled > 0 && !groups.any(vouches)).then(|| {
+        let latest = self.stamped.iter().copied().max().unwrap_or(0);
+        let is_vouched_for = latest == 0
+            || most_show(Group::Control, &|nth, starts| Some(&starts) >= self.stamped.get(nth))
+            || self.groups().any(|group| most_show(group, &|_, starts| starts >= latest))
+            // Such a group stops by itself, and says why once the others have opened their logs.
+            || self.groups().any(|group| most_show(group, &|_, starts| starts == 0));
+        (!is_vouched_for).then(|| {
             format!(
-                "this replica's folder holds {}, and no majority of any group has said that it knows of that start. \
-                 Start the others. If they run, and one has been put back from a backup, move that one's folder away \
-                 so that it starts empty. If none has, this folder is of {}: give the replica its own, or move this \
-                 one away",
+                "this replica's folder holds {}, and most control replicas have not shown the starts that it knows \
+                 them to have had. Start them. If they run, and most have been emptied or put back from backups, put \
+                 their folders back as they last were. If not, this folder is of {}: give the replica its own, or move \
+                 this one away",
                 self.provenance.lineage,
                 LineageMismatch::Fork
             )
@@ -225,15 +265,21 @@ impl Membership {
         })
     }
 
+    fn groups(&self) -> impl Iterator<Item = Group> + use<> {
+        [Group::Control].into_iter().chain(self.layout.shards().map(Group::Shard))
+    }
+
     fn is_majority(&self, replicas: usize) -> bool {
         2 * replicas > self.layout.replicas.into()
     }
 
     /// Stamps the folder again, unless it is a copy: that keeps its original's stamp, by which it is known to be one.
-    fn restamp(&self, source: Source) {
+    fn restamp(&self) {
         let stamper = self.disk.as_ref().and_then(|disk| disk.stamper.as_ref());
         if let Some(stamper) = stamper.filter(|_| self.provenance.folder != Folder::Copy) {
-            stamper.stamp(self.provenance.lineage, source);
+            let mut stamp = Stamp::new(self.provenance.lineage);
+            stamp.stamped.clone_from(&self.stamped);
+            stamper.stamp(stamp);
         }
     }
 }

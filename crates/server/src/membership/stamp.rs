@@ -3,7 +3,9 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
 use quayside_cluster::protocol::lineage::Lineage;
@@ -14,22 +16,19 @@ use crate::files::Files;
 
 pub(super) const FILE: &str = "world";
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// Every part that runs has long stamped a start by then.
-const SETTLES_AFTER: Duration = Duration::from_millis(500);
 
 /// Of logs and checkpoints. Raise it when a released program could no longer read them, and teach `upgrade` the
 /// one before. The first had no stamp.
 pub const FOLDER_FORMAT: u32 = 3;
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stamp {
     pub format: u32,
     pub rules: u32,
     pub lineage: Lineage,
-    /// How many of its starts the rest of the cluster must know of. A power cut may have left a later one in this stamp
-    /// alone.
+    /// In a log replica's folder, by control replica: how many starts that one has said that its own stamp has.
     #[serde(default)]
-    pub settled: u64,
+    pub stamped: Vec<u64>,
     /// None in a folder that has been prepared for a part, which may then be taken to any machine.
     location: Option<Location>,
 }
@@ -46,7 +45,7 @@ pub enum Found {
 
 impl Stamp {
     pub fn new(lineage: Lineage) -> Stamp {
-        Stamp { format: FOLDER_FORMAT, rules: RULES_VERSION, lineage, settled: 0, location: None }
+        Stamp { format: FOLDER_FORMAT, rules: RULES_VERSION, lineage, stamped: Vec::new(), location: None }
     }
 
     pub fn read(folder: &Path) -> io::Result<Found> {
@@ -100,12 +99,10 @@ impl Stamp {
 }
 
 /// Keeps a folder's stamp up to date from a thread of its own, so that the part never waits for it.
-pub(crate) struct Stamper(Sender<(Lineage, Source)>);
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Source {
-    Folder,
-    ControlGroup,
+pub(crate) struct Stamper {
+    stamps: Sender<Stamp>,
+    /// How many starts are in the last that it has written.
+    starts: Arc<AtomicU64>,
 }
 
 impl Stamper {
@@ -116,37 +113,36 @@ impl Stamper {
         if !folder.join(FILE).exists() {
             Stamp::new(Lineage::default()).write(&files, folder)?;
         }
-        let mut settled = Stamp::under_any_rules(folder).map_or(0, |stamp| stamp.settled);
         let (folder, location) = (folder.to_owned(), Some(Location::of(folder, host)?));
-        let is_written = move |lineage, settled| {
-            let stamp = Stamp { location, settled, ..Stamp::new(lineage) };
-            Stamp::read(&folder).is_ok_and(|found| found == Found::Stamp(stamp))
+        let is_written = move |stamp: &Stamp| {
+            let stamp = Stamp { location, ..stamp.clone() };
+            Stamp::read(&folder).is_ok_and(|found| matches!(found, Found::Stamp(it) if it == stamp))
                 || stamp.write(&files, &folder).is_ok()
         };
-        let (send, lineages) = mpsc::channel();
+        let ((send, stamps), starts) = (mpsc::channel(), Arc::new(AtomicU64::new(0)));
+        let stamper = Stamper { stamps: send, starts: starts.clone() };
         std::thread::Builder::new().name("stamper".into()).spawn(move || {
-            let mut next = lineages.recv().ok();
-            while let Some((lineage, source)) = next {
-                // A full disk is the part's own to report.
-                next = if !is_written(lineage, settled) {
-                    std::thread::sleep(TRY_AGAIN_AFTER);
-                    lineages.try_iter().last().or(next)
-                } else if source == Source::ControlGroup && settled < lineage.starts {
-                    let later = lineages.recv_timeout(SETTLES_AFTER);
-                    if later == Err(RecvTimeoutError::Timeout) {
-                        settled = lineage.starts;
-                    }
-                    later.ok().or(next.filter(|_| settled == lineage.starts))
+            let mut next = stamps.recv().ok();
+            while let Some(stamp) = stamps.try_iter().last().or(next) {
+                next = if is_written(&stamp) {
+                    starts.store(stamp.lineage.starts, Ordering::Relaxed);
+                    stamps.recv().ok()
                 } else {
-                    lineages.recv().ok()
+                    // A full disk is the part's own to report.
+                    std::thread::sleep(TRY_AGAIN_AFTER);
+                    Some(stamp)
                 };
             }
         })?;
-        Ok(Stamper(send))
+        Ok(stamper)
     }
 
-    pub(super) fn stamp(&self, lineage: Lineage, source: Source) {
-        self.0.send((lineage, source)).expect("its thread lives as long as it does");
+    pub(super) fn stamp(&self, stamp: Stamp) {
+        self.stamps.send(stamp).expect("its thread lives as long as it does");
+    }
+
+    pub(super) fn starts(&self) -> u64 {
+        self.starts.load(Ordering::Relaxed)
     }
 }
 

@@ -20,6 +20,15 @@ fn replica(provenance: Provenance) -> Membership {
     Membership::new(control(0), LAYOUT, provenance, None)
 }
 
+/// All the others have told it of their second start, and these of their third.
+fn started_with(others: &[u8]) -> Membership {
+    let mut part = replica(says(Folder::Original, &[1, 2, 3]));
+    for other in [1, 2] {
+        part.hear_of_stamp(control(other), StartsOnDisk { starts: 2 + u64::from(others.contains(&other)) });
+    }
+    part
+}
+
 #[test]
 fn one_stranger_cannot_make_a_part_end_and_a_majority_does_naming_both() {
     let (ours, theirs) = (says(Folder::Original, &[1]), says(Folder::Original, &[2]));
@@ -82,7 +91,7 @@ fn a_damaged_stamp_is_never_read_as_another_world() {
 fn a_folder_with_a_start_that_no_majority_knows_of_stays_in_doubt() {
     let (live, copy) = (says(Folder::Original, &[1, 2]), says(Folder::Original, &[1, 2, 3]));
     let shard = |replica| Address::Log(Group::Shard(ShardId(0)), ReplicaId(replica));
-    let mut part = Membership { settled: 3, ..replica(copy) };
+    let mut part = Membership { stamped: vec![3; 3], ..replica(copy) };
     [control(1), control(2), shard(1), shard(2)].into_iter().for_each(|peer| part.meet(peer, &live));
     part.meet(shard(0), &copy);
     assert!(part.doubt().is_some_and(|why| why.contains("gone its own way")));
@@ -95,50 +104,59 @@ fn a_folder_with_a_start_that_no_majority_knows_of_stays_in_doubt() {
 /// One machine was down while the other two logged a start, and then one of those lost its disk. That is one old disk (P10).
 #[test]
 fn a_folder_is_not_doubted_for_a_start_that_only_an_emptied_disk_shared() {
-    let mut part = Membership { settled: 3, ..replica(says(Folder::Original, &[1, 2, 3])) };
-    part.meet(control(2), &says(Folder::Original, &[1, 2]));
-    assert!(part.doubt().is_some());
+    let mut part = started_with(&[1]);
     part.meet(control(1), &Provenance::default());
+    assert!(part.doubt().is_some());
+    part.meet(control(2), &says(Folder::Original, &[1, 2]));
     assert_eq!(part.doubt(), None);
 }
 
-/// Bug 24's cost. A disk of a copy, among two sound ones, looks the same until the control group runs.
 #[test]
-#[should_panic(expected = "put back from a backup")]
 fn a_folder_is_not_doubted_for_a_start_that_only_a_rewound_disk_shared() {
-    let mut part = Membership { settled: 3, ..replica(says(Folder::Original, &[1, 2, 3])) };
+    let mut part = started_with(&[1]);
     [control(1), control(2)].into_iter().for_each(|peer| part.meet(peer, &says(Folder::Original, &[1, 2])));
     assert_eq!(part.doubt(), None);
 }
 
+/// It takes no more than one word from each of the copy's other machines.
 #[test]
-fn a_start_settles_only_once_the_control_group_has_told_of_it() {
-    let (folder, lineage) = (tempfile::tempdir().unwrap(), says(Folder::Blank, &[1, 2]).lineage);
-    let stamper = Stamper::start(folder.path(), "host").unwrap();
-    for (source, settled) in [(Source::Folder, 0), (Source::ControlGroup, 2)] {
-        stamper.stamp(lineage, source);
-        let is_stamped =
-            |found| matches!(found, Found::Stamp(it) if (it.lineage, it.settled) == (lineage, settled));
-        let mut looks = (0..6000).inspect(|_| std::thread::sleep(std::time::Duration::from_millis(10)));
-        assert!(looks.any(|_| is_stamped(Stamp::read(folder.path()).unwrap())));
-    }
-}
-
-/// Bug 24, as far as it is left. A power cut can leave a true start in one stamp in the same way.
-#[test]
-#[should_panic(expected = "it would open its log")]
-fn a_folder_of_a_copy_that_was_stopped_before_its_start_had_settled_stays_in_doubt() {
-    let mut part = Membership { settled: 2, ..replica(says(Folder::Original, &[1, 2, 3])) };
-    part.meet(control(1), &says(Folder::Original, &[1, 2]));
+fn a_folder_of_a_copy_that_was_stopped_at_once_stays_in_doubt() {
+    let mut part = started_with(&[1, 2]);
+    [control(1), control(2)].into_iter().for_each(|peer| part.meet(peer, &says(Folder::Original, &[1, 2])));
     assert!(part.doubt().is_some(), "it would open its log");
 }
 
-/// Bug 24, with two bad disks of three. The stamps are those of a sound folder whose only witness was emptied.
 #[test]
-#[should_panic(expected = "it would open its log")]
 fn a_folder_of_a_copy_stays_in_doubt_beside_an_empty_one() {
-    let mut part = Membership { settled: 3, ..replica(says(Folder::Original, &[1, 2, 9])) };
+    let mut part = started_with(&[1, 2]);
     part.meet(control(1), &says(Folder::Original, &[1, 2]));
     part.meet(control(2), &Provenance::default());
     assert!(part.doubt().is_some(), "it would open its log");
+}
+
+/// Bug 24, as far as it is left. The copy ran on two machines, and the live world has stood still since it was made. So these
+/// are the very disks of `a_folder_is_not_doubted_for_a_start_that_only_a_rewound_disk_shared`, which must go on (P10).
+#[test]
+#[should_panic(expected = "it would open its log")]
+fn a_folder_of_a_copy_that_ran_without_one_machine_stays_in_doubt() {
+    let mut part = started_with(&[1]);
+    [control(1), control(2)].into_iter().for_each(|peer| part.meet(peer, &says(Folder::Original, &[1, 2])));
+    assert!(part.doubt().is_some(), "it would open its log");
+}
+
+#[test]
+fn a_control_replica_tells_of_a_start_only_once_that_is_in_its_stamp_with_what_it_has_been_told() {
+    let (folder, mut part, mut out) = (tempfile::tempdir().unwrap(), started_with(&[1]), Outbox::default());
+    part.disk = Some(Disk { folder: folder.path().into(), host: "host".into(), stamper: None });
+    part.tell_of_stamp(&mut out);
+    assert!(out.messages.is_empty());
+
+    part.keep_stamped(part.stamper()().unwrap());
+    let mut looks = (0..6000).inspect(|_| std::thread::sleep(Duration::from_millis(10)));
+    assert!(looks.any(|_| {
+        part.tell_of_stamp(&mut out);
+        out.messages.contains(&(control(2), StartsOnDisk { starts: 3 }.into()))
+    }));
+    let Found::Stamp(stamp) = Stamp::read(folder.path()).unwrap() else { panic!("it has no stamp") };
+    assert_eq!((stamp.lineage.starts, stamp.stamped), (3, vec![0, 3, 2]));
 }

@@ -20,8 +20,8 @@ use crate::protocol::message::{
 };
 use crate::{Address, Event, Layout, Outbox};
 use leadership::{Callers, Election, HoldOff, LagMeter, LeaderTerm, RoundTrips};
-pub use safety::Store;
 use safety::{Phase, RaftNode, RaftRole, RollCall, roll_call};
+pub use safety::{Standing, Store};
 use space::Space;
 
 use crate::timeouts::RAFT_HEARTBEAT_EVERY;
@@ -91,6 +91,10 @@ impl Consensus {
 
     pub fn is_trusted(&self) -> bool {
         self.raft.is_trusted()
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.raft.recovery().standing()
     }
 
     /// Whether the group has committed an entry, and every replica of it has been trusted on its disk. A world opens
@@ -292,6 +296,20 @@ impl Consensus {
             }
             _ if !self.is_suspect() => {
                 "this replica's group has no leader; see that a majority of it can talk, and write".into()
+            }
+            _ if self.standing() == Standing::Foreign => {
+                "this replica's log contradicts what most of its group have committed, so its folder is of a copy of this \
+                 world that has gone its own way. Give the replica its own folder, or move this one away so that it starts \
+                 empty"
+                    .into()
+            }
+            _ if let Some(rivals) = recovery.dispute() => {
+                let [one, other] = rivals.map(|rival| Address::Log(self.group, rival));
+                format!(
+                    "the logs of {one} and {other} contradict each other, so the folder of one is of a copy of this world \
+                     that has gone its own way. Give that replica its own folder, or move that one away so that it starts \
+                     empty"
+                )
             }
             Some(blank) if !self.roll_call.is_first_boot() => self.roll_call.complaint(&blank),
             _ if recovery.falls_short_of_mark() => roll_call::stopped(

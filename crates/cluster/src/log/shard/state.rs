@@ -216,8 +216,7 @@ impl ShardState {
         if summarise {
             self.forget_old_answers();
             let summary = encode(&self.summary()).into();
-            self.summaries
-                .push_back((self.age, LogSnapshot { index: entry.index, term: entry.term, summary }));
+            self.summaries.push_back((self.age, LogSnapshot::through(entry, summary)));
         }
     }
 

@@ -59,10 +59,21 @@ pub enum PeerMessage {
 }
 
 /// How a replica is. Each tells the others many times a second.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub recovery_report: RecoveryReport,
+    pub course: Course,
     pub fitness: Fitness,
+}
+
+/// The way that a log has gone.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Course {
+    /// The first entry of each of its latest terms, oldest first, also of those that have been cut.
+    pub terms: Vec<LogEnd>,
+    pub last: LogEnd,
+    /// The last index that it knows to be committed.
+    pub commit: u64,
 }
 
 /// What a replica that has started needs to know of a witness.
@@ -165,6 +176,12 @@ pub struct Marks {
     pub found: LogEnd,
     /// The sender has just started, and waits for an answer.
     pub asks: bool,
+}
+
+/// A control replica's shell to every other replica's: the stamp on its disk has this many of the lineage's starts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StartsOnDisk {
+    pub starts: u64,
 }
 
 /// The control group's leader to every replica of a shard, until the shard's leader has answered.

@@ -8,6 +8,7 @@ use quayside_cluster::log::{Disk, DurableState, HardState, MemoryDisk, Write};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::LogEnd;
 use quayside_world::{Body, BodyId, Place, Tick, Venue};
 
 use crate::archive::{Checkpoints, FolderStore};
@@ -49,8 +50,12 @@ impl Log {
                 _ => {}
             }
             if write.hard_state.commit != snapshot {
-                write.snapshot =
-                    Some(LogSnapshot { index: snapshot, term, summary: vec![term as u8; 9].into() });
+                write.snapshot = Some(LogSnapshot {
+                    index: snapshot,
+                    term,
+                    summary: vec![term as u8; 9].into(),
+                    terms: vec![LogEnd { term, index: snapshot }],
+                });
             }
             for _ in 0..rng.u8(1..4) {
                 last += 1;

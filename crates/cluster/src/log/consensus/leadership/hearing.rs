@@ -97,7 +97,8 @@ impl Consensus {
             misses: self.missed(),
             is_nearly_full: self.space.is_nearly_full(),
         };
-        PeerMessage::Status(ReplicaStatus { recovery_report: self.raft.recovery_report(), fitness })
+        let (recovery_report, course) = (self.raft.recovery_report(), self.raft.course());
+        PeerMessage::Status(ReplicaStatus { recovery_report, course, fitness })
     }
 
     pub(super) fn tell_status(&mut self, now: Time) {

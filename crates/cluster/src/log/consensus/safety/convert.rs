@@ -2,6 +2,7 @@
 
 use raft::eraftpb::{self, ConfState, MessageType, Snapshot};
 
+use crate::log::{decode, encode};
 use crate::protocol::address::ReplicaId;
 use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::message::{RaftKind, RaftMessage};
@@ -38,7 +39,7 @@ pub fn entry_from_raft(entry: eraftpb::Entry) -> Entry {
 }
 
 pub fn snapshot_to_raft(snapshot: LogSnapshot, members: &ConfState) -> Snapshot {
-    let mut theirs = Snapshot { data: snapshot.summary, ..Snapshot::default() };
+    let mut theirs = Snapshot { data: encode(&snapshot).into(), ..Snapshot::default() };
     let metadata = theirs.mut_metadata();
     (metadata.index, metadata.term) = (snapshot.index, snapshot.term);
     metadata.set_conf_state(members.clone());
@@ -46,12 +47,7 @@ pub fn snapshot_to_raft(snapshot: LogSnapshot, members: &ConfState) -> Snapshot 
 }
 
 pub fn snapshot_from_raft(theirs: &Snapshot) -> Option<LogSnapshot> {
-    let metadata = theirs.get_metadata();
-    (!theirs.is_empty()).then(|| LogSnapshot {
-        index: metadata.index,
-        term: metadata.term,
-        summary: theirs.data.clone(),
-    })
+    (!theirs.is_empty()).then(|| decode(&theirs.data))
 }
 
 pub fn message_from_raft(message: eraftpb::Message) -> RaftMessage {

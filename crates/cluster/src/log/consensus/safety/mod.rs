@@ -5,6 +5,7 @@
 //! says is synced to the disk.
 
 mod convert;
+mod courses;
 mod follower_commit;
 mod recovery;
 pub mod roll_call;
@@ -23,10 +24,12 @@ use crate::log::{HardState, Job, Settings, Write};
 use crate::protocol::address::ReplicaId;
 use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::message::{
-    Incarnation, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, RecoveryReport, Timestamps,
+    Course, Incarnation, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, RecoveryReport,
+    ReplicaStatus, Timestamps,
 };
 use crate::{Event, Outbox};
 use convert::raft_id;
+pub use courses::Standing;
 pub use follower_commit::Acknowledged;
 pub use recovery::{Phase, Recovery};
 pub use roll_call::RollCall;
@@ -53,6 +56,7 @@ pub struct RaftNode {
     recovery: Recovery,
     acknowledged: Acknowledged,
     transfer: StateTransfer,
+    longest_stride: u64,
     /// The last entry that was delivered to the group's state machine. It can be ahead of this replica's own disk: a
     /// committed entry is on a majority of disks, so a slow sync here need delay nobody.
     last_delivered: u64,
@@ -80,6 +84,7 @@ impl RaftNode {
             recovery: Recovery::new(me, replicas, nonce, recovered),
             acknowledged: Acknowledged::new(replicas),
             transfer: StateTransfer::default(),
+            longest_stride: settings.longest_stride,
             last_delivered: commit,
             outgoing: Vec::new(),
         }
@@ -135,6 +140,10 @@ impl RaftNode {
 
     pub fn recovery_report(&self) -> RecoveryReport {
         self.recovery.report(self.term(), self.last())
+    }
+
+    pub fn course(&self) -> Course {
+        self.node.store().course(self.last_delivered)
     }
 
     /// The last write that ended was refused.
@@ -200,16 +209,18 @@ impl RaftNode {
             return;
         }
         match message {
-            PeerMessage::Status(status) => self.hear_witness(from, &vector, status.recovery_report),
+            PeerMessage::Status(status) => self.hear_witness(from, &vector, status),
             PeerMessage::Raft(message) => self.step(from, message),
             PeerMessage::Acknowledged(held) => _ = self.acknowledged.hear(from, held),
             PeerMessage::GetState { after } => self.give_state(from, after),
-            PeerMessage::NewState(state) => self.take_state(state),
-            PeerMessage::Callers(_) => {}
+            PeerMessage::NewState(state) if self.recovery.may_copy(from) => self.take_state(state),
+            PeerMessage::NewState(_) | PeerMessage::Callers(_) => {}
         }
     }
 
-    fn hear_witness(&mut self, from: ReplicaId, vector: &[Incarnation], recovery_report: RecoveryReport) {
+    fn hear_witness(&mut self, from: ReplicaId, vector: &[Incarnation], status: ReplicaStatus) {
+        let ReplicaStatus { recovery_report, course, .. } = status;
+        self.recovery.hear_course(from, vector, course, self.course());
         self.recovery.compare(from, vector, recovery_report, self.recovery_report());
         let Some(term) = self.recovery.hear(from, vector, recovery_report) else { return };
         let raft = &mut self.node.raft;
@@ -233,8 +244,23 @@ impl RaftNode {
     fn step(&mut self, from: ReplicaId, message: RaftMessage) {
         if self.admits(message.kind) {
             let message = convert::message_to_raft(message, from, self.me, self.node.store().members());
+            let term = self.term();
             self.node.step(message).expect("only messages between members get here");
+            if self.role() == RaftRole::Candidate && self.term() > term {
+                self.lengthen_stride();
+            }
         }
+    }
+
+    /// Rule 9. Raft has just raised its term by one, to ask for votes. It is as if the elections in between had timed out.
+    fn lengthen_stride(&mut self) {
+        let (raft, stride) =
+            (&mut self.node.raft, courses::stride(self.recovery.vector(), self.longest_stride));
+        let (first, term) = (raft.term, raft.term - 1 + stride);
+        let requests =
+            raft.msgs.iter_mut().filter(|it| it.msg_type == MessageType::MsgRequestVote && it.term == first);
+        requests.for_each(|request| request.term = term);
+        raft.term = term;
     }
 
     pub fn set_mark(&mut self, mark: Option<LogEnd>) {
@@ -311,8 +337,8 @@ impl RaftNode {
 
     pub fn compact(&mut self, snapshot: LogSnapshot) {
         if snapshot.index > self.node.store().snapshot_index() {
-            self.writes.compact(snapshot.clone());
             self.node.mut_store().compact(snapshot);
+            self.writes.compact(self.node.store().snapshot().clone());
         }
     }
 

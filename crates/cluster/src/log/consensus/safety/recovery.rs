@@ -5,8 +5,9 @@
 //! *I follow no earlier term*: so it hears nothing of Raft until witnesses have told it their terms. *I hold this
 //! entry*: so it neither votes nor campaigns until its log is as good as the best of theirs.
 
+use super::courses::{Courses, Standing};
 use crate::protocol::address::ReplicaId;
-use crate::protocol::message::{Incarnation, LogEnd, RecoveryReport};
+use crate::protocol::message::{Course, Incarnation, LogEnd, RecoveryReport};
 
 /// No start draws this nonce. In a crash vector it stands for a replica that has been evicted, and outranks every start with
 /// the same count.
@@ -22,6 +23,7 @@ pub struct Recovery {
     knows_me: Vec<bool>,
     /// By replica: the latest report that it sent with a crash vector equal to ours.
     recovery_reports: Vec<Option<RecoveryReport>>,
+    courses: Courses,
     phase: Phase,
     /// This replica has been trusted on this disk.
     recovered: bool,
@@ -58,6 +60,7 @@ impl Recovery {
             vector,
             knows_me: vec![false; replicas],
             recovery_reports: vec![None; replicas],
+            courses: Courses::new(replicas),
             phase: Phase::Suspect,
             recovered,
             is_first_boot: false,
@@ -110,7 +113,8 @@ impl Recovery {
                 *known = told;
                 self.knows_me[replica.index()] = false;
             }
-            self.recovery_reports.fill(None);
+            self.forget_reports();
+            self.courses.note_restart(replica);
             self.suffices_without.take_if(|&mut evicted| [evicted, self.me].contains(&replica));
         }
         self.knows_me[from.index()] |= self.is_current(from, theirs);
@@ -161,6 +165,44 @@ impl Recovery {
         self.knows_me[to.index()]
     }
 
+    /// Rule 9. Takes in the course that comes with a report, before that is given to [`Recovery::hear`].
+    pub fn hear_course(&mut self, from: ReplicaId, theirs: &[Incarnation], course: Course, ours: Course) {
+        if theirs == self.vector && matches!(self.phase, Phase::Suspect | Phase::CatchingUp { .. }) {
+            self.courses.note(from, course);
+            self.courses.note(self.me, ours);
+        }
+    }
+
+    pub fn standing(&self) -> Standing {
+        if self.phase == Phase::Suspect { self.courses.standing(self.me) } else { Standing::Agreed }
+    }
+
+    /// Two replicas whose logs contradict each other, with no majority to say which is wrong.
+    pub fn dispute(&self) -> Option<[ReplicaId; 2]> {
+        self.dispute_among(|_| true)
+    }
+
+    fn dispute_among(&self, counts: impl Fn(ReplicaId) -> bool) -> Option<[ReplicaId; 2]> {
+        let counts = |&replica: &ReplicaId| counts(replica) && !self.courses.is_foreign(replica);
+        self.replicas().filter(counts).find_map(|one| Some([one, self.courses.rivals(one).find(counts)?]))
+    }
+
+    /// A replica's latest report. A foreign log counts as an empty disk.
+    fn report_of(&self, replica: ReplicaId) -> Option<RecoveryReport> {
+        let (report, last) = (self.recovery_reports[replica.index()]?, LogEnd::default());
+        let blank = RecoveryReport { last, trusted: false, recovered: false, suffices: false, ..report };
+        Some(if self.courses.is_foreign(replica) { blank } else { report })
+    }
+
+    fn reports(&self) -> impl Iterator<Item = RecoveryReport> + Clone {
+        self.replicas().filter_map(|replica| self.report_of(replica))
+    }
+
+    fn forget_reports(&mut self) {
+        self.recovery_reports.fill(None);
+        self.courses.clear();
+    }
+
     /// Rules 3 and 4. Returns, as this replica stops being suspect, the latest term in which an earlier incarnation
     /// can have made a promise that counts.
     pub fn hear(
@@ -175,6 +217,7 @@ impl Recovery {
         let (Phase::Suspect | Phase::CatchingUp { .. }) = self.phase else { return None };
         self.recovery_reports[from.index()] = Some(recovery_report);
         let witnesses = self.witnesses()?;
+        self.courses.vet();
         let bar = witnesses.iter().map(|witness| witness.last).max()?;
         if let Phase::CatchingUp { bar: earlier } = self.phase {
             // Any set of witnesses gives a safe bar, so keep the lowest. An earlier bar may have counted entries that
@@ -192,7 +235,7 @@ impl Recovery {
         let has_caught_up = matches!(self.phase, Phase::CatchingUp { bar } if last >= bar);
         if has_caught_up {
             self.phase = Phase::Syncing;
-            self.recovery_reports.fill(None);
+            self.forget_reports();
         }
         has_caught_up
     }
@@ -206,10 +249,16 @@ impl Recovery {
         is_awaited
     }
 
+    /// Rule 9. A replica that has started since the witnesses spoke may have brought a copy's log.
+    pub fn may_copy(&self, donor: ReplicaId) -> bool {
+        self.courses.is_vetted(donor) || self.report_of(donor).is_some_and(|it| it.trusted)
+    }
+
     /// The replicas whose logs, by their latest reports, reach this one's bar. The best is first.
     pub fn donors(&self) -> Vec<ReplicaId> {
         let Phase::CatchingUp { bar } = self.phase else { return Vec::new() };
-        let last = |other: &ReplicaId| self.recovery_reports[other.index()].map(|it| it.last);
+        let last =
+            |&other: &ReplicaId| self.report_of(other).filter(|_| self.may_copy(other)).map(|it| it.last);
         let mut donors: Vec<_> = self.replicas().filter(|other| last(other) >= Some(bar)).collect();
         donors.sort_by_key(|other| std::cmp::Reverse(last(other)));
         donors
@@ -225,7 +274,7 @@ impl Recovery {
     pub fn blank_majority(&self) -> Option<Vec<ReplicaId>> {
         let is_blank = |&replica: &ReplicaId| match replica == self.me {
             true => !self.recovered,
-            false => self.recovery_reports[replica.index()].is_some_and(|it| !it.recovered),
+            false => self.report_of(replica).is_some_and(|it| !it.recovered),
         };
         let blank: Vec<_> = self.replicas().filter(is_blank).collect();
         (blank.len() > self.vector.len() / 2).then_some(blank)
@@ -242,30 +291,34 @@ impl Recovery {
 
     /// Whether all have reported, and no log reaches the mark. Then more disks are old than the group survives.
     pub fn falls_short_of_mark(&self) -> bool {
-        let best = self.recovery_reports.iter().flatten().map(|other| other.last).max();
+        let best = self.reports().map(|other| other.last).max();
         self.unheard().next().is_none() && best < self.mark
     }
 
     /// Rule 3. Reports from enough other replicas that one of them must still hold whatever a majority once held:
     /// from a majority of the group who are trusted, or from one that suffices, or else from all the others.
     fn witnesses(&self) -> Option<Vec<RecoveryReport>> {
-        let heard = self.recovery_reports.iter().flatten().copied();
+        if self.courses.is_foreign(self.me) {
+            return None;
+        }
+        let heard = self.reports();
         let trusted = heard.clone().filter(|other| other.trusted);
         if trusted.clone().count() > self.vector.len() / 2 || trusted.clone().any(|other| other.suffices) {
-            return Some(trusted.collect());
+            let counts = |it| it == self.me || self.report_of(it).is_some_and(|it| it.trusted);
+            return self.dispute_among(counts).is_none().then(|| trusted.collect());
         }
         // Of three, a replica may recover with one witness, and then outranks only those of its past that the witness knew.
         let counts = |other: RecoveryReport| other.trusted || other.is_known || self.vector.len() > 3;
         let is_everyone = self.unheard().next().is_none() && heard.clone().all(counts);
         let is_whole = self.blank_majority().is_none() && self.mark.is_some() && !self.falls_short_of_mark();
-        (is_everyone && (self.is_first_boot || is_whole)).then(|| heard.collect())
+        (is_everyone && self.dispute().is_none() && (self.is_first_boot || is_whole)).then(|| heard.collect())
     }
 
     fn is_well_formed(&self, from: ReplicaId, theirs: &[Incarnation]) -> bool {
         theirs.len() == self.vector.len() && from.index() < theirs.len() && from != self.me
     }
 
-    fn replicas(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+    fn replicas(&self) -> impl Iterator<Item = ReplicaId> + Clone + use<> {
         (0..self.vector.len() as u8).map(ReplicaId)
     }
 }

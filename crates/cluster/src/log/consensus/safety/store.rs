@@ -10,9 +10,12 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use super::convert;
 use crate::log::{Disk, DurableState, HardState, Settings, check_entry, disk};
 use crate::protocol::entry::{Entry, LogSnapshot};
+use crate::protocol::message::{Course, LogEnd};
 
 /// About two seconds of a shard's entries, so that a follower that stalls briefly needs no read from the disk.
 const CACHED_ENTRIES: usize = 256;
+/// Two logs that have parted are told apart until either has had this many leaders since.
+const TERMS_REMEMBERED: usize = 64;
 
 pub struct Store {
     members: ConfState,
@@ -20,8 +23,8 @@ pub struct Store {
     hard_state: HardState,
     snapshot: LogSnapshot,
     last: u64,
-    /// The first index of each term after the snapshot, with that term.
-    terms: Vec<(u64, u64)>,
+    /// The first entry of each term after the snapshot, and of the latest before it.
+    terms: Vec<LogEnd>,
     /// The end of the log. It holds at least all that is not yet both synced and applied.
     cached: VecDeque<Entry>,
     /// The last run of older entries that was read.
@@ -84,11 +87,11 @@ impl Store {
         assert!(self.snapshot.index < entry.index && entry.index <= self.last + 1, "a hole in the log");
         if entry.index <= self.last {
             self.cached.retain(|kept| kept.index < entry.index);
-            self.terms.retain(|&(first, _)| first < entry.index);
+            self.terms.retain(|first| first.index < entry.index);
             self.fetched.clear();
         }
-        if self.terms.last().is_none_or(|&(_, term)| term != entry.term) {
-            self.terms.push((entry.index, entry.term));
+        if self.terms.last().is_none_or(|first| first.term != entry.term) {
+            self.terms.push(LogEnd { term: entry.term, index: entry.index });
         }
         self.last = entry.index;
         self.cached.push_back(entry);
@@ -97,16 +100,22 @@ impl Store {
     /// Drops every entry.
     pub fn reset(&mut self, snapshot: LogSnapshot) {
         self.last = snapshot.index;
+        self.terms.clone_from(&snapshot.terms);
         self.snapshot = snapshot;
-        self.terms.clear();
         self.cached.clear();
         self.fetched.clear();
     }
 
     pub fn compact(&mut self, snapshot: LogSnapshot) {
-        let spent = self.terms.partition_point(|&(first, _)| first <= snapshot.index);
-        self.terms.drain(..spent.saturating_sub(1));
-        self.snapshot = snapshot;
+        let spent = self.terms.partition_point(|first| first.index <= snapshot.index);
+        let forgotten = spent.saturating_sub(TERMS_REMEMBERED);
+        self.snapshot = LogSnapshot { terms: self.terms[forgotten..spent].into(), ..snapshot };
+        self.terms.drain(..forgotten);
+    }
+
+    pub fn course(&self, commit: u64) -> Course {
+        let last = LogEnd { term: self.term(self.last).unwrap_or_default(), index: self.last };
+        Course { terms: self.terms[self.terms.len().saturating_sub(TERMS_REMEMBERED)..].into(), last, commit }
     }
 
     /// Entries up to `index` are synced and applied, and need not stay in memory.
@@ -177,7 +186,7 @@ impl Storage for Store {
             _ if index < self.snapshot.index => Err(StorageError::Compacted.into()),
             _ if index == self.snapshot.index => Ok(self.snapshot.term),
             _ if index > self.last => Err(StorageError::Unavailable.into()),
-            _ => Ok(self.terms[self.terms.partition_point(|&(first, _)| first <= index) - 1].1),
+            _ => Ok(self.terms[self.terms.partition_point(|first| first.index <= index) - 1].term),
         }
     }
 

@@ -88,6 +88,7 @@ fn boot(
         capacity: 0,
         most_unkept_ticks: 0,
         inputs_in_a_wake: 0,
+        longest_stride: 1,
         copy_of: None,
         tickets: witness::issuer().checker(),
     };
@@ -221,7 +222,7 @@ impl Game {
         if self.compacts && log.may_compact(now) && node.to_apply > 0 {
             let (Entry { index, term, data }, _) =
                 self.committed[self.rng.usize(..node.to_apply as usize)].clone();
-            log.compact(LogSnapshot { index, term, summary: data });
+            log.compact(LogSnapshot { index, term, summary: data, terms: Vec::new() });
         }
         to_apply.extend(log.flush(now, &mut out));
         node.jobs.extend(out.jobs);
@@ -315,7 +316,7 @@ impl Game {
 
     fn learn(&mut self, nth: usize, to_apply: ToApply) {
         let entry = match to_apply {
-            ToApply::LogSnapshot(LogSnapshot { index, term, summary }) => {
+            ToApply::LogSnapshot(LogSnapshot { index, term, summary, .. }) => {
                 Entry { index, term, data: summary }
             }
             ToApply::Entry(entry) => {

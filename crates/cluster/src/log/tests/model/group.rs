@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 
 use stateright::{Model, Property};
 
-use super::node::{Body, Disk, Flaw, Log, Node, Role};
+use super::node::{Body, COPY_TERM, Disk, Flaw, Log, Node, Role};
 use super::rules::Rules;
 use super::shared::Shared;
 use crate::log::consensus::safety::Phase;
@@ -27,6 +27,11 @@ pub enum Fault {
     Wipe,
     /// To the start of term 1. Unlike a wiped disk, it looks sound.
     Rewind,
+    /// The disk of a copy that was made at the start of term 1, and has logged an entry of its own. It may know that to be
+    /// committed.
+    Copy {
+        commit: u8,
+    },
 }
 
 /// Who may suffer one restart, and in which ways.
@@ -68,6 +73,8 @@ pub struct Bounds {
     pub cut: &'static [(u8, u8)],
     /// Another group knows what has been committed, and tells those who recover.
     pub is_marked: bool,
+    /// Statuses carry courses. The first holders know what is committed, and anybody may learn it at any step.
+    pub compares: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -86,6 +93,7 @@ pub enum Step {
     Arrive(usize),
     Meet(u8, u8),
     Sync(u8),
+    Learn(u8),
     Propose(u8),
     Campaign(u8),
     Evict(u8, u8),
@@ -115,7 +123,9 @@ const FIRST_NONCE: u64 = 100;
 impl<R: Rules> Group<R> {
     fn first_disk(&self, replica: u8) -> Disk {
         let log = Log([u8::from(replica < self.0.holders), 0, 0, 0]);
-        Disk { term: 1, vote: Some(replica), log, recovered: true }
+        let commit =
+            self.0.compares.then_some(if self.0.holders > self.0.replicas / 2 { log.0[0] } else { 0 });
+        Disk { term: 1, vote: Some(replica), log, recovered: true, commit }
     }
 
     /// Changes one replica, and notes what that shows.
@@ -178,7 +188,7 @@ impl<R: Rules> Group<R> {
             && bounds.delayed_from.contains(&from.me)
             && bounds.delayed_to.contains(&to.me);
         let mut offer = |body: Body| {
-            let is_status = matches!(body, Body::Status(_));
+            let is_status = matches!(body, Body::Status(..));
             let is_within_bounds = match body {
                 Body::TimeoutNow { term } => term < bounds.terms && bounds.may_campaign.contains(&to.me),
                 Body::Acknowledge { .. } => to.role == Role::Leader || bounds.counting.contains(&to.me),
@@ -262,12 +272,14 @@ impl<R: Rules> Model for Group<R> {
                 other.me != node.me && !bounds.cut.contains(&(node.me.min(other.me), node.me.max(other.me)))
             });
             others.for_each(|other| self.messages(state, node, other, steps));
-            let (leads, has_term_left) = (node.role == Role::Leader, node.memory.term < bounds.terms);
+            let (leads, has_term_left) =
+                (node.role == Role::Leader, node.memory.term < bounds.terms || node.memory.term == COPY_TERM);
             let may_campaign =
                 node.is_trusted() && !leads && has_term_left && bounds.may_campaign.contains(&node.me);
             steps.extend(may_campaign.then_some(Step::Campaign(node.me)));
             steps.extend((leads && state.proposals < bounds.proposals).then_some(Step::Propose(node.me)));
             steps.extend((!node.is_synced()).then_some(Step::Sync(node.me)));
+            steps.extend(bounds.compares.then_some(Step::Learn(node.me)));
             if state.evictions < bounds.evictions.0 {
                 let others =
                     bounds.evictions.1.iter().filter(|&&other| other != node.me && other < bounds.replicas);
@@ -293,6 +305,11 @@ impl<R: Rules> Model for Group<R> {
             }
             Step::Meet(one, other) => self.meet(&mut state, one, other),
             Step::Sync(replica) => self.change(&mut state, replica, Node::sync),
+            Step::Learn(replica) => self.change(&mut state, replica, |node| {
+                let is_held = |&len: &usize| node.memory.log.starts_with(before.committed.prefix(len));
+                let held = (0..=before.committed.len()).rfind(is_held).map(|len| len as u8);
+                node.memory.commit = node.memory.commit.max(held);
+            }),
             Step::Campaign(replica) => self.change(&mut state, replica, Node::campaign),
             Step::Evict(replica, other) => {
                 self.change(&mut state, replica, |node| node.evict(other));
@@ -305,10 +322,15 @@ impl<R: Rules> Model for Group<R> {
             Step::Restart { replica, fault, nonce } => {
                 state.restarts += 1;
                 self.change(&mut state, replica, |node| {
+                    let commit = self.0.compares.then_some(0);
                     let disk = match fault {
                         Fault::Crash => node.disk,
-                        Fault::Wipe => Disk::default(),
-                        Fault::Rewind => Disk { log: Log::default(), ..self.first_disk(replica) },
+                        Fault::Wipe => Disk { commit, ..Disk::default() },
+                        Fault::Rewind => Disk { log: Log::default(), commit, ..self.first_disk(replica) },
+                        Fault::Copy { commit } => {
+                            let (log, commit) = (Log([COPY_TERM, 0, 0, 0]), Some(commit));
+                            Disk { term: COPY_TERM, log, commit, ..self.first_disk(replica) }
+                        }
                     };
                     let is_old = node.is_old || fault != Fault::Crash;
                     *node = Node::start(replica, self.0.replicas, nonce, disk, is_old);

@@ -49,6 +49,7 @@ fn group_of(replicas: u8) -> Bounds {
         slow_disks: false,
         cut: &[],
         is_marked: false,
+        compares: false,
         flaw: None,
     }
 }
@@ -258,6 +259,56 @@ fn two_of_three_that_are_rewound_at_once_stop_rather_than_forget_if_another_grou
     };
     assert_eq!(breach::<Recovery>(bounds.clone()), Some(SAVED));
     assert_safe(Bounds { is_marked: true, ..bounds });
+}
+
+const COPIES: &[Fault] = &[Fault::Copy { commit: 0 }, Fault::Copy { commit: 1 }];
+
+/// One replica is given a copy's disk. Before or after, another is wiped, is rewound or only restarts. Those are two old disks,
+/// so another group must keep a mark.
+fn with_a_copy(terms: u8) -> [Bounds; 4] {
+    let (copy, other) = (Restart(&[1], COPIES, &[Lower]), Restart(&[2], ANYHOW, &[Lower]));
+    let crash = Restart(&[0], &[Crash], &[Lower]);
+    [(3, [copy, other]), (3, [other, copy]), (2, [other, copy]), (2, [copy, crash])].map(
+        |(holders, restarts)| Bounds {
+            restarts: restarts.into(),
+            holders,
+            most_old_disks: 2,
+            is_marked: true,
+            compares: true,
+            meets: true,
+            counting: &[],
+            ..lively(3, terms, 1)
+        },
+    )
+}
+
+#[test]
+fn a_log_of_a_copy_changes_nothing_that_is_committed_whatever_befalls_a_second_replica() {
+    for flaw in [Flaw::CoursesAreNotCompared, Flaw::CopiesAnyLog] {
+        assert!(with(flaw, with_a_copy(1)[0].clone()).is_some());
+    }
+    with_a_copy(1).into_iter().for_each(|bounds| assert_eq!(breach::<Recovery>(bounds), None));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_a_log_of_a_copy_changes_nothing_amid_an_election() {
+    with_a_copy(2).into_iter().for_each(|bounds| assert_eq!(breach::<Recovery>(bounds), None));
+}
+
+/// A sound log with a doomed tail can seem to contradict the others too.
+#[test]
+fn three_and_five_that_compare_courses_survive_samples_of_anything() {
+    for replicas in [3, 5] {
+        assert_safe_in_samples(Bounds { compares: true, ..anything(replicas) }, 200_000);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_that_compare_courses_survive_any_one_restart_amid_two_elections() {
+    let restarts = vec![Restart(ANYONE, ANYHOW, &[Lower])];
+    assert_safe(Bounds { restarts, meets: true, compares: true, counting: &[], ..lively(3, 3, 1) });
 }
 
 fn anything(replicas: u8) -> Bounds {

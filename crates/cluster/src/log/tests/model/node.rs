@@ -3,9 +3,11 @@
 use super::rules::Rules;
 use crate::log::consensus::safety::{Acknowledged, Phase};
 use crate::protocol::address::ReplicaId;
-use crate::protocol::message::{Incarnation, LogEnd, RecoveryReport};
+use crate::protocol::message::{Course, Incarnation, LogEnd, RecoveryReport};
 
 pub const MOST_ENTRIES: usize = 4;
+/// The term in which a copy of the group has gone on. The group itself strides over it.
+pub const COPY_TERM: u8 = 8;
 
 /// The term of each entry, and then zeroes. An entry is known by its term and index, as a term has one leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,6 +27,13 @@ impl Log {
         self
     }
 
+    fn course(self, commit: u8) -> Course {
+        let ends = (1..=self.len()).map(|len| self.prefix(len).end());
+        let mut terms = Vec::from_iter(ends);
+        terms.dedup_by_key(|first| first.term);
+        Course { terms, last: self.end(), commit: commit.into() }
+    }
+
     pub fn starts_with(self, other: Log) -> bool {
         self.prefix(other.len()) == other
     }
@@ -36,6 +45,8 @@ pub struct Disk {
     pub vote: Option<u8>,
     pub log: Log,
     pub recovered: bool,
+    /// How much of the log it knows to be committed. None in a group that does not compare courses.
+    pub commit: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -48,7 +59,8 @@ pub enum Role {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Body {
-    Status(RecoveryReport),
+    /// With the log and how much of it is committed, if courses are compared.
+    Status(RecoveryReport, Option<(Log, u8)>),
     Append {
         term: u8,
         log: Log,
@@ -84,6 +96,8 @@ pub enum Flaw {
     DropsEntriesWithinATerm,
     SufficesWithAShorterLog,
     WitnessesNeedNotBeKnown,
+    CoursesAreNotCompared,
+    CopiesAnyLog,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -131,7 +145,8 @@ impl<R: Rules> Node<R> {
     }
 
     pub fn status(&self) -> Body {
-        Body::Status(self.rules.report(self.memory.term.into(), self.memory.log.end()))
+        let Disk { term, log, commit, .. } = self.memory;
+        Body::Status(self.rules.report(term.into(), log.end()), commit.map(|commit| (log, commit)))
     }
 
     /// All that it might say to that replica now, apart from its status. It may say each any number of times.
@@ -159,7 +174,8 @@ impl<R: Rules> Node<R> {
     }
 
     pub fn campaign(&mut self) {
-        self.follow(self.memory.term + 1);
+        let is_taken = self.memory.term + 1 == COPY_TERM;
+        self.follow(self.memory.term + 1 + u8::from(is_taken));
         (self.memory.vote, self.role) = (Some(self.me), Role::Candidate(1 << self.me));
     }
 
@@ -190,7 +206,11 @@ impl<R: Rules> Node<R> {
             return;
         }
         match body {
-            Body::Status(mut recovery_report) => {
+            Body::Status(mut recovery_report, course) => {
+                if let Some((log, commit)) = course.filter(|_| flaw != Some(Flaw::CoursesAreNotCompared)) {
+                    let ours = self.memory.log.course(self.memory.commit.unwrap_or(0));
+                    self.rules.hear_course(sender, vector, log.course(commit), ours);
+                }
                 recovery_report.is_known |= flaw == Some(Flaw::WitnessesNeedNotBeKnown);
                 let own = self.rules.vector().to_vec();
                 let vector = if flaw == Some(Flaw::WitnessesNeedNotAgree) { &own } else { vector };
@@ -208,6 +228,8 @@ impl<R: Rules> Node<R> {
                 self.acknowledged
                     .hear(sender, LogEnd { term: counts_as.max(term).into(), index: index.into() });
             }
+            Body::NewState { .. }
+                if self.memory.commit.is_some() && flaw.is_none() && !self.rules.may_copy(sender) => {}
             Body::NewState { end, log } => self.take_state(end, log, flaw),
             _ if self.rules.phase() == Phase::Suspect => {}
             Body::Append { term, log } if term >= self.memory.term => {

@@ -5,7 +5,7 @@ use std::hash::Hash;
 
 use crate::log::consensus::safety::{Phase, Recovery};
 use crate::protocol::address::ReplicaId;
-use crate::protocol::message::{Incarnation, LogEnd, RecoveryReport};
+use crate::protocol::message::{Course, Incarnation, LogEnd, RecoveryReport};
 
 pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     fn start(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool) -> Self;
@@ -27,6 +27,10 @@ pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     /// All that is in memory is on the disk.
     fn synced(&mut self);
     fn set_mark(&mut self, _mark: LogEnd, _last: LogEnd) {}
+    fn hear_course(&mut self, _: ReplicaId, _: &[Incarnation], _theirs: Course, _ours: Course) {}
+    fn may_copy(&self, _: ReplicaId) -> bool {
+        true
+    }
     fn evict(&mut self, _: ReplicaId) -> bool {
         false
     }
@@ -77,6 +81,12 @@ impl Rules for Recovery {
     }
     fn set_mark(&mut self, mark: LogEnd, last: LogEnd) {
         self.set_mark(Some(mark), last);
+    }
+    fn hear_course(&mut self, from: ReplicaId, vector: &[Incarnation], theirs: Course, ours: Course) {
+        self.hear_course(from, vector, theirs, ours);
+    }
+    fn may_copy(&self, donor: ReplicaId) -> bool {
+        self.may_copy(donor)
     }
     fn evict(&mut self, other: ReplicaId) -> bool {
         self.evict(other)

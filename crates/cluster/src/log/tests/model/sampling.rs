@@ -29,7 +29,7 @@ impl<R: Rules> Chooser<Group<R>> for Weighted {
             Step::Restart { .. } => 0.005,
             Step::Delay(..) | Step::Campaign(_) | Step::Evict(..) => 0.02,
             Step::Send(.., super::node::Body::TimeoutNow { .. }) => 0.02,
-            Step::Arrive(_) | Step::Propose(_) => 0.1,
+            Step::Arrive(_) | Step::Propose(_) | Step::Learn(_) => 0.1,
             Step::Send(..) | Step::Meet(..) | Step::Sync(_) => 1.0,
         };
         let mut order: Vec<_> = steps.iter().map(|step| -rng.f64().ln() / chance(step)).zip(0..).collect();

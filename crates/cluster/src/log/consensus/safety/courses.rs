@@ -1,0 +1,105 @@
+//! Tells a log of this group from one of a copy that has gone its own way (`docs/recovery.md`, rule 9).
+//!
+//! Raft takes entries of one term and index for the same, and a later term for a better log. Both hold only within one
+//! course of events. So no two courses use the same term, and a replica that starts compares everybody's terms.
+
+use crate::protocol::address::ReplicaId;
+use crate::protocol::message::{Course, Incarnation};
+
+/// How far a candidate raises its term: from 1 to `longest`. Rivals have one crash vector, and so still meet in one term.
+/// A copy has had to start every replica anew, and so has another.
+pub fn stride(vector: &[Incarnation], longest: u64) -> u64 {
+    let mix =
+        |hash: u64, it: &Incarnation| (hash.rotate_left(32) ^ it.nonce).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    1 + (vector.iter().fold(0, mix) >> 32) % longest
+}
+
+impl Course {
+    /// Whether the two have committed different entries, or one would win an election and undo what the other has committed.
+    fn contradicts(&self, other: &Course) -> bool {
+        let (better, worse) = if self.last > other.last { (self, other) } else { (other, self) };
+        let index = worse.commit.min(better.last.index);
+        let differ =
+            |index| self.term_at(index).zip(other.term_at(index)).is_some_and(|(one, other)| one != other);
+        differ(index) || differ(self.commit.min(other.commit))
+    }
+
+    fn term_at(&self, index: u64) -> Option<u64> {
+        self.terms.iter().rfind(|first| first.index <= index).map(|first| first.term)
+    }
+}
+
+/// How a replica's log stands with those that it has been compared with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// No majority has been compared yet.
+    Untried,
+    Agreed,
+    /// It contradicts another, and no majority says which is wrong.
+    Disputed,
+    /// It contradicts a majority, and counts as an empty disk.
+    Foreign,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Courses {
+    /// By replica: the one that came with its latest report.
+    heard: Vec<Option<Course>>,
+    /// By replica: whether its present incarnation's has agreed with those of a whole set of witnesses.
+    is_vetted: Vec<bool>,
+}
+
+impl Courses {
+    pub fn new(replicas: usize) -> Courses {
+        Courses { heard: vec![None; replicas], is_vetted: vec![false; replicas] }
+    }
+
+    pub fn note(&mut self, replica: ReplicaId, course: Course) {
+        self.heard[replica.index()] = Some(course);
+    }
+
+    pub fn clear(&mut self) {
+        self.heard.fill(None);
+    }
+
+    /// Enough have been heard to be witnesses.
+    pub fn vet(&mut self) {
+        for nth in 0..self.heard.len() {
+            self.is_vetted[nth] |=
+                self.heard[nth].is_some() && self.standing(ReplicaId(nth as u8)) == Standing::Agreed;
+        }
+    }
+
+    pub fn note_restart(&mut self, replica: ReplicaId) {
+        self.is_vetted[replica.index()] = false;
+    }
+
+    pub fn is_vetted(&self, replica: ReplicaId) -> bool {
+        self.is_vetted[replica.index()]
+    }
+
+    pub fn standing(&self, replica: ReplicaId) -> Standing {
+        match () {
+            () if self.is_foreign(replica) => Standing::Foreign,
+            () if self.rivals(replica).any(|rival| !self.is_foreign(rival)) => Standing::Disputed,
+            () if self.heard.iter().flatten().count() > self.heard.len() / 2 => Standing::Agreed,
+            () => Standing::Untried,
+        }
+    }
+
+    /// Those whose logs contradict this one's.
+    pub fn rivals(&self, replica: ReplicaId) -> impl Iterator<Item = ReplicaId> {
+        let own = self.heard[replica.index()].as_ref();
+        let is_rival =
+            move |theirs: Option<&Course>| own.zip(theirs).is_some_and(|(own, it)| own.contradicts(it));
+        (0..u8::MAX)
+            .map(ReplicaId)
+            .zip(&self.heard)
+            .filter(move |(_, it)| is_rival(it.as_ref()))
+            .map(|(other, _)| other)
+    }
+
+    pub fn is_foreign(&self, replica: ReplicaId) -> bool {
+        self.rivals(replica).count() > self.heard.len() / 2
+    }
+}

@@ -15,6 +15,9 @@
 
 **Not taken.** To have the follower drop the appends. Its leader then never learns where its log ends, and sends no snapshot.
 
-**Review.** Without the fix both tests fail. One case is left. If another replica is down while the store is away, commits need the one that was spared. It is then sent all that it lacks, and if that does not fit its disk stays full,
-until it is given space or an empty folder. To send it nothing would stop a group whose backlog does fit, and the leader cannot tell which it is.
-`a_replica_with_a_smaller_disk_frees_it_though_another_was_down_while_the_store_was_away` is expected to fail.
+**Review.** Without the fix both tests fail. One case was left. If another replica is down while the store is away, commits need the one that was spared. It was then sent all that it lacked, and if that did not fit its disk stayed full. So did an empty one that was being refilled.
+
+**Second fix.** The leader cannot tell what fits, but the follower can. Each write tells it how much room is left above what a cut needs: two snapshots, and a sixteenth of the reserve. It drops the entries that would not fit from whatever it is sent, and has at most a quarter of its room
+on the way to the disk, as other replicas may share that. Tests: `a_replica_with_a_smaller_disk_frees_it_though_another_was_down_while_the_store_was_away`, and the one after it. It costs that last room.
+
+**Not taken.** A file that is set aside and deleted for the cut. The write that was refused is ahead of the cut, and would take that space, and so would any other writer. A disk that some other program fills still waits for space.

@@ -58,14 +58,33 @@ pub trait Disk {
     /// Consecutive entries starting at `from`, until they exceed `bytes`. None if `from` is not held.
     fn read(&mut self, from: u64, bytes: usize) -> io::Result<Vec<Entry>>;
 
-    /// Whether only a reserve is left: enough for elections, and for the writes that cut the log.
-    fn is_nearly_full(&self) -> bool;
+    fn room(&self) -> Room;
+
+    fn is_nearly_full(&self) -> bool {
+        self.room().is_nearly_full
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// Only a reserve is left: enough for elections, and for the writes that cut the log.
+    pub is_nearly_full: bool,
+    /// How much of the disk more entries could take, and still leave room to cut the log.
+    pub bytes_for_entries: u64,
+    /// The most that an entry takes beside its data.
+    pub entry_overhead: u64,
+}
+
+impl Default for Room {
+    fn default() -> Room {
+        Room { is_nearly_full: false, bytes_for_entries: u64::MAX, entry_overhead: 0 }
+    }
 }
 
 #[derive(Debug)]
 pub enum Job {
     Write(Write),
-    /// Tell whether the disk is still nearly full.
+    /// Tell how much room the disk has now.
     Measure,
     /// Entries for a follower that is far behind.
     Fetch {
@@ -120,12 +139,8 @@ impl Recall {
 
 #[derive(Debug)]
 pub enum Done {
-    Written {
-        is_nearly_full: bool,
-    },
-    Measured {
-        is_nearly_full: bool,
-    },
+    Written(Room),
+    Measured(Room),
     /// The disk is full or failing. The write is given back, to be tried again.
     NotWritten(Write),
     Fetched(Vec<Entry>),
@@ -138,10 +153,10 @@ impl<D: Disk> Worker<Replica> for D {
     fn work(&mut self, job: Job) -> Done {
         match job {
             Job::Write(write) => match self.write(&write) {
-                Ok(()) => Done::Written { is_nearly_full: self.is_nearly_full() },
+                Ok(()) => Done::Written(self.room()),
                 Err(_) => Done::NotWritten(write),
             },
-            Job::Measure => Done::Measured { is_nearly_full: self.is_nearly_full() },
+            Job::Measure => Done::Measured(self.room()),
             Job::Fetch { from } => Done::Fetched(self.read(from, READ_BYTES).unwrap_or_default()),
             Job::Recall(mut recall) => match recall.read_slice(self) {
                 true => Done::PartlyRecalled(recall),

@@ -6,7 +6,7 @@ use std::io;
 use quayside_world::{BodyId, InputNumber};
 
 use super::shard::Batch;
-use super::{Disk, DurableState, Write};
+use super::{Disk, DurableState, Room, Write};
 use crate::protocol::entry::Entry;
 
 /// Holds exactly what has been synced. To crash a replica, drop it with its unfinished jobs; to wipe its
@@ -15,7 +15,7 @@ use crate::protocol::entry::Entry;
 pub struct MemoryDisk {
     /// While this is set every write fails.
     pub full: bool,
-    /// It takes no more entries than this, and is nearly full with nine tenths of them.
+    /// It takes no more entries than this, is nearly full with nine tenths of them, and needs a hundredth to cut the log.
     pub most_entries: Option<usize>,
     durable_state: DurableState,
     entries: VecDeque<Entry>,
@@ -57,8 +57,14 @@ impl MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
-    fn is_nearly_full(&self) -> bool {
-        self.most_entries.is_some_and(|most| self.entries.len() >= most - most / 10)
+    fn room(&self) -> Room {
+        /// So much that only the number of entries counts.
+        const ENTRY_BYTES: u64 = 1 << 32;
+        self.most_entries.map_or_else(Room::default, |most| Room {
+            is_nearly_full: self.entries.len() >= most - most / 10,
+            bytes_for_entries: (most - most / 100).saturating_sub(self.entries.len()) as u64 * ENTRY_BYTES,
+            entry_overhead: ENTRY_BYTES,
+        })
     }
 
     fn durable_state(&mut self) -> io::Result<DurableState> {

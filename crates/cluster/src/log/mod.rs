@@ -30,7 +30,7 @@ pub use consensus::safety::roll_call::STOPPED_FOR_LOSS;
 use consensus::{Consensus, Store, ToApply};
 use control::Control;
 pub use control::{IDS_AT_THE_OPENING, MOST_JOINS_IN_A_TICK, Residents, SEAL_EVENTS_AFTER};
-pub use disk::{Disk, Done, DurableState, HardState, Job, Write};
+pub use disk::{Disk, Done, DurableState, HardState, Job, Room, Write};
 pub use genesis::{Genesis, Legacy, Remains};
 use marks::MarkKeeper;
 pub use memory_disk::MemoryDisk;
@@ -140,7 +140,7 @@ impl Replica {
         }
         let mut log = Consensus::new(&settings, nonce, store);
         log.set_mark(None);
-        log.space.note(Time::default(), disk.is_nearly_full());
+        log.space.note(Time::default(), disk.room());
         if had_log || machine.knows_of_world() {
             log.know_of_world();
         }
@@ -221,11 +221,11 @@ impl Part for Replica {
 
     fn finish(&mut self, now: Time, done: Done, out: &mut Outbox<Job>) {
         match done {
-            Done::Written { is_nearly_full } => {
-                self.log.space.note(now, is_nearly_full);
+            Done::Written(room) => {
+                self.log.space.note(now, room);
                 self.log.written(now, out);
             }
-            Done::Measured { is_nearly_full } => self.log.space.note(now, is_nearly_full),
+            Done::Measured(room) => self.log.space.note(now, room),
             Done::NotWritten(write) => self.log.not_written(now, write),
             Done::Fetched(entries) => self.log.fetched(entries),
             Done::PartlyRecalled(recall) => out.begin(Job::Recall(recall)),

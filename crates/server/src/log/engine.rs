@@ -7,13 +7,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io, thread};
 
-use quayside_cluster::log::{Disk, DurableState, HardState, Write};
+use quayside_cluster::log::{Disk, DurableState, HardState, Room, Write};
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::message::LogEnd;
 use raft::eraftpb;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
-use rustix::fs::{StatVfs, fstatvfs, statvfs};
+use rustix::fs::{fstatvfs, statvfs};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -38,6 +38,10 @@ const FILE_BYTES: Range<u64> = 14 << 20..16 << 20;
 const FILES_ON_A_SMALL_DISK: u64 = 32;
 /// Or an eighth of a small disk. The engine takes space 2 MB at a time, and other parts may share the disk.
 const RESERVE_BYTES: u64 = 64 << 20;
+/// No entry goes into this last fraction of the reserve, nor into the room for two snapshots.
+const KEPT_FOR_THE_CUT: u64 = 16;
+/// With the keys of a write that has no other entry.
+const ENTRY_OVERHEAD: u64 = 256;
 const ENTRIES_IN_A_READ: u64 = 512;
 
 thread_local! {
@@ -65,6 +69,7 @@ pub struct EngineDisk {
     files: VecDeque<u64>,
     /// Whether [`FILES_KEY`] has all of them but the newest.
     are_files_listed: bool,
+    snapshot_bytes: u64,
     failing: bool,
     /// It has been read through once, and found sound.
     in_service: bool,
@@ -113,12 +118,14 @@ impl EngineDisk {
             high_water: HighWater::new(files, folder),
             files: VecDeque::new(),
             are_files_listed: true,
+            snapshot_bytes: 0,
             failing: false,
             in_service: false,
             set_aside: false,
             lock,
         };
         disk.vet_first_entry()?;
+        disk.snapshot_bytes = disk.snapshot()?.map_or(0, |snapshot| snapshot.summary.len() as u64);
         if let Some((first, lasts)) = disk.get::<(u64, Vec<u64>)>(FILES_KEY)? {
             disk.files.extend(lasts.iter().skip(disk.file_span().0.saturating_sub(first) as usize));
             // A power cut may have brought back files that had been freed.
@@ -248,9 +255,18 @@ impl EngineDisk {
 }
 
 impl Disk for EngineDisk {
-    fn is_nearly_full(&self) -> bool {
-        let reserve = |disk: &StatVfs| RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 8);
-        fstatvfs(&self.lock).is_ok_and(|disk| disk.f_bavail * disk.f_frsize < reserve(&disk))
+    fn room(&self) -> Room {
+        // A disk that does not tell its size is taken to be large.
+        let Some(disk) = fstatvfs(&self.lock).ok().filter(|disk| disk.f_blocks > 0) else {
+            return Room::default();
+        };
+        let free = (disk.f_bavail * disk.f_frsize).saturating_sub(2 * self.snapshot_bytes);
+        let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 8);
+        Room {
+            is_nearly_full: free < reserve,
+            bytes_for_entries: free.saturating_sub(reserve / KEPT_FOR_THE_CUT),
+            entry_overhead: ENTRY_OVERHEAD,
+        }
     }
 
     fn durable_state(&mut self) -> io::Result<DurableState> {
@@ -277,6 +293,7 @@ impl Disk for EngineDisk {
         }
         self.note_files();
         if let (Ok(()), Some(snapshot)) = (&written, &write.snapshot) {
+            self.snapshot_bytes = snapshot.summary.len() as u64;
             self.purge(snapshot.index);
         }
         written

@@ -5,6 +5,7 @@
 //!
 //! A minority that is down to its reserve is sent snapshots, and no entries. A group whose majority is logs little but
 //! what lets it be cut: bare seals, which age its entries, for as long as the archive keeps up with them.
+//! And whatever a replica is sent, it takes no entry into the room that the cut itself needs.
 
 use std::time::Duration;
 
@@ -13,41 +14,56 @@ use quayside_world::{TICKS_PER_SECOND, Tick};
 
 use super::Consensus;
 use crate::Outbox;
-use crate::log::Job;
+use crate::log::{Job, Room};
 use crate::protocol::address::ReplicaId;
 use crate::protocol::control::ClusterState;
+use crate::protocol::entry::Entry;
 use crate::protocol::message::PeerMessage;
 use crate::timeouts::QUORUM_PATIENCE;
 
 /// How far beyond the archive a group seals in its reserve. A sound archive is a few seconds behind.
 const TICKS_IN_RESERVE: u64 = 10 * TICKS_PER_SECOND;
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
+/// A follower has no more than this fraction of its room on the way to its disk, as other replicas may share that.
+const ROOM_SHARED_BY: u64 = 4;
 
 #[derive(Debug, Default)]
-pub enum Space {
-    #[default]
-    Ample,
-    /// Each write reports how full the disk is. A group that has stopped writes nothing, so it measures the disk on a
+pub struct Space {
+    room: Room,
+    /// Each write reports how full the disk is. A replica that lacks room may write nothing, so it measures the disk on a
     /// timer.
-    NearlyFull { measure_at: Time },
+    measure_at: Option<Time>,
 }
 
 impl Space {
     pub fn is_nearly_full(&self) -> bool {
-        matches!(self, Space::NearlyFull { .. })
+        self.room.is_nearly_full
     }
 
-    pub fn note(&mut self, now: Time, is_nearly_full: bool) {
-        *self =
-            if is_nearly_full { Space::NearlyFull { measure_at: now + MEASURE_EVERY } } else { Space::Ample };
+    pub fn note(&mut self, now: Time, room: Room) {
+        (self.room, self.measure_at) = (room, room.is_nearly_full.then_some(now + MEASURE_EVERY));
     }
 
     pub fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
-        if let Space::NearlyFull { measure_at } = self
-            && now >= *measure_at
-        {
-            *measure_at = Time::NEVER;
+        if self.measure_at.is_some_and(|due| now >= due) {
+            self.measure_at = Some(Time::NEVER);
             out.begin(Job::Measure);
+        }
+    }
+
+    /// Drops the entries for which there is no room, behind `unsynced` ones of these lengths. What is left is a message that might have been
+    /// sent, so its sender still learns where this log ends, and sends a snapshot once it has cut its own beyond there.
+    pub fn trim(&mut self, now: Time, entries: &mut Vec<Entry>, unsynced: impl Iterator<Item = usize>) {
+        let Room { bytes_for_entries: room, entry_overhead, .. } = self.room;
+        let mut unsynced: u64 = unsynced.map(|bytes| bytes as u64 + entry_overhead).sum();
+        let is_too_much = |entry: &Entry| {
+            let most = if unsynced == 0 { room } else { room / ROOM_SHARED_BY };
+            unsynced += entry.data.len() as u64 + entry_overhead;
+            unsynced > most
+        };
+        if let Some(first) = entries.iter().position(is_too_much) {
+            entries.truncate(first);
+            self.measure_at.get_or_insert(now + MEASURE_EVERY);
         }
     }
 }

@@ -8,7 +8,7 @@ use super::old_disks::show;
 use super::rig::Rig;
 use super::{SHARD, ms, seconds};
 use crate::Address;
-use crate::log::Disk;
+use crate::log::{Disk, MemoryDisk};
 use crate::protocol::address::{GateId, Group};
 use crate::protocol::message::Submit;
 
@@ -48,9 +48,8 @@ fn a_replica_with_a_smaller_disk_frees_it_once_the_store_is_back() {
     }
 }
 
-/// Bug 61, as far as it is left. While commits need that replica it is sent all that it had been spared, which does not fit.
+/// While commits need that replica it is sent all that it had been spared, which does not fit.
 #[test]
-#[should_panic(expected = "it stays full")]
 fn a_replica_with_a_smaller_disk_frees_it_though_another_was_down_while_the_store_was_away() {
     let (mut rig, [_, small, other]) = show::<3>();
     (rig.witness.archiving, rig.witness.chatter) = (false, 0.0);
@@ -63,6 +62,24 @@ fn a_replica_with_a_smaller_disk_frees_it_though_another_was_down_while_the_stor
     rig.run_for(seconds(30));
     assert!(rig.seals_within(seconds(2)));
     assert!(!rig.node(small).disk.is_nearly_full(), "it stays full");
+}
+
+#[test]
+fn a_replica_whose_disk_is_too_small_for_the_log_that_it_lacks_is_refilled_once_that_has_been_cut() {
+    for group in [SHARD, Group::Control] {
+        let (mut rig, _) = show::<3>();
+        let small = rig.followers(group)[0];
+        (rig.witness.archiving, rig.witness.chatter) = (false, 0.0);
+        rig.run_for(seconds(200));
+        rig.restart_with(small, MemoryDisk::default());
+        rig.node(small).disk.most_entries = Some(5000);
+        rig.run_for(seconds(10));
+        assert!(rig.node(small).disk.is_nearly_full());
+
+        rig.witness.archiving = true;
+        rig.run_for(seconds(30));
+        assert!(rig.is_trusted(small) && !rig.node(small).disk.is_nearly_full(), "it stays full");
+    }
 }
 
 impl Rig {

@@ -4,7 +4,7 @@ use std::io;
 
 use super::old_disks::show;
 use super::{SHARD, seconds};
-use crate::log::{Disk, Done, DurableState, Job, MemoryDisk, Write};
+use crate::log::{Disk, Done, DurableState, Job, MemoryDisk, Room, Write};
 use crate::protocol::address::{ArchiveId, Group};
 use crate::protocol::entry::Entry;
 use crate::protocol::message::{PullInputs, Whose};
@@ -29,8 +29,8 @@ impl Disk for CountingDisk {
         Ok(entries)
     }
 
-    fn is_nearly_full(&self) -> bool {
-        false
+    fn room(&self) -> Room {
+        self.0.room()
     }
 }
 

@@ -10,7 +10,7 @@ use crate::log::consensus::Consensus;
 use crate::log::consensus::safety::RaftRole;
 use crate::protocol::address::ReplicaId;
 use crate::protocol::message::{
-    Fitness, Hail, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, ReplicaStatus,
+    Fitness, Hail, LogEnd, NewState, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, ReplicaStatus,
 };
 
 /// A follower whose one write has taken this long takes no more entries.
@@ -66,7 +66,13 @@ impl Consensus {
         }
     }
 
-    fn process(&mut self, now: Time, from: ReplicaId, envelope: PeerEnvelope) {
+    fn process(&mut self, now: Time, from: ReplicaId, mut envelope: PeerEnvelope) {
+        if let PeerMessage::Raft(RaftMessage { entries, .. })
+        | PeerMessage::NewState(NewState { entries, .. }) = &mut envelope.message
+            && !entries.is_empty()
+        {
+            self.space.trim(now, entries, self.raft.unsynced());
+        }
         let peer = &mut self.election.peers[from.index()];
         match &envelope.message {
             PeerMessage::Status(status) => {

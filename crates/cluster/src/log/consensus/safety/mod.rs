@@ -151,6 +151,13 @@ impl RaftNode {
         self.writes.is_failing()
     }
 
+    /// The lengths of the entries that are not yet on the disk.
+    pub fn unsynced(&self) -> impl Iterator<Item = usize> {
+        let log = &self.node.raft.raft_log;
+        let unstable = log.unstable_entries().iter().map(|entry| entry.data.len());
+        unstable.chain(self.node.store().after(log.persisted).map(|entry| entry.data.len()))
+    }
+
     pub fn writing_for(&self, now: Time) -> Duration {
         self.writes.busy_for(now)
     }

@@ -131,6 +131,11 @@ impl Store {
         self.cached.range(skipped..).take((through - after) as usize)
     }
 
+    /// The entries in memory that come after `index`, newest first.
+    pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.cached.iter().rev().take_while(move |entry| entry.index > index)
+    }
+
     pub fn wants(&self) -> bool {
         self.wanted.get().is_some()
     }

@@ -1,21 +1,21 @@
-# Bug 81: a sudden overload of a shard sets off elections, and makes ticks late
+# Bug 81: a sudden overload of a shard set off elections, and made ticks late
 
-**Open.** `a_sudden_overload_of_a_shard_makes_no_tick_late`, in the simulator, is expected to fail.
+**How it showed.** A shard's replicas became so slow that they could do a quarter of what they were sent. All of 12 shows then had late ticks, the worst of each 439 to 953 ms. No answer was wrong.
 
-**How it shows.** A shard's replicas become so slow that they can do a quarter of what they are sent. All of 12 shows then have late ticks, the worst of each 439 to 953 ms. No answer is wrong.
+**Cause.** Only deciding was bounded in a turn. Reading was not, nor applying what had been committed, and no heartbeat leaves until the turn ends. The first long turn was a commit of four inputs, 30 ms at this speed, and cost the lead.
+Gates then sent the new leader all that was unanswered, in one message each, and reading that cost it the lead too.
 
-**Cause.** Only deciding is bounded in a turn. Reading is not, nor applying what has been committed, and no heartbeat leaves until the turn ends. The first long turn is a commit of four inputs, 30 ms at this speed, and costs the lead.
-Gates then send the new leader all that is unanswered, in one message each, and reading that costs it the lead too.
+**Fix.** All three are bounded.
 
-**Tried,** in the simulator's model of the shell, with four shows each:
+- The mesh leaves a gate's inputs undecoded, in `log::Unread`, and decodes a share in each turn. The simulator's shell uses the same queue. Every other message goes past, so a gate's word of who is heard does not wait.
+  A message can be read in part, so a large resend, or a thief's, makes no longer a turn than small ones.
+- A leader proposes as soon as it has decided a turn's share, so no entry is more than a turn's work.
+- It applies one turn's share of what is committed, and leaves the rest for the next. Followers apply everything, and lanes get their seals from them.
 
-| A turn reads | Each show's worst tick, in ms |
-|---|---|
-| everything, as now | 439 to 953 |
-| messages up to 12 inputs, and the rest wait | 433, 467, 564, 430 |
-| up to 6 | 423, 420, 473, 446 |
-| the newest 6, and the rest are dropped | 443, 427, 398, 393 |
+The worst ticks of six shows are now 374 to 388 ms. The lead still moves three times in each, by hand-over: a leader that lags gives way to a follower that does not.
 
-So a bound on reading narrows it, and does not close it. It was not built into the mesh: there, waiting would also hold up a gate's word of who is heard, and dropping would lose inputs after any stall.
+**What failed.** A bound on reading alone left worst ticks of 393 to 564 ms. With all three, but reading eight inputs for each that is decided, they were 391 to 411.
 
-**Left to try.** All of these together: that bound, resends in small messages, and a bound on what is applied in a turn.
+**Tests.** `a_sudden_overload_of_a_shard_makes_no_tick_late` in the simulator, `a_turn_decodes_only_its_share_of_a_gates_inputs_and_leaves_the_rest_for_the_next` on real sockets, and one beside the queue.
+
+**Cost.** One more copy of each input's bytes. A leader that is sent over 2,048 inputs in 8 ms makes more and smaller entries. A gate's message whose inputs are garbled is dropped from there on, and no longer ends its connection.

@@ -14,9 +14,12 @@ mod readable;
 mod shard;
 #[cfg(test)]
 mod tests;
+mod unread;
 mod waiting;
 
+use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use quayside_wire::{TicketChecker, Time};
 use quayside_world::{TICKS_PER_SECOND, Venue};
@@ -37,6 +40,7 @@ pub use memory_disk::MemoryDisk;
 pub use readable::{Unreadable, check_entry, check_snapshot};
 pub use shard::Answered;
 use shard::Shard;
+pub use unread::{Unread, UnreadInputs};
 
 /// What a replica is told when it starts.
 #[derive(Clone, Debug)]
@@ -72,6 +76,9 @@ pub const INPUTS_DECIDED_IN_A_WAKE: usize = 2048;
 /// So a copy of a world comes upon the original's next term once in this many times. Terms last for 2^36 elections.
 pub const LONGEST_STRIDE: u64 = 1 << 28;
 
+/// Just long enough to end the wake.
+const AT_ONCE: Duration = Duration::from_micros(1);
+
 /// A group's replicated state machine: a shard, or the control group.
 trait Machine: Send {
     /// Forgets everything, and starts again from a summary that a machine of this group once made.
@@ -79,6 +86,11 @@ trait Machine: Send {
 
     /// Takes in a committed entry.
     fn apply(&mut self, entry: &Entry, out: &mut Outbox<Job>);
+
+    /// For a leader: how much of a turn's work it is to apply its next entry, and answer for it.
+    fn share_of_next_entry(&self) -> f32 {
+        0.0
+    }
 
     /// This replica now leads and has applied all of earlier leaders' entries, or it has stopped leading.
     fn set_leading(&mut self, leads: bool, out: &mut Outbox<Job>);
@@ -110,6 +122,8 @@ pub struct Replica {
     marks: MarkKeeper,
     /// The term in which the state machine has been told that it leads.
     leading_term: Option<u64>,
+    /// What is committed, and waits for a later turn. Only a leader leaves any.
+    unapplied: VecDeque<ToApply>,
     machine_due: Time,
     /// As the operator was last told.
     disk_refuses: bool,
@@ -149,6 +163,7 @@ impl Replica {
             machine,
             marks,
             leading_term: None,
+            unapplied: VecDeque::new(),
             machine_due: Time::default(),
             disk_refuses: false,
         })
@@ -164,14 +179,16 @@ impl Replica {
         self.log.is_trusted()
     }
 
-    /// Sends and writes what Raft has ready, and applies what has been committed.
-    fn settle(&mut self, now: Time, out: &mut Outbox<Job>) {
-        let to_apply = self.log.flush(now, out);
+    /// Sends and writes what Raft has ready, and applies what has been committed. A leader applies only as much as is left
+    /// of the turn's `work`, or its heartbeats would wait.
+    fn settle(&mut self, now: Time, work: &mut f32, out: &mut Outbox<Job>) {
+        self.unapplied.extend(self.log.flush(now, out));
         // First, so that a deposed leader never takes its successor's entries for its own.
         if self.leading_term.is_some() && self.leading_term != self.log.term_led() {
             self.set_leading_term(None, out);
         }
-        for to_apply in to_apply {
+        while let Some(to_apply) = self.unapplied.pop_front_if(|_| *work < 1.0) {
+            *work += self.machine.share_of_next_entry();
             match to_apply {
                 ToApply::LogSnapshot(snapshot) => self.machine.restore(&snapshot),
                 ToApply::Entry(entry) => {
@@ -242,7 +259,8 @@ impl Part for Replica {
 
     fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
         self.log.wake(now, out);
-        self.settle(now, out);
+        let mut work = 0.0;
+        self.settle(now, &mut work, out);
         let is_behind = || self.machine.is_behind_the_world() || self.marks.contradicts(&self.log);
         self.log.set_behind_the_world(self.leading_term.is_some() && is_behind());
         self.machine_due = self.machine.wake(now, &mut self.log, out);
@@ -251,7 +269,10 @@ impl Part for Replica {
         {
             self.log.compact(snapshot);
         }
-        self.settle(now, out);
+        self.settle(now, &mut work, out);
+        if !self.unapplied.is_empty() {
+            self.machine_due = self.machine_due.min(now + AT_ONCE);
+        }
         // Until a world has opened, a group may lose its logs and begin again.
         let is_believed = self.log.is_trusted() && self.machine.knows_of_world();
         let committed = if is_believed { self.log.committed() } else { LogEnd::default() };

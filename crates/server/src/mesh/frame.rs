@@ -4,9 +4,10 @@
 use std::hash::BuildHasher;
 
 use postcard::de_flavors::{Flavor, Slice};
+use quayside_cluster::log::UnreadInputs;
 use quayside_cluster::permissions::Denial;
 use quayside_cluster::protocol::lineage::{Lineage, LineageMismatch};
-use quayside_cluster::protocol::message::MessageTag;
+use quayside_cluster::protocol::message::{MessageTag, Submitted};
 use quayside_cluster::{Address, Layout, Message};
 use quayside_world::RULES_VERSION;
 use serde::de::DeserializeOwned;
@@ -23,6 +24,8 @@ pub const MAX_FRAME: usize = 256 << 20;
 const MOST_NUMBERS_FROM_A_GATE: usize = 1 << 18;
 /// A gate proposes only a performer's cue.
 const LONGEST_PROPOSAL_FROM_A_GATE: usize = 1 << 10;
+/// More than any input takes in a `Submit`.
+const LONGEST_INPUT: usize = 48;
 const HEADER: usize = 4;
 /// A buffer that grew beyond this for one large frame is given back.
 const BUFFER_KEPT: usize = 256 << 10;
@@ -142,6 +145,43 @@ pub fn decode_message(from: Address, frame: &[u8]) -> Result<Message, Flaw> {
     match (Message::deserialize(&mut reader), reader.finalize()?) {
         (Err(_), 0) => Err(Denial::Excessive(tag.name()).into()),
         (message, _) => Ok(message?),
+    }
+}
+
+/// The inputs of a gate's `Submit`, to be decoded when the part has time for them.
+#[derive(Debug)]
+pub struct EncodedInputs {
+    bytes: Vec<u8>,
+    read: usize,
+    left: usize,
+}
+
+impl EncodedInputs {
+    /// None for any other frame, and for one whose length is not that of its inputs.
+    pub fn of(from: Address, frame: &[u8]) -> Option<EncodedInputs> {
+        let (tag, rest) = postcard::take_from_bytes::<MessageTag>(frame).ok()?;
+        let (left, bytes) = postcard::take_from_bytes::<u16>(rest).ok()?;
+        let left = usize::from(left);
+        (tag == MessageTag::Submit
+            && tag.may_come_from(from)
+            && (left..left * LONGEST_INPUT).contains(&bytes.len()))
+        .then(|| EncodedInputs { bytes: bytes.into(), read: 0, left })
+    }
+}
+
+impl UnreadInputs for EncodedInputs {
+    fn left(&self) -> usize {
+        self.left
+    }
+
+    /// Nothing is read beyond an input that is garbled.
+    fn read(&mut self, count: usize, inputs: &mut Vec<Submitted>) {
+        self.left -= count;
+        for _ in 0..count {
+            let Ok((input, rest)) = postcard::take_from_bytes(&self.bytes[self.read..]) else { return };
+            self.read = self.bytes.len() - rest.len();
+            inputs.push(input);
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use socket2::{SockRef, TcpKeepalive};
 use super::Route;
 use super::backlog::Backlog;
 use super::callers::Origin;
-use super::frame::{self, Deframer, Flaw, Hello};
+use super::frame::{self, Deframer, EncodedInputs, Flaw, Hello};
 use crate::keys::{Credentials, server_name};
 use crate::membership::Provenance;
 
@@ -59,6 +59,8 @@ pub struct Link {
     /// The peer has hung up, so there will be no further word that there is something to read.
     pub closing: bool,
     inbound: Deframer,
+    /// Those that have come, for the mesh to take.
+    pub submits: Vec<EncodedInputs>,
     /// A batch, and how much of it has been handed to TLS.
     outbound: (Vec<u8>, usize),
 }
@@ -108,6 +110,7 @@ impl Link {
             connected: route.is_none(),
             closing: false,
             inbound: Deframer::default(),
+            submits: Vec::new(),
             outbound: Default::default(),
         })
     }
@@ -136,7 +139,7 @@ impl Link {
             // A short read has emptied the socket, which saves asking again only to be told so.
             if count < scratch.len() && !self.closing {
                 return Ok(false);
-            } else if !self.greeted || inbox.len() > enough {
+            } else if !self.greeted || inbox.len() + self.submits.len() > enough {
                 break;
             }
         }
@@ -162,9 +165,10 @@ impl Link {
     fn unpack(&mut self, ours: &Hello, inbox: &mut Vec<(Address, Message)>) -> Result<(), Breakage> {
         while let Some(frame) = self.inbound.take_at_most(self.longest_frame())? {
             match self.route {
-                Some(route) if self.greeted => {
-                    inbox.push((route.peer, frame::decode_message(route.peer, frame)?))
-                }
+                Some(route) if self.greeted => match EncodedInputs::of(route.peer, frame) {
+                    Some(inputs) => self.submits.push(inputs),
+                    None => inbox.push((route.peer, frame::decode_message(route.peer, frame)?)),
+                },
                 _ => {
                     let theirs = ours.meet(frame)?;
                     self.verify(theirs.from)?;

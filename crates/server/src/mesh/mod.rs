@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use quayside_cluster::log::{INPUTS_DECIDED_IN_A_WAKE, Unread};
 use quayside_cluster::permissions::Denial;
 use quayside_cluster::{Address, Message};
 use slab::Slab;
@@ -25,7 +26,7 @@ use slab::Slab;
 use self::backlog::Backlog;
 use self::callers::{Callers, Origin};
 use self::directory::Directory;
-use self::frame::{Channel, Flaw, Hello, MAX_FRAME, fingerprint};
+use self::frame::{Channel, EncodedInputs, Flaw, Hello, MAX_FRAME, fingerprint};
 use self::link::{Breakage, Link};
 pub use self::listen::{bind_address, listen};
 use crate::Config;
@@ -80,6 +81,9 @@ pub struct Mesh {
     ungreeted: BTreeSet<usize>,
     unread: BTreeSet<usize>,
     unwritten: BTreeSet<usize>,
+    /// With times from `opened` on.
+    inputs: Unread<EncodedInputs>,
+    opened: Instant,
     met: Vec<(Address, Provenance)>,
     denied: Vec<(Address, Denial)>,
     refusing: BTreeSet<Address>,
@@ -114,6 +118,8 @@ impl Mesh {
             ungreeted: BTreeSet::new(),
             unread: BTreeSet::new(),
             unwritten: BTreeSet::new(),
+            inputs: Unread::new(INPUTS_DECIDED_IN_A_WAKE),
+            opened: Instant::now(),
             met: Vec::new(),
             denied: Vec::new(),
             refusing: BTreeSet::new(),
@@ -147,6 +153,7 @@ impl Mesh {
             self.answer(stream, Origin::Expected);
         }
         self.serve_callers(callers, inbox);
+        self.inputs.read(self.opened.elapsed(), inbox);
     }
 
     /// Reads those who have yet to prove themselves, and answers new ones, for one slice. The cluster's hosts come first.
@@ -197,10 +204,14 @@ impl Mesh {
                 self.unread.extend(more.then_some(slot));
                 if self.links[slot].greeted && self.ungreeted.remove(&slot) {
                     if self.refuse_the_replaced(slot) {
-                        inbox.truncate(heard_before);
-                    } else {
-                        self.adopt(slot);
+                        return inbox.truncate(heard_before);
                     }
+                    self.adopt(slot);
+                }
+                let link = &mut self.links[slot];
+                if let Some(route) = link.route {
+                    let now = self.opened.elapsed();
+                    link.submits.drain(..).for_each(|submit| self.inputs.add(now, route.peer, submit));
                 }
             }
             Err(breakage) => {
@@ -236,7 +247,7 @@ impl Mesh {
 
     /// When [`Mesh::receive`] and [`Mesh::send`] must be called again, even if nothing happens.
     pub fn next_wake(&self) -> Option<Instant> {
-        if !self.unread.is_empty() || !self.unwritten.is_empty() {
+        if !self.unread.is_empty() || !self.unwritten.is_empty() || !self.inputs.is_empty() {
             return Some(Instant::now());
         }
         let outlets = self.waiting.iter().map(|route| &self.outlets[route]);

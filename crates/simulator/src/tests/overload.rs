@@ -47,9 +47,8 @@ fn a_slow_log_is_not_sent_ever_more_goes_on_sealing_drives_nobody_from_their_gat
     }
 }
 
-/// Bug 81. P4: overload is no excuse.
+/// P4: overload is no excuse.
 #[test]
-#[should_panic(expected = "ticks were late")]
 fn a_sudden_overload_of_a_shard_makes_no_tick_late() {
     let shows = with_a_log_that_does(100);
     let worst = Vec::from_iter(shows.iter().map(|it| (it.received.worst_finality.as_millis(), it.elections)));

@@ -27,6 +27,12 @@ struct Replies {
     lapses: Vec<BodyId>,
 }
 
+impl Replies {
+    fn owed(&self) -> usize {
+        self.answers.values().map(Vec::len).sum()
+    }
+}
+
 #[derive(Debug)]
 pub struct Uncommitted {
     /// The last seal that was proposed.
@@ -173,6 +179,14 @@ impl Uncommitted {
 
     pub fn owed(&self) -> usize {
         self.owed
+    }
+
+    pub fn owed_for_draft(&self) -> usize {
+        self.replies.owed()
+    }
+
+    pub fn owed_for_oldest(&self) -> usize {
+        self.proposed.front().map_or(0, |(.., replies)| replies.owed())
     }
 
     pub fn oldest_proposal(&self) -> Option<Time> {

@@ -12,7 +12,9 @@ Gates then sent the new leader all that was unanswered, in one message each, and
 - A leader proposes as soon as it has decided a turn's share, so no entry is more than a turn's work.
 - It applies one turn's share of what is committed, and leaves the rest for the next. Followers apply everything, and lanes get their seals from them.
 
-The worst ticks of six shows are now 374 to 388 ms. The lead still moves three times in each, by hand-over: a leader that lags gives way to a follower that does not.
+The worst ticks of eight shows are now 375 to 391 ms, and 357 to 365 at twice what the log can do. The lead still moves three times in each, by hand-over: a leader that lags gives way to a follower that does not.
+
+The shares are counts, so a machine can still be too slow for them. Where one input takes 20 ms, a turn's share takes 22, and ticks took 413 to 469 ms. That is a machine which is about ten times slower than ours, on all three replicas at once.
 
 **What failed.** A bound on reading alone left worst ticks of 393 to 564 ms. With all three, but reading eight inputs for each that is decided, they were 391 to 411.
 

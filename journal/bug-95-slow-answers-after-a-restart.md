@@ -1,11 +1,17 @@
-# Bug 95: answers stay slow after everything restarts (open)
+# Bug 95: answers stayed slow after everything restarted
 
-**How it showed.** Everything was killed for 1 s with 2,600 inside. Acknowledgements took 2 s for two seconds beyond the recovery.
+**How it showed.** Everything was killed for 1 s with 2,600 inside. Acknowledgements took 2 s for two seconds beyond the recovery. In virtual time, with a log that has two fifths of its time to spare, answers that took over a second were still coming 3 to 4 s after the return.
 
-**What we found,** in virtual time. With a log that has time to spare, finality is back 0.2 s after the return. But every player then sends all that they did during the outage. Those inputs
-are late, and only the log may refuse them, so each costs it as much as a fresh one. Gates ration what they send a backlogged shard. With two fifths of its time to spare, answers that took over a second
-were still coming 4 s after the return. The slow return of finality in the real run was not reproduced.
+**Cause.** Every player sends all that they did during the outage. Those inputs are late, and only the log may refuse them, so each cost it as much as a fresh one. And each cost its gate one of the retries that it rations to a backlogged shard.
 
-**Why it is open.** It needs a quicker log, or gates that refuse inputs themselves, which would break P3's one stable answer.
+**Fix.** A player's late inputs have consecutive numbers, so the gate sends them as a *run* of up to 32. That is one retry, one item in every queue, one decision, one item in the entry and one answer. Fresh inputs go first, as before.
 
-**Test,** expected to fail: `two_seconds_after_everything_is_back_answers_are_quick_again`.
+P3's one answer holds as the leader cuts a run wherever a number has a committed answer, and decides it one by one if any number is on its way into the log, or the body is being closed or taken over. A run whose last tick is still open waits for that seal, as a single late copy does.
+
+To read, decide, log, apply and answer one input took a leader 200 ns, with 10,000 bodies. Runs of 8, 16 and 32 took 470, 520 and 800 ns. So the leader's bounds, and the simulator's slow log when it answers, count a run as two inputs and one more for each ten.
+
+**Tests.** `two_seconds_after_everything_is_back_answers_are_quick_again` in the simulator, and `nor_do_runs_of_late_inputs_among_the_rest`, which mixes overlapping runs into the search for a wrong answer.
+
+**Cost.** A byte for each input between gate and log, and a list in each entry and answer. A late input may wait for the seal of a later one in its run.
+
+**Not seen.** The slow return of finality in the real run was never reproduced, and that run's scenario was not kept.

@@ -81,7 +81,9 @@ mod tests {
         let waits = [0, 3].map(|ms| {
             let (mut batcher, now) =
                 (Batcher::default(), schedule.window_closes(tick) + Duration::from_millis(ms));
-            let submit = Submit { inputs: vec![Submitted { tick, input, epoch: Epoch(0), objection: None }] };
+            let submit = Submit {
+                inputs: vec![Submitted { tick, input, epoch: Epoch(0), objection: None, and_next: 0 }],
+            };
             batcher.add(now, Address::Log(Group::Shard(ShardId(0)), ReplicaId(0)), submit, schedule);
             batcher.next_wake().since(now)
         });

@@ -236,7 +236,7 @@ impl Frontend {
                 ingress.hear_answers(
                     now,
                     (shard, replica),
-                    answers.answers,
+                    answers.each(),
                     &mut sessions.retired,
                     connections,
                 );

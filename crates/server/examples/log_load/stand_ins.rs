@@ -145,7 +145,7 @@ fn submit(gate: u32, layout: Layout, rate: u64) -> impl FnMut(Turn) -> Time {
         for (from, message) in arrivals {
             let (Address::Log(group, replica), Message::Answers(answers)) = (from, message) else { continue };
             leaders.insert(group, replica);
-            for (body, number, answer) in answers.answers {
+            for (body, number, answer) in answers.each() {
                 let Some((sent, _)) = unanswered.remove(&(body, number)) else { continue };
                 figures.sent += 1;
                 figures.accepted += u64::from(matches!(answer, Answer::Accepted(_)));
@@ -178,6 +178,7 @@ fn submit(gate: u32, layout: Layout, rate: u64) -> impl FnMut(Turn) -> Time {
                 input,
                 epoch: Default::default(),
                 objection: None,
+                and_next: 0,
             };
             let group = Group::Shard(layout.shard_of(body));
             unanswered.insert((body, number), (now, submitted));

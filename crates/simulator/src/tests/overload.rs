@@ -136,9 +136,8 @@ fn lanes_that_have_no_room_make_no_tick_late() {
     }
 }
 
-/// Bug 95. The log has two fifths of its time to spare, and no line loses anything.
+/// The log has two fifths of its time to spare, and no line loses anything.
 #[test]
-#[should_panic(expected = "answers were still slow")]
 fn two_seconds_after_everything_is_back_answers_are_quick_again() {
     let (at, away) = (Duration::from_secs(5), Duration::from_secs(1));
     let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_micros(1500), flood: 0 };

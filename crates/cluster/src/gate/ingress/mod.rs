@@ -125,7 +125,9 @@ impl Ingress {
                     player.answers.owe_again(number);
                 }
             } else if relay.awaits(body, number)
-                || (relay.backpressure.retries_left(now) == 0 && objection().is_some())
+                || (relay.backpressure.retries_left(now) == 0
+                    && objection().is_some()
+                    && !relay.is_next_in_run(body, number))
             {
                 continue;
             } else if relay.is_full_for(body) || !has_tokens(player) || !player.meter.new_inputs.take(now) {
@@ -138,7 +140,8 @@ impl Ingress {
                 // A shard does not know when a body joined, and would accept an input that nobody applies.
                 let absent = (tick < player.answers.since).then_some(Refusal::Absent);
                 let objection = objection().or(absent);
-                let submitted = Submitted { tick, input: Input { body, number, intent }, epoch, objection };
+                let submitted =
+                    Submitted { tick, input: Input { body, number, intent }, epoch, objection, and_next: 0 };
                 if objection.is_none() {
                     relay.note_tardy(now.since(schedule.window_closes(tick)));
                 }
@@ -164,7 +167,7 @@ impl Ingress {
             if !relay.awaits(body, number) && !relay.is_full_for(body) && retired.may_ask(now, session) {
                 entry.age = 0;
                 let (input, objection) = (Input { body, number, intent }, Some(Refusal::Absent));
-                relay.submit(now, Time::NEVER, Submitted { tick, input, epoch, objection });
+                relay.submit(now, Time::NEVER, Submitted { tick, input, epoch, objection, and_next: 0 });
             }
         }
     }
@@ -173,7 +176,7 @@ impl Ingress {
         &mut self,
         now: Time,
         (shard, leader): (ShardId, ReplicaId),
-        answers: Vec<(BodyId, InputNumber, Answer)>,
+        answers: impl Iterator<Item = (BodyId, InputNumber, Answer)>,
         retired: &mut Retired,
         Connections { players, outgoing, .. }: &mut Connections,
     ) {

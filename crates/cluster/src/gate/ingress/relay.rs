@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use quayside_wire::{INPUT_WINDOW, Time};
-use quayside_world::{BodyId, InputNumber};
+use quayside_world::{BodyId, Input, InputNumber};
 use rustc_hash::FxHashMap;
 
 use super::backpressure::Backpressure;
@@ -95,8 +95,10 @@ impl Relay {
     }
 
     pub fn submit(&mut self, arrived: Time, window_closes: Time, submitted: Submitted) {
-        let is_retry = submitted.objection.is_some();
-        let urgent = if is_retry { Time::NEVER } else { window_closes - URGENT_WITHIN };
+        // A run is one retry.
+        let is_absorbed = self.batch.last_mut().is_some_and(|last| last.absorb(&submitted));
+        let is_retry = submitted.objection.is_some() && !is_absorbed;
+        let urgent = if submitted.objection.is_some() { Time::NEVER } else { window_closes - URGENT_WITHIN };
         self.backpressure.spend(is_retry.into());
         if self.is_idle() {
             (self.waiting_since, self.next_check) = (arrived, arrived + SUSPECT_AFTER);
@@ -109,7 +111,17 @@ impl Relay {
         {
             *self.shares.entry(key.0).or_default() += 1;
         }
-        self.batch.push(submitted);
+        self.batch.extend((!is_absorbed).then_some(submitted));
+    }
+
+    /// Whether this input, if it is late, follows on from the last that was submitted, and so costs no retry of its own.
+    pub fn is_next_in_run(&self, body: BodyId, number: InputNumber) -> bool {
+        let next = |last: &Submitted| Submitted {
+            input: Input { body, number, ..last.input },
+            and_next: 0,
+            ..*last
+        };
+        self.batch.last().is_some_and(|last| last.is_followed_by(&next(last)))
     }
 
     pub fn note_tardy(&mut self, by: Duration) {
@@ -187,6 +199,7 @@ impl Relay {
         self.backpressure.spend(due.len());
         let mut inputs: Vec<_> = due.iter().map(|input| input.submitted).collect();
         inputs.sort_unstable_by_key(|submitted| submitted.input);
+        inputs.dedup_by(|next, last| last.absorb(next));
         if !inputs.is_empty() {
             out.send(Address::Log(self.group, self.leader), Submit { inputs });
         }

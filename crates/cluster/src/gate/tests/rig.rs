@@ -13,7 +13,7 @@ use quayside_cluster::protocol::finality::{Announcement, Checkpoint, FootprintMa
 use quayside_cluster::protocol::ids::{AssignmentId, Epoch, LotId, SessionKey};
 use quayside_cluster::protocol::message::{
     Admitted, Answers, ControlUpdate, Lane, NotLeader, People, SessionEnd, SessionReply, SessionRequest,
-    Submit,
+    Submit, Submitted,
 };
 use quayside_cluster::sim::Publisher;
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
@@ -380,14 +380,15 @@ impl Rig {
     }
 
     fn decide(&mut self, leader: Address, shard: ShardId, submit: Submit) {
-        self.submitted += submit.inputs.len();
-        let answers = submit.inputs.into_iter().map(|submitted| {
+        let answers = submit.inputs.into_iter().flat_map(Submitted::each).map(|submitted| {
+            self.submitted += 1;
             let (body, number) = (submitted.input.body, submitted.input.number);
             assert_eq!(LAYOUT.shard_of(body), shard);
             let answer = submitted.objection.map_or(Answer::Accepted(submitted.tick), Answer::Refused);
             (body, number, *self.answered.entry((body, number)).or_insert(answer))
         });
-        self.committing.push_back((self.now + COMMIT, leader, Answers { answers: answers.collect() }.into()));
+        let answers = Answers { singles: answers.collect(), ..Answers::default() };
+        self.committing.push_back((self.now + COMMIT, leader, answers.into()));
     }
 
     /// Whoever has no body in the crowd finds the venue full. A session's id is its epoch, and the thousands

@@ -11,7 +11,7 @@ use super::answer_window::AnswerWindow;
 use crate::log::decode;
 use crate::protocol::entry::Entry;
 use crate::protocol::ids::Epoch;
-use crate::protocol::message::{Inputs, LogIndex, PullInputs, Whose};
+use crate::protocol::message::{Inputs, LogIndex, PullInputs, Run, Whose};
 use crate::protocol::packed::Packed;
 
 /// An answer stops at the first tick that takes it past this many inputs.
@@ -36,11 +36,20 @@ pub struct Batch {
     /// In a generation's first entries: the answers of the one before.
     #[serde(with = "crate::protocol::added")]
     pub inherited: Vec<(BodyId, AnswerWindow)>,
+    /// These are refused too, as late.
+    #[serde(with = "crate::protocol::added")]
+    pub late: Vec<Run>,
 }
 
 impl Batch {
     pub fn of(entry: &Entry) -> Batch {
         if entry.data.is_empty() { Batch::default() } else { decode(&entry.data) }
+    }
+
+    #[cfg(test)]
+    pub fn refusals(&self) -> impl Iterator<Item = (BodyId, InputNumber, Refusal)> {
+        let late = |&run: &Run| run.numbers().map(move |number| (run.body, number, Refusal::Late));
+        self.refused.iter().copied().chain(self.late.iter().flat_map(late))
     }
 }
 

@@ -124,7 +124,13 @@ impl Intake {
         let gate = self.turns.pop_front_if(|_| room > 0)?;
         let queues = self.gates.get_mut(&gate).expect("a gate that has a turn has queues");
         let mut inputs = Vec::with_capacity(share.min(queues.len()));
-        inputs.extend(std::iter::from_fn(|| queues.pop(now)).take(share));
+        let mut taken = 0;
+        while taken < share
+            && let Some(input) = queues.pop(now)
+        {
+            taken += input.run().weight();
+            inputs.push(input);
+        }
         self.turns.extend((queues.len() > 0).then_some(gate));
         Some((gate, inputs))
     }
@@ -176,7 +182,9 @@ mod tests {
     fn inputs(numbers: std::ops::Range<u32>, objection: Option<Refusal>) -> Vec<Submitted> {
         let input =
             |number| Input { body: BodyId(1), number: InputNumber(number), intent: Intent::default() };
-        numbers.map(|it| Submitted { tick: Tick(9), input: input(it), epoch: Epoch(0), objection }).collect()
+        numbers
+            .map(|it| Submitted { tick: Tick(9), input: input(it), epoch: Epoch(0), objection, and_next: 0 })
+            .collect()
     }
 
     /// One wake of a leader. Returns the numbers that it took from `gate`.

@@ -21,9 +21,9 @@ pub struct Quotas {
 }
 
 impl Quotas {
-    /// Whether another input may be decided. One that may not has no answer, and its gate sends it again.
-    pub fn take(&mut self, now: Time, gate: Address, body: BodyId) -> bool {
-        self.quotas.entry((gate, body)).or_default().take(now)
+    /// Whether so many more inputs may be decided. One that may not has no answer, and its gate sends it again.
+    pub fn take(&mut self, now: Time, gate: Address, body: BodyId, inputs: usize) -> bool {
+        self.quotas.entry((gate, body)).or_default().take_many(now, inputs)
     }
 
     pub fn tidy(&mut self, now: Time) {

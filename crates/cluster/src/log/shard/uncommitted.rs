@@ -13,23 +13,26 @@ use super::held::LateCopies;
 use super::state::ShardState;
 use crate::log::Job;
 use crate::protocol::ids::Epoch;
-use crate::protocol::message::{Answers, Findings, Inquiry, Submitted};
+use crate::protocol::message::{Answers, Findings, Inquiry, Run, Submitted};
 use crate::{Address, Outbox};
 
 /// A table that grew past this during a stall is shrunk again, so that it fits the processor's cache.
 const ROOM_KEPT: usize = 1 << 14;
+const PAGES_OF_A_RUN: usize = 2;
 
 /// The replies to send once an entry is committed.
 #[derive(Debug, Default)]
 struct Replies {
-    answers: BTreeMap<Address, Vec<(BodyId, InputNumber, Answer)>>,
+    answers: BTreeMap<Address, Answers>,
+    /// The bodies of which it refuses a run.
+    runs: Vec<BodyId>,
     inquiries: Vec<(Address, Inquiry)>,
     lapses: Vec<BodyId>,
 }
 
 impl Replies {
     fn owed(&self) -> usize {
-        self.answers.values().map(Vec::len).sum()
+        self.answers.values().map(Answers::weight).sum()
     }
 }
 
@@ -39,6 +42,8 @@ pub struct Uncommitted {
     pub sealed: Tick,
     /// Each with the gate that sent it.
     decided: FxHashMap<(BodyId, InputNumber), (Address, Answer)>,
+    /// Likewise, those that are refused as late by the run. A body has one at a time.
+    runs: FxHashMap<BodyId, (Address, Run)>,
     /// How many of those may each need a new page of their body's answer window.
     new_pages: FxHashMap<BodyId, usize>,
     /// Answers that wait for a commit. A resend through another gate counts again.
@@ -61,6 +66,7 @@ impl Uncommitted {
         Uncommitted {
             sealed,
             decided: FxHashMap::default(),
+            runs: FxHashMap::default(),
             new_pages: FxHashMap::default(),
             owed: 0,
             closing: BTreeSet::new(),
@@ -79,16 +85,15 @@ impl Uncommitted {
     pub fn decide(
         &mut self,
         gate: Address,
-        submitted @ Submitted { tick, input, epoch, objection }: Submitted,
+        submitted @ Submitted { tick, input, epoch, objection, .. }: Submitted,
         account: Option<&Account>,
     ) -> Option<Answer> {
         let key = (input.body, input.number);
-        let is_open = (self.sealed.next()..=self.sealed + MOST_TICKS_AHEAD).contains(&tick);
-        match self.decided.get(&key).copied() {
+        match self.decision(input.body, input.number) {
             // Whose number this is will not be known until the fence is committed. Its gate sends it again.
             _ if self.fencing.get(&input.body).is_some_and(|&newest| epoch < newest) => None,
             Some((first, answer)) => (first != gate).then_some(answer),
-            None if objection == Some(Refusal::Late) && is_open => {
+            None if objection == Some(Refusal::Late) && self.is_open(tick) => {
                 self.held.hold(gate, submitted);
                 None
             }
@@ -110,16 +115,69 @@ impl Uncommitted {
         }
     }
 
+    /// Does for a run of late inputs what [`Uncommitted::decide`] would do for each, and owes the answer. None of them may have a
+    /// committed one. Returns false, having done nothing, if they must be decided one by one.
+    pub fn decide_run(
+        &mut self,
+        gate: Address,
+        submitted: Submitted,
+        account: &Account,
+        has_quota: impl FnOnce() -> bool,
+    ) -> bool {
+        let run @ Run { body, .. } = submitted.run();
+        if account.closed || self.closing.contains(&body) || self.fencing.contains_key(&body) {
+            return false;
+        }
+        if let Some(&(first, decided)) = self.runs.get(&body) {
+            let is_copy = decided.contains(run.first) && decided.contains(run.last());
+            if is_copy && first != gate {
+                self.owe(gate, Answers { late: vec![run], ..Answers::default() });
+            }
+            return is_copy;
+        }
+        let new_pages = self.new_pages.get(&body).copied().unwrap_or(0) + PAGES_OF_A_RUN;
+        let is_undecided = |number| !self.decided.contains_key(&(body, number));
+        if new_pages > account.answer_window.pages_left() || !run.numbers().all(is_undecided) {
+            return false;
+        }
+        if self.is_open(submitted.tick) {
+            self.held.hold(gate, submitted);
+        } else if has_quota() {
+            self.new_pages.insert(body, new_pages);
+            self.runs.insert(body, (gate, run));
+            self.draft.late.push(run);
+            self.replies.runs.push(body);
+            self.owed += run.weight();
+            self.replies.answers.entry(gate).or_default().late.push(run);
+        }
+        true
+    }
+
     pub fn has_decided(&self, body: BodyId, number: InputNumber) -> bool {
-        self.decided.contains_key(&(body, number))
+        self.decision(body, number).is_some()
+    }
+
+    /// With the gate that sent the input.
+    fn decision(&self, body: BodyId, number: InputNumber) -> Option<(Address, Answer)> {
+        self.decided.get(&(body, number)).copied().or_else(|| {
+            let &(gate, run) = self.runs.get(&body)?;
+            run.contains(number).then_some((gate, Answer::Refused(Refusal::Late)))
+        })
+    }
+
+    fn is_open(&self, tick: Tick) -> bool {
+        (self.sealed.next()..=self.sealed + MOST_TICKS_AHEAD).contains(&tick)
     }
 
     /// These are sent once the next entry is committed.
-    pub fn owe(&mut self, gate: Address, mut answers: Vec<(BodyId, InputNumber, Answer)>) {
-        self.owed += answers.len();
+    pub fn owe(&mut self, gate: Address, mut answers: Answers) {
+        self.owed += answers.weight();
         match self.replies.answers.get_mut(&gate) {
-            _ if answers.is_empty() => {}
-            Some(earlier) => earlier.append(&mut answers),
+            _ if answers.weight() == 0 => {}
+            Some(earlier) => {
+                earlier.singles.append(&mut answers.singles);
+                earlier.late.append(&mut answers.late);
+            }
             None => _ = self.replies.answers.insert(gate, answers),
         }
     }
@@ -214,12 +272,13 @@ impl Uncommitted {
         assert_eq!(index, state.applied.0, "a leader's entries are all its own");
         self.new_pages.clear();
         replies.lapses.iter().for_each(|body| _ = self.lapsing.remove(body));
+        replies.runs.iter().for_each(|body| _ = self.runs.remove(body));
         for (gate, answers) in replies.answers {
-            for &(body, number, _) in &answers {
+            for &(body, number, _) in &answers.singles {
                 self.decided.remove(&(body, number));
             }
-            self.owed -= answers.len();
-            out.send(gate, Answers { answers });
+            self.owed -= answers.weight();
+            out.send(gate, answers);
         }
         if self.decided.capacity() > ROOM_KEPT.max(8 * self.decided.len()) {
             self.decided.shrink_to(ROOM_KEPT / 2);

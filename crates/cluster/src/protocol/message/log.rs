@@ -28,6 +28,76 @@ pub struct Submitted {
     /// What the gate saw wrong with it when it first arrived. Only the log can refuse, because only the
     /// log knows whether this is a resend of an input that was accepted.
     pub objection: Option<Refusal>,
+    /// It is late, and also stands for this many late inputs with the next numbers. `tick` is then the latest of theirs.
+    pub and_next: u8,
+}
+
+impl Submitted {
+    /// Takes in `next`, if that is late too and follows on. After an outage every player has such a run, and it costs the
+    /// log far less than its inputs would.
+    pub fn absorb(&mut self, next: &Submitted) -> bool {
+        let follows = self.is_followed_by(next);
+        if follows {
+            (self.tick, self.and_next) = (self.tick.max(next.tick), self.and_next + 1);
+        }
+        follows
+    }
+
+    pub fn is_followed_by(&self, next: &Submitted) -> bool {
+        let run = self.run();
+        [self.objection, next.objection] == [Some(Refusal::Late); 2]
+            && (run.body, self.epoch) == (next.input.body, next.epoch)
+            && run.last().0.checked_add(1) == Some(next.input.number.0)
+            && run.and_next < Run::MOST_NEXT
+            && next.and_next == 0
+    }
+
+    pub fn run(&self) -> Run {
+        let and_next =
+            if self.objection == Some(Refusal::Late) { self.and_next.min(Run::MOST_NEXT) } else { 0 };
+        Run { body: self.input.body, first: self.input.number, and_next }
+    }
+
+    /// For a part of its run.
+    pub fn narrowed_to(self, Run { first, and_next, .. }: Run) -> Submitted {
+        Submitted { input: Input { number: first, ..self.input }, and_next, ..self }
+    }
+
+    /// The inputs that it stands for, one by one.
+    pub fn each(self) -> impl Iterator<Item = Submitted> {
+        let run = self.run();
+        run.numbers().map(move |first| self.narrowed_to(Run { first, and_next: 0, ..run }))
+    }
+}
+
+/// Inputs of one body with consecutive numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub body: BodyId,
+    pub first: InputNumber,
+    pub and_next: u8,
+}
+
+impl Run {
+    /// So a run has no more numbers than a page of answers.
+    pub const MOST_NEXT: u8 = 31;
+
+    pub fn last(self) -> InputNumber {
+        InputNumber(self.first.0.saturating_add(self.and_next.into()))
+    }
+
+    pub fn numbers(self) -> impl Iterator<Item = InputNumber> {
+        (self.first.0..=self.last().0).map(InputNumber)
+    }
+
+    pub fn contains(self, number: InputNumber) -> bool {
+        (self.first..=self.last()).contains(&number)
+    }
+
+    /// As how many single inputs it is work for a shard. Runs of 8, 16 and 32 were measured at 2.3, 2.6 and 4.
+    pub fn weight(self) -> usize {
+        if self.and_next == 0 { 1 } else { 2 + usize::from(self.and_next) / 10 }
+    }
 }
 
 /// A gate to every replica of a shard, a few times a second: the players that it has lately had a packet from.
@@ -46,9 +116,24 @@ pub struct Tardy {
 }
 
 /// A shard to a gate. Each of these is committed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Answers {
-    pub answers: Vec<(BodyId, InputNumber, Answer)>,
+    pub singles: Vec<(BodyId, InputNumber, Answer)>,
+    /// All of these were refused as late.
+    pub late: Vec<Run>,
+}
+
+impl Answers {
+    pub fn each(&self) -> impl Iterator<Item = (BodyId, InputNumber, Answer)> {
+        let late =
+            |&run: &Run| run.numbers().map(move |number| (run.body, number, Answer::Refused(Refusal::Late)));
+        self.singles.iter().copied().chain(self.late.iter().flat_map(late))
+    }
+
+    /// See [`Run::weight`].
+    pub fn weight(&self) -> usize {
+        self.singles.len() + self.late.iter().map(|run| run.weight()).sum::<usize>()
+    }
 }
 
 /// A shard's leader, ten times a second, to each gate that sends it more than it gets round to. If most gates do, it tells

@@ -9,7 +9,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for content in [bytes, &zstd::bulk::compress(bytes, 1).unwrap()] {
         for mark in [b"QSG\x02", b"QCP\x02", b"QOP\x02"] {
             if let Ok(file) = Unpacked::of(&[mark, content].concat()) {
-                let _ = (file.segment(), file.full_checkpoint(), file.opening());
+                let _ = (file.segment(), file.full_checkpoint(), file.register(), file.opening());
             }
         }
         let _ = decode_full_checkpoint(&[b"QCK\x02", content].concat());

@@ -43,6 +43,32 @@ fn the_published_vectors_are_what_the_codec_does() {
     assert!(published == vectors, "the protocol has changed: mend docs/protocol.md, and rewrite the vectors");
 }
 
+/// That build's vectors, which must never be rewritten: clients of version 2 were written against them.
+#[test]
+fn every_packet_of_e83258b_still_means_the_same_and_is_still_written_so() {
+    /// A message may have gained fields.
+    fn holds(now: &Value, then: &Value) -> bool {
+        match (now, then) {
+            (_, Value::Object(fields)) => fields.iter().all(|(name, then)| holds(&now[name], then)),
+            (Value::Array(now), Value::Array(then)) => {
+                now.len() == then.len() && now.iter().zip(then).all(|(now, then)| holds(now, then))
+            }
+            _ => now == then,
+        }
+    }
+    let written =
+        Vec::from_iter([examples::up(), examples::down()].concat().into_iter().map(|it| hex(&it.1)));
+    for line in include_str!("e83258b.jsonl").lines() {
+        let vector: Value = serde_json::from_str(line).unwrap();
+        let text = vector["hex"].as_str().unwrap();
+        let byte = |at| u8::from_str_radix(&text[at..at + 2], 16).unwrap();
+        let packet = Vec::from_iter((0..text.len()).step_by(2).map(byte));
+        assert!(holds(&read(&packet).unwrap().into(), &vector["messages"]), "{}", vector["name"]);
+        let is_ours = vector["messages"][0]["kind"] == "Watch" || written.iter().any(|it| it == text);
+        assert!(is_ours, "{} is no longer written so", vector["name"]);
+    }
+}
+
 #[test]
 fn whatever_is_read_is_written_back_to_mean_the_same_and_no_bytes_panic() {
     let mut random = fastrand::Rng::with_seed(1);

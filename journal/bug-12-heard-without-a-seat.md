@@ -18,4 +18,8 @@ judges lapses by every packet, and under faults.
 
 **Not covered.** A gate that has not heard the control group since it started cannot check a ticket, and so hears nobody.
 
-**Review.** Read only. A caller counts only for the player of a ticket that the gate has checked, so a stranger keeps nobody's intent alive. Another device of the same player can, by standing by or asking to resume.
+**Review.** A reviewer made a shard's leader deaf to one gate, whose players had no partner and only held keys. Their intents lapsed though both followers heard of them, and no client made its own again, as the gate
+went on replying. A leader gave way only for inputs that it missed. It now does for those reports too (`a_held_key_walks_on_though_the_shards_leader_cannot_hear_its_gate`).
+If no replica of the shard hears a player's only gate, the intent still lapses, as it must: their stop could not arrive either.
+
+A caller counts only for the player of a ticket that the gate has checked, so a stranger keeps nobody's intent alive. Another device of the same player can, by standing by or asking to resume.

@@ -216,8 +216,13 @@ impl Part for Replica {
     type Done = Done;
 
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Job>) {
-        if matches!(message, Message::Submit(_) | Message::SessionRequest(_) | Message::DirectorHeartbeat(_))
-        {
+        if matches!(
+            message,
+            Message::Submit(_)
+                | Message::Heard(_)
+                | Message::SessionRequest(_)
+                | Message::DirectorHeartbeat(_)
+        ) {
             self.log.called_by(now, from);
         }
         match message {

@@ -247,6 +247,10 @@ impl SendRound {
         partners: &mut Matchmaker,
     ) {
         let (now, mut frames) = (sender.show.now, 0);
+        // Even if nobody is left to wait: the partner of one who has just gone goes on from what is said to have been sent.
+        if !sender.may_serve {
+            self.unsent = self.sent.next();
+        }
         while frames < most && self.next_slot < self.slots {
             let slot = players.order()[self.next_slot];
             self.next_slot += 1;

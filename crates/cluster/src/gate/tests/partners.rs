@@ -12,7 +12,7 @@ use super::small_venue;
 use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::{DirectorId, GateId};
 use crate::protocol::message::{GateHeartbeat, Partners};
-use crate::{Address, Part};
+use crate::{Address, Message, Part};
 
 /// Partners step in for all of a gate's players at once, which doubles their final frames and thins all else.
 #[test]
@@ -44,6 +44,21 @@ fn a_player_who_wastes_their_own_traffic_does_not_make_the_gate_seem_stalled() {
             assert!(age < ms(430), "{pings_in_ten_steps} in ten, at step {step}: {age:?}");
         }
     }
+}
+
+/// Its players have left it. Their partners go on from what it says that it has sent.
+#[test]
+fn a_gate_without_its_lease_does_not_say_that_it_has_sent_any_tick() {
+    let mut rig = small_venue();
+    rig.lose = Box::new(|_, message| matches!(message, Message::LogPosition(_)));
+    rig.run(ms(1000));
+    let sent = |rig: &Rig| rig.gate.frontends[0].status().sent;
+    let before = sent(&rig);
+    rig.run(ms(500));
+    assert_eq!(sent(&rig), before);
+    rig.lose = Box::new(|_, _| false);
+    rig.run(ms(500));
+    assert!(sent(&rig) > before + 25);
 }
 
 #[test]

@@ -17,4 +17,4 @@ nearest and its other copy (`a_final_scene_is_whole_though_its_gate_has_lost_som
 **Cost.** While a gate lacks any lot of a tick, none of its players get that tick from it, however far from that lot they stand. An announcement has a byte or two more for each lot
 (inner protocol 6). A gate may hold 96 ticks of scenes, where it held 32.
 
-**Review.** Read only. No way was found to index a tick without one of its lots, or to wait for one without end. A tick that a gate cannot make whole within 64 ticks never comes from that gate.
+**Review.** Two reviewers read it, the second with scenes that come before their announcement, a faulty node's, ties and a gate that starts. No way was found to index a tick without one of its lots, or to wait for one without end. A tick that a gate cannot make whole within 64 ticks never comes from that gate.

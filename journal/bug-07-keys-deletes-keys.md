@@ -11,4 +11,4 @@ before it writes anything. A bundle's keys are read before its old ones are dele
 
 **Cost.** None.
 
-**Review.** Read only: links, and a folder of keys above or inside a bundle. Nothing was found.
+**Review.** Read only: links, and a folder of keys above or inside a bundle. A second reading, of `upgrade --shards` and of a variable that names an empty folder, found nothing either.

@@ -15,4 +15,5 @@ that has not seated the player no longer ends a silence, which is the clients' h
 **Cost.** Now and then one more input, of an intent that already held. A call that fails for one of those reasons now has a later effect,
 without its jump, shove or emote.
 
-**Review.** Read only, in both clients, with answers that are refused, overtaken or late, a leave and a renewal. Nothing was found.
+**Review.** Read in both clients, with answers that are refused, overtaken or late, a leave and a renewal. A second reviewer followed a stop that is stamped before an earlier walk, as after a takeover or a
+wrong clock (the higher number holds), and the page's first input after a reload. No stop is lost. But a client learns of a lapse only from silence, which led to a gap in [bug 12](bug-12-heard-without-a-seat.md).

@@ -11,4 +11,4 @@ two seconds before the kept checkpoint, and a lane that is behind that checkpoin
 
 **Cost.** None beyond that of bug 20.
 
-**Review.** Read only. No gap was found. A late report is compared by its sum alone, and only while its node is assigned to the lot.
+**Review.** Two reviewers read it, the second with a director that has just started and with reports at the edges of what is remembered. No gap was found. A late report is compared by its sum alone, and only while its node is assigned to the lot.

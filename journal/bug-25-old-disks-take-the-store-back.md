@@ -10,4 +10,4 @@
 
 **Cost.** To go back to such disks, give them a `store` of their own.
 
-**Review.** Read only. Nothing was found.
+**Review.** Read twice, the second time with a damaged claim, a restored world that has since been pruned, and two restores of one store. Nothing was found.

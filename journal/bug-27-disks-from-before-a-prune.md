@@ -12,4 +12,4 @@ after its upload. So an earlier claim excuses nothing either. `upgrade` asks the
 
 **Cost.** Two more listings of the store, only when that file is not found.
 
-**Review.** Read only: idle spans, two archives at once, and stores on each machine. Nothing was found.
+**Review.** Read only: idle spans, two archives at once, and stores on each machine. A second reviewer read `claim` and `prune` again, and found nothing here, but [bug 107](bug-107-rot-that-status-did-not-tell.md) beside it.

@@ -11,4 +11,4 @@ so with 128 a new session gets no answer at all until some are forgotten. The li
 
 **Cost.** A new field in the control group's snapshot. Each player who keeps trying through a long overload takes about 1.5 kB in it and in memory, where they took 0.4.
 
-**Review.** Read only. Nothing was found.
+**Review.** The first reading missed [bug 99](bug-99-shut-out-after-an-overload.md). A second, of spectators, of endings across `upgrade`, and of joins that are overtaken, found nothing. Neither ran anything.

@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import shlex
 import shutil
 import subprocess
 import sys
@@ -11,13 +12,13 @@ from collections import namedtuple
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from auditor import add_program, need_program
+from auditor import CHECKOUT, add_program, need_program
 from operators import checks as operators_checks
 from operators.stories import STORIES as OPERATORS
 from players import checks as players_checks
 from players.stories import STORIES as PLAYERS
 
-Entry = namedtuple("Entry", "whose story bug check")
+Entry = namedtuple("Entry", "whose story bug check flags", defaults=[()])
 STORIES = {"operators": OPERATORS, "players": PLAYERS}
 PLAYERS_CHECKS = {check.run.__name__: check for check in players_checks.CHECKS}
 
@@ -32,8 +33,11 @@ def has_check(entry):
 
 def read_list():
     for line in Path(__file__).with_suffix(".txt").read_text().splitlines():
-        match line.partition("#")[0].split():
+        match shlex.split(line, comments=True):
             case []:
+                continue
+            case ["rehearse", scenario, *flags, "fails", guard, "bug", bug] if bug.isdigit():
+                yield Entry("rehearse", scenario, int(bug), guard, flags)
                 continue
             case [whose, story]:
                 entry = Entry(whose, story, None, None)
@@ -46,8 +50,20 @@ def read_list():
         yield entry
 
 
+def rehearse(entry, program, out):
+    command = [program, "rehearse", CHECKOUT / f"scenarios/{entry.story}.toml", *entry.flags, "--out", out]
+    ran, file = subprocess.run(command, capture_output=True, text=True), out / "report.json"
+    report = json.loads(file.read_text()) if file.exists() else {"guards": []}
+    for guard in report["guards"]:
+        if guard["name"] == entry.check and guard["verdict"] == "fail":
+            return True, f"known  {entry.story} ({report['verdict']}) misses '{entry.check}', for bug {entry.bug}: {guard['judged']:.1f} {guard['unit']}"
+    return False, f"NOT SHOWN: {entry.story} should miss '{entry.check}', for bug {entry.bug}\n{(ran.stderr + ran.stdout)[-1000:].rstrip()}"
+
+
 def play(entry, program, out):
     """Whether the story went as the list says, and what to say of it."""
+    if entry.whose == "rehearse":
+        return rehearse(entry, program, out)
     command = [Path(__file__).with_name("run"), entry.whose, "--program", program, "--only", entry.story, "--out", out]
     if entry.whose == "players" and not (entry.check and PLAYERS_CHECKS[entry.check].timed):
         command.append("--safety")
@@ -83,10 +99,10 @@ def main():
             shutil.rmtree(out, ignore_errors=True)
         return as_listed or (entry.check and not options.strict)
 
-    # A players' story wants the computer to itself, and so does whatever would run beside it.
+    # A players' story or a rehearsal wants the computer to itself, and so does whatever would run beside it.
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(passes, [entry for entry in entries if entry.whose == "operators"]))
-    results += [passes(entry) for entry in entries if entry.whose == "players"]
+    results += [passes(entry) for entry in entries if entry.whose != "operators"]
     return int(not all(results))
 
 

@@ -377,6 +377,9 @@ def the_whole_crowd_is_the_same_for_everyone(record):
 
     Other deltas may not: a gate sends those that suit what the player has.
     """
+    for (tick, level), count in Counter(notes[:2] for notes in record.crowd_notes).items():
+        if count > 1:
+            yield f"{near(record, record.start(tick))}: tick {tick} has {count} different notes at level {level}"
     for tick, pieces in record.pieces.items():
         checksums, codes = defaultdict(set), defaultdict(list)
         for piece, whose in pieces.items():

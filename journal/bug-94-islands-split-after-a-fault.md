@@ -10,6 +10,7 @@ within the budget. Each tick in which it fitted then counted 1,200 split bodies,
 **Fix.** An island is kept whole up to a quarter past the budget, whether or not it is whole already. And one that was kept whole stays together for 2 s after it has become part of a larger one (`placement::swallowed`).
 
 **Tests.** `a_pit_whose_size_flickers_about_the_budget_is_whole_whenever_it_fits` had 94.3%, and has 100. Over three sizes of that crowd and three seeds, the worst went from 85.9% to 99.9.
+The first case could not be run again as it was: on a crowded computer 400 nodes let in only 1,331 players.
 
 **Cost.** A tenth more handoffs in such a crowd. A lot can be as large as before, half past the budget, and is so for longer.
 

@@ -1,6 +1,6 @@
 # Bug 96: the schedule restarts though no majority was lost (open)
 
-**How it shows.** After 20 s with no final tick the control group seals no more. When it goes on, over 2 s later, it restarts the schedule. P4 allows that only after a loss of the majority.
+**How it shows.** After 20 s with no final tick the control group seals no more. When it goes on, over 2 s later, it restarts the schedule. So it does after 20 minutes with no checkpoint. P4 allows that only after a loss of the majority.
 
 **What we tried.** We kept the schedule, so that every tick of the wait is sealed and stepped. In virtual time, with lanes three times as quick as the show, the doors opened this long after the sim nodes were back:
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-use super::assigning::Candidate;
+use super::assigning::{Candidate, LANES};
 use crate::protocol::address::{MachineId, NodeId};
 use crate::protocol::assignment::Assignment;
 use crate::protocol::ids::LotId;
@@ -45,6 +45,10 @@ const AVOIDED_FOR: Duration = Duration::from_secs(120);
 const TRY_ANOTHER_EVERY: Duration = Duration::from_secs(30);
 /// A node that is away for less than this still counts when deciding how many lots to have.
 const REMEMBERED: Duration = Duration::from_secs(10);
+/// A node counts as kept from running for this long after its stalls were last grave.
+const STALLING_FOR: Duration = Duration::from_secs(3);
+/// While nearly all are, one may be silent for this much longer before it is taken for dead.
+const STARVED_PATIENCE: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 pub struct Health {
@@ -55,6 +59,9 @@ pub struct Health {
     next_try: BTreeMap<LotId, Time>,
     /// The last final tick, and since when.
     progress: (Tick, Time),
+    /// Nearly every node is kept from running, as on a computer that has no room. No other would do better, and each
+    /// new lane must step its lot again from the checkpoint. So stalls are then no reason to move work.
+    starved: bool,
 }
 
 /// How far the show has got, as the director knows it.
@@ -78,6 +85,9 @@ struct Node {
     dormant: bool,
     draining: bool,
     trouble: Trouble,
+    /// The part of that which is stalls, and until when it counts as kept from running.
+    stalls: Trouble,
+    stalling_until: Time,
     last_ill: Time,
     quarantined_until: Time,
     quarantine: Duration,
@@ -109,8 +119,29 @@ impl Health {
         );
 
         let deaf = heartbeat.tick_events.is_none() || is_deaf(heartbeat, show.last_tick_events);
-        let lost = heartbeat.stalled.max(node.lag(now, show, deaf));
+        node.stalls.add(now, heartbeat.stalled);
+        if node.stalls.is_grave(now) {
+            node.stalling_until = now + STALLING_FOR;
+        }
+        let stalled = if self.starved { Duration::ZERO } else { heartbeat.stalled };
+        let lost = stalled.max(node.lag(now, show, deaf));
         self.charge(now, id, lost);
+    }
+
+    /// Decides whether the nodes are starved: from when three in four stall until under half do.
+    pub fn review(&mut self, now: Time) {
+        let awake = self.nodes.values().filter(|node| !node.dormant && now.since(node.heard) < STALLING_FOR);
+        let stalling = awake.clone().filter(|node| now < node.stalling_until);
+        let machines = BTreeSet::from_iter(stalling.clone().map(|node| node.machine));
+        let quarters = if self.starved { 2 } else { 3 };
+        let starved = machines.len() >= LANES && 4 * stalling.count() >= quarters * awake.count();
+        if starved && !self.starved {
+            for node in self.nodes.values_mut() {
+                (node.trouble, node.quarantined_until) =
+                    (Trouble::default(), node.quarantined_until.min(now));
+            }
+        }
+        self.starved = starved;
     }
 
     /// A busy node is alive. It counts as unhealthy only if ticks become final without it, which shows that other
@@ -137,7 +168,9 @@ impl Health {
     /// its next owner is strained too, and keeps it. If every fit node owns a lot already, it would only strain another.
     pub fn try_another(&mut self, now: Time, id: NodeId, assignment: &Assignment) {
         let owns = |node| assignment.by_lot.iter().any(|assigned| assigned.owner == node);
-        if self.candidates(now).into_iter().all(|(node, candidate)| !candidate.fit || owns(node)) {
+        if self.starved
+            || self.candidates(now).into_iter().all(|(node, candidate)| !candidate.fit || owns(node))
+        {
             return;
         }
         let owned = assignment.lots().filter(|(_, assigned)| assigned.owner == id).map(|(lot, _)| lot);
@@ -159,7 +192,8 @@ impl Health {
 
     /// The nodes that are alive.
     pub fn candidates(&self, now: Time) -> BTreeMap<NodeId, Candidate<'_>> {
-        let alive = self.nodes.iter().filter(|(_, node)| now.since(node.heard) <= node.patience());
+        let longer = if self.starved { STARVED_PATIENCE } else { Duration::ZERO };
+        let alive = self.nodes.iter().filter(|(_, node)| now.since(node.heard) <= node.patience() + longer);
         let fit = |node: &Node| !node.draining && now >= node.quarantined_until && !node.is_overdue(now);
         let avoided = |machine| self.avoided_until.get(&machine).is_some_and(|&until| now < until);
         alive

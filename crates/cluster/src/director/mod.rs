@@ -269,6 +269,7 @@ impl Director {
         }
         self.gates.forget_unheard_since(now - ANNOUNCEMENTS_SENT_FOR);
 
+        self.health.review(now);
         let overloaded = self.overload.judge(now);
         for node in self.overload.take_suspects() {
             self.health.try_another(now, node, &cluster_state.assignment);

@@ -184,6 +184,35 @@ fn a_cluster_of_two_nodes_goes_on_with_one_within_two_seconds() {
     shows(2, |calm| Script { profile: FaultProfile::Calm, nodes: 1, ..calm });
 }
 
+/// As on a computer that has no room, every node stands still for a quarter of a second, again and again.
+fn starved(nodes: u16) -> Vec<Fault> {
+    let pause = |node: u16, nth: u64| {
+        let at = ms(3000 + 900 * nth + (370 * u64::from(node) + 130 * nth * nth) % 600);
+        Fault::plain(at, Harm::Pause, sim(node), ms(250))
+    };
+    (0..nodes).flat_map(|node| (0..10).map(move |nth| pause(node, nth))).collect()
+}
+
+/// Each new lane steps a second of its lot again, which is work that such a computer can least afford.
+#[test]
+fn lanes_are_not_passed_round_among_nodes_that_are_all_kept_from_running() {
+    let restores = |faults: Vec<Fault>| {
+        let shows = shows(2, |calm| Script { nodes: 9, length: seconds(12), faults: faults.clone(), ..calm });
+        shows.iter().map(|show| show.restores).sum::<u64>()
+    };
+    let (usual, starved) = (restores(Vec::new()), restores(starved(9)));
+    assert!(starved <= 5 * usual, "{starved} lanes were started, against {usual}");
+}
+
+#[test]
+fn a_lot_whose_nodes_die_while_all_are_kept_from_running_is_back_within_two_seconds() {
+    let faults = [starved(9), vec![fault(Harm::Destroy, Victim::WholeLot, 7, 0)]].concat();
+    stand_still_for_at_most(
+        seconds(2),
+        &shows(2, |calm| Script { nodes: 9, faults: faults.clone(), ..calm }),
+    );
+}
+
 /// Those of `scenarios/chaos.toml`, among so many nodes that some are dormant. Islands drift apart while there is no plan.
 #[test]
 fn no_fault_holds_up_plans_for_a_second() {

@@ -7,6 +7,7 @@
 **Fix.** A client says [what it knows](../docs/protocol.md#what-a-client-knows) in the spare bits of a `Watch`, and only one that asks gets the checksum. Both clients ask, and still take no piece without one.
 We chose those bits over a new version or a new field of `Hello` because a gate of e83258b ignores them. So either end may be the older.
 
-**Test.** `a_client_that_knows_of_no_checksum_can_read_the_fine_layer` in `gate::tests::whole_crowd`.
+**Test.** `a_client_that_knows_of_no_checksum_can_read_the_fine_layer` in `gate::tests::whole_crowd`, and `every_packet_of_e83258b_still_means_the_same...` in `wire`.
+On a real cluster that build's TypeScript client ignored all of 425 fine pieces before, and takes all of them now. Its bots play, and its `audit/run --safety` passes.
 
 **Cost.** Twelve bytes with each hello. A client that does not ask has bug 40 as it always had. One that was built between the two fixes wants the checksum and does not ask, so it gets no fine layer until it is built again.

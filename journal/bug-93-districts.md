@@ -16,6 +16,19 @@
 A gate codes each district in every tick, and 144 would take longer than the tick. Districts of 60,000 with 36 centres were enough for the last crowd, but need larger cells to fit a
 player's line, which misses the guard on error instead. Neither was kept.
 
-**What is left to try.** Tiles that do not overlap, of which a player is sent the nearest. That is a new code, in both clients.
+Two more designs were tried in models of one slice, with 600 to 900 players in each crowd. A finer lattice, coded only where a gate has players, is no cure either: with a pit like that of `hundred-thousand.toml`, 144 centres left the worst
+player 97% of 72,000 and 95% of 100,000, and 196 left 99% and 96%.
+
+Centres that follow the players do reach 99%. Each player who has less in every district gets one centred on them. That took this many:
+
+| Crowd | 52,000 | 60,000 | 72,000 | 100,000 | 200,000 |
+|---|---|---|---|---|---|
+| Districts, for 99% | 7 | 16 | 31 | 62 to 65 | 189 |
+| With the best choice of centres that a greedy search found | 8 | 13 | 24 | 49 to 53 | 151 |
+
+It was not built. Gates would no longer agree on their districts, so each change of gate would cost thirty keys, which is over 10 s of a thin crowd. And a walker would change district every 10 s or so, again with thirty keys.
+
+**What is left to try.** Those centres, with three more things: holdings that name each slice's centre, so that another gate can go on from it; a delta from one district to another, which the present code can say; and districts that are coded only when they are asked for.
+Tiles that do not overlap would need a new code in both clients, and by arithmetic do not fit the line.
 
 **Test.** `wherever_a_player_stands_their_district_holds_their_nearest_40_000`, in `crates/wire`, is expected to fail.

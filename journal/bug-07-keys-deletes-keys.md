@@ -11,4 +11,6 @@ before it writes anything. A bundle's keys are read before its old ones are dele
 
 **Cost.** None.
 
-**Review.** Read only: links, and a folder of keys above or inside a bundle. A second reading, of `upgrade --shards` and of a variable that names an empty folder, found nothing either.
+**Review.** A reviewer ran `keys` with the variable naming eight folders in, above and beside a bundle. The cluster's own keys were never touched. One that is empty gets a new set, and the bundles get copies
+of that, as after a theft; running it again with the right folder brings the old ones back. But a file that an operator had added to a bundle's `keys/` was deleted. Now only parts' keys, the gates' certificate, and names that the
+cluster's folder has, are removed there (`a_key_that_an_operator_has_put_in_a_bundle_is_not_deleted`).

@@ -57,11 +57,18 @@ fn write(config: &Config, machine: MachineId, bundle: &Path) -> anyhow::Result<(
     // All are read first: a key that the cluster's folder lacks may have its last copy here.
     let read = |name: String| Ok((fs::read(from.join(&name))?, to.join(name)));
     let copies = names.into_iter().map(read).collect::<std::io::Result<Vec<_>>>()?;
-    // A part that has moved leaves no key behind.
-    if to.exists() {
-        fs::remove_dir_all(&to)?;
-    }
     fs::create_dir_all(&to)?;
+    // A part that has moved leaves no key behind. Whatever else an operator has put here may be the only copy.
+    for entry in fs::read_dir(&to)? {
+        let name = entry?.file_name();
+        let is_a_parts =
+            |name: &str| name.strip_suffix(".pem").is_some_and(|it| it.parse::<Address>().is_ok());
+        if name.to_str().is_some_and(|it| is_a_parts(it) || certificate::is_one_of_its_files(it))
+            || from.join(&name).is_file()
+        {
+            fs::remove_file(to.join(name))?;
+        }
+    }
     copies.iter().try_for_each(|(key, path)| write_secret(path, key))?;
     copy.save()
 }
@@ -72,6 +79,19 @@ mod tests {
     use crate::config::{Ports, Size};
     use crate::keys::{self, Credentials};
     use crate::monitor::access::viewer_token;
+
+    #[test]
+    fn a_key_that_an_operator_has_put_in_a_bundle_is_not_deleted() {
+        let (home, size) = (tempfile::tempdir().unwrap(), Size::for_this_computer(4, 100));
+        let mut config = Config::new(home.path().join("cluster.toml"), size.layout());
+        config.place(size, Ports::local()).unwrap();
+        keys::make_missing(&config).unwrap();
+        write_all(&config).unwrap();
+        let theirs = folder(&config).join("0/keys/store.key");
+        fs::write(&theirs, "the only copy").unwrap();
+        write_all(&config).unwrap();
+        assert!(theirs.exists());
+    }
 
     #[test]
     fn a_bundle_runs_its_own_parts_and_holds_no_other_secret() {

@@ -102,6 +102,10 @@ pub(crate) fn files(folder: &Path) -> (&'static str, &'static str) {
     if folder.join(CHAIN).exists() { (CHAIN, KEY) } else { (SELF_SIGNED, SELF_SIGNED) }
 }
 
+pub(crate) fn is_one_of_its_files(name: &str) -> bool {
+    [CHAIN, KEY, SELF_SIGNED].contains(&name)
+}
+
 fn read(folder: &Path, name: &str) -> anyhow::Result<String> {
     let path = folder.join(name);
     fs::read_to_string(&path).with_context(|| {

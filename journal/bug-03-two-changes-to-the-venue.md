@@ -15,4 +15,4 @@ and puts only one change to the venue in each. `operate` and the console add a n
 Requiring a version would have broken every caller of e83258b. So the leader goes by the time (`call_queue::rebuilds`): such a change is refused if another has not been confirmed yet, or was logged at most 150 ms
 before it was made. If that other named a version and is not confirmed yet, it gets the refusal instead, and `operate` adds its barrier again. For that a director holds each answer back for 0.4 s, and then asks again.
 The tests are `of_two_changes_at_once_that_name_no_version_the_second_is_refused`, `a_change_that_a_rival_has_replaced_...` and the story `venues-at-once`.
-Only the leader remembers who was replaced, so an election within those 0.4 s lets both be confirmed, in the order of the log.
+Only the leader remembers who was replaced, so an election within those 0.4 s lets both be confirmed, in the order of the log. `..._is_not_confirmed_by_the_next_leader_either` is expected to fail. Logging that with the call would mend it, and has not been tried.

@@ -193,6 +193,16 @@ fn a_spectator_from_before_the_log_recorded_them_stays_in_unless_the_doors_are_c
     }
 }
 
+/// Bug 54's cost. Nothing tells them from a newcomer who claims to resume.
+#[test]
+#[should_panic(expected = "they are shown out")]
+fn a_spectator_from_before_the_log_recorded_them_stays_in_behind_closed_doors() {
+    let mut rig = small_venue();
+    (rig.lacks_spectators, rig.cluster_state.closed) = (true, true);
+    resume(&mut rig, 0, 1, 1);
+    assert!(is_served(&rig, 1), "they are shown out");
+}
+
 #[test]
 fn a_spectator_has_one_seat_among_all_of_a_gates_threads_and_it_is_that_of_their_highest_attempt() {
     let mut rig = small_venue();

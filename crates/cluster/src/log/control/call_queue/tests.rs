@@ -207,6 +207,18 @@ fn a_change_that_a_rival_has_replaced_is_not_confirmed_and_one_that_is_confirmed
     }
 }
 
+/// What is left of bug 3. Only the leader remembers which change a rival has replaced.
+#[test]
+#[should_panic(expected = "both are confirmed")]
+fn a_change_that_a_rival_has_replaced_is_not_confirmed_by_the_next_leader_either() {
+    let mut leader = Leader::new();
+    let conditions = Conditions { venue: Some(venue_version(&Venue::plaza())), ..Conditions::default() };
+    assert!(leader.act(with_a_block_at(10.0), conditions)[0].is_ok());
+    assert!(leader.act_as_of(leader.now.time, with_a_block_at(20.0))[0].is_ok());
+    (leader.queue, leader.calls) = (CallQueue::default(), 0);
+    assert!(leader.act(with_a_block_at(10.0), conditions)[0].is_err(), "both are confirmed");
+}
+
 #[test]
 fn another_venue_under_a_key_that_has_been_used_is_not_confirmed() {
     let mut leader = Leader::new();

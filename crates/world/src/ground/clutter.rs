@@ -9,6 +9,8 @@ use crate::{Block, Bounds, Venue, Zone};
 
 /// A zone's outline costs as much as one more block for so many corners.
 const CORNERS_A_BLOCK: usize = 4;
+/// Those who only stand against it pay a quarter of that, so a round stage can open.
+const CORNERS_A_BLOCK_AT_OPENING: usize = 16;
 /// And so many that are far away cost as much as one that is near.
 const FAR_A_BLOCK: usize = 128;
 /// A lot of 1,500 who are all inside so many blocks is still stepped within a tick.
@@ -29,7 +31,8 @@ pub struct Cluttered {
 impl Venue {
     /// Whether a new world may open in it.
     pub fn check_opening(&self) -> Result<(), Cluttered> {
-        at_most(MOST_AT_OPENING, self.clutter())
+        let (near, all) = self.highest_pile(CORNERS_A_BLOCK_AT_OPENING, |_| true, |_, _| true);
+        at_most(MOST_AT_OPENING, near + all / FAR_A_BLOCK)
     }
 
     /// Whether it may take the place of any other.
@@ -43,24 +46,28 @@ impl Venue {
         let key = |&Block { rect: Bounds { min, max }, height }: &Block| [min.x, min.y, max.x, max.y, height];
         let had = BTreeSet::from_iter(now.blocks.iter().map(key));
         let is_new_zone = |name: &str, zone: &Zone| now.zones.get(name) != Some(zone);
-        at_most(MOST_IN_A_CHANGE, self.highest_pile(|block| !had.contains(&key(block)), is_new_zone).0)
+        at_most(
+            MOST_IN_A_CHANGE,
+            self.highest_pile(CORNERS_A_BLOCK, |block| !had.contains(&key(block)), is_new_zone).0,
+        )
     }
 
     /// The most blocks, and zones with rules, that the step finds near any one place: within a metre or two, or more
     /// in a venue of over a kilometre.
     fn clutter(&self) -> usize {
-        let (near, all) = self.highest_pile(|_| true, |_, _| true);
+        let (near, all) = self.highest_pile(CORNERS_A_BLOCK, |_| true, |_, _| true);
         near + all / FAR_A_BLOCK
     }
 
     /// Of the piles that have a chosen block or zone in them. With how many there are in the whole venue.
     fn highest_pile(
         &self,
+        corners_a_block: usize,
         block: impl Fn(&Block) -> bool,
         zone: impl Fn(&str, &Zone) -> bool,
     ) -> (usize, usize) {
         let zones = self.zones.iter().filter(|(_, it)| it.has_rules()).flat_map(|(name, it)| {
-            std::iter::repeat_n((it.rect, zone(name, it)), 1 + it.outline.len() / CORNERS_A_BLOCK)
+            std::iter::repeat_n((it.rect, zone(name, it)), 1 + it.outline.len() / corners_a_block)
         });
         let rects = self.blocks.iter().map(|it| (it.rect, block(it))).chain(zones);
         let (near, chosen): (Vec<Bounds>, Vec<bool>) =
@@ -111,6 +118,8 @@ mod tests {
             Zone { outline: vec![Place::default(); 100], ..Zone::stage(venue.bounds()) },
         );
         assert_eq!(venue.clutter(), 26);
+        venue.zones.get_mut("round").unwrap().outline.resize(256, Place::default());
+        assert_eq!([&venue, &hall(33, 0.0)].map(|it| it.check_opening().is_ok()), [true, false]);
     }
 
     #[test]

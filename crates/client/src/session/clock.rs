@@ -64,6 +64,8 @@ pub struct Clock {
     /// The echo and the tardiness of the latest pings that were tardy at all.
     tardy: VecDeque<(u64, Duration)>,
     first_heard: Option<Duration>,
+    /// The first pongs have all come.
+    has_begun: bool,
     near_until: Duration,
     offset: Option<Offset>,
     /// How many samples in a row have met a queue on the way up.
@@ -82,6 +84,8 @@ impl Clock {
     /// For how long pongs are heard before the first estimate. The first few may have waited for the
     /// handshake, and would put the clock ahead.
     const FIRST_AFTER: Duration = Duration::from_millis(150);
+    /// So many pongs cannot come in that time unless their pings were held up.
+    const A_BUNCH: usize = 4;
     /// With fewer samples than this, ping quickly.
     const ENOUGH: usize = 8;
     /// This many samples in a row that are unlike the others mean a new path, not jitter.
@@ -189,6 +193,9 @@ impl Clock {
             *self =
                 Clock { estimate: self.estimate, tardy: std::mem::take(&mut self.tardy), ..Clock::default() };
         }
+        if self.estimate.is_none() && self.first_heard.is_some_and(|first| now >= first + Self::FIRST_AFTER) {
+            self.forget_the_handshake();
+        }
         // One sample's way up and another's way down make a round trip too. If that is quicker than any can be, one of
         // the clocks has stepped in between, and together they would make a far player seem near.
         let least = self.least_possible(sample);
@@ -215,6 +222,17 @@ impl Clock {
         if self.estimate.is_some() || now >= *self.first_heard.get_or_insert(now) + first_after {
             self.estimate = Some(self.reckon(offset, is_far));
         }
+    }
+
+    /// Pings that waited for the handshake all come back together. Their wait would pass for jitter, and a far player
+    /// would take seconds longer to be sure of being far.
+    fn forget_the_handshake(&mut self) {
+        if std::mem::replace(&mut self.has_begun, true) || self.samples.len() < Self::A_BUNCH {
+            return;
+        }
+        let quickest = self.samples.iter().map(|it| it.up).min().expect("there are samples");
+        self.samples.retain(|it| it.up <= quickest + LEAST_JITTER_US);
+        (self.on_this_path, self.distance, self.floor) = (self.samples.len(), None, None);
     }
 
     /// The least that a round trip can take, now that this sample has come.

@@ -18,6 +18,8 @@ export interface Sample {
 const KEPT = 16;
 /** For how long pongs are heard first. The first few may have been held up, and would put the clock ahead. */
 const FIRST_AFTER = 150 * MS;
+/** So many pongs cannot come in that time unless their pings were held up. */
+const A_BUNCH = 4;
 /** A newcomer who may be far waits up to this long to be sure, or their first inputs would be late. */
 const SURE_WITHIN = 1500 * MS;
 /** With fewer samples than this, ping quickly. */
@@ -57,6 +59,8 @@ export class Clock {
   #distance: Distance | undefined;
   #offset = new Offset();
   #firstHeard: number | undefined;
+  /** The first pongs have all come. */
+  #hasBegun = false;
   #nearUntil = 0;
   /** How many samples in a row have met a queue on the way up. */
   #queuedUp = 0;
@@ -126,6 +130,7 @@ export class Clock {
     const [up, down, wait] = [received - asked, now - sent, Math.max(0, sent - received)];
     const sample = { up, down, wait, tardiness, skew: 0 };
     if (this.#startsAfresh) this.#forget();
+    if (!this.path && now >= (this.#firstHeard ?? Infinity) + FIRST_AFTER) this.#forgetTheHandshake();
     // One sample's way up and another's way down make a round trip too. If that is quicker than any can be, one of
     // the clocks has stepped in between, and together they would make a far player seem near.
     const leastPossible = this.#leastPossible(sample);
@@ -146,6 +151,19 @@ export class Clock {
     this.#distance.learn(now, { ...sample, down: evenedDown(sample) }, jitter, busy);
     const firstAfter = this.#distance.isInDoubt ? SURE_WITHIN : FIRST_AFTER;
     if (this.path || now >= (this.#firstHeard ??= now) + firstAfter) this.path = this.#reckon();
+  }
+
+  /**
+   * Pings that waited for the handshake all come back together. Their wait would pass for jitter, and a far player
+   * would take seconds longer to be sure of being far.
+   */
+  #forgetTheHandshake(): void {
+    const isBunch = !this.#hasBegun && this.#samples.length >= A_BUNCH;
+    this.#hasBegun = true;
+    if (!isBunch) return;
+    const quickest = least(this.#samples, wayUp);
+    this.#recent = this.#samples = this.#samples.filter((it) => it.up <= quickest + LEAST_JITTER);
+    [this.#distance, this.#floor] = [undefined, { trip: Infinity, count: 0 }];
   }
 
   #forget(): void {

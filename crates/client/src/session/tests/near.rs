@@ -171,3 +171,14 @@ fn and_so_in_the_end_is_one_whose_line_grows_a_little_or_who_was_misled_by_a_ste
         assert_eq!((0..50).filter(stays_late).count(), 0, "from {delay_ms} ms");
     }
 }
+
+/// The pings that waited for the handshake say nothing of the line's jitter.
+#[test]
+fn a_far_newcomer_stamps_ahead_from_their_first_input() {
+    for (seed, handshake) in (0..30).zip((1..=3).cycle()) {
+        let mut stage = Stage::arriving(seed, usual(285));
+        stage.handshake = handshake;
+        stage.play(seconds(6), 30);
+        assert!(stage.late_share(0) < 0.02, "seed {seed}: {}", stage.late_share(0));
+    }
+}

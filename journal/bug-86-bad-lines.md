@@ -1,7 +1,16 @@
-# Bug 86: final ticks on a line that turns bad (open)
+# Bug 86: final ticks on a line that turns bad
 
-**How it shows.** In `far-side.toml`, while lines are 400 ms longer and lose three packets in ten, 37 ticks were late at a player, 153 were skipped, and a grid took 8.4 s.
+**How it showed.** In `far-side.toml`, while lines are 400 ms longer and lose three packets in ten, 37 ticks were late at a player, 153 were skipped, and a grid took 8.4 s. In the simulator one show in six had ticks up to 8.9 s late.
 
-**What is known.** In the simulator, with the same lines, about one show in six has ticks up to 3.5 s late, and none that are never sent: `far_players_on_a_line_that_turns_bad_are_sent_every_final_tick` is expected to fail.
-Four shows with quicker handshakes, which counted ticks as they left a gate, had none. So a player probably gives up on a sound gate, and is slow to reach the next. That has not been traced, and neither has the grid.
-A new run of the scenario was void, as the computer was busy.
+**Cause.** Players left a sound gate, mostly because their answers were lost. If a few frames in a row were lost too, they took it for silent and hung up on it, in place of moving in good order. Nobody then sent them anything for the 0.7 s
+that their hello took, or longer if it was lost. A newcomer did the same if their partner's welcome came before their gate's. And one who moved just as the line became short again hung up on frames that were still on their way.
+
+**Fix,** in both clients.
+
+- While 5 of the last 32 final ticks have not come, answers get up to 1.5 s longer. No other gate would cure the line.
+- A gate that has been heard in the last 550 ms, where it was 200, is kept until the next has taken over.
+- A partner that has not stepped in is a witness that the gate is sound. A silent gate then gets 200 ms more, and a newcomer waits for their gate's welcome as long as they would with no other.
+
+**Test.** `far_players_on_a_line_that_turns_bad_are_sent_every_final_tick`, with its hundred seeds.
+
+**Cost.** A gate that only its own player cannot hear is left 200 ms later. One that cannot reach the log is left up to 1.5 s later by a player whose line is losing many packets, and their partner takes copies of their inputs meanwhile.

@@ -14,7 +14,8 @@ const HUSH_EVERY: Duration = Duration::from_millis(20);
 
 /// Beyond the usual patience with a silent gate. From 300 ms away, that still leaves time for P7.
 const COVERED_GRACE: Duration = Duration::from_millis(200);
-const STILL_HEARD_FOR: Duration = Duration::from_millis(200);
+/// Nearly as long as a gate may be silent. A bad line often loses a few frames in a row.
+const STILL_HEARD_FOR: Duration = Duration::from_millis(550);
 
 /// Something to do to the player's connections. Each dial should be to a gate that is not in use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,6 +176,7 @@ impl Session {
                     self.standby.on_ready(now);
                     if self.is_joining() && welcome.attempt == self.attempt {
                         self.expect_finals_of(&welcome);
+                        self.watch.on_held(now);
                     }
                 }
                 Some(Down::Pong(_)) => self.standby.on_ready(now),
@@ -259,10 +261,18 @@ impl Session {
             (Line::Greeting { is_open, .. }, _) if call.is_open && self.watch.heard().is_none() => {
                 (if *is_open { doubt } else { Duration::ZERO }, ConnectionAction::Switch)
             }
+            // A newcomer's partner would have stepped in for a gate that had failed, so it is probably the line.
+            (Line::Greeting { .. }, Some(_)) if self.inputs.is_none() && call.is_at_ease() => {
+                (give_up, ConnectionAction::Switch)
+            }
             (Line::Greeting { .. }, Some(_)) => (doubt, ConnectionAction::Switch),
             // A gate that answers and shows nothing is at fault if its partner has something to show.
             (Line::Seated, _) if self.watch.blind_from() < call.covers_until().min(give_up) => {
                 (self.watch.blind_from(), ConnectionAction::Switch)
+            }
+            // So would anyone's.
+            (Line::Seated, Some(_)) if call.is_at_ease() => {
+                (give_up.saturating_add(COVERED_GRACE), ConnectionAction::Switch)
             }
             // While its partner covers, a gate that has only stalled is given time to come back.
             (Line::Seated, _) => (

@@ -12,6 +12,7 @@ use super::{AT_ONCE, NEVER};
 const ASK_AFTER: Duration = Duration::from_millis(70);
 /// The question waits this much longer for a packet to ride in.
 const RIDES_FOR: Duration = Duration::from_millis(100);
+const PATCHY_FROM: u32 = 5;
 const FRAME_EVERY: Duration = Duration::from_millis(33);
 
 #[derive(Debug)]
@@ -37,6 +38,11 @@ impl Finals {
         } else if self.missed.newest > newest {
             self.ask_from = self.ask_from.min(self.awaited_until.max(now + ASK_AFTER));
         }
+    }
+
+    /// Whether so many of the last second's have not come that the line must be losing packets.
+    pub fn are_patchy(&self) -> bool {
+        (self.missed.lacks[0] as u32).count_ones() >= PATCHY_FROM
     }
 
     /// It knows nothing of what an earlier one was asked for.

@@ -194,6 +194,9 @@ impl Session {
             if frame.scenes().any(|scene| scene.is_final()) {
                 self.watch.on_final(now);
             }
+            if self.finals.are_patchy() {
+                self.watch.on_losses(now);
+            }
         }
         if self.clock.heeds_frames()
             && let (Some(schedule), Some((tick, _))) = (self.schedule(), first)

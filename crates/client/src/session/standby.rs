@@ -89,6 +89,11 @@ impl Call {
         self.kind == Kind::Partner && self.covered.is_some()
     }
 
+    /// Whether it is the present gate's partner, and has seen no need to.
+    pub fn is_at_ease(&self) -> bool {
+        self.kind == Kind::Partner && self.covered.is_none()
+    }
+
     /// Until when it is believed to be covering for the player's own gate.
     pub fn covers_until(&self) -> Duration {
         self.covered.map_or(Duration::ZERO, |covered| covered + COVERS_FOR)

@@ -22,6 +22,8 @@ const UNWELCOMED: Patience = Patience::millis(500, 1_500);
 /// For the first frame after a welcome, since a new body joins a few ticks later.
 const FIRST_FRAME_WITHIN: Duration = Duration::from_millis(1_500);
 const BLIND_AFTER: Duration = Duration::from_millis(800);
+/// A line that loses many frames loses inputs and answers too, which no other gate would cure. Answers get this much longer then.
+const EXCUSED_BY_LOSSES: Duration = Duration::from_millis(1_500);
 const MOST_DOUBLINGS: u32 = 2;
 
 struct Patience {
@@ -63,6 +65,8 @@ pub struct Watch {
     welcomed: Duration,
     /// It has said that the log is behind, so no answer is overdue before this.
     excused_until: Duration,
+    /// Until then the line is taken to be losing many packets.
+    lossy_until: Duration,
     /// When it was last heard, if at all. Once playing, only frames and answers count: a gate that is cut
     /// off from the cluster still returns pings.
     heard: Option<Duration>,
@@ -99,7 +103,7 @@ impl Watch {
         }
     }
 
-    /// The gate holds a newcomer's join until it hears that they have reached their partner.
+    /// The gate holds a newcomer's join until it hears that they have reached their partner, so its welcome is due no sooner.
     pub fn on_held(&mut self, answer_due: Duration) {
         self.answered = answer_due;
     }
@@ -134,6 +138,10 @@ impl Watch {
     /// Between the welcome and the reading of the clock.
     pub fn on_shown_early(&mut self, tick: Tick) {
         self.shown = tick;
+    }
+
+    pub fn on_losses(&mut self, now: Duration) {
+        self.lossy_until = now + EXCUSED_BY_LOSSES;
     }
 
     pub fn on_final(&mut self, now: Duration) {
@@ -180,7 +188,9 @@ impl Watch {
     pub fn in_play(&self, round_trip: Duration, waiting_since: Option<Duration>) -> Deadlines {
         let silent = self.after(self.heard.unwrap_or(self.answered), SILENT);
         let answer_due = |since: Duration| (since.max(self.welcomed) + round_trip).max(self.answered);
-        let unanswered = |since| self.after(answer_due(since).max(self.excused_until), UNANSWERED);
+        let excused =
+            |due: Duration| self.lossy_until.clamp(due, due + EXCUSED_BY_LOSSES).max(self.excused_until);
+        let unanswered = |since| self.after(excused(answer_due(since)), UNANSWERED);
         waiting_since.map_or(silent, |since| silent.min(unanswered(since)))
     }
 

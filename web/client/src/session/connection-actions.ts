@@ -5,7 +5,8 @@ import type { Deadlines } from "./watch.js";
 
 /** Beyond the usual patience with a silent gate. From 300 ms away, that still leaves time to be back in 2 s. */
 const COVERED_GRACE = 200 * MS;
-const STILL_HEARD_FOR = 200 * MS;
+/** Nearly as long as a gate may be silent. A bad line often loses a few frames in a row. */
+const STILL_HEARD_FOR = 550 * MS;
 
 /**
  * Something to do to the player's connections. With `switch` and `move` the standby becomes the present one.
@@ -32,6 +33,7 @@ export interface SessionStatus extends Deadlines {
   /** When the present gate was last heard, and when it first asked the player to move. */
   heard: number | undefined;
   askedToMove: number | undefined;
+  hasBody: boolean;
   isJoining: boolean;
   blindFrom: number;
   hasShown: boolean;
@@ -72,7 +74,7 @@ export function dueConnectionAction(
 
 function change(standing: SessionStatus): [number, ConnectionAction] {
   const { line, standby, heard, askedToMove = NEVER, blindFrom, doubt, giveUp } = standing;
-  const { ready, awaits, isOpen, coversUntil, hasCovered } = standby.call!;
+  const { ready, awaits, isOpen, coversUntil, hasCovered, isAtEase } = standby.call!;
   // A gate that is leaving still serves, so there is time to hear that the other is sound.
   if (line.is === "seated" && ready !== undefined && ready > askedToMove) return [0, "move"];
   // A newcomer who is sent on joins there.
@@ -84,11 +86,14 @@ function change(standing: SessionStatus): [number, ConnectionAction] {
   if (line.is === "seated") {
     // A gate that answers and shows nothing is at fault if its partner has something to show.
     if (blindFrom < Math.min(coversUntil, giveUp)) return [blindFrom, "switch"];
+    // A partner would have stepped in for a gate that had failed, so it is probably the line.
+    if (ready !== undefined && isAtEase) return [giveUp + COVERED_GRACE, "switch"];
     // While its partner covers, a gate that has only stalled is given time to come back.
     return [clamp(coversUntil, giveUp, giveUp + COVERED_GRACE), "switch"];
   }
   if (line.is !== "greeting") return [giveUp, "switch"];
   // Of two that race, the first to open wins.
   if (isOpen && heard === undefined) return [line.isOpen ? doubt : 0, "switch"];
-  return [ready === undefined ? giveUp : doubt, "switch"];
+  // So would a newcomer's.
+  return [ready === undefined || (isAtEase && !standing.hasBody) ? giveUp : doubt, "switch"];
 }

@@ -6,6 +6,7 @@ import { AT_ONCE, MS, NEVER } from "./units.js";
 const ASK_AFTER = 70 * MS;
 /** The question waits this much longer for a packet to ride in. */
 const RIDES_FOR = 100 * MS;
+const PATCHY_FROM = 5;
 const FRAME_EVERY = 33 * MS;
 /** A gate keeps so many ticks. */
 const REACH = 256;
@@ -25,6 +26,11 @@ export class Finals {
 
   get due(): number {
     return this.#askFrom === AT_ONCE ? AT_ONCE : this.#askFrom + RIDES_FOR;
+  }
+
+  /** Whether so many of the last second's have not come that the line must be losing packets. */
+  get arePatchy(): boolean {
+    return this.#lacking.filter((it) => it >= this.newest - 32).length >= PATCHY_FROM;
   }
 
   /** Only a frame leads to a question, so a venue that has stopped is not asked over and over. */

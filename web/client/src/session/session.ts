@@ -262,8 +262,10 @@ export class Session {
       const [{ kind }, inputs] = [message, this.#inputs];
       if (kind === "Ready") this.standby.onStandingBy(now);
       if (kind === "Welcome" || kind === "Pong") this.standby.onReady(now);
-      if (message.kind === "Welcome" && this.#isJoining && message.attempt === this.#attempt)
+      if (message.kind === "Welcome" && this.#isJoining && message.attempt === this.#attempt) {
         this.#expectFinalsOf(message);
+        this.#watch.onHeld(now);
+      }
       if (kind === "Close" || kind === "Left") this.standby.onRefused();
       if (message.kind === "Frame") {
         this.standby.onFrame(now);
@@ -297,7 +299,15 @@ export class Session {
     const [line, askedToMove, { standby, roundTrip }] = [this.#line, this.#askedToMove, this];
     const { heard, cutOffSince, blindFrom, hasShown } = this.#watch;
     const watched = { ...this.#deadlines, heard, cutOffSince, blindFrom, hasShown };
-    return { ...watched, line, standby, askedToMove, roundTrip, isJoining: this.#isJoining };
+    return {
+      ...watched,
+      line,
+      standby,
+      askedToMove,
+      roundTrip,
+      hasBody: !!this.#inputs,
+      isJoining: this.#isJoining,
+    };
   }
 
   get #deadlines(): Deadlines {
@@ -479,6 +489,7 @@ export class Session {
     if (this.#line.is !== "greeting") {
       this.#watch.onFrame(now, provisional, this.#isAnswered);
       if (sections.some((it) => it.section === "Final")) this.#watch.onFinal(now);
+      if (this.#finals.arePatchy) this.#watch.onLosses(now);
     }
     if (first && "tick" in first) this.#clock.onFrame(now, startOf(this.terms!, first.tick));
     return [{ kind: "frame", sections }];

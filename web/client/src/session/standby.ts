@@ -63,6 +63,11 @@ export class Call {
     return this.kind === "partner" && this.coversUntil > 0;
   }
 
+  /** Whether it is the present gate's partner, and has seen no need to. */
+  get isAtEase(): boolean {
+    return this.kind === "partner" && this.coversUntil === 0;
+  }
+
   /** When a sound gate should have replied to something that is sent `now`. */
   wordDue(now: number, roundTrip: number, handshakeTrips: number): number {
     return (this.isOpen ? now : this.dialled + handshakeTrips * roundTrip) + roundTrip + WORD_WITHIN;

@@ -24,6 +24,8 @@ const UNWELCOMED = { doubt: 500 * MS, giveUp: 1500 * MS };
 /** A new body joins a few ticks after its welcome. */
 const FIRST_FRAME_WITHIN = 1500 * MS;
 const BLIND_AFTER = 800 * MS;
+/** A line that loses many frames loses inputs and answers too, which no other gate would cure. Answers get this much longer then. */
+const EXCUSED_BY_LOSSES = 1500 * MS;
 const MOST_DOUBLINGS = 2;
 
 /** Decides that a gate is of no more use. A dead, a paused and a cut-off gate all say nothing about it. */
@@ -36,6 +38,8 @@ export class Watch {
   #welcomed = 0;
   /** It has said that the log is behind, so no answer is overdue before this. */
   #excusedUntil = 0;
+  /** Until then the line is taken to be losing many packets. */
+  #lossyUntil = 0;
   /** In play only frames and answers count: a gate that is cut off from the cluster still returns pings. */
   heard: number | undefined;
   /** The provisional tick of the last frame to arrive, and when that was. */
@@ -48,7 +52,7 @@ export class Watch {
 
   onNewGate(wordDue: number): void {
     [this.#tried, this.#answered, this.#welcomed, this.heard] = [this.#tried + 1, wordDue, 0, undefined];
-    [this.#shown, this.#shownAt, this.#finalAt, this.#excusedUntil] = [0, 0, 0, 0];
+    [this.#shown, this.#shownAt, this.#finalAt, this.#excusedUntil, this.#lossyUntil] = [0, 0, 0, 0, 0];
   }
 
   /** However long the handshake took, nothing could be said before it was over. */
@@ -61,7 +65,7 @@ export class Watch {
     this.heard = now;
   }
 
-  /** The gate holds a newcomer's join until it hears that they have reached their partner. */
+  /** The gate holds a newcomer's join until it hears that they have reached their partner, so its welcome is due no sooner. */
   onHeld(answerDue: number): void {
     this.#answered = answerDue;
   }
@@ -93,6 +97,10 @@ export class Watch {
   /** Between the welcome and the reading of the clock. */
   onShownEarly(tick: number): void {
     this.#shown = tick;
+  }
+
+  onLosses(now: number): void {
+    this.#lossyUntil = now + EXCUSED_BY_LOSSES;
   }
 
   onFinal(now: number): void {
@@ -134,8 +142,9 @@ export class Watch {
   /** `waitingSince` is when the oldest thing that has no answer was first sent. */
   inPlay(roundTrip: number, waitingSince = NEVER): Deadlines {
     const silent = this.#after(this.heard ?? this.#answered, SILENT);
-    const answerDue = Math.max(waitingSince, this.#welcomed) + roundTrip;
-    const owed = this.#after(Math.max(answerDue, this.#answered, this.#excusedUntil), UNANSWERED);
+    const answerDue = Math.max(Math.max(waitingSince, this.#welcomed) + roundTrip, this.#answered);
+    const excused = clamp(this.#lossyUntil, answerDue, answerDue + EXCUSED_BY_LOSSES);
+    const owed = this.#after(Math.max(excused, this.#excusedUntil), UNANSWERED);
     return { doubt: Math.min(silent.doubt, owed.doubt), giveUp: Math.min(silent.giveUp, owed.giveUp) };
   }
 

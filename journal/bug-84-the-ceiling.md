@@ -4,11 +4,14 @@
 |---|---|---|---|
 | The venue comes back from an outage | 303.8 of 300 kbit | The old gate and the new both sent the backlog | A hushed gate sends no tick that is late already |
 | A gate is relieved | 201.5 of 200 | The new partner answered each of a far player's repeated hellos, which nobody counted, and the old gate left too little for the frames of both | A partner sends two replies a second at any budget. A gate that has asked for a move leaves 2,500 bytes, where it left 1,500. Under 300 kbit a partner that takes over from a sound gate takes all the rest of the last second to have been spent |
-| A drain, at 100 kbit | 117.7 of 100 | A budget under 140 yields to final ticks while two gates send | **Still so** |
+| A drain, at 100 kbit | 117.7 of 100 | Two gates' final ticks, two in a frame, take all of such a budget, so it was allowed to reach 140 | Under 140 both send three in a frame, which takes three quarters of it. A hushed gate sends no cues, a partner none in its first 600 ms, and a gate repeats its welcome only twice a second. While a player moves or has just joined, 1,900 bytes are left for both gates' replies |
 
-**Tests.** `the_ceiling_holds_as_the_venue_comes_back_from_an_outage` and `a_budget_of_200_kbit_holds_while_a_gate_is_relieved`. `a_budget_of_100_kbit_holds_through_a_drain` is expected to fail.
+A gate's word that it has sent a tick leaves out those who wait for a frame of several. So their partner now begins one or two ticks earlier, and does not skip those on becoming their gate. Before, they could lose one when the gate died.
 
-**What failed.** Without the loan to a partner the drain still reached 104 kbit, a killed or drained gate 105, and with a slow gate five final ticks came 1.4 s late. Two gates' final ticks alone take nine tenths of such a budget. It would take
-a change of gate in which only one of them sends.
+**Tests.** `the_ceiling_holds_as_the_venue_comes_back_from_an_outage`, `a_budget_of_200_kbit_holds_while_a_gate_is_relieved`, `a_budget_of_100_kbit_holds_through_a_drain` and `and_at_a_concert_whose_gate_dies_pauses_slows_or_drains`.
+The gate's own tests of the ceiling, the simulator's, the bots and the audit no longer allow a budget under 140 to reach 140.
 
-**Cost.** About 8 kbit less of the farther crowd while a player is being moved.
+**What failed.** With two ticks in a frame and no loan to a partner, the drain still reached 104 kbit, and with a slow gate five final ticks came 1.4 s late. Keeping 600 bytes free all the time left a player 82 kbit of 100.
+
+**Cost.** About 8 kbit less of the farther crowd while a player is being moved. Under 140 kbit, while two gates send or may: final ticks are up to 33 ms older, provisional state comes two or three times a second, and the coarse grid waits.
+The margin at 100 kbit is only 1 or 2%, and is measured, not proved.

@@ -280,10 +280,7 @@ def a_second_holds_301_kbit(record):
 
 @check("G6", a_second_holds_301_kbit, timed=True)
 def traffic_keeps_to_the_budget(record):
-    """From all gates, in a second that slides, with 72 bytes a packet. A second in which the audit stalled is left out.
-
-    A budget under 140 is held to 140, as whole-crowd.md says.
-    """
+    """From all gates, in a second that slides, with 72 bytes a packet. A second in which the audit stalled is left out."""
     for player, line in record.players.items():
         if player in record.bytes:
             times, sizes = numpy.array(record.bytes[player]).reshape(-1, 2).T
@@ -292,7 +289,7 @@ def traffic_keeps_to_the_budget(record):
             kbit[times < record.began] = 0
             for since, until in record.stalls:
                 kbit[(times > since) & (times < until + 50 * MS)] = 0
-            if kbit.max() > max(line["budget"], 140):
+            if kbit.max() > line["budget"]:
                 moment = times[kbit.argmax()]
                 yield f"{near(record, moment)}: {who(record, player)} was sent {kbit.max():.0f} kbit in the second from {at(record, moment)}"
 

@@ -48,6 +48,16 @@ impl CueCursor {
         CueCursor { came, ..CueCursor::default() }
     }
 
+    pub fn wait_until(&mut self, time: Time) {
+        self.may_send = self.may_send.map(|it| it.max(time));
+    }
+
+    /// The player's partner has become their gate. What it has sent was paid for at a partner's slow pace, and news waits no longer for that.
+    pub fn take_over(&mut self) {
+        (self.may_send, self.next_repeat) = Default::default();
+        self.broke_off = self.broke_off.max(self.offered);
+    }
+
     fn hear(&mut self, number: CueNumber) {
         if self.heard.replace(number) != Some(number) {
             (self.repeats, self.next_repeat, self.broke_off) = Default::default();

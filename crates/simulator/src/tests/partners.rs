@@ -147,7 +147,6 @@ fn in_a_calm_show_no_partner_sends_anything() {
 #[test]
 fn a_budget_holds_while_partners_cover_a_gate_that_is_slow_stalls_dies_or_is_drained() {
     let harms = [(Harm::Slow, 2000), (Harm::Pause, 150), (Harm::Kill, 2000), (Harm::Drain, 2000)];
-    // Two gates need 140 kbit.
     for kbit in [100, 140, 200] {
         let shows = shows(4, |seed| {
             let (harm, lasts_ms) = harms[seed as usize];
@@ -155,7 +154,7 @@ fn a_budget_holds_while_partners_cover_a_gate_that_is_slow_stalls_dies_or_is_dra
             Script { budget_kbit: Some(kbit), ..script }
         });
         let most = Vec::from_iter(shows.iter().map(|show| show.received.most_bits_in_a_second));
-        assert!(most.iter().all(|&bits| bits <= 1_000 * usize::from(kbit.max(140))), "{most:?}");
+        assert!(most.iter().all(|&bits| bits <= 1_000 * usize::from(kbit)), "{most:?}");
         let received = Vec::from_iter(shows.iter().map(|show| &show.received));
         assert!(
             received.iter().all(|it| it.skipped == 0 && it.worst_age <= ms(500)),

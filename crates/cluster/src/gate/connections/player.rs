@@ -58,6 +58,7 @@ pub struct Player {
     pub session: SessionKey,
     pub warnings: TokenBucket<4, 1>,
     /// A partner's welcomes and pongs, of which a far player's repeated hellos would draw many. The player's own gate reserves room for so many.
+    /// Under a low budget it sends no more welcomes itself.
     replies: TokenBucket<2, 2>,
 }
 
@@ -118,7 +119,9 @@ impl Player {
     /// Returns whether there was room.
     pub fn try_send(&mut self, now: Time, message: Down, outgoing: &mut Outgoing) -> bool {
         let is_reply = matches!(message, Down::Welcome(_) | Down::Pong(_));
-        if is_reply && self.is_covered_only() && !self.replies.take(now) {
+        let is_rationed =
+            self.is_covered_only() || (self.traffic.is_low() && matches!(message, Down::Welcome(_)));
+        if is_reply && is_rationed && !self.replies.take(now) {
             return false;
         }
         let overhead = self.outlet.carrier.overhead();

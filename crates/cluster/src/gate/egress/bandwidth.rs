@@ -20,7 +20,7 @@ const PACE: usize = 944;
 const BURST: usize = 1_900;
 /// Two gates that both send the nearest in every tick need this much. Under it, each sends two ticks at a time.
 const LEAST_FOR_TWO_GATES: usize = 200_000 / 8 - FOR_THE_STANDBY;
-/// Even so they need this much. A lower budget yields to it while both send, rather than lose final ticks (P4).
+/// Even so they need this much. Under it, each sends three at a time.
 const LEAST_IN_PAIRS: usize = 140_000 / 8 - FOR_THE_STANDBY;
 /// The layer of finer places leaves this share of the ceiling, in hundredths. So a player who has the whole crowd stays
 /// under it even if their path holds packets up for 100 ms, and delivers them together.
@@ -50,6 +50,9 @@ const KEPT_FREE_ON_A_STREAM: u16 = 1_200;
 /// Nothing is sent into this: the frames that a partner sends before this gate hears of it, or misses its heartbeats.
 /// Those are two. Under a low budget it is one, and the partner's replies.
 const RESERVED_FOR_A_PARTNER: [usize; 2] = [650, 750];
+/// Under a tight budget all else leaves this much more while two gates are answering the player's hellos, or soon will be.
+const KEPT_FOR_GREETINGS: usize = 1_900;
+const NEWCOMER_GREETS_FOR: Duration = Duration::from_millis(1_500);
 /// What can be done without leaves this much more.
 const KEPT_FREE_FOR_A_PARTNER: u16 = 650;
 /// A starved partner sends all the ticks that it still has at once, and up to 400 ms after they were billed.
@@ -122,7 +125,7 @@ impl BandwidthBudget {
             // The nearest alone nearly fill such a budget, so the old gate's last second is taken to have been full, and
             // its last frames count too.
             self.count(now, FROM_THE_OLD_GATE);
-            self.assume_full_but_for(FROM_THE_OLD_GATE + self.lent_to_a_partner());
+            self.assume_full_but_for(FROM_THE_OLD_GATE);
             self.covered_until = now + PARTNER_MAY_BE_LATE_FOR;
         }
         self.fills_from = now + BOTH_GATES_SEND_FOR;
@@ -142,6 +145,14 @@ impl BandwidthBudget {
             self.moving_until = now + MAY_BE_MOVING_FOR;
         }
         self.moves_by = now + MOVES_WITHIN;
+    }
+
+    /// Their partner is welcoming them too.
+    pub fn expect_a_paired_newcomer(&mut self, now: Time) {
+        self.has_partner = true;
+        if self.is_tight() {
+            self.moves_by = now + NEWCOMER_GREETS_FOR;
+        }
     }
 
     pub fn leave_room_for_a_partner(&mut self) {
@@ -172,9 +183,14 @@ impl BandwidthBudget {
         self.ceiling < LEAST_FOR_TWO_GATES
     }
 
-    /// By how many bytes a second the budget may be passed while two gates send.
-    pub fn lent_to_a_partner(&self) -> usize {
-        LEAST_IN_PAIRS.saturating_sub(self.ceiling)
+    /// How many ticks go in a frame of nothing but final ticks, so that two gates can send them.
+    pub fn finals_together(&self) -> usize {
+        1 + usize::from(self.is_low()) + usize::from(self.is_tight())
+    }
+
+    /// Whether two gates' final ticks take most of it.
+    pub fn is_tight(&self) -> bool {
+        self.ceiling < LEAST_IN_PAIRS
     }
 
     /// A partner has sent so many bytes, or may have. The `earlier` ones went while this gate sent nothing, so they do
@@ -271,7 +287,8 @@ impl BandwidthBudget {
     /// How many bytes may be sent at all.
     pub fn room(&mut self, now: Time) -> usize {
         self.slide(now);
-        self.ceiling.saturating_sub(self.sum + self.reserved() + self.held_back)
+        let kept = if self.is_tight() && now < self.moves_by { KEPT_FOR_GREETINGS } else { 0 };
+        self.ceiling.saturating_sub(self.sum + self.reserved() + self.held_back + kept)
     }
 
     /// The same for final ticks, which are owed in time (P4). Under a low budget they may use what is only reserved, and

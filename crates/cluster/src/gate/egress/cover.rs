@@ -73,8 +73,12 @@ pub fn aim(player: &mut Player, peers: &PeerTable) -> Option<Tick> {
     if next <= player.cover_through && player.cover_through.next() < *run.start() {
         return Some(player.cover_through);
     }
-    let first = if next <= player.cover_through { next } else { next.max(*run.start()) };
+    // What their own gate says that it has sent leaves out those who were waiting for a frame of several ticks.
+    let start = *run.start() - (player.traffic.finals_together() as u64 - 1);
+    let first = if next <= player.cover_through { next } else { next.max(start) };
     player.cover_through = if player.traffic.is_low() { *run.end() } else { Tick(0) };
     player.sight.next_final = Some(first);
-    (first <= *run.end()).then_some(*run.end())
+    // The lowest budgets get the fresh ticks with an overdue one, as those could not wait for the next frame.
+    let ahead = if player.traffic.is_tight() { 2 } else { 0 };
+    (first <= *run.end()).then_some(*run.end() + ahead)
 }

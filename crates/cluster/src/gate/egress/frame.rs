@@ -48,6 +48,8 @@ pub struct FrameBuilder {
     /// How many more cells of the coarse grid the player is due.
     cells: usize,
     is_only_finals: bool,
+    /// Whether it holds the provisional state of the player's own body.
+    pub shows_own: bool,
     pub resends: ResendBudget,
 }
 
@@ -56,7 +58,7 @@ impl FrameBuilder {
         self.resends.count_frame(now);
         self.writer.clear();
         self.full.clear();
-        (self.seat, self.is_only_finals) = (player.seat, false);
+        (self.seat, self.is_only_finals, self.shows_own) = (player.seat, false, false);
         self.knows = player.knows;
         self.cells = CELLS_PER_FRAME * (1 + usize::from(pace.is_thin() || player.traffic.is_narrow()));
         self.allowed = player.traffic.spare(now).saturating_sub(player.outlet.carrier.overhead());
@@ -90,10 +92,11 @@ impl FrameBuilder {
         (self.cells, self.is_only_finals) = (0, true);
     }
 
-    /// About what each tick costs in such frames, with a few answers. Under a low budget a frame holds two.
+    /// About what each tick costs in such frames, with a few answers. Under a low budget a frame holds two or three.
     pub fn cover_bytes(player: &Player) -> usize {
         let frame = player.outlet.carrier.overhead() + ANSWER_BYTES + HEADER_BYTES + NEAREST_BYTES;
-        if player.traffic.is_low() { (frame + NEAREST_BYTES / 3) / 2 } else { frame }
+        let ticks = player.traffic.finals_together();
+        (frame + (ticks - 1) * NEAREST_BYTES / 3) / ticks
     }
 
     /// What a partner adds to each such frame, in a venue with so many performers.
@@ -130,6 +133,7 @@ impl FrameBuilder {
         self.write_records(tick, tier);
         if matches!(tier, Tier::Own { .. }) {
             std::mem::swap(&mut self.records, &mut self.provisional);
+            self.shows_own = true;
         }
     }
 

@@ -19,7 +19,7 @@ mod viewer;
 use std::time::Duration;
 
 use quayside_wire::{Schedule, TICK, Time, Watch};
-use quayside_world::{TICKS_PER_SECOND, Tick};
+use quayside_world::Tick;
 
 pub use self::bandwidth::{BandwidthBudget, MAY_BUNCH_BY};
 use self::cover::CoverPass;
@@ -46,8 +46,12 @@ const LONGEST_SLICE: Duration = Duration::from_millis(8);
 const LONGEST_SLICE_WITH_A_QUEUE: Duration = Duration::from_millis(2);
 const A_QUEUE: Duration = Duration::from_millis(8);
 const LEAST_SLICE: usize = 8;
-/// Under a low budget, frames of nothing but final ticks are at least this far apart, and so hold two.
-const PAIRS_APART: Duration = Duration::from_millis(60);
+/// Under a low budget, frames of nothing but final ticks are at least this far apart for each tick that they are to hold.
+const APART_FOR_A_TICK: Duration = Duration::from_millis(30);
+/// Under a tight budget the player's own gate has left no room for a page of its partner's cues. This much later there is.
+const ROOM_FOR_CUES_AFTER: Duration = Duration::from_millis(600);
+/// Provisional state gives way to final ticks and to cues, but not for longer than this (P7).
+const OWN_STATE_WITHIN: Duration = Duration::from_millis(400);
 /// A gate that has been hushed sends no final tick that is older than this, and so late already (P4).
 const HUSHED_SENDS_WITHIN: Duration = Duration::from_millis(500);
 const SORT_PLAYERS_EVERY: u64 = 30;
@@ -318,7 +322,6 @@ impl Sender<'_> {
             let (bytes, recent) = (FrameBuilder::cover_bytes(player) + band + cues, ticks.min(usual));
             // Ticks are billed as halves of pairs, but a partner that steps in now and then sends them singly.
             let singles = if player.traffic.is_low() { told * bytes / 3 } else { 0 };
-            let bytes = bytes.saturating_sub(player.traffic.lent_to_a_partner() / TICKS_PER_SECOND as usize);
             player.traffic.spend_for_a_partner(now, (ticks - recent) * bytes + singles, recent * bytes);
             // The performers go with this gate's final ticks too.
             partners =
@@ -356,7 +359,7 @@ impl Sender<'_> {
             // One who waits for their pair must not keep the partner sending, as that takes the room of everything else.
             return self.send_finals(player, Tick(u64::MAX)) && !is_low;
         }
-        let next_final = player.sight.next_final;
+        let before = (player.sight.next_final, player.sight.shown);
         self.frame.begin(now, player, pace);
         let ticks = if player.is_spectator() {
             self.show.choose_around_camera(player, self.frame, self.found);
@@ -368,7 +371,7 @@ impl Sender<'_> {
             ticks
         };
         let chosen = player.sight.next_final;
-        if let Some(in_packet) = self.finish(player, next_final) {
+        if let Some(in_packet) = self.finish(player, before) {
             viewer::fill_packet(player, now, ticks, in_packet, &self.show.snapshots.pieces, self.outgoing);
         } else if player.sight.next_final != chosen {
             return self.send_finals(player, Tick(u64::MAX)) && !player.traffic.is_low();
@@ -376,12 +379,19 @@ impl Sender<'_> {
         player.sight.next_final == chosen
     }
 
-    /// Sends the final ticks up to `last`, and nothing else, but for a partner that stands in with the whole crowd. Returns whether any were sent.
+    /// Sends the final ticks up to `last`, and nothing else that can wait, but for a partner that stands in with the whole crowd. Returns whether any were sent.
     fn send_finals(&mut self, player: &mut Player, last: Tick) -> bool {
         if !self.may_serve {
             return false;
         }
-        self.offer_cues(player);
+        let has_just_stepped_in = player.is_covered_only() && self.show.now > player.next_pair + TICK * 4;
+        if has_just_stepped_in && player.traffic.is_tight() {
+            player.cues.wait_until(self.show.now + ROOM_FOR_CUES_AFTER);
+        }
+        // Under a low budget cues are left to the new gate.
+        if !(player.traffic.is_low() && matches!(player.duty, Duty::Hushed { .. })) {
+            self.offer_cues(player);
+        }
         let (first, is_low) = (player.sight.next_final, player.traffic.is_low());
         if is_low && self.show.now < player.next_pair {
             return false;
@@ -390,25 +400,42 @@ impl Sender<'_> {
         let most_frames = if is_low && player.is_covered_only() { 2 } else { usize::MAX };
         for _ in 0..most_frames {
             let next_final = player.sight.next_final;
-            self.frame.begin(self.show.now, player, self.show.pace);
-            self.frame.hold_only_finals();
-            self.show.choose_only_finals(player, last, self.frame, self.found);
-            if let Some(in_packet) = self.finish(player, next_final).filter(|_| self.may_stand_in) {
-                viewer::fill_packet(
-                    player,
-                    self.show.now,
-                    1,
-                    in_packet,
-                    &self.show.snapshots.pieces,
-                    self.outgoing,
-                );
+            let owes_own = matches!(player.duty, Duty::Serve(_)) && self.show.now >= player.sight.own_due;
+            if !(owes_own && self.send_some_finals(player, last, true)) {
+                self.send_some_finals(player, last, false);
             }
             if player.sight.next_final == next_final {
                 return next_final != first;
             }
-            player.next_pair = self.show.now + PAIRS_APART;
+            player.next_pair = self.show.now + APART_FOR_A_TICK * player.traffic.finals_together() as u32;
+            if player.traffic.is_tight() && !self.show.has_overdue(&player.sight) {
+                break;
+            }
         }
         true
+    }
+
+    /// Returns whether the frame was sent.
+    fn send_some_finals(&mut self, player: &mut Player, last: Tick, with_own: bool) -> bool {
+        let before = (player.sight.next_final, player.sight.shown);
+        self.frame.begin(self.show.now, player, self.show.pace);
+        self.frame.hold_only_finals();
+        if with_own {
+            self.show.choose_own(player, self.frame, self.found);
+        }
+        self.show.choose_only_finals(player, last, self.frame, self.found);
+        let sent = self.finish(player, before);
+        if let Some(in_packet) = sent.filter(|_| self.may_stand_in) {
+            viewer::fill_packet(
+                player,
+                self.show.now,
+                1,
+                in_packet,
+                &self.show.snapshots.pieces,
+                self.outgoing,
+            );
+        }
+        sent.is_some()
     }
 
     /// Returns whether they wait for room.
@@ -417,12 +444,15 @@ impl Sender<'_> {
         cues::offer(now, || schedule.tick_at(now), &snapshots.cues, player, self.outgoing)
     }
 
-    /// If the frame does not fit the player's traffic, its final ticks, from `next_final` on, wait for the next.
+    /// If the frame does not fit the player's traffic, its final ticks wait for the next, and the player has been shown only what they had `before`.
     /// If it is sent, returns how many bytes its last packet holds.
-    fn finish(&mut self, player: &mut Player, next_final: Option<Tick>) -> Option<usize> {
+    fn finish(&mut self, player: &mut Player, before: (Option<Tick>, u64)) -> Option<usize> {
         if !self.frame.fits(self.show.now, player) {
-            player.sight.next_final = next_final;
+            (player.sight.next_final, player.sight.shown) = before;
             return None;
+        }
+        if self.frame.shows_own {
+            player.sight.own_due = self.show.now + OWN_STATE_WITHIN;
         }
         self.frame.send(self.show.now, player, &self.show.snapshots.grid, self.outgoing)
     }

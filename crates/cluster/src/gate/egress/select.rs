@@ -65,7 +65,9 @@ pub struct ShownBodies {
     /// Frames until the far tier's reach is measured again.
     far_in: u8,
     /// The serial of the last provisional view that the player was shown.
-    shown: u64,
+    pub shown: u64,
+    /// From then on their own provisional state goes with their final ticks, however short of room they are.
+    pub own_due: Time,
     pub next_final: Option<Tick>,
     /// The earlier final ticks that the player has asked for, or that the gate had passed over.
     pub missed: Missed,
@@ -116,7 +118,11 @@ impl Visible<'_> {
 
     /// Whether a player who is sent two ticks in a frame can do without one in this round.
     pub fn may_wait(&self, sight: &ShownBodies) -> bool {
-        sight.paired_in.next() == self.round && !sight.next_final.is_some_and(|tick| self.is_overdue(tick))
+        sight.paired_in.next() == self.round && !self.has_overdue(sight)
+    }
+
+    pub fn has_overdue(&self, sight: &ShownBodies) -> bool {
+        sight.next_final.is_some_and(|tick| self.is_overdue(tick))
     }
 
     /// For a narrow line: this round's tick and the one before. They share a packet, and cost little more than one, as
@@ -254,6 +260,11 @@ impl Visible<'_> {
         }
     }
 
+    /// The player's own body and its nearest, in a frame that has room for no more than those and final ticks.
+    pub fn choose_own(&self, player: &mut Player, frame: &mut FrameBuilder, found: &mut Neighbours) {
+        choose_near(self.snapshots.provisional(self.round), player, frame, found);
+    }
+
     /// Nothing but final ticks, up to `last`: as many as fit a packet. The performers whose turn it is go with them:
     /// from a partner always, and from the player's own gate if they cannot take the final ticks' room.
     pub fn choose_only_finals(
@@ -264,15 +275,15 @@ impl Visible<'_> {
         found: &mut Neighbours,
     ) {
         let finals = self.snapshots.finals_from(player.sight.next_final).take_while(|view| view.tick <= last);
-        let sent =
-            finals.take(SCENES_IN_A_PACKET).inspect(|view| add_final(player, view, frame, found)).last();
+        let most = SCENES_IN_A_PACKET + usize::from(player.traffic.is_tight());
+        let sent = finals.take(most).inspect(|view| add_final(player, view, frame, found)).last();
         let view = self.snapshots.provisional(self.round);
         let shows_followed = match player.duty {
             Duty::Cover(_) => true,
             Duty::Serve(_) => frame.has_room_for_followed(self.now, player, view.performers.len()),
             _ => false,
         };
-        if shows_followed && sent.is_some_and(|sent| sent.tick < view.tick) {
+        if shows_followed && !frame.shows_own && sent.is_some_and(|sent| sent.tick < view.tick) {
             frame.add_followed_alone(view.tick, player.friends.next_share(view));
         }
     }

@@ -290,8 +290,12 @@ impl Sessions {
         let again = if player.traffic.is_low() { 1 } else { 2 };
         let sent = self.partners.peers.get(former).map(|peer| peer.sent.min(context.announcements.latest()));
         let unsent = sent.map(|sent| sent.next() - again);
-        player.sight.next_final = player.sight.next_final.max(unsent.or(first_timely_tick(context)));
+        // The former gate has passed over any that this one has undertaken to send.
+        if player.sight.next_final > Some(player.cover_through) {
+            player.sight.next_final = player.sight.next_final.max(unsent.or(first_timely_tick(context)));
+        }
         player.traffic.take_over(context.now);
+        player.cues.take_over();
         if sent.is_some_and(|sent| sent + MOST_BEHIND_IF_SOUND >= context.announcements.latest()) {
             player.traffic.follow_a_sound_gate();
         }
@@ -414,7 +418,7 @@ impl Sessions {
             player.cues = CueCursor::of_newcomer(context.announcements.latest().max(since));
         }
         if is_paired {
-            player.traffic.leave_room_for_a_partner();
+            player.traffic.expect_a_paired_newcomer(context.now);
         }
         player.heard.note(context.now);
         player.sight.next_final = first_timely_tick(context).max(Some(since));

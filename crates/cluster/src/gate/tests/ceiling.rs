@@ -19,8 +19,6 @@ use crate::{Address, Message};
 
 /// Of players 1, 2 and so on.
 const BUDGETS_KBIT: [u16; 4] = [300, 190, 140, 100];
-/// A lower budget yields to this while both send.
-const LEAST_FOR_TWO_KBIT: usize = 140;
 
 /// The players' own gate, and their partner.
 struct Pair {
@@ -125,10 +123,7 @@ impl Pair {
             let mut packets = Vec::from_iter(packets.map(|(at, _, packet)| (*at, packet.len() + OVERHEAD)));
             packets.sort();
             let most = most_kbit(&packets, ms(1000));
-            assert!(
-                (budget * 85 / 100..=budget.max(LEAST_FOR_TWO_KBIT)).contains(&most),
-                "{what}: {most} kbit of {budget}"
-            );
+            assert!((budget * 85 / 100..=budget).contains(&most), "{what}: {most} kbit of {budget}");
             assert!(self.finals(1, player).len() > 10, "{what}: the partner hardly sent");
         }
     }

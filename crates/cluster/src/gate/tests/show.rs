@@ -1,19 +1,19 @@
 //! Performers, friends and cues.
 
 use quayside_wire::{
-    CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, Knows, PlayerId, Seat, Up, View, Watch, WhoDown,
-    WhoUp,
+    CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, Knows, PartnerState, PlayerId, Purpose, Seat,
+    SessionId, Up, VERSION, View, Watch, WhoDown, WhoUp,
 };
-use quayside_world::BodyId;
+use quayside_world::{BodyId, InputNumber};
 
 use super::crowd::Crowd;
-use super::rig::{Rig, ms};
+use super::rig::{Rig, ms, ticket};
 use super::small_venue;
 use crate::Address;
 use crate::cues::CueBook;
 use crate::gate::{Carrier, ConnectionId};
-use crate::protocol::address::{Group, ReplicaId};
-use crate::protocol::message::ControlUpdate;
+use crate::protocol::address::{GateId, Group, ReplicaId};
+use crate::protocol::message::{ControlUpdate, GateHeartbeat};
 use crate::protocol::set_list::{Item, ItemCue, SetCommand, SetList};
 
 impl Rig {
@@ -53,6 +53,49 @@ fn sixteen_performers_and_eight_friends_are_shown_at_ten_hertz_from_kilometres_a
         assert!(views.iter().all(|&(tick, view)| view == View::of(&rig.crowd.at(tick)[body.0 as usize - 1])));
     }
     assert!((17..=20).any(|body| shown(BodyId(body)).is_empty()), "they would have been shown anyway");
+}
+
+/// A partner pays for a long page for over a second.
+#[test]
+fn a_partner_that_becomes_the_gate_of_a_player_on_a_low_budget_sends_the_next_cue_at_once() {
+    let (mut rig, mut book, ticket) = (small_venue(), CueBook::default(), ticket(1));
+    let mut give = |rig: &mut Rig, cues: u32| {
+        let cue =
+            |at| ItemCue { at: 60 + at, lasts: 1, topic: "lights".into(), data: "x".repeat(390).into() };
+        let list = SetList {
+            items: vec![Item { title: "".into(), ticks: 900, cues: (0..cues).map(cue).collect() }],
+        };
+        book.command(rig.tick(), &SetCommand::Run(list.into())).unwrap();
+        (1..70).for_each(|nth| _ = book.seal(rig.tick() + nth, &[], std::iter::empty()));
+        rig.post_cues(&book);
+        book.sheet().last()
+    };
+    let greet = |rig: &mut Rig, attempt, purpose| {
+        rig.say(
+            1,
+            Seat(0),
+            Up::Hello { version: VERSION, attempt, session: SessionId(0), purpose, ticket: &ticket },
+        );
+        let (wants_crowd, camera, receipt, holdings) = Default::default();
+        let watch =
+            Watch { attempt, budget_kbit: 150, wants_crowd, knows: Knows::ALL, camera, receipt, holdings };
+        rig.say(1, Seat(0), Up::Watch(watch));
+    };
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
+    greet(&mut rig, 1, Purpose::Partner { gate: 1 });
+    rig.run(ms(300));
+    let heard = give(&mut rig, 2);
+    rig.tell(Address::Gate(GateId(1)), GateHeartbeat::default().into());
+    rig.run(ms(100));
+    assert!(!rig.cue_messages(1).is_empty(), "the partner did not step in");
+
+    greet(&mut rig, 2, Purpose::Resume { last_input: InputNumber(0) });
+    rig.say(1, Seat(0), Up::Partnered { serial: 0, state: PartnerState::Dialling });
+    rig.say(1, Seat(0), Up::Cue(CueUp::Heard(heard)));
+    rig.packets.clear();
+    assert!(give(&mut rig, 1) > heard);
+    rig.run(ms(400));
+    assert!(!rig.cue_messages(1).is_empty());
 }
 
 #[test]

@@ -17,8 +17,6 @@ use crate::scenario::Abuse;
 const SECOND: Duration = Duration::from_secs(1);
 /// The guard's. The record has only how much, so the log says who and when.
 const WHOLE_BUDGET_KBIT: u16 = 300;
-/// A lower budget cannot hold the nearest twice, and rises to this while two gates send them.
-const FOR_TWO_GATES_KBIT: u16 = 140;
 /// A grid that has not come for this long is counted as a gap without waiting for it.
 const GRID_OVERDUE: Duration = Duration::from_secs(4);
 
@@ -34,8 +32,6 @@ pub struct Witness {
     reception: Option<Reception>,
     traffic: Traffic,
     pub budget_kbit: u16,
-    /// Which gate sent the last frame, and when one last came from another than the one before.
-    last_gate: (Option<u16>, Time),
     /// When the player last put a packet onto the socket, and whether a cue has taken its line since.
     last_spoke: (Time, bool),
     view_sample: Option<Box<ViewSample>>,
@@ -78,7 +74,6 @@ impl Witness {
             reception: None,
             traffic: Traffic::default(),
             budget_kbit: WHOLE_BUDGET_KBIT,
-            last_gate: Default::default(),
             last_spoke: (now, false),
             view_sample: None,
             life: Box::new(life),
@@ -120,11 +115,8 @@ impl Witness {
     fn note_traffic(&self, by: Time, bytes: u32, watch: &mut Watch) {
         if self.input_tracker.honest {
             watch.samplers.kbit.record(f64::from(bytes) * 0.008);
-            // It is about a second that has ended up to a second before `by`.
-            let had_two_gates = by.since(self.last_gate.1) < 2 * SECOND;
-            let budget_kbit = self.budget_kbit.max(if had_two_gates { FOR_TWO_GATES_KBIT } else { 0 });
-            if budget_kbit < WHOLE_BUDGET_KBIT {
-                watch.samplers.budget_percent.record(f64::from(bytes) * 0.8 / f64::from(budget_kbit));
+            if self.budget_kbit < WHOLE_BUDGET_KBIT {
+                watch.samplers.budget_percent.record(f64::from(bytes) * 0.8 / f64::from(self.budget_kbit));
             }
             if bytes > 125 * u32::from(WHOLE_BUDGET_KBIT) {
                 let (body, second) = (self.body().0, watch.second_at(by));
@@ -143,9 +135,6 @@ impl Witness {
 
     /// The player may steer by it from `known_from`.
     pub fn frame(&mut self, now: Time, gate: u16, frame: Frame, known_from: Time, watch: &mut Watch) {
-        if self.last_gate.0.replace(gate).is_some_and(|last| last != gate) {
-            self.last_gate.1 = now;
-        }
         self.reception.get_or_insert(Reception { tidied: now, last_grid: now, cells: 0 });
         for section in frame.sections() {
             match section {

@@ -17,7 +17,7 @@ and `a_newcomer_waits_at_one_gate_while_they_reach_their_partner_or_joins_where_
 Meanwhile the control leader is asked about each newcomer ten times a second, from memory. It says if it would turn them away, so that a rush at closed doors costs no second handshake.
 The director sees later what its referrals of newcomers have done. The inner protocol has `awaited` and `unwelcome`. The players' protocol has no new message.
 
-**What failed.** Holding back only the welcome would have hidden the late ticks from the check, and not mended them.
+**What failed.** At first a newcomer who was banned meanwhile was still told of their partner, as was anyone at a gate without its ban lease. The simulator's stewards found that. Holding back only the welcome would have hidden the late ticks from the check, and not mended them.
 
 **Still open.** A player who has changed gate has a body already, so nothing can be held. If the new gate fails before they have reached its partner, ticks are late as they were: `a_gates_death_costs_a_player_who_has_just_come_to_it_no_final_tick` is expected to fail.
 After a move the old gate could cover until then. That takes a third connection which lasts for seconds, in every client, and has not been built. After a player's own line has dropped there is no gate that could.

@@ -220,6 +220,8 @@ impl Sessions {
         self.bans.hear(news, context.announcements.latest());
         spectators::impose(&self.bans, connections);
         self.standbys.impose(&self.bans, connections);
+        let ban = (Reason::Banned, Reason::Banned.ending());
+        self.pending.dismiss_newcomers(|player| self.bans.has(player), ban, connections);
         let end_of = |it: &Player| self.bans.end_of(it.session.player, it.answers.since, it.body, it.epoch);
         let ended =
             connections.players.iter().filter_map(|player| Some((player.session, end_of(player)?))).collect();
@@ -237,7 +239,7 @@ impl Sessions {
 
     pub fn wake_drain(&mut self, now: Time, connections: &mut Connections) {
         if let Some(drain) = &mut self.drain {
-            self.pending.dismiss_awaited(connections);
+            self.pending.dismiss_newcomers(|_| true, (Reason::Draining, DRAINING), connections);
             drain.wake(now, &self.partners.peers, &mut self.standbys, connections);
         }
     }

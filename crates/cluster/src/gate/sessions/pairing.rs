@@ -10,6 +10,7 @@ use quayside_wire::{Down, PartnerState, Time};
 use super::partnership::{Matchmaker, Partnership};
 use super::relief::Referrals;
 use crate::gate::connections::{Outgoing, SeatAttempt};
+use crate::gate::context::Context;
 use crate::protocol::message::Relief;
 
 /// Long enough for a WebSocket from 300 ms away, and a lost packet. After that it is better to play with no partner than not at all.
@@ -49,16 +50,17 @@ impl Pairing {
         }
     }
 
-    /// Names a partner if that is due. Returns whether the join is still held.
+    /// Names a partner if that is due, unless the gate may not serve. Returns whether the join is still held.
     pub fn advance(
         &mut self,
-        now: Time,
+        context: &Context,
         SeatAttempt { outlet, seat, attempt }: SeatAttempt,
         partners: &mut Matchmaker,
         referrals: &mut Referrals,
         outgoing: &mut Outgoing,
     ) -> bool {
-        if now >= *self.next_telling.get_or_insert(now + NAMED_AFTER) {
+        let now = context.now;
+        if now >= *self.next_telling.get_or_insert(now + NAMED_AFTER) && context.may_serve() {
             self.next_telling = Some(now + TELL_EVERY);
             self.choose(now, partners, referrals);
             if self.partnership.state().is_none() && self.partnership.names() > 0 || self.referral.is_some() {

@@ -11,7 +11,6 @@ use quayside_wire::{
 use quayside_world::PlayerRole;
 
 use super::doubts::Doubts;
-use super::drain::DRAINING;
 use super::fair_queue::FairQueue;
 use super::partnership::Matchmaker;
 use super::relief::Referrals;
@@ -280,7 +279,7 @@ impl PendingSessions {
             let Joining { caller, purpose, asked, is_awaited, .. } = joining;
             let Some((pairing, outgoing)) = connections.pairing_of(*caller) else { continue };
             let is_still_awaited = match purpose {
-                Purpose::Join => pairing.advance(now, *caller, partners, referrals, outgoing),
+                Purpose::Join => pairing.advance(context, *caller, partners, referrals, outgoing),
                 Purpose::Partner { .. } => {
                     if asked.is_none_or(|asked| now >= asked + ASK_AGAIN_AFTER) {
                         say_ready(now, caller.outlet, caller.seat, context, connections);
@@ -302,11 +301,17 @@ impl PendingSessions {
         }
     }
 
-    /// A gate that is leaving waits for no session to begin.
-    pub fn dismiss_awaited(&mut self, connections: &mut Connections) {
-        for (_, Joining { caller, .. }) in self.joining.extract_if(.., |_, joining| joining.is_awaited) {
+    /// Closes the seats of such of these players as are still finding their partners.
+    pub fn dismiss_newcomers(
+        &mut self,
+        which: impl Fn(PlayerId) -> bool,
+        (reason, why): (Reason, &str),
+        connections: &mut Connections,
+    ) {
+        let chosen = |&player: &PlayerId, it: &mut Joining| it.is_awaited && which(player);
+        for (_, Joining { caller, .. }) in self.joining.extract_if(.., chosen) {
             if connections.is_waiting(caller) {
-                connections.close_seat(caller.outlet.connection, caller.seat, Reason::Draining, DRAINING);
+                connections.close_seat(caller.outlet.connection, caller.seat, reason, why);
             }
         }
     }

@@ -66,7 +66,7 @@ fn a_partner_that_becomes_the_gate_of_a_player_on_a_low_budget_sends_the_next_cu
             items: vec![Item { title: "".into(), ticks: 900, cues: (0..cues).map(cue).collect() }],
         };
         book.command(rig.tick(), &SetCommand::Run(list.into())).unwrap();
-        (1..70).for_each(|nth| _ = book.seal(rig.tick() + nth, &[], std::iter::empty()));
+        (1..70).for_each(|nth| book.seal(rig.tick() + nth, &[], std::iter::empty()));
         rig.post_cues(&book);
         book.sheet().last()
     };

@@ -4,7 +4,7 @@
 |---|---|---|---|
 | The venue comes back from an outage | 303.8 of 300 kbit | The old gate and the new both sent the backlog | A hushed gate sends no tick that is late already |
 | A gate is relieved | 201.5 of 200 | The new partner answered each of a far player's repeated hellos, which nobody counted, and the old gate left too little for the frames of both | A partner sends two replies a second at any budget. A gate that has asked for a move leaves 2,500 bytes, where it left 1,500. Under 300 kbit a partner that takes over from a sound gate takes all the rest of the last second to have been spent |
-| A drain, at 100 kbit | 117.7 of 100 | Two gates' final ticks, two in a frame, take all of such a budget, so it was allowed to reach 140 | Under 140 both send three in a frame, which takes three quarters of it. A hushed gate sends no cues, a partner none in its first 600 ms, and a gate repeats its welcome only twice a second. While a player moves or has just joined, 1,900 bytes are left for both gates' replies |
+| A drain, at 100 kbit | 117.7 of 100 | Two gates' final ticks, two in a frame, take all of such a budget, so it was allowed to reach 140 | Under 140 both send three in a frame, which takes three quarters of it. A hushed gate sends no cues, a partner none in its first 600 ms, and a gate repeats its welcome only twice a second. While a player moves or has just joined, 1,900 bytes are left for both gates' replies, and a gate that asks them to move takes the rest of the last second to have been spent |
 
 A gate's word that it has sent a tick leaves out those who wait for a frame of several. So their partner now begins one or two ticks earlier, and does not skip those on becoming their gate. Before, they could lose one when the gate died.
 

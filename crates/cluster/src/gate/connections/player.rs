@@ -172,6 +172,13 @@ impl Player {
         }
     }
 
+    /// The gate was only their partner, and has become their own. What it has sent as a partner holds up nothing now.
+    pub fn take_over(&mut self, now: Time) {
+        self.traffic.take_over(now);
+        self.cues.take_over();
+        self.replies = TokenBucket::default();
+    }
+
     /// The player is moving to another gate, and wants no more frames from this one.
     pub fn hush(&mut self) {
         match &self.duty {

@@ -145,6 +145,11 @@ impl BandwidthBudget {
             self.moving_until = now + MAY_BE_MOVING_FOR;
         }
         self.moves_by = now + MOVES_WITHIN;
+        // A second that is still half empty, as a newcomer's is, must not be filled faster than two gates could go on from.
+        if self.is_tight() {
+            self.slide(now);
+            self.assume_full_but_for(self.reserved() + KEPT_FOR_GREETINGS);
+        }
     }
 
     /// Their partner is welcoming them too.

@@ -296,8 +296,7 @@ impl Sessions {
         if player.sight.next_final > Some(player.cover_through) {
             player.sight.next_final = player.sight.next_final.max(unsent.or(first_timely_tick(context)));
         }
-        player.traffic.take_over(context.now);
-        player.cues.take_over();
+        player.take_over(context.now);
         if sent.is_some_and(|sent| sent + MOST_BEHIND_IF_SOUND >= context.announcements.latest()) {
             player.traffic.follow_a_sound_gate();
         }

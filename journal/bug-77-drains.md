@@ -16,3 +16,6 @@ to 4.5 s, if any other gate can take them. Missed ticks wait for one second only
 
 **Review.** The fix first served players for 7 s, and gave every part 8 s to leave. That broke O3, which promises 5 s. They are now 4.5 and 5 s, and the tests above pass unchanged. A far player who has not found
 a gate by then is closed, and may get ticks late. A draining gate still takes one kind of hello, against the letter of C4: that of a player who has a seat there already, as its partner's.
+
+**A draining gate's hellos.** It gives nobody a seat: `a_draining_gate_gives_nobody_a_seat_and_keeps_none_for_a_newcomer`. It does take a resume on the seat of a player whom it covers already. There two promises meet, that a drained gate
+takes no more hellos and that a partner becomes the gate at once. The player has hushed their old gate by then, so to refuse would leave a far one with no provisional state for a handshake and two round trips, which no drain may cost.

@@ -14,3 +14,5 @@ that their hello took, or longer if it was lost. A newcomer did the same if thei
 **Test.** `far_players_on_a_line_that_turns_bad_are_sent_every_final_tick`, with its hundred seeds.
 
 **Cost.** A gate that only its own player cannot hear is left 200 ms later. One that cannot reach the log is left up to 1.5 s later by a player whose line is losing many packets, and their partner takes copies of their inputs meanwhile.
+
+**Not seen.** `far-side.toml` has not been played since. The simulator's grid is small, and never took over 1.3 s on such lines, so the 8.4 s has not been traced.

@@ -17,8 +17,16 @@ The adversary evicts at random too. With the comparison of logs left out, the mo
 No rule gives both. If the third may go on with X alone, then Y, which cannot tell that it has not, is no witness for X. So mere silence is borne for 10 s, and after a longer pause or cut the third no longer stands in for another
 until it has met both. Three fields were added to the replicas' statuses.
 
+**Second fix.** A second look at the proof below found that it did not cover all that was left. An eviction was only in memory, so a machine that had been lost for a day still stopped the venue at the next power cut, or restart of both others. Now it is on the disks too (rule 10).
+The model, with disks that go back to an eviction, shows that a witness must sync its end before the evicted replica comes back. That is its cost: one more write before a replica returns, and a witness whose disk is full cannot make it. It also takes a key in each write, and a field in statuses.
+The model broke the first form of this rule too: an old disk's eviction, which had ended and was not yet wiped, came alive again with the next eviction. Now one that has ended stays so.
+Tests: `two_machines_of_three_go_on_after_a_power_cut_if_the_third_had_died_before_it`, and the one after it.
+
 **What is left.** A machine that is lost in the same power cut, or less than 10 s before the restart. No fix exists while a disk may be old. Let A and B boot with equal logs. Either nothing is lost, or B and the missing C had committed more, and B's disk has
 gone back, which P10 says is survived. A and B see the same in both cases, and the other groups' marks may lag. So they must wait. `status` now says that an empty replica can take C's place, which is the operator's word that no other disk is old.
+
+A clean stop does not help by itself. If C leaves a third of a second before the others, it is evicted. If all three are told to leave at once, A's stop says nothing of what B and C still committed, and a backup of B may have a clean stop too.
+Any rule by which every pair may go on from a common stop lets B and C do so unknown to A, and then B go back to it. Gates and the store lag behind the log, so they can show that something is missing, but never that nothing is.
 
 **Tests.** `two_replicas_of_three_go_on_though_either_restarts_after_the_third_has_died` and the three after it in `log::tests::old_disks`, of which the last is expected to fail.
 

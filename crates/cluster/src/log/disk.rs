@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bookmarks::Cursor;
 use super::{Replica, control, shard};
-use crate::protocol::address::Group;
+use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::message::{ControlUpdate, LogEnd};
 use crate::{Address, Message, Worker};
@@ -23,6 +23,17 @@ pub struct HardState {
     pub commit: u64,
     /// Its replica has been trusted on this disk. If not, the disk is new, or is still being refilled.
     pub recovered: bool,
+    /// It is stored apart, as an earlier format has none.
+    #[serde(skip)]
+    pub eviction: Option<Eviction>,
+}
+
+/// One replica of three has been evicted, and has not come back. This disk has all that the other two have committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Eviction {
+    pub replica: ReplicaId,
+    /// Of its last incarnation.
+    pub count: u32,
 }
 
 /// Done in the order of its fields, wholly or not at all, and synced.

@@ -33,7 +33,7 @@ pub use consensus::safety::roll_call::STOPPED_FOR_LOSS;
 use consensus::{Consensus, Store, ToApply};
 use control::Control;
 pub use control::{IDS_AT_THE_OPENING, MOST_JOINS_IN_A_TICK, Residents, SEAL_EVENTS_AFTER};
-pub use disk::{Disk, Done, DurableState, HardState, Job, Room, Write};
+pub use disk::{Disk, Done, DurableState, Eviction, HardState, Job, Room, Write};
 pub use genesis::{Genesis, Legacy, Remains};
 use marks::MarkKeeper;
 pub use memory_disk::MemoryDisk;

@@ -28,6 +28,7 @@ const SNAPSHOT_KEY: &[u8] = b"base";
 /// Those of the snapshot. An earlier format has none.
 const TERMS_KEY: &[u8] = b"terms";
 const HARD_STATE_KEY: &[u8] = b"pledge";
+const EVICTION_KEY: &[u8] = b"out";
 const MARKS_KEY: &[u8] = b"marks";
 /// The number of the oldest file, and the last index in each file but the newest. The engine does not tell.
 const FILES_KEY: &[u8] = b"files";
@@ -216,6 +217,7 @@ impl EngineDisk {
             batch.put(GROUP, FILES_KEY.to_vec(), encode(&(self.file_span().0, lasts)))?;
         }
         batch.put(GROUP, HARD_STATE_KEY.to_vec(), encode(&write.hard_state))?;
+        batch.put(GROUP, EVICTION_KEY.to_vec(), encode(&write.hard_state.eviction))?;
         batch.put(GROUP, MARKS_KEY.to_vec(), encode(&write.marks))?;
         batch.put(GROUP, END_MARK.to_vec(), Vec::new())?;
         self.engine.write(&mut batch, true)?;
@@ -272,7 +274,10 @@ impl Disk for EngineDisk {
     fn durable_state(&mut self) -> io::Result<DurableState> {
         Ok(DurableState {
             snapshot: self.snapshot()?,
-            hard_state: self.get(HARD_STATE_KEY)?.unwrap_or_default(),
+            hard_state: HardState {
+                eviction: self.get(EVICTION_KEY)?.flatten(),
+                ..self.get(HARD_STATE_KEY)?.unwrap_or_default()
+            },
             marks: self.marks()?,
             set_aside: self.set_aside,
         })

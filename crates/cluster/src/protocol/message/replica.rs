@@ -90,6 +90,8 @@ pub struct RecoveryReport {
     /// Of a group of three, one has been evicted, and the sender's term and log cover all that the other has promised. So
     /// it is witness enough.
     pub suffices: bool,
+    /// Its disk may say that this replica has been evicted, and has not come back.
+    pub keeps_out: Option<ReplicaId>,
 }
 
 /// How well a replica would lead.

@@ -20,7 +20,7 @@ use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
 
 use super::ToApply;
-use crate::log::{HardState, Job, Settings, Write};
+use crate::log::{Eviction, HardState, Job, Settings, Write};
 use crate::protocol::address::ReplicaId;
 use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::message::{
@@ -57,6 +57,8 @@ pub struct RaftNode {
     acknowledged: Acknowledged,
     transfer: StateTransfer,
     longest_stride: u64,
+    /// That of the last write to be begun.
+    eviction: Option<Eviction>,
     /// The last entry that was delivered to the group's state machine. It can be ahead of this replica's own disk: a
     /// committed entry is on a majority of disks, so a slow sync here need delay nobody.
     last_delivered: u64,
@@ -68,7 +70,7 @@ impl RaftNode {
     pub fn new(settings: &Settings, nonce: u64, store: Store) -> RaftNode {
         let (me, replicas) = (settings.replica, settings.layout.replicas);
         assert!(replicas >= 3, "a group needs at least three replicas");
-        let HardState { commit, recovered, .. } = store.first_hard_state();
+        let HardState { commit, recovered, eviction, .. } = store.first_hard_state();
         let config = raft::Config {
             applied: commit,
             pre_vote: true,
@@ -81,10 +83,11 @@ impl RaftNode {
             me,
             node: RawNode::new(&config, store, &logger).expect("the configuration is fixed"),
             writes: WriteQueue::default(),
-            recovery: Recovery::new(me, replicas, nonce, recovered),
+            recovery: Recovery::new(me, replicas, nonce, recovered, eviction),
             acknowledged: Acknowledged::new(replicas),
             transfer: StateTransfer::default(),
             longest_stride: settings.longest_stride,
+            eviction,
             last_delivered: commit,
             outgoing: Vec::new(),
         }
@@ -353,6 +356,7 @@ impl RaftNode {
         let after = self.writes.written();
         self.node.on_persist_ready(after.ready);
         self.outgoing.extend(after.messages);
+        self.recovery.saved(self.eviction);
         if after.recovers.is_some_and(|incarnation| self.recovery.synced(incarnation)) {
             out.note(Event::Trusted);
         }
@@ -402,7 +406,17 @@ impl RaftNode {
         let raft = &self.node.raft;
         let (commit, persisted) = (raft.raft_log.committed, raft.raft_log.persisted);
         let recovered = self.recovery.is_recovered_once_synced();
-        self.writes.begin(now, HardState { term: raft.term, vote: raft.vote, commit, recovered }, out);
+        let eviction = self.recovery.eviction();
+        if self.writes.is_idle() && (eviction != self.eviction || self.recovery.must_forget_eviction()) {
+            self.writes.next_write();
+        }
+        if self.writes.begin(
+            now,
+            HardState { term: raft.term, vote: raft.vote, commit, recovered, eviction },
+            out,
+        ) {
+            self.eviction = eviction;
+        }
         to_apply.extend(raft.store().unreleased(self.last_delivered, commit).cloned().map(ToApply::Entry));
         self.last_delivered = commit;
         if persisted >= raft.store().snapshot_index() {

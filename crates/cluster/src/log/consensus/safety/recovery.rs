@@ -6,6 +6,7 @@
 //! entry*: so it neither votes nor campaigns until its log is as good as the best of theirs.
 
 use super::courses::{Courses, Standing};
+use crate::log::Eviction;
 use crate::protocol::address::ReplicaId;
 use crate::protocol::message::{Course, Incarnation, LogEnd, RecoveryReport};
 
@@ -33,6 +34,10 @@ pub struct Recovery {
     mark: Option<LogEnd>,
     /// While this one stays evicted, this replica is witness enough for the one that is left.
     suffices_without: Option<ReplicaId>,
+    /// What the disk may say.
+    keeps_out: Option<Eviction>,
+    /// That replica has been heard of since. To evict it again does not make up for what it may have committed meanwhile.
+    is_back: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -51,7 +56,13 @@ pub enum Phase {
 
 impl Recovery {
     /// `nonce` must be different at every start.
-    pub fn new(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool) -> Recovery {
+    pub fn new(
+        me: ReplicaId,
+        replicas: u8,
+        nonce: u64,
+        recovered: bool,
+        keeps_out: Option<Eviction>,
+    ) -> Recovery {
         let replicas = usize::from(replicas);
         let mut vector = vec![Incarnation::default(); replicas];
         vector[me.index()] = Incarnation { count: 1, nonce: nonce.min(EVICTED - 1) };
@@ -66,6 +77,8 @@ impl Recovery {
             is_first_boot: false,
             mark: Some(LogEnd::default()),
             suffices_without: None,
+            keeps_out,
+            is_back: false,
         }
     }
 
@@ -85,7 +98,41 @@ impl Recovery {
     pub fn report(&self, term: u64, last: LogEnd) -> RecoveryReport {
         let (trusted, suffices) = (self.phase == Phase::Trusted, self.suffices_without.is_some());
         let is_known = self.replicas().all(|other| other == self.me || self.knows_me[other.index()]);
-        RecoveryReport { term, last, trusted, recovered: self.recovered, is_known, suffices }
+        let keeps_out = self.keeps_out.map(|it| it.replica);
+        RecoveryReport { term, last, trusted, recovered: self.recovered, is_known, suffices, keeps_out }
+    }
+
+    /// Rule 10. The eviction for the hard state. It ends once the evicted replica has been heard of again.
+    pub fn eviction(&self) -> Option<Eviction> {
+        let kept = self.keeps_out.filter(|_| !self.is_back)?;
+        Some(Eviction { count: kept.count.max(self.vector[kept.replica.index()].count), ..kept })
+    }
+
+    /// Whether the disk may still have an eviction that has ended.
+    pub fn must_forget_eviction(&self) -> bool {
+        self.is_back
+    }
+
+    /// The last write, which had this eviction, is on the disk.
+    pub fn saved(&mut self, eviction: Option<Eviction>) {
+        if eviction.is_none() && self.must_forget_eviction() {
+            (self.keeps_out, self.is_back) = (None, false);
+        }
+    }
+
+    /// Rule 10. Takes up the eviction on this replica's disk, if the other that is left has it too. Until then it may be an
+    /// old disk's, and must not put a living replica out.
+    fn resume_eviction(&mut self, from: ReplicaId, report: RecoveryReport) {
+        let Some(Eviction { replica, count }) = self.eviction() else { return };
+        let evicted = Incarnation { count, nonce: EVICTED };
+        if report.keeps_out == Some(replica) && from != replica && self.vector[replica.index()] < evicted {
+            self.vector[replica.index()] = evicted;
+            self.forget_reports();
+        }
+    }
+
+    fn is_evicted(&self, replica: ReplicaId) -> bool {
+        self.vector[replica.index()].nonce == EVICTED
     }
 
     /// The `recovered` flag for the hard state, in a write that saves everything that is in memory.
@@ -115,6 +162,8 @@ impl Recovery {
             }
             self.forget_reports();
             self.courses.note_restart(replica);
+            self.is_back |=
+                self.keeps_out.is_some_and(|it| it.replica == replica) && !self.is_evicted(replica);
             self.suffices_without.take_if(|&mut evicted| [evicted, self.me].contains(&replica));
         }
         self.knows_me[from.index()] |= self.is_current(from, theirs);
@@ -145,11 +194,14 @@ impl Recovery {
         if is_covered && theirs == self.vector {
             self.suffices_without =
                 self.suffices_without.or(self.evicted().filter(|&evicted| evicted != from));
+            let eviction =
+                |replica: ReplicaId| Eviction { replica, count: self.vector[replica.index()].count };
+            self.keeps_out = self.keeps_out.or(self.suffices_without.map(eviction));
         }
     }
 
     fn evicted(&self) -> Option<ReplicaId> {
-        self.replicas().find(|replica| self.vector[replica.index()].nonce == EVICTED)
+        self.replicas().find(|&replica| self.is_evicted(replica))
     }
 
     /// Rule 2, for the receiver: a message counts only between the present incarnations of both ends.
@@ -187,9 +239,11 @@ impl Recovery {
         self.replicas().filter(counts).find_map(|one| Some([one, self.courses.rivals(one).find(counts)?]))
     }
 
-    /// A replica's latest report. A foreign log counts as an empty disk.
+    /// A replica's latest report. A foreign log counts as an empty disk. One that may still say that a living replica is
+    /// evicted does not count, as the group could then go on without it.
     fn report_of(&self, replica: ReplicaId) -> Option<RecoveryReport> {
-        let (report, last) = (self.recovery_reports[replica.index()]?, LogEnd::default());
+        let is_true = |report: &RecoveryReport| report.keeps_out.is_none_or(|it| self.is_evicted(it));
+        let (report, last) = (self.recovery_reports[replica.index()].filter(is_true)?, LogEnd::default());
         let blank = RecoveryReport { last, trusted: false, recovered: false, suffices: false, ..report };
         Some(if self.courses.is_foreign(replica) { blank } else { report })
     }
@@ -211,6 +265,9 @@ impl Recovery {
         theirs: &[Incarnation],
         recovery_report: RecoveryReport,
     ) -> Option<u64> {
+        if self.phase == Phase::Suspect {
+            self.resume_eviction(from, recovery_report);
+        }
         if theirs != self.vector || !self.is_well_formed(from, theirs) {
             return None;
         }
@@ -266,7 +323,7 @@ impl Recovery {
 
     /// The others that a suspect has yet to hear from.
     pub fn unheard(&self) -> impl Iterator<Item = ReplicaId> {
-        self.replicas().filter(|&other| other != self.me && self.recovery_reports[other.index()].is_none())
+        self.replicas().filter(|&other| other != self.me && self.report_of(other).is_none())
     }
 
     /// Rule 6. The replicas that have never been trusted on their disks, if they are a majority. Such a group knows
@@ -292,11 +349,20 @@ impl Recovery {
     /// Whether all have reported, and no log reaches the mark. Then more disks are old than the group survives.
     pub fn falls_short_of_mark(&self) -> bool {
         let best = self.reports().map(|other| other.last).max();
-        self.unheard().next().is_none() && best < self.mark
+        (self.unheard().next().is_none() || self.is_paired()) && best < self.mark
+    }
+
+    /// Rule 10. Whether this replica's disk and another's both keep the third out. One of the two is not old, and so is right.
+    fn is_paired(&self) -> bool {
+        let evicted = self
+            .eviction()
+            .filter(|it| self.vector[it.replica.index()] == Incarnation { count: it.count, nonce: EVICTED });
+        evicted.is_some_and(|evicted| self.reports().any(|other| other.keeps_out == Some(evicted.replica)))
     }
 
     /// Rule 3. Reports from enough other replicas that one of them must still hold whatever a majority once held:
-    /// from a majority of the group who are trusted, or from one that suffices, or else from all the others.
+    /// from a majority of the group who are trusted, or from one that suffices, or else from all the others
+    /// that are not kept out.
     fn witnesses(&self) -> Option<Vec<RecoveryReport>> {
         if self.courses.is_foreign(self.me) {
             return None;
@@ -311,7 +377,8 @@ impl Recovery {
         let counts = |other: RecoveryReport| other.trusted || other.is_known || self.vector.len() > 3;
         let is_everyone = self.unheard().next().is_none() && heard.clone().all(counts);
         let is_whole = self.blank_majority().is_none() && self.mark.is_some() && !self.falls_short_of_mark();
-        (is_everyone && self.dispute().is_none() && (self.is_first_boot || is_whole)).then(|| heard.collect())
+        ((is_everyone || self.is_paired()) && self.dispute().is_none() && (self.is_first_boot || is_whole))
+            .then(|| heard.collect())
     }
 
     fn is_well_formed(&self, from: ReplicaId, theirs: &[Incarnation]) -> bool {

@@ -101,18 +101,20 @@ impl WriteQueue {
         }
     }
 
-    pub fn begin(&mut self, now: Time, hard_state: HardState, out: &mut Outbox<Job>) {
-        let write = match &mut self.state {
-            WriteState::Refused { write, retry_at } if now >= *retry_at => std::mem::take(write),
+    /// Returns whether a write with this hard state has begun. One that is tried again keeps its own.
+    pub fn begin(&mut self, now: Time, hard_state: HardState, out: &mut Outbox<Job>) -> bool {
+        let (write, is_new) = match &mut self.state {
+            WriteState::Refused { write, retry_at } if now >= *retry_at => (std::mem::take(write), false),
             WriteState::Idle => {
-                let Some((write, after)) = self.next.take() else { return };
+                let Some((write, after)) = self.next.take() else { return false };
                 self.after = after;
-                Write { hard_state, ..write }
+                (Write { hard_state, ..write }, true)
             }
-            _ => return,
+            _ => return false,
         };
         self.state = WriteState::Writing { since: now };
         out.begin(Job::Write(write));
+        is_new
     }
 
     pub fn written(&mut self) -> AfterSync {

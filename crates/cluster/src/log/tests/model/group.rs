@@ -10,6 +10,7 @@ use stateright::{Model, Property};
 use super::node::{Body, COPY_TERM, Disk, Flaw, Log, Node, Role};
 use super::rules::Rules;
 use super::shared::Shared;
+use crate::log::Eviction;
 use crate::log::consensus::safety::Phase;
 use crate::protocol::address::ReplicaId;
 use crate::protocol::message::Incarnation;
@@ -27,6 +28,8 @@ pub enum Fault {
     Wipe,
     /// To the start of term 1. Unlike a wiped disk, it looks sound.
     Rewind,
+    /// Likewise, but as if this replica had then been evicted.
+    RewindToEviction(u8),
     /// The disk of a copy that was made at the start of term 1, and has logged an entry of its own. It may know that to be
     /// committed.
     Copy {
@@ -125,7 +128,7 @@ impl<R: Rules> Group<R> {
         let log = Log([u8::from(replica < self.0.holders), 0, 0, 0]);
         let commit =
             self.0.compares.then_some(if self.0.holders > self.0.replicas / 2 { log.0[0] } else { 0 });
-        Disk { term: 1, vote: Some(replica), log, recovered: true, commit }
+        Disk { term: 1, vote: Some(replica), log, recovered: true, eviction: None, commit }
     }
 
     /// Changes one replica, and notes what that shows.
@@ -327,6 +330,11 @@ impl<R: Rules> Model for Group<R> {
                         Fault::Crash => node.disk,
                         Fault::Wipe => Disk { commit, ..Disk::default() },
                         Fault::Rewind => Disk { log: Log::default(), commit, ..self.first_disk(replica) },
+                        Fault::RewindToEviction(evicted) => {
+                            let eviction = (evicted != replica)
+                                .then_some(Eviction { replica: ReplicaId(evicted), count: 1 });
+                            Disk { log: Log::default(), commit, eviction, ..self.first_disk(replica) }
+                        }
                         Fault::Copy { commit } => {
                             let (log, commit) = (Log([COPY_TERM, 0, 0, 0]), Some(commit));
                             Disk { term: COPY_TERM, log, commit, ..self.first_disk(replica) }

@@ -345,6 +345,57 @@ fn a_witness_that_is_not_trusted_must_be_known_to_the_third() {
     assert_safe(bounds);
 }
 
+const STALE: &[Fault] = &[Crash, Rewind, Fault::RewindToEviction(2)];
+
+/// The evicted one comes back, and commits with one that is then rewound to before that.
+#[test]
+fn a_witness_must_forget_an_eviction_on_its_disk_before_the_evicted_comes_back() {
+    let restarts =
+        vec![Restart(&[0], &[Fault::RewindToEviction(2)], &[Lower]), Restart(&[1], &[Crash], &[Lower])];
+    let bounds =
+        Bounds { restarts, evictions: (1, &[2]), proposals: 1, meets: true, slow_disks: true, ..group_of(3) };
+    assert_eq!(with(Flaw::WitnessesNeedNotForgetAnEviction, bounds.clone()), Some(SAVED));
+    assert_safe(bounds);
+}
+
+#[test]
+fn three_survive_samples_of_anything_with_evictions_on_old_disks() {
+    assert_safe_in_samples(evictions_on_old_disks(), 200_000);
+}
+
+fn evictions_on_old_disks() -> Bounds {
+    const FAULTS: &[Fault] = &[Crash, Wipe, Rewind, Fault::RewindToEviction(1), Fault::RewindToEviction(2)];
+    Bounds { restarts: vec![Restart(ANYONE, FAULTS, ANY_NONCE); 6], evictions: (4, ANYONE), ..anything(3) }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_survive_samples_of_anything_with_evictions_on_old_disks() {
+    assert_safe_in_samples(evictions_on_old_disks(), 5_000_000);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_survive_two_evictions_and_three_restarts_from_disks_that_have_one() {
+    let restarts = vec![Restart(ANYONE, STALE, &[Lower]); 3];
+    assert_safe(Bounds { restarts, evictions: (2, &[2]), proposals: 1, meets: true, ..group_of(3) });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_survive_an_eviction_and_two_restarts_amid_an_election_with_any_write_lost() {
+    let restarts = vec![Restart(&[0], STALE, &[Lower]), Restart(&[1], STALE, &[Lower])];
+    let bounds = Bounds {
+        restarts,
+        evictions: (1, &[2]),
+        meets: true,
+        slow_disks: true,
+        counting: &[],
+        ..lively(3, 2, 1)
+    };
+    assert_safe(Bounds { may_campaign: &[1, 2], ..bounds });
+}
+
 #[test]
 fn three_survive_samples_of_anything_with_evictions() {
     assert_safe_in_samples(Bounds { evictions: (4, ANYONE), ..anything(3) }, 200_000);

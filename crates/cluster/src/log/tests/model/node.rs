@@ -1,6 +1,7 @@
 //! One replica of the model: a small Raft, driven by its rules for recovery as `safety::Member` drives the real one.
 
 use super::rules::Rules;
+use crate::log::Eviction;
 use crate::log::consensus::safety::{Acknowledged, Phase};
 use crate::protocol::address::ReplicaId;
 use crate::protocol::message::{Course, Incarnation, LogEnd, RecoveryReport};
@@ -45,6 +46,7 @@ pub struct Disk {
     pub vote: Option<u8>,
     pub log: Log,
     pub recovered: bool,
+    pub eviction: Option<Eviction>,
     /// How much of the log it knows to be committed. None in a group that does not compare courses.
     pub commit: Option<u8>,
 }
@@ -98,6 +100,7 @@ pub enum Flaw {
     WitnessesNeedNotBeKnown,
     CoursesAreNotCompared,
     CopiesAnyLog,
+    WitnessesNeedNotForgetAnEviction,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -118,8 +121,10 @@ pub struct Node<R> {
 
 impl<R: Rules> Node<R> {
     pub fn start(me: u8, replicas: u8, nonce: u64, disk: Disk, is_old: bool) -> Self {
-        let (rules, acknowledged) =
-            (R::start(ReplicaId(me), replicas, nonce, disk.recovered), Acknowledged::new(replicas));
+        let (rules, acknowledged) = (
+            R::start(ReplicaId(me), replicas, nonce, disk.recovered, disk.eviction),
+            Acknowledged::new(replicas),
+        );
         let role = Role::Follower;
         Node { me, rules, memory: disk, disk, is_old, role, matched: 0, has_granted: false, acknowledged }
     }
@@ -129,7 +134,7 @@ impl<R: Rules> Node<R> {
     }
 
     pub fn is_synced(&self) -> bool {
-        self.memory == self.disk && self.rules.phase() != Phase::Syncing
+        self.memory == self.disk && self.rules.phase() != Phase::Syncing && !self.rules.eviction().1
     }
 
     pub fn sync(&mut self) {
@@ -141,6 +146,7 @@ impl<R: Rules> Node<R> {
 
     pub fn settle(&mut self) {
         self.rules.holds(self.memory.log.end(), self.disk.log.end());
+        self.memory.eviction = self.rules.eviction().0;
         self.is_old &= !self.is_trusted();
     }
 
@@ -212,6 +218,11 @@ impl<R: Rules> Node<R> {
                     self.rules.hear_course(sender, vector, log.course(commit), ours);
                 }
                 recovery_report.is_known |= flaw == Some(Flaw::WitnessesNeedNotBeKnown);
+                let is_back =
+                    |it: &mut ReplicaId| vector[it.index()].nonce != u64::MAX && vector[it.index()].count > 0;
+                recovery_report
+                    .keeps_out
+                    .take_if(|it| flaw == Some(Flaw::WitnessesNeedNotForgetAnEviction) && is_back(it));
                 let own = self.rules.vector().to_vec();
                 let vector = if flaw == Some(Flaw::WitnessesNeedNotAgree) { &own } else { vector };
                 let is_blind = flaw == Some(Flaw::SufficesWithAShorterLog);

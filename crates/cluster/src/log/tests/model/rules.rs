@@ -3,12 +3,13 @@
 use std::fmt::Debug;
 use std::hash::Hash;
 
+use crate::log::Eviction;
 use crate::log::consensus::safety::{Phase, Recovery};
 use crate::protocol::address::ReplicaId;
 use crate::protocol::message::{Course, Incarnation, LogEnd, RecoveryReport};
 
 pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
-    fn start(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool) -> Self;
+    fn start(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool, eviction: Option<Eviction>) -> Self;
     fn vector(&self) -> &[Incarnation];
     fn phase(&self) -> Phase;
     fn merge(&mut self, from: ReplicaId, theirs: &[Incarnation]) -> Vec<ReplicaId>;
@@ -31,6 +32,10 @@ pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     fn may_copy(&self, _: ReplicaId) -> bool {
         true
     }
+    /// For the next write, and whether there must be one.
+    fn eviction(&self) -> (Option<Eviction>, bool) {
+        (None, false)
+    }
     fn evict(&mut self, _: ReplicaId) -> bool {
         false
     }
@@ -41,8 +46,8 @@ pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
 impl Rules for Recovery {
     const TRANSFERS_STATE: bool = true;
 
-    fn start(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool) -> Self {
-        Recovery::new(me, replicas, nonce, recovered)
+    fn start(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool, eviction: Option<Eviction>) -> Self {
+        Recovery::new(me, replicas, nonce, recovered, eviction)
     }
     fn vector(&self) -> &[Incarnation] {
         self.vector()
@@ -78,6 +83,7 @@ impl Rules for Recovery {
     }
     fn synced(&mut self) {
         self.synced(self.incarnation());
+        self.saved(self.eviction());
     }
     fn set_mark(&mut self, mark: LogEnd, last: LogEnd) {
         self.set_mark(Some(mark), last);
@@ -87,6 +93,9 @@ impl Rules for Recovery {
     }
     fn may_copy(&self, donor: ReplicaId) -> bool {
         self.may_copy(donor)
+    }
+    fn eviction(&self) -> (Option<Eviction>, bool) {
+        (self.eviction(), self.must_forget_eviction())
     }
     fn evict(&mut self, other: ReplicaId) -> bool {
         self.evict(other)
@@ -114,7 +123,7 @@ pub struct OldRules {
 impl Rules for OldRules {
     const TRANSFERS_STATE: bool = false;
 
-    fn start(me: ReplicaId, replicas: u8, nonce: u64, _: bool) -> Self {
+    fn start(me: ReplicaId, replicas: u8, nonce: u64, _: bool, _: Option<Eviction>) -> Self {
         let mut vector = vec![Incarnation::default(); replicas.into()];
         vector[me.index()] = Incarnation { count: 1, nonce };
         OldRules { me, vector, recovery_reports: vec![None; replicas.into()], phase: Phase::Suspect }
@@ -158,6 +167,7 @@ impl Rules for OldRules {
             recovered: true,
             is_known: true,
             suffices: false,
+            keeps_out: None,
         }
     }
     fn hear(&mut self, from: ReplicaId, _: &[Incarnation], recovery_report: RecoveryReport) -> Option<u64> {

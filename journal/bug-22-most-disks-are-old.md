@@ -5,19 +5,27 @@
 **Cause.** Inside the group nothing can tell. From outside, a shard was doubted only when it was 2 s behind the control group, and only by a leader, whose election had already spoilt the third disk.
 
 **Fix.** Rule 7 of [recovery](../docs/recovery.md). The control group and the shards keep marks of each other's last committed entries, in memory and on their disks. When most of a group have restarted, they stay suspect until
-some log reaches the mark. So nothing is written, and the right folders can still be put back. A leader that hears of a mark later, from a replica that was away, stops then. A control leader also stops if a director knows of a later final tick. And `upgrade` refuses logs that end before any disk's mark.
+some log reaches the mark. So nothing is written, and the right folders can still be put back. A leader that hears of a mark later, from a replica that was away, stops then. And `upgrade` refuses logs that end before any disk's mark.
 
-A leader sends its marks in the same turn as its answers, and before them, so no gate knows more than a running control replica. Gates are not asked, since one stolen gate's key could then stop any shard.
+A leader sends its marks in the same turn as its answers, and before them, so no gate knows more than a running control replica.
+
+**Second fix.** At first a control leader also stopped on a director's bare word of a later final tick. So a stolen director's key could stop the group until it was restarted, which SECURITY.md had said that it could not. And gates, sim nodes and archives were not asked at all, though they may outlive the logs' machines.
+Now each update from the control group has a *receipt*: its last committed entry, hashed with a secret that only its log holds. Every part shows its latest with each pull, and gives it up only to a replica that holds that entry. A leader that lacks it stops, however far it has gone since.
+It costs about 30 bytes in each pull and 40 in each update, and 16 in the log. Tests: `a_world_whose_disks_all_go_back_together_stops_if_a_director_or_a_gate_has_seen_later_ticks`, and the one after it.
 
 The rule only refuses witnesses, so the old argument for safety stands. The model shows that it stops two rewound replicas of three. The adversary gives every replica the latest mark at each step, and no sound group stops.
+
+**Not built.** An archive's disk may have a checkpoint of a tick that rewound logs lack and the store has yet to get. `upgrade` refuses that, but a live cluster in which every part has restarted does not ask. An archive could keep a receipt on its disk,
+but then one archive's folder from [a copy](bug-24-a-disk-of-a-copy.md) would stop the live control group, unless archives are first doubted as log replicas are.
 
 **What cannot be told.** Take a power cut at time T, after which some disks go back, and one at an earlier time S with no harm to any disk. If no surviving byte was written between S and T, the two leave the same disks, and no process
 runs to remember. After the second the venue must go on (P10), so it does after the first. That is so if all disks go back together, or if the loss is shorter than the gap between two writes of the other group, about 40 ms.
 To close that gap every answer would have to wait for a sync in a second group. That is a larger group, and its disks could go back too.
+A mark of a clean stop does not help: a backup that was taken after a clean stop has it too.
 
 **Tests.** In `log::tests::lost_logs`: `a_group_with_two_rewound_disks_of_three_stops_and_loses_nothing_once_they_are_put_right`, and the three after it, of which one is expected to fail.
 
 **Cost.** A new inner message: about 400 a second from each shard's leader, and 100 a second for each shard from the control leader. A few bytes in each write. After most of a group have restarted, it waits for a majority of another group.
 
 **Review.** Without the marks its four tests fail. No storm of three or five, on new seeds, was left stopped, and a new one checks that no sound group ever says that it has lost entries. By reading: no gate or sim node can send a mark or raise a
-director's last final tick, and `upgrade` and `restore` begin without marks. A stolen director's key can claim a tick that was never sealed, and the control group then stops until it is restarted. That key could stop the show before.
+director's last final tick, and `upgrade` and `restore` begin without marks.

@@ -10,7 +10,7 @@ use quayside_world::Tick;
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::control::{ClusterState, Proposal};
 use crate::protocol::cue_sheet::CueSheet;
-use crate::protocol::message::{ControlUpdate, NotLeader, PullControl};
+use crate::protocol::message::{ControlUpdate, LogEnd, NotLeader, PullControl, Receipt};
 use crate::protocol::tick_events::TickEvents;
 use crate::{Address, Layout, Outbox};
 
@@ -33,6 +33,8 @@ pub struct ControlClient {
     /// The tick of `tick_events[0]`, if tick events are wanted.
     first: Option<Tick>,
     tick_events: VecDeque<Arc<TickEvents>>,
+    /// Of the last entry that this part may have acted on.
+    receipt: Option<Receipt>,
     /// When the pull that is out will be given up, if one is.
     overdue: Option<Time>,
     cluster_state_patience: Duration,
@@ -51,6 +53,7 @@ impl ControlClient {
             cues: None,
             first: None,
             tick_events,
+            receipt: None,
             overdue: None,
             cluster_state_patience: CLUSTER_STATE_PATIENCE,
         }
@@ -102,6 +105,12 @@ impl ControlClient {
     }
 
     pub fn hear(&mut self, control_update: ControlUpdate) {
+        if let Some(new) = control_update.receipt {
+            // A later term may be that of a group which has forgotten. Then this receipt is the evidence, and must stay.
+            let goes_on =
+                |old: LogEnd| new.entry > old && (new.entry.term == old.term || control_update.found == old);
+            self.receipt = self.receipt.filter(|old| !goes_on(old.entry)).or(Some(new));
+        }
         let before = self.pull();
         self.leader = control_update.leader.unwrap_or(self.leader);
         // The answer to a pull that this part made before it was restarted may have no terrain.
@@ -163,7 +172,7 @@ impl ControlClient {
 
     fn pull(&self) -> PullControl {
         let cues = self.cues.as_ref().map(|cues| cues.version);
-        PullControl { cluster_state: self.version(), from: self.awaited(), cues }
+        PullControl { cluster_state: self.version(), from: self.awaited(), cues, receipt: self.receipt }
     }
 
     fn version(&self) -> u64 {

@@ -207,7 +207,7 @@ mod tests {
     #[test]
     fn one_gates_flood_of_questions_is_cut_short_and_costs_other_gates_nothing() {
         let mut permissions = Permissions::new(CONTROL);
-        let pull = PullControl { cluster_state: 0, from: None, cues: None };
+        let pull = PullControl { cluster_state: 0, from: None, cues: None, receipt: None };
         let mut ask = |from| permissions.check(Duration::ZERO, from, pull.into()).is_ok();
         assert_eq!((0..10_000).filter(|_| ask(GATE)).count(), 256);
         assert!(ask(Address::Gate(GateId(1))));

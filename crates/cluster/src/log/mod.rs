@@ -32,7 +32,7 @@ use crate::{Address, Event, Layout, Message, Outbox, Part};
 pub use consensus::safety::roll_call::STOPPED_FOR_LOSS;
 use consensus::{Consensus, Store, ToApply};
 use control::Control;
-pub use control::{IDS_AT_THE_OPENING, MOST_JOINS_IN_A_TICK, Residents, SEAL_EVENTS_AFTER};
+pub use control::{IDS_AT_THE_OPENING, MOST_JOINS_IN_A_TICK, Residents, SEAL_EVENTS_AFTER, Secret};
 pub use disk::{Disk, Done, DurableState, Eviction, HardState, Job, Room, Write};
 pub use genesis::{Genesis, Legacy, Remains};
 use marks::MarkKeeper;
@@ -62,6 +62,8 @@ pub struct Settings {
     pub inputs_in_a_wake: usize,
     /// A candidate raises its term by no more than this. See [`LONGEST_STRIDE`].
     pub longest_stride: u64,
+    /// Random. A control replica logs it if its generation has none yet.
+    pub secret: Secret,
     /// For a control replica: the cluster from whose folders this whole cluster has been copied, if it has.
     pub copy_of: Option<ClusterId>,
 }

@@ -186,7 +186,10 @@ fn is_answered(config: &Config, hello: Hello, enough: impl Fn() -> bool) -> bool
     let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(16));
     let (mut mesh, mut inbox) = (Mesh::open_as(config, hello, poll.registry()).unwrap(), Vec::new());
     wait_until("it is answered or refused", || {
-        mesh.send([(part("control-0"), PullControl { cluster_state: 0, from: None, cues: None }.into())]);
+        mesh.send([(
+            part("control-0"),
+            PullControl { cluster_state: 0, from: None, cues: None, receipt: None }.into(),
+        )]);
         poll.poll(&mut events, Some(Duration::from_millis(10))).unwrap();
         events.iter().for_each(|event| mesh.handle_event(event));
         mesh.receive(&mut inbox);

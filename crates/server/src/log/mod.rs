@@ -13,7 +13,9 @@ use std::time::Instant;
 
 use anyhow::Context;
 use quayside_cluster::Address;
-use quayside_cluster::log::{INPUTS_DECIDED_IN_A_WAKE, LONGEST_STRIDE, MOST_UNKEPT_TICKS, Replica, Settings};
+use quayside_cluster::log::{
+    INPUTS_DECIDED_IN_A_WAKE, LONGEST_STRIDE, MOST_UNKEPT_TICKS, Replica, Secret, Settings,
+};
 use quayside_cluster::protocol::address::{Group, ReplicaId};
 
 pub use self::engine::EngineDisk;
@@ -26,6 +28,8 @@ const SET_ASIDE: [&str; 2] = ["log.set-aside-", "log.corrupt"];
 
 pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result<()> {
     let (config, data) = (&shell.launch.config, shell.launch.data.clone());
+    let mut secret = Secret::default();
+    getrandom::fill(&mut secret)?;
     let settings = Settings {
         layout: config.layout,
         group,
@@ -37,6 +41,7 @@ pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result
         most_unkept_ticks: MOST_UNKEPT_TICKS,
         inputs_in_a_wake: INPUTS_DECIDED_IN_A_WAKE,
         longest_stride: LONGEST_STRIDE,
+        secret,
         copy_of: shell.copy_of(),
     };
     let began = Instant::now();

@@ -7,6 +7,7 @@ use quayside_wire::{NO_BODY, PlayerId, Profile, SessionId, Turnaway};
 use quayside_world::{BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Place, PlayerRole, Tick};
 use serde::{Deserialize, Serialize};
 
+use super::Secret;
 use super::bans::Bans;
 use super::known_keys::KnownKeys;
 use super::sessions::PastSessions;
@@ -54,6 +55,9 @@ pub struct ControlEntry {
     pub spectators_leaving: BTreeMap<PlayerId, Departure>,
     #[serde(with = "crate::protocol::added")]
     pub spectators: Vec<SessionKey>,
+    /// In a generation's first entry.
+    #[serde(with = "crate::protocol::added")]
+    pub secret: Option<Secret>,
 }
 
 impl ControlEntry {
@@ -144,6 +148,9 @@ pub struct ControlState {
     /// Until this tick, a spectator who resumes may have been watching under a build that kept no record of them.
     #[serde(with = "crate::protocol::added")]
     pub spectators_unrecorded_until: Tick,
+    /// Of its receipts. It never leaves the group.
+    #[serde(with = "crate::protocol::added")]
+    pub secret: Option<Secret>,
 }
 
 impl ControlState {
@@ -213,6 +220,7 @@ impl ControlState {
             self.seal(tick_events, &control_entry.sessions);
             note(self);
         }
+        self.secret = self.secret.or(control_entry.secret);
         if let Some(start) = control_entry.start {
             self.revise(|cluster_state| cluster_state.lineage.add(start));
         }

@@ -137,6 +137,8 @@ impl ControlState {
             pending: _,
             landings: _,
             cursors: _,
+            // Each generation draws its own.
+            secret: _,
         } = self;
         let ClusterState { closed, admission: Admission { ticket_keys, sanctions: _ }, .. } =
             &**self.open_cluster_state();
@@ -206,6 +208,8 @@ impl ControlState {
             // The lots are numbered anew.
             plan: _,
             landings: _,
+            // Each generation draws its own.
+            secret: _,
         } = earlier.unwrap_or_else(|| {
             let mut staff = Staff::default();
             staff.stewards = stewards;
@@ -261,6 +265,7 @@ impl ControlState {
             known_keys,
             cues: CueBook::opening(tick, programme),
             landings: Vec::new(),
+            secret: None,
             cursors,
         }
     }

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use quayside_world::Tick;
+
 use super::old_disks::show;
 use super::rig::{Fate, Rig, group_of};
 use super::{SHARD, for_each_seed, ms, seconds};
-use crate::Address;
 use crate::log::{Disk, MemoryDisk};
-use crate::protocol::address::{DirectorId, Group};
-use crate::protocol::message::{DirectorHeartbeat, RaftKind};
+use crate::protocol::address::{DirectorId, GateId, Group};
+use crate::protocol::message::{DirectorHeartbeat, LogEnd, PullControl, RaftKind, Receipt};
+use crate::{Address, Message};
 
 impl Rig {
     /// Restarts these with empty disks, and returns the disks that they had.
@@ -158,20 +160,43 @@ fn a_world_whose_disks_all_go_back_together_says_so() {
     assert!(rig.says_that_it_has_stopped(SHARD), "nothing was said");
 }
 
+/// It asks one follower: at once, or when the group has long passed that tick again.
 #[test]
-fn a_world_whose_disks_all_go_back_together_stops_if_a_director_has_seen_later_ticks() {
+fn a_world_whose_disks_all_go_back_together_stops_if_a_director_or_a_gate_has_seen_later_ticks() {
+    for (part, asks_after) in
+        [(Address::Director(DirectorId(0)), ms(0)), (Address::Gate(GateId(0)), seconds(3))]
+    {
+        let (mut rig, _) = show::<3>();
+        let backups = Vec::from_iter(rig.nodes.iter().map(|(&replica, node)| (replica, node.disk.clone())));
+        rig.run_for(seconds(1));
+        backups.into_iter().for_each(|(replica, backup)| rig.swap_disk(replica, backup));
+        rig.run_for(ms(10));
+        let pull = PullControl { cluster_state: 0, from: None, cues: None, receipt: rig.witness.receipt };
+        rig.witness.is_away = true;
+        rig.start_all();
+        rig.run_for(asks_after);
+        rig.arrive(vec![(part, rig.followers(Group::Control)[1], pull.into())]);
+        rig.run_for(seconds(3));
+        assert!(rig.says_that_it_has_stopped(Group::Control) && !rig.seals_within(seconds(2)));
+    }
+}
+
+/// P11.
+#[test]
+fn a_stolen_directors_key_cannot_stop_the_control_group_with_a_tick_or_an_entry_that_never_was() {
     let (mut rig, _) = show::<3>();
-    let backups = Vec::from_iter(rig.nodes.iter().map(|(&replica, node)| (replica, node.disk.clone())));
+    let receipt =
+        rig.witness.receipt.map(|it| Receipt { entry: LogEnd { index: 1 << 40, ..it.entry }, ..it });
+    let lies: [Message; 2] = [
+        DirectorHeartbeat { last_final: Tick(1 << 40), fit: true, machines: Default::default() }.into(),
+        PullControl { cluster_state: 0, from: None, cues: None, receipt }.into(),
+    ];
+    for lie in lies {
+        let thief = Address::Director(DirectorId(0));
+        rig.arrive(rig.layout.replicas_of(Group::Control).map(|to| (thief, to, lie.clone())).collect());
+    }
     rig.run_for(seconds(1));
-    backups.into_iter().for_each(|(replica, backup)| rig.swap_disk(replica, backup));
-    rig.run_for(ms(10));
-    rig.witness.is_away = true;
-    rig.start_all();
-    let director = Address::Director(DirectorId(0));
-    let heartbeat = DirectorHeartbeat { last_final: rig.last_seal(SHARD), fit: true, machines: 3 };
-    rig.arrive(rig.layout.replicas_of(Group::Control).map(|to| (director, to, heartbeat.into())).collect());
-    rig.run_for(seconds(3));
-    assert!(rig.says_that_it_has_stopped(Group::Control));
+    assert!(receipt.is_some() && rig.seals_within(seconds(1)));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use quayside_wire::{Answer, NO_BODY, Person, PlayerId, Refusal, Time, Turnaway};
 use quayside_world::{BodyId, Input, InputNumber, Place, PlayerRole, Tick};
 use serde::{Deserialize, Serialize};
 
+use super::LogEnd;
 use crate::protocol::address::ReplicaId;
 use crate::protocol::control::ClusterState;
 use crate::protocol::cue_sheet::CueSheet;
@@ -309,6 +310,16 @@ pub struct PullControl {
     pub from: Option<Tick>,
     /// The version of the cue sheet that the asker has, if it wants a newer one.
     pub cues: Option<u64>,
+    /// The asker's latest.
+    pub receipt: Option<Receipt>,
+}
+
+/// The control group's word that it has committed an entry, which no other part can forge. Shown to a group whose log lacks
+/// that entry, it proves a loss. A follower passes such a one on to its leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub entry: LogEnd,
+    pub tag: [u8; 16],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -328,6 +339,9 @@ pub struct ControlUpdate {
     pub leader: Option<ReplicaId>,
     /// No body with a higher id had joined by `sealed`.
     pub last_body: BodyId,
+    pub receipt: Option<Receipt>,
+    /// The entry of the asker's receipt, if this replica's log holds it.
+    pub found: LogEnd,
 }
 
 /// A gate to any control replica: whose are these bodies, and which bodies have these players?

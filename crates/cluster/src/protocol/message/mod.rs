@@ -122,6 +122,7 @@ messages! {
     PeerEnvelope: Control | Shard => Control | Shard;
     Progress: Shard => Control;
     Marks: Control | Shard => Control | Shard;
+    Receipt: Control => Control;
     StartsOnDisk: Control => Control | Shard;
     Inquiry: Control => Shard;
     Findings: Shard => Control;

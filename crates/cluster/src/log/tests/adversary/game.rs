@@ -89,6 +89,7 @@ fn boot(
         most_unkept_ticks: 0,
         inputs_in_a_wake: 0,
         longest_stride: 1,
+        secret: [7; 16],
         copy_of: None,
         tickets: witness::issuer().checker(),
     };

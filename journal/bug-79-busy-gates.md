@@ -14,8 +14,9 @@ So the first batch may still be lost. Having each gate report that it has sent a
 **One slow gate.** With a gate that stands still for 90 ms in every 100, 0.6% were still refused. No seal can wait that long, so it is the partner's copy that must be in time, and these players should have been stamping ahead. They were not yet sure
 of being far. Their first pings had waited for the handshake, and that wait was remembered as jitter for a hundred pings. By then the gate was slow, and a slow gate's pongs prove nothing. With no fault at all, such a player lost their first 2 s of inputs.
 
-Both clients now forget the pings that waited. Of 13,000 inputs, 7 are refused in their window where 81 were, and 2 come late where 2,000 did. The tests are `one_slow_gate_costs_far_players_no_input` and `a_far_newcomer_stamps_ahead_from_their_first_input`.
-A player who is only a few milliseconds beyond 250, or who joins a gate that is slow already, is still not sure, and does not stamp ahead.
+Both clients now forget the pings that waited. Of 13,000 inputs, 7 to 13 are refused in their window where 81 were, and hardly any come late, where 2,000 did. The test is `a_far_newcomer_stamps_ahead_from_their_first_input`.
+
+**Still open.** That is 0.05 to 0.11%, as the seeds fall, so `one_slow_gate_costs_far_players_no_input` is expected to fail. A player who is only a few milliseconds beyond 250, or who joins a gate that is slow already, is still not sure, and does not stamp ahead. Asking the partner's pongs for the proof has not been tried.
 
 **Cost.** While any gate is that busy, ticks are final up to 30 ms later, which leaves that much less of P4's 400 ms. This has not been measured with a full house.
 

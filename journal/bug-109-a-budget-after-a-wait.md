@@ -4,7 +4,7 @@
 On 5f14f23 five were sent 212 to 259, and one with no lower budget 301.
 
 **Cause,** from one player's packets. Three gates sent the backlog within a second. Their gate sent 9 kB, then its partner stepped in and became the gate, with 14 kB, and then the new partner stepped in, with 3 kB.
-It is a relative of [bug 84](bug-84-the-ceiling.md).
+It is a relative of [bug 84](bug-84-the-ceiling.md), and has not been played again since that was fixed.
 
 **Fix.** None was tried.
 

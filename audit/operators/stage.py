@@ -329,7 +329,7 @@ class Stage:
         export = self.root / "export.csv"
         export.unlink(missing_ok=True)
         ran, listed = await self.cluster.run("replay", store, "--export", export), await self.cluster.run("replay", store, "--calls")
-        bodies, places = {str(row[2]) for g in self.guests for row in g.notes["finals"]}, {}
+        bodies, places = {str(row[2]) for guest in self.record["guests"] for row in guest["finals"]}, {}
         if export.exists():
             with open(export) as file:
                 places = {f"{r[0]} {r[1]}": [float(r[2]), float(r[3])] for r in csv.reader(file) if r[1] in bodies}

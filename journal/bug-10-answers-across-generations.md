@@ -12,7 +12,7 @@ History has no sessions, so `restore` ends them all. It rebuilds the answers of 
 
 **Tests.** All of `processes/continuity.rs`; `log/tests/generations.rs`; `a_session_that_the_log_does_not_know_...` in the gate; the stories `upgrade` and `restore`.
 
-**Cost.** One byte in each entry of a shard, and the third format of folders. A new shard's log begins with about 3 bytes for each input of the last minute. `restore` holds that minute's inputs in memory, and
+**Cost.** One byte in each entry of a shard, and a new format of folders. A new shard's log begins with about 3 bytes for each input of the last minute. `restore` holds that minute's inputs in memory, and
 skips 2^24 of each body's input numbers.
 
 **What failed.** At first a lost session's numbers were doubted only up to a margin, and refused as `Absent` beyond it. The story `restore-twice` has numbers beyond any margin, so now a gate tells such a session of no refusal.

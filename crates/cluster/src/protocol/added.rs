@@ -1,4 +1,4 @@
-//! Fields that the logs have had only since their third format.
+//! Fields that the logs have gained since their second format.
 //!
 //! Postcard writes no names, so a reader must know which fields are there. Mark a new one with
 //! `#[serde(with = "crate::protocol::added")]`. While a log of the second format is read, it then takes no bytes and has

@@ -59,7 +59,15 @@ impl Stopped {
         let (is_of_second_format, newest) = (Stamp::is_of_second_format(newest), newest.display());
         for folder in &folders {
             let (name, theirs) = (folder.display(), Stamp::lineage_in(folder));
-            if let Some((why, theirs)) = theirs.and_then(|it| Some((lineage.reconcile(&it).err()?, it))) {
+            if Stamp::is_of_unreleased_format(folder) {
+                return Err(misuse!(
+                    "{name} is in format 3, which no release had and this program cannot read; go on with the build \
+                     that wrote it"
+                )
+                .into());
+            } else if let Some((why, theirs)) =
+                theirs.and_then(|it| Some((lineage.reconcile(&it).err()?, it)))
+            {
                 return Err(
                     misuse!("{name} holds {theirs}, and {newest} {why}: {lineage}; move one away").into()
                 );
@@ -392,4 +400,25 @@ fn last_segments(remains: &Remains, header: &Header, last: Tick) -> anyhow::Resu
         head = after;
     }
     Ok((files, head.link))
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_cluster::protocol::lineage::StartId;
+
+    use super::*;
+
+    #[test]
+    fn a_folder_of_the_unreleased_format_is_neither_run_nor_upgraded() {
+        let parts = tempfile::tempdir().unwrap();
+        let folder = parts.path().join("control-0");
+        let mut stamp = Stamp::new(Lineage::of_generation(WorldId(1), 1, StartId(1)));
+        stamp.format = 3;
+        fs::create_dir(&folder).unwrap();
+        stamp.write(&Files::real(), &folder).unwrap();
+        assert!(matches!(Stamp::read(&folder).unwrap(), Found::Outdated(_)));
+        let layout = Layout { shards: 1, replicas: 3, directors: 1, archives: 1 };
+        let refusal = Stopped::open(parts.path().into(), layout).err().unwrap();
+        assert!(refusal.to_string().contains("format 3"), "{refusal}");
+    }
 }

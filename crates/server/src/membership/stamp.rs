@@ -19,7 +19,9 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// Of logs and checkpoints. Raise it when a released program could no longer read them, and teach `upgrade` the
 /// one before. The first had no stamp.
-pub const FOLDER_FORMAT: u32 = 3;
+pub const FOLDER_FORMAT: u32 = 4;
+/// No release had it. Its entries have only some of the added fields, and its version 5 of the rules was not finished.
+const UNRELEASED_FORMAT: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stamp {
@@ -71,13 +73,17 @@ impl Stamp {
         })
     }
 
-    /// The lineage in a folder of this format or the second, whatever its rules are.
+    /// The lineage in a folder of any format but the first, whatever its rules are.
     pub fn lineage_in(folder: &Path) -> Option<Lineage> {
         Stamp::under_any_rules(folder).map(|stamp| stamp.lineage).filter(Lineage::is_named)
     }
 
     pub fn is_of_second_format(folder: &Path) -> bool {
         Stamp::under_any_rules(folder).is_some_and(|stamp| stamp.format == 2)
+    }
+
+    pub fn is_of_unreleased_format(folder: &Path) -> bool {
+        Stamp::under_any_rules(folder).is_some_and(|stamp| stamp.format == UNRELEASED_FORMAT)
     }
 
     /// Whether a folder has been copied or moved since it was stamped.

@@ -76,7 +76,7 @@ async def restore_from_other_rules(s):
     await old_show(s)
     heir, _ = await s.restore("restored")
     for guest in s.guests:
-        guest.use(s.ticket_keys["key-a"])
+        guest.use(s.ticket_keys["first"])
     await s.come_back(heir)
     await s.survey("after the restore")
     await s.history("at the end")

@@ -21,7 +21,7 @@ first two pages lay on both sides of the jump was told of moves that had not hap
 **Fix.** Each cue of a list has a *place*: the tick at which that run began, and its index in the list. Both follow from history, so the restored world gives the same. A client that asks is sent places,
 and tells a cue whose place it has had as `CueMoved`, under the old number. Running the list again is another run. The venue's page no longer calls a moved jump that it has called.
 
-**Tests.** `a_set_lists_cue_that_was_given_after_history_ends_is_told_once` in `cues/tests.rs`, also with a pause, a skip or a stop in the lost seconds; one in each client, the gate and the page; and the story `set-list-goes-on`, whose check is unchanged.
+**Tests.** `a_set_lists_cue_that_was_given_after_history_ends_is_told_once` in `cues/tests.rs`, also with a pause, a skip or a stop in the lost seconds; one in each client, the gate and the page; and the story `set-list-goes-on`.
 
 **Cost.** A new message, `PlacedCues`, with 8 bytes more for a cue. A client keeps up to 8,192 places. The control group's state, a checkpoint's register and the inner protocol have new fields.
 An opening keeps its shape and lacks them, so places are not carried over if history has no sound register at all. A client of e83258b does not ask, and is still told those cues twice.
@@ -30,3 +30,5 @@ An opening keeps its shape and lacks them, so places are not carried over if his
 any other cue in between would lift that number past some that they never had. Moving the list on skips cues that nobody got. Leaving cues at their ticks across `upgrade` would jump over up to ten seconds of the show.
 
 **Review.** The first fix had loosened the stories' check `a_cue_plays_once` to excuse the set list. A reviewer made it as strict as before again.
+After the second, the stories' players all asked for places and dropped a repeat, so the check could no longer see a list's cue that the venue gave twice, even across a restart or `upgrade`.
+Now half of them do not ask, and are held to it for all but a restore's lost seconds. Those are the expected failure `set-list-and-an-older-client`.

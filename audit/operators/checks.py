@@ -365,17 +365,25 @@ def double_a_cue(record):
     cues.append(next(c for c in cues if c["lasts"] == 0 and c["data"]) | {"number": 10**6})
 
 
+def told_twice(cues):
+    """Each moment in these stories has data of its own."""
+    moments = defaultdict(list)
+    for cue in cues:
+        if cue["lasts"] == 0 and cue["data"]:
+            moments[cue["data"]].append(cue)
+    for data, cues in moments.items():
+        if len(cues) > 1:
+            yield f"'{data}' was told as " + " and ".join(f"cue {c['number']} for tick {c['tick']}" for c in cues)
+
+
 @check(double_a_cue)
 def a_cue_plays_once(record):
-    """No player is told one moment under two numbers. Each moment in these stories has data of its own."""
-    for guest in record["guests"][:1]:
-        moments = defaultdict(list)
-        for cue in guest["cues"]:
-            if cue["lasts"] == 0 and cue["data"]:
-                moments[cue["data"]].append(cue)
-        for data, cues in moments.items():
-            if len(cues) > 1:
-                yield f"'{data}' was told as " + " and ".join(f"cue {c['number']} for tick {c['tick']}" for c in cues)
+    """No player is told one moment under two numbers.
+
+    The second asks for no places. What a set list gave them in ticks that a restore lost is judged by `set-list-and-an-older-client`.
+    """
+    for n, guest in enumerate(record["guests"][:2]):
+        yield from told_twice(c for c in guest["cues"] if not (n and c["topic"] == "beat" and lost(record, c["era"], c["tick"], 10**9)))
 
 
 def withhold_cues(record):

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from auditor import CHECKOUT
 
+from .checks import told_twice
 from .cluster import Cluster, until
 from .guest import Guest
 from .stage import Skipped, story
@@ -487,7 +488,7 @@ async def prune_killed(s):
 async def set_list_goes_on(s):
     """A set list with a moment each second, through a power cut, `upgrade` and `restore`: every moment is told once. A paused one stays paused."""
     await s.open()
-    await s.run_set_list("list", 2, 100, range(1, 40))
+    await s.run_set_list("list", 2, 100, range(1, 100))
     beats = lambda: {cue["data"] for cue in s.guests[0].notes["cues"] if cue["topic"] == "beat"}  # noqa: E731
     for step in ("power cut", "upgrade", "restore"):
         count = len(beats())
@@ -497,8 +498,9 @@ async def set_list_goes_on(s):
         if step == "upgrade":
             await s.upgrade("--anew")
         await s.come_back(heir)
-    await until("the set list goes on", lambda: "list 0 at 26" in beats())
-    s.expect("set_list_misses_nothing", "moments that were never told", [at for at in range(1, 26) if f"list 0 at {at}" not in beats()], [])
+    last = max(26, len(beats()) + 3)
+    await until("the set list goes on", lambda: f"list 0 at {last}" in beats())
+    s.expect("set_list_misses_nothing", "moments that were never told", [at for at in range(1, last) if f"list 0 at {at}" not in beats()], [])
     await s.insist("POST", "/set-list/skip", effect=("set_list", "item", 1))
     await asyncio.sleep(4)
     await s.insist("POST", "/set-list/pause", effect=("set_list", "paused", True))
@@ -511,6 +513,20 @@ async def set_list_goes_on(s):
     await s.insist("POST", "/set-list/resume", effect=("set_list", "paused", False))
     await asyncio.sleep(3)
     await s.survey("resumed")
+
+
+@story(25)
+async def set_list_and_an_older_client(s):
+    """A set list with a moment each second, through a `restore`. A client that asks for no places is also told every moment once."""
+    await s.open(bots=False)
+    await s.run_set_list("list", 1, 100, range(1, 100))
+    cues = next(guest for guest in s.guests if not guest.asks_for_places).notes["cues"]
+    await until("the set list goes on", lambda: len(cues) >= 7)
+    s.blackout()
+    await s.come_back((await s.restore("restored"))[0], bots=False)
+    count = len(cues)
+    await until("the set list goes on", lambda: len(cues) >= count + 4)
+    s.expect("an_older_client_plays_a_cue_once", "moments that were told twice", list(told_twice(cues)), [])
 
 
 @story(50)

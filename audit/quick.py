@@ -1,13 +1,16 @@
 """Plays the stories of quick.txt, as `./test` does. Exits 1 if one that should pass does not."""
 
 import argparse
+import contextlib
 import json
 import os
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
+import traceback
 from collections import namedtuple
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -42,7 +45,7 @@ def read_list():
             case ["show", "fails", check, "bug", bug] if bug.isdigit():
                 yield Entry("show", "show", int(bug), check)
                 continue
-            case [whose, story]:
+            case ["operators" as whose, story]:
                 entry = Entry(whose, story, None, None)
             case [whose, story, "fails", check, "bug", bug] if bug.isdigit():
                 entry = Entry(whose, story, int(bug), check)
@@ -53,18 +56,34 @@ def read_list():
         yield entry
 
 
+def run(command, seconds):
+    """Its exit code and its output. It is stopped after so long, with whatever it has started."""
+    with tempfile.TemporaryFile("w+", errors="replace") as said:
+        child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=said, stderr=said, process_group=0)
+        try:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                child.wait(seconds)
+        finally:
+            for number in signal.SIGTERM, signal.SIGKILL:
+                with contextlib.suppress(ProcessLookupError, subprocess.TimeoutExpired):
+                    os.killpg(child.pid, number)
+                    child.wait(15)
+        said.seek(0)
+        return child.returncode, said.read().rstrip()
+
+
 def rehearse(entry, program, out):
     command = [program, "rehearse", CHECKOUT / f"scenarios/{entry.story}.toml", *entry.flags, "--out", out]
-    ran, file = subprocess.run(command, capture_output=True, text=True), out / "report.json"
+    (_, said), file = run(command, 200), out / "report.json"
     report = json.loads(file.read_text()) if file.exists() else {"guards": []}
     for guard in report["guards"]:
         if guard["name"] == entry.check and guard["verdict"] == "fail":
             return True, f"known  {entry.story} ({report['verdict']}) misses '{entry.check}', for bug {entry.bug}: {guard['judged']:.1f} {guard['unit']}"
-    return False, f"NOT SHOWN: {entry.story} should miss '{entry.check}', for bug {entry.bug}\n{(ran.stderr + ran.stdout)[-1000:].rstrip()}"
+    return False, f"NOT SHOWN: {entry.story} should miss '{entry.check}', for bug {entry.bug}\n{said[-1000:]}"
 
 
 def show(entry, program, out):
-    subprocess.run([Path(__file__).with_name("run"), "--program", program, "--seed", "1", "--out", out], capture_output=True)
+    run([Path(__file__).with_name("run"), "--program", program, "--seed", "1", "--out", out], 1200)
     file = out / "audit.json"
     if file.exists() and (breaches := json.loads(file.read_text())["breaches"].get(entry.check)):
         return True, f"known  the show fails '{entry.check}', for bug {entry.bug}: {breaches[0][:200]}"
@@ -76,12 +95,11 @@ def play(entry, program, out):
     if player := {"rehearse": rehearse, "show": show}.get(entry.whose):
         return player(entry, program, out)
     command = [Path(__file__).with_name("run"), entry.whose, "--program", program, "--only", entry.story, "--out", out]
-    if entry.whose == "players" and not (entry.check and PLAYERS_CHECKS[entry.check].timed):
+    if entry.whose == "players" and not PLAYERS_CHECKS[entry.check].timed:
         command.append("--safety")
-    ran = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    said, file = ran.stdout.rstrip(), out / entry.story / "breaches.json"
+    (code, said), file = run(command, 240 if entry.check else 900), out / entry.story / "breaches.json"
     if not entry.check:
-        return ran.returncode == 0, said if ran.returncode else said.splitlines()[0]
+        return code == 0, said if code else said.splitlines()[0]
     breaches = json.loads(file.read_text()) if file.exists() else {}
     if entry.check not in breaches:
         return False, f"NOT SHOWN: {entry.story} should fail {entry.check}, for bug {entry.bug}\n{said}"
@@ -105,7 +123,10 @@ def main():
 
     def passes(entry):
         out = Path(tempfile.mkdtemp(prefix=f"{entry.whose}-"))
-        as_listed, said = play(entry, options.program, out)
+        try:
+            as_listed, said = play(entry, options.program, out)
+        except Exception:
+            as_listed, said = False, f"{entry.story} could not be judged:\n{traceback.format_exc()}"
         print(said + f"\nIts record is in {out}" * (not as_listed), flush=True)
         if as_listed:
             shutil.rmtree(out, ignore_errors=True)

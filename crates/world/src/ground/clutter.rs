@@ -9,8 +9,9 @@ use crate::{Block, Bounds, Venue, Zone};
 
 /// A zone's outline costs as much as one more block for so many corners.
 const CORNERS_A_BLOCK: usize = 4;
-/// Those who only stand against it pay a quarter of that, so a round stage can open.
-const CORNERS_A_BLOCK_AT_OPENING: usize = 16;
+/// Those who only stand against it pay less, so a round stage can open. A lot of 1,500 that presses on one of 256
+/// corners is stepped within a tick, and on one of 500 it is not.
+const CORNERS_A_BLOCK_AT_OPENING: usize = 9;
 /// And so many that are far away cost as much as one that is near.
 const FAR_A_BLOCK: usize = 128;
 /// A lot of 1,500 who are all inside so many blocks is still stepped within a tick.
@@ -120,6 +121,8 @@ mod tests {
         assert_eq!(venue.clutter(), 26);
         venue.zones.get_mut("round").unwrap().outline.resize(256, Place::default());
         assert_eq!([&venue, &hall(33, 0.0)].map(|it| it.check_opening().is_ok()), [true, false]);
+        venue.zones.get_mut("round").unwrap().outline.resize(500, Place::default());
+        assert!(venue.check_opening().is_err());
     }
 
     #[test]

@@ -10,19 +10,25 @@ zone, which take one lookup. Nobody feels for corners inside a solid. So a move 
 Version 4 keeps its bits, but finds blocks and zones along a way with one lookup too, and walks only the part that has terrain. So `upgrade` gets through the ticks on which a world was stuck.
 
 A pile costs too, whatever its size: 256 blocks on 1,500 people took 244 ms a step, and 16 take 8. So the API refuses a change that would leave more than 16 near one place (`Venue::check_change`). A pile that is there may stay, but nothing new goes on it or beside it.
-A new world may open with up to 32, as nobody is inside those: 1,500 who pressed along the top of 64 took 20 ms a step. The commands that make a world refuse more, and so does a control replica that has no world yet.
+A new world may open with up to 32, as nobody is inside those: 1,500 who pressed along the top of 64 took 20 ms a step. The commands that make a world refuse more, and the control group's leader opens no world in them.
 It is refused there and not by the log's state machine, which must go on reading old entries as they were meant.
 
 A crowd that is eased into a nook costs too, as each is then near all the others (see the review). So does one that falls into a well. Now nobody goes further toward a *throng*: over 24 small bodies
-within 34 cm on one side (`solver/leeway.rs`). Grown bodies need no count, as a heap shrinks them. Whoever is eased toward a full nook takes another way out, or waits. That bounds how many stand on any spot, and so
+within 34 cm on one side (`solver/leeway.rs`). Grown bodies need no count, as a heap shrinks them. Whoever is eased toward a full nook takes another way out, or the top of the block, or in a zone waits. That bounds how many stand on any spot, and so
 the halos too, which a limit on each body's neighbours would not: every lot would still be sent the whole nook. 2,000 who were swept into one corner by two zones had at most 24 pairs each, against 3 in a pit.
 Of 4,000 who were eased toward 4 m², 245 got in, and a step of them all took 13 to 21 ms on a busy computer, most of it for being inside the zone.
 
 **Tests.** `no_series_of_zones_sweeps_…`, `a_crowd_that_presses_into_a_well_…` and `whoever_finds_a_nook_full_…` count pairs. `a_pile_may_stay_or_go_…`, `no_world_opens_with_a_pile_…` and `bad_usage_exits_2_…` try piles. `a_pile_of_blocks_that_would_make_ticks_late_…` in `quayside-server`. `a_step_stays_quick_…` and `a_crowd_that_earlier_rules_left_under_a_block_…`, in `tests/closing.rs` of `quayside-world`. They count lookups, and read no clock.
 
-**Cost.** New rules. Piles that were taken are now refused. If an older world has a pile in its `cluster.toml`, that must be taken out of the file before a control replica can start on an empty disk.
-A pile, or a packed nook, that an older build let in is as slow as it was until the operator takes it away. Someone may be eased toward a wall of the terrain that is over 32 m off, and turn only in front of it.
-Those whose only way out is a full nook stay in the block or zone, as specks who cannot walk, until it has room or is taken away.
+**Cost.** New rules. Piles that were taken are now refused. Someone may be eased toward a wall of the terrain that is over 32 m off, and turn only in front of it.
+
+**What is left,** each with an expected failure in `tests/closing.rs`. A packed nook that an older build let in is as slow as it was until the operator takes it away (`a_step_is_quick_in_a_nook_that_earlier_rules_have_packed`), and so is
+a pile, which has no test of its own. Those whose only straight way out of a zone is a full nook stay in the zone, as specks who cannot walk, until the nook has room or the zone goes (`…_out_of_a_zone_can_walk_out`).
+Neither has been tried. To let them walk whenever their way is thronged would leave idle fans on a closed stage after any passing crush.
 
 **Review.** 1,500 people were timed under a dozen venues that the API takes: 16 large blocks took 13 ms a step, and 1,000 in a row 56 ms once. But a zone that leaves only a nook has everyone eased into it, where each is near
 all the others: 4,000 in 4 m² took 71 ms a step, against 1.2 before, and stay there until they walk out or the zone goes.
+
+A second reviewer found three faults in the fixes, and each is mended. A world that had opened with a pile could no longer take a control replica with an empty disk, which refused the `[venue]` before it could learn that there was
+a world: now only the leader judges it. Those whose only way out of a block was a full nook stayed in the block for good, 225 of 300, though its top was free. And a round zone of 500 corners could open, though 1,500 who pressed on it
+took 46 ms a step, against 21 for 256 corners: 9 corners now count as a block, not 16. The tests of piles were seen to fail without their checks.

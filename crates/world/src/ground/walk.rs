@@ -85,6 +85,11 @@ impl Ground {
         walls.any(|(before, after)| after.depth > before.depth.max(0))
     }
 
+    /// Whether `step` ends no deeper in any wall than staying put, or than `walked`, which [`Ground::walk`] has allowed.
+    pub(crate) fn is_as_safe(&self, disc: Disc, step: [i32; 2], walked: [i32; 2]) -> bool {
+        self.depth(disc.moved(step)) <= self.depth(disc).max(self.depth(disc.moved(walked)))
+    }
+
     /// Where the broadest body ends up, and how high, if it walks straight toward a place less than 0.75 m
     /// away on either axis, sliding along whatever it meets and dropping off any edge.
     pub fn stroll(&self, (from, z): (Place, i32), to: Place, role: PlayerRole) -> (Place, i32) {
@@ -194,7 +199,7 @@ impl Ground {
 
     /// For a disc whose centre is inside solids: the direction of the shortest straight way out of them all that
     /// leads through no other wall within sight, and ends where there is room to stand. With the bits of the shorter.
-    /// It waits at a way that is thronged only if it has no other.
+    /// It waits at a way that is thronged only if it has no other, and cannot go out by the top.
     fn side_exit(&self, disc: Disc) -> Option<([i32; 2], u8)> {
         let mut exits = self.exits(disc)?;
         exits.sort_by_key(|exit| exit.length);
@@ -214,7 +219,8 @@ impl Ground {
             self.bounds().contains(exit.end) && disc.barred & exit.bit == 0 && is_wide(exit) && has_room(exit)
         };
         let first = |shunned: u8| exits.iter().position(|exit| exit.bit & shunned == 0 && is_open(exit));
-        let nth = first(disc.thronged).or_else(|| first(!disc.thronged))?;
+        let has_no_top = || self.around(disc).all(|solid| solid.is_zone);
+        let nth = first(disc.thronged).or_else(|| first(!disc.thronged).filter(|_| has_no_top()))?;
         Some((exits[nth].out, exits[..nth].iter().fold(0, |bits, exit| bits | exit.bit)))
     }
 

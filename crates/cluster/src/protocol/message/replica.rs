@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Address;
 use crate::protocol::address::ReplicaId;
+pub use crate::protocol::entry::LogEnd;
 use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::ids::Epoch;
 
@@ -120,13 +121,6 @@ pub struct NewState {
     pub snapshot: Option<LogSnapshot>,
     pub previous: LogEnd,
     pub entries: Vec<Entry>,
-}
-
-/// Where a log ends. Raft prefers the greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LogEnd {
-    pub term: u64,
-    pub index: u64,
 }
 
 /// The fields of the `raft` crate's message that we use, so that no protobuf is parsed from a socket.

@@ -27,6 +27,10 @@ const WARY_FOR: Duration = Duration::from_secs(10);
 const OVERDUE_AFTER: Duration = Duration::from_millis(60);
 /// After a stall, the round trip is believed to be as long as the stall was.
 const ASK_AT_LEAST_EVERY: Duration = Duration::from_secs(1);
+/// A far player who asked only once an answer was overdue would [leave their gate](super::watch) before the reply came, unless a later
+/// input's answer came first. So when they have made no input for a window, they ask at once, and twice more at this interval.
+const ASK_EARLY_EVERY: Duration = Duration::from_millis(150);
+const ASKS_EARLY_ABOVE: Duration = Duration::from_millis(250);
 const MOST_UNANSWERED: usize = 1_024;
 /// Chromium sends datagrams of at most 1,024 bytes. These take 777, and leave room for all else that may be due.
 const MOST_IN_A_PACKET: usize = 48;
@@ -99,6 +103,8 @@ pub struct Inputs {
     repeat_at: Duration,
     /// When the partner is to be sent the latest copies again.
     copy_again_at: Duration,
+    /// When the latest answers are to be asked for, overdue or not.
+    ask_early_at: Duration,
     wary_until: Duration,
     /// The gate has said that the log is behind.
     backlogged_until: Duration,
@@ -123,6 +129,7 @@ impl Inputs {
             last_chance: NEVER,
             repeat_at: NEVER,
             copy_again_at: NEVER,
+            ask_early_at: NEVER,
             wary_until: Duration::ZERO,
             backlogged_until: Duration::ZERO,
             patience: NEVER,
@@ -154,7 +161,7 @@ impl Inputs {
     }
 
     pub fn due(&self) -> Duration {
-        if self.unanswered.is_empty() { NEVER } else { self.due }
+        if self.unanswered.is_empty() { NEVER } else { self.due.min(self.ask_early_at) }
     }
 
     /// It is made as soon as it can be, unless an input is made before then.
@@ -197,6 +204,7 @@ impl Inputs {
         });
         self.last_chance = self.last_chance.min(last_chance);
         self.patience = path.round_trip + OVERDUE_AFTER;
+        self.ask_early_at = if path.round_trip > ASKS_EARLY_ABOVE { now + INPUT_WINDOW } else { NEVER };
         self.due = now;
         Ok(Acted { input: self.last, lead: tick.0 - present.0 })
     }
@@ -262,6 +270,7 @@ impl Inputs {
         if self.unanswered.back().is_none_or(|it| !it.again.is_zero()) {
             self.due = self.due.max(until);
         }
+        self.ask_early_at = NEVER;
     }
 
     /// Appends the unanswered inputs that are worth sending, or the oldest of them if they are too many.
@@ -282,13 +291,19 @@ impl Inputs {
         let Some(oldest) = self.waiting_since() else { return };
         let backoff = (now.saturating_sub(oldest) / 8).clamp(OVERDUE_AFTER, 8 * OVERDUE_AFTER);
         let most_asked = if now < self.backlogged_until { MOST_ASKED_OF_A_SLOW_LOG } else { usize::MAX };
+        let asks_early = now >= self.ask_early_at && now >= self.backlogged_until;
+        if now >= self.ask_early_at {
+            let is_last = now >= self.last_acted + 2 * INPUT_WINDOW;
+            self.ask_early_at = if is_last { NEVER } else { now + ASK_EARLY_EVERY };
+        }
+        let is_due = |it: &Unanswered| it.again <= now || (asks_early && now < it.acted + ASK_AT_LEAST_EVERY);
         let send = |(nth, it): (usize, &mut Unanswered)| {
             let age = now.saturating_sub(it.acted);
             let asks_again = || (round_trip + backoff).min(ASK_AT_LEAST_EVERY);
             it.again = now + if age < INPUT_WINDOW { age.max(REPEAT_GAP) } else { asks_again() };
             (age < INPUT_WINDOW || nth < most_asked).then_some(it.input)
         };
-        let due = self.unanswered.iter_mut().enumerate().filter(|(_, it)| it.again <= now);
+        let due = self.unanswered.iter_mut().enumerate().filter(|(_, it)| is_due(it));
         let mut wanted = due.filter_map(send).peekable();
         if wanted.peek().is_some() {
             Up::encode_inputs(seat, self.body, wanted.take(MOST_IN_A_PACKET), out);

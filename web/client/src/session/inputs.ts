@@ -21,6 +21,12 @@ const MOST_COPIED = 32;
 const OVERDUE_AFTER = 60 * MS;
 /** After a stall, the round trip is believed to be as long as the stall was. */
 const ASK_AT_LEAST_EVERY = 1000 * MS;
+/**
+ * A far player who asked only once an answer was overdue would leave their gate before the reply came, unless a later
+ * input's answer came first. So when they have made no input for a window, they ask at once, and twice more at this interval.
+ */
+const ASK_EARLY_EVERY = 150 * MS;
+const ASKS_EARLY_ABOVE = 250 * MS;
 const MOST_UNANSWERED = 1024;
 /** Chromium sends datagrams of at most 1,024 bytes. These take 777, and leave room for all else that may be due. */
 const MOST_IN_A_PACKET = 48;
@@ -61,6 +67,8 @@ export class Inputs {
   #repeatAt = NEVER;
   /** When the partner is to be sent the latest copies again. */
   #copyAgainAt = NEVER;
+  /** When the latest answers are to be asked for, overdue or not. */
+  #askEarlyAt = NEVER;
   #waryUntil = 0;
   /** The gate has said that the log is behind. */
   #backloggedUntil = 0;
@@ -94,7 +102,7 @@ export class Inputs {
 
   /** When they are worth a packet of their own. */
   get due(): number {
-    return this.#unanswered.length > 0 ? this.#due : NEVER;
+    return this.#unanswered.length > 0 ? Math.min(this.#due, this.#askEarlyAt) : NEVER;
   }
 
   /**
@@ -143,6 +151,7 @@ export class Inputs {
     this.#holding.onAct(now, input);
     this.#lastChance = Math.min(this.#lastChance, lastChance);
     this.#patience = path.roundTrip + OVERDUE_AFTER;
+    this.#askEarlyAt = path.roundTrip > ASKS_EARLY_ABOVE ? now + INPUT_WINDOW : NEVER;
     return input;
   }
 
@@ -180,6 +189,7 @@ export class Inputs {
   /** Repeats nothing of its own accord before `until`. */
   holdRepeats(until: number): void {
     if (this.#unanswered.at(-1)?.again !== 0) this.#due = Math.max(this.#due, until);
+    this.#askEarlyAt = NEVER;
   }
 
   /**
@@ -194,9 +204,13 @@ export class Inputs {
     if (oldest === undefined) return [];
     const backoff = clamp(divide(now - oldest, 8), OVERDUE_AFTER, 8 * OVERDUE_AFTER);
     const mostAsked = now < this.#backloggedUntil ? MOST_ASKED_OF_A_SLOW_LOG : Infinity;
+    const asksEarly = now >= this.#askEarlyAt && now >= this.#backloggedUntil;
+    if (now >= this.#askEarlyAt)
+      this.#askEarlyAt = now >= this.#lastActed + 2 * INPUT_WINDOW ? NEVER : now + ASK_EARLY_EVERY;
     const sent: Unanswered[] = [];
     for (const [nth, it] of this.#unanswered.entries()) {
-      if (it.again > now || sent.length === MOST_IN_A_PACKET) continue;
+      const isDue = it.again <= now || (asksEarly && now < it.acted + ASK_AT_LEAST_EVERY);
+      if (!isDue || sent.length === MOST_IN_A_PACKET) continue;
       const [age, asksAgain] = [now - it.acted, Math.min(roundTrip + backoff, ASK_AT_LEAST_EVERY)];
       it.again = now + (age < INPUT_WINDOW ? Math.max(age, REPEAT_GAP) : asksAgain);
       if (age < INPUT_WINDOW || nth < mostAsked) sent.push(it);

@@ -233,6 +233,24 @@ fn a_sound_gate_is_not_left_and_a_venue_that_is_down_is_not_stampeded() {
     stage.assert_each_input_was_answered_once_as_logged();
 }
 
+/// No later input's answer shows that the gate is at work.
+#[test]
+fn a_far_player_does_not_leave_their_gate_because_the_answer_to_their_last_input_was_lost() {
+    for (delay_ms, seed) in [280, 300].into_iter().flat_map(|delay| (0..4).map(move |seed| (delay, seed))) {
+        let mut stage = Stage::with_partner(seed, Link { loss: 0.0, ..usual(delay_ms) }, 1);
+        let gates = stage.gates_used;
+        stage.act();
+        stage.play(ms(delay_ms - 10), 0);
+        stage.line_down_until = stage.now + ms(70);
+        // That is when the input is first overdue.
+        stage.play(ms(delay_ms + 50), 0);
+        stage.line_down_until = stage.now + ms(70);
+        stage.play(seconds(3), 0);
+        assert_eq!(stage.gates_used, gates, "seed {seed}, {delay_ms} ms away");
+        stage.assert_each_input_was_answered_once_as_logged();
+    }
+}
+
 #[test]
 fn a_player_who_holds_a_key_is_heard_twice_a_second() {
     let mut stage = playing(1, 15, 1);

@@ -35,3 +35,7 @@ the evicted return while others are down or old: `a_group_of_three_gives_no_wron
 
 On real processes the players' story once ended with an input unanswered. A far client had every input refused as late on a busy computer, and made its last again every 0.7 s. The latest was sent 23 ms before the tape ended.
 The audit's lines now let no new input through while it waits for the last answers.
+
+**Review** of the second fix. A leader whose disk filled as the third replica died kept that one out for good, for an eviction that it had never been able to write. Now one that no write has had is forgotten at once:
+`a_replica_that_was_evicted_comes_back_beside_one_whose_disk_was_full_all_the_while`. If the disk fills after the eviction is on it, the two sound replicas still wait for room, which they did not before this fix. The test after that one is expected to fail.
+Only another program can fill a disk so far. To end an eviction by deleting a file would need no room, and has not been tried.

@@ -59,6 +59,8 @@ pub struct RaftNode {
     longest_stride: u64,
     /// That of the last write to be begun.
     eviction: Option<Eviction>,
+    /// That of the last write to have been synced.
+    synced_eviction: Option<Eviction>,
     /// The last entry that was delivered to the group's state machine. It can be ahead of this replica's own disk: a
     /// committed entry is on a majority of disks, so a slow sync here need delay nobody.
     last_delivered: u64,
@@ -88,6 +90,7 @@ impl RaftNode {
             transfer: StateTransfer::default(),
             longest_stride: settings.longest_stride,
             eviction,
+            synced_eviction: eviction,
             last_delivered: commit,
             outgoing: Vec::new(),
         }
@@ -356,6 +359,7 @@ impl RaftNode {
         let after = self.writes.written();
         self.node.on_persist_ready(after.ready);
         self.outgoing.extend(after.messages);
+        self.synced_eviction = self.eviction;
         self.recovery.saved(self.eviction);
         if after.recovers.is_some_and(|incarnation| self.recovery.synced(incarnation)) {
             out.note(Event::Trusted);
@@ -406,6 +410,8 @@ impl RaftNode {
         let raft = &self.node.raft;
         let (commit, persisted) = (raft.raft_log.committed, raft.raft_log.persisted);
         let recovered = self.recovery.is_recovered_once_synced();
+        // An eviction that no write has had takes none to forget, which a full disk could not make.
+        self.recovery.saved(self.eviction.or(self.synced_eviction));
         let eviction = self.recovery.eviction();
         if self.writes.is_idle() && (eviction != self.eviction || self.recovery.must_forget_eviction()) {
             self.writes.next_write();

@@ -29,3 +29,5 @@ A mark of a clean stop does not help: a backup that was taken after a clean stop
 
 **Review.** Without the marks its four tests fail. No storm of three or five, on new seeds, was left stopped, and a new one checks that no sound group ever says that it has lost entries. By reading: no gate or sim node can send a mark or raise a
 director's last final tick, and `upgrade` and `restore` begin without marks.
+
+**Review** of the receipts, by reading only. A sound leader holds every entry that has one, a deposed leader is freed when it catches up, and `upgrade` and `restore` draw a new secret, so an old receipt stops nothing.

@@ -25,3 +25,7 @@ With an odd seed the log's rig counts terms by one, as does the adversary, so th
 **Cost.** Terms take about five bytes and not one. A status has up to 64 terms, and so has a snapshot, under a new key. A field in the stamp, and a new inner message once a second. A suspect replica tells its marks only after it has heard one more of its group.
 
 **Review** of the first fix. On real processes a running cluster was copied, the copy was run, and one of its shard's folders was put in the live one. Without the fix no more ticks became final. With it the folder was left unopened, and the show went on.
+
+**Review** of rule 9, by reading and one test. It can take a sound log for a copy's. One replica must hold entries that were committed only in a later term, know that, and have nothing of that term. Another must have died as the leader of a term in between.
+If both then start with the rest, the group stops and blames a copy, until one of the two is emptied. Nothing is lost. `a_tail_that_can_never_be_committed_is_not_taken_for_a_copys` shows the verdict on such logs, and is expected to fail. No run has made them.
+A fix would let a better log that agrees with both settle it, and must go through the model.

@@ -21,3 +21,7 @@ The shares are counts, so a machine can still be too slow for them. Where one in
 **Tests.** `a_sudden_overload_of_a_shard_makes_no_tick_late` in the simulator, `a_turn_decodes_only_its_share_of_a_gates_inputs_and_leaves_the_rest_for_the_next` on real sockets, and one beside the queue.
 
 **Cost.** One more copy of each input's bytes. A leader that is sent over 2,048 inputs in 8 ms makes more and smaller entries. A gate's message whose inputs are garbled is dropped from there on, and no longer ends its connection.
+
+**Review.** It is narrowed, and not gone. At nearly eight times what the log can do, three shows had ticks of 480 to 489 ms: `nor_does_one_of_nearly_eight_times_what_it_can_do` is expected to fail.
+At four times, six shows had 366 to 390 ms, but the simulator is kind there. It charges nothing for receiving and decrypting inputs that are not yet decoded, which the mesh bounds only at 512 kB from each gate in a turn.
+With [runs](bug-95-slow-answers-after-a-restart.md) charged their whole weight, one show of three had 419 ms. With a fortieth of an input's work for each that arrives as well, and no such bound, all three had 412 to 492.

@@ -58,6 +58,14 @@ fn a_sudden_overload_of_a_shard_makes_no_tick_late() {
     );
 }
 
+/// Bug 81, as far as it is left. A turn's share of inputs is a count, and here it takes 22 ms.
+#[test]
+#[should_panic(expected = "ticks were late")]
+fn nor_does_one_of_nearly_eight_times_what_it_can_do() {
+    let worst = Vec::from_iter(with_a_log_that_does(50).iter().map(|show| show.received.worst_finality));
+    assert!(worst.iter().all(|&it| it <= quayside_wire::FINAL_WITHIN), "ticks were late, by up to {worst:?}");
+}
+
 /// The flood is twice what the log can do, and five times what all the players need of it.
 #[test]
 fn a_stolen_key_that_floods_the_log_makes_no_tick_late_has_no_input_refused_and_closes_no_door() {

@@ -103,3 +103,24 @@ impl Courses {
         self.rivals(replica).count() > self.heard.len() / 2
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::message::LogEnd;
+
+    /// Bug 24. Entry 2, of term 2, was committed only in term 4. One follower has been sent no more than that entry, and another
+    /// replica died as the leader of term 3, whose one entry nobody got. Their group is sound.
+    #[test]
+    #[should_panic(expected = "a sound log is in dispute")]
+    fn a_tail_that_can_never_be_committed_is_not_taken_for_a_copys() {
+        let course = |terms: &[u64], commit| {
+            let terms = Vec::from_iter(terms.iter().zip(1..).map(|(&term, index)| LogEnd { term, index }));
+            Course { last: terms[terms.len() - 1], terms, commit }
+        };
+        let (mut courses, whole) = (Courses::new(5), course(&[1, 2, 4], 3));
+        let logs = [course(&[1, 3], 1), course(&[1, 2], 2), whole.clone(), whole.clone(), whole];
+        (0..).map(ReplicaId).zip(logs).for_each(|(replica, log)| courses.note(replica, log));
+        assert_eq!(courses.standing(ReplicaId(0)), Standing::Agreed, "a sound log is in dispute");
+    }
+}

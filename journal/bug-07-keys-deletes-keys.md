@@ -14,3 +14,4 @@ before it writes anything. A bundle's keys are read before its old ones are dele
 **Review.** A reviewer ran `keys` with the variable naming eight folders in, above and beside a bundle. The cluster's own keys were never touched. One that is empty gets a new set, and the bundles get copies
 of that, as after a theft; running it again with the right folder brings the old ones back. But a file that an operator had added to a bundle's `keys/` was deleted. Now only parts' keys, the gates' certificate, and names that the
 cluster's folder has, are removed there (`a_key_that_an_operator_has_put_in_a_bundle_is_not_deleted`).
+A second reviewer saw that this still deleted an operator's own `public.key`, if only the bundle had it. It is now renamed to `public.key.old-1`.

@@ -63,10 +63,12 @@ fn write(config: &Config, machine: MachineId, bundle: &Path) -> anyhow::Result<(
         let name = entry?.file_name();
         let is_a_parts =
             |name: &str| name.strip_suffix(".pem").is_some_and(|it| it.parse::<Address>().is_ok());
-        if name.to_str().is_some_and(|it| is_a_parts(it) || certificate::is_one_of_its_files(it))
-            || from.join(&name).is_file()
-        {
+        if name.to_str().is_some_and(is_a_parts) || from.join(&name).is_file() {
             fs::remove_file(to.join(name))?;
+        } else if let Some(name) = name.to_str().filter(|it| certificate::is_one_of_its_files(it)) {
+            // Under its own name, a gate would go on showing it.
+            let aside = (1..).map(|nth| to.join(format!("{name}.old-{nth}"))).find(|it| !it.exists());
+            fs::rename(to.join(name), aside.expect("some name is free"))?;
         }
     }
     copies.iter().try_for_each(|(key, path)| write_secret(path, key))?;
@@ -87,10 +89,15 @@ mod tests {
         config.place(size, Ports::local()).unwrap();
         keys::make_missing(&config).unwrap();
         write_all(&config).unwrap();
-        let theirs = folder(&config).join("0/keys/store.key");
-        fs::write(&theirs, "the only copy").unwrap();
+        let file = |name| folder(&config).join("0/keys").join(name);
+        for name in ["store.key", "public.key"] {
+            fs::write(file(name), "the only copy").unwrap();
+        }
         write_all(&config).unwrap();
-        assert!(theirs.exists());
+        assert_eq!(
+            ["store.key", "public.key", "public.key.old-1"].map(|it| file(it).exists()),
+            [true, false, true]
+        );
     }
 
     #[test]

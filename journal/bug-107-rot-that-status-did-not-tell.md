@@ -10,3 +10,6 @@
 
 **Cost.** Up to eight more reads of the store a second. A round takes an hour and a half or more for each day of history, and begins again when another archive takes over. `claim` and `restore --take-over` read the whole store,
 after they have let the archives go on. A claim has a new field.
+
+**Review.** A file that could not be read at all, as with a bad sector, was not told of. It also made `claim` and `restore --take-over` fail after they had claimed the store. It now counts as rot if it fails twice while the store answers
+(`a_file_that_cannot_be_read_at_all_is_told_of_and_does_not_stop_a_claim`).

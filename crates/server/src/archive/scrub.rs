@@ -75,12 +75,14 @@ impl History {
     }
 
     fn flaw_in(&self, kind: Kind, tick: Tick) -> Result<Option<String>, HistoryError> {
-        let read = self.read(kind, tick, |file| match kind {
-            Kind::Segment => file.segment().map(drop),
-            Kind::Checkpoint => file.full_checkpoint().map(drop),
-            Kind::Opening => file.opening().map(drop),
-        });
-        let Err(error) = read else { return Ok(None) };
+        let read = || {
+            self.read(kind, tick, |file| match kind {
+                Kind::Segment => file.segment().map(drop),
+                Kind::Checkpoint => file.full_checkpoint().map(drop),
+                Kind::Opening => file.opening().map(drop),
+            })
+        };
+        let Err(error) = read() else { return Ok(None) };
         match error {
             HistoryError::Damaged(_, Damaged::Bytes(_) | Damaged::Format(_)) => Ok(Some(error.to_string())),
             // A prune may have deleted it since. Segments that are missing show in a listing.
@@ -88,7 +90,13 @@ impl History {
                 Ok(Some(error.to_string()))
             }
             _ if error.is_in_the_history() => Ok(None),
-            _ => Err(error),
+            // As with a bad sector. It is this file's fault only if the store is there before and after a second try.
+            _ => {
+                self.ticks(Kind::Opening)?;
+                let error = read().err().filter(|error| !error.is_in_the_history());
+                self.ticks(Kind::Opening)?;
+                Ok(error.map(|error| format!("cannot read {}: {error}", kind.name(tick))))
+            }
         }
     }
 }

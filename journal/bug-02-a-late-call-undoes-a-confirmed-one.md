@@ -29,4 +29,7 @@ a call's age counted from when a director read it. It now counts from the kernel
 ahead lost that age, so it is now bounded by the leader's clock on both sides. The test is `a_request_is_as_old_as_its_first_byte_or_as_whoever_passes_it_on_says`, and the story `held-up-on-the-way`.
 It costs four system calls a request, and a needless 409 for a first call on a TLS connection that was opened before a contrary call was made.
 
+A third reviewer found that a director refused a copy of a call that was over 25 s old without asking the log, though another copy had been confirmed under that key. The leader now judges the age, after it has looked for the first answer
+(`a_call_that_is_too_old_is_not_logged_but_gets_its_first_answer_if_it_has_been`).
+
 Nothing can date a call before any of its bytes have come, unless its caller says. Its caller is then still waiting, so the two calls overlap, and either order is one that could have happened.

@@ -12,7 +12,12 @@ and puts only one change to the venue in each. `operate` and the console add a n
 **Cost.** A new call and a parameter in the API. `operate barriers` now needs a majority of the control group.
 
 **Review.** A reviewer sent venues that named no version. Of 8 pairs at once, all 16 were confirmed, and 7 of 12 barriers that `operate` added meanwhile were confirmed and lost.
-Requiring a version would have broken every caller of e83258b. So the leader goes by the time (`call_queue::rebuilds`): such a change is refused if another has not been confirmed yet, or was logged at most 150 ms
-before it was made. If that other named a version and is not confirmed yet, it gets the refusal instead, and `operate` adds its barrier again. For that a director holds each answer back for 0.4 s, and then asks again.
-The tests are `of_two_changes_at_once_that_name_no_version_the_second_is_refused`, `a_change_that_a_rival_has_replaced_...` and the story `venues-at-once`.
-Only the leader remembers who was replaced, so an election within those 0.4 s lets both be confirmed, in the order of the log. `..._is_not_confirmed_by_the_next_leader_either` is expected to fail. Logging that with the call would mend it, and has not been tried.
+Requiring a version would have broken every caller of e83258b. So the leader goes by the time (`call_queue::rebuilds`): such a change is refused if another has not been confirmed yet, or was logged at most 300 ms
+before it was made. For that a director holds each answer back for 0.4 s. A change that names a version is also held back for 0.4 s before it is logged, so that of two at once it is the one to be refused, and `operate` adds its barrier again.
+So `add-barrier` takes 0.8 s, and several at once go in one by one, 0.4 s apart.
+
+At first the one with a version was logged at once, and refused afterwards if a rival had replaced it. A second reviewer found three faults in that. Only the leader remembered it, so an election let both be confirmed.
+The refused change had been in force, and was on record as made. And a new leader dated a change by when it was made, however late it was logged. Now nothing in the log is ever refused, and the log says when each change was proposed.
+One that a slow disk or an election has held up counts from its commit. If the leader dies within 0.1 s of logging a change, the next one can get a needless 412.
+
+The tests are `of_two_changes_at_once_that_name_no_version_the_second_is_refused`, `a_change_that_is_in_the_log_is_not_replaced_by_a_rival_...`, `a_change_that_a_slow_disk_or_an_election_has_held_up_...` and the story `venues-at-once`.

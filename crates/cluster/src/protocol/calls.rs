@@ -24,13 +24,13 @@ pub const MAX_NAME_BYTES: usize = 32;
 pub const MAX_TEXT_BYTES: usize = 200;
 /// The log remembers at least so many of the latest calls. History has them all.
 pub const CALLS_REMEMBERED: usize = 5120;
-/// A director refuses an action that was made longer ago, as the log may have forgotten what has happened since.
+/// A call that was made longer ago is not logged, as the log may have forgotten what has happened since.
 pub const OLDEST_CALL: Duration = Duration::from_secs(25);
-/// A change to the venue that names no version is a rival of any that is not confirmed yet, or was logged this shortly
+/// A change to the venue that names no version is refused if another is not confirmed yet, or was logged this shortly
 /// before it was made.
-pub const RIVALS_WITHIN: Duration = Duration::from_millis(150);
-/// A director waits this long before it confirms a change to the venue, and then asks whether a rival has replaced it. So
-/// whatever is made after that answer is no rival, though clocks differ.
+pub const RIVALS_WITHIN: Duration = Duration::from_millis(300);
+/// A director waits this long before it confirms a change to the venue. So whatever is made after that answer is no
+/// rival, though clocks differ.
 pub const REBUILD_CONFIRMED_AFTER: Duration = Duration::from_millis(400);
 
 /// Chosen at random by the caller. A call that is sent again gets its first answer, and has no second effect.
@@ -55,6 +55,7 @@ pub struct Call {
     pub caller: Caller,
     pub request: Request,
     /// When the caller made it, by the venue's clock. It must not undo a call that was made or logged well after that.
+    /// The leader dates a change to the venue anew as it logs it.
     #[serde(with = "crate::protocol::added")]
     pub made: Option<Time>,
 }
@@ -421,6 +422,10 @@ pub enum CallError {
     Overtaken,
     #[error("somebody else has changed the venue meanwhile; look at it again")]
     VenueChanged,
+    #[error(
+        "this call was held up for too long to tell what it would undo; see `operate calls`, and make it again"
+    )]
+    HeldUp,
 }
 
 /// What gates must know of one action against a player. It ends the sessions whose bodies joined before its tick.

@@ -186,8 +186,8 @@ paths:
       operationId: setVenue
       summary: Replace the venue with one of the same size
       description: |
-        Of two changes at the same time, one gets 412, also if neither names a version. One that named a version may get that
-        after it has been logged, if one that named none has replaced it before it was confirmed.
+        Of two changes at the same time, one gets 412, also if neither names a version. One that names a version gives way for
+        0.4 s before it is logged. Any is confirmed 0.4 s after that.
       parameters:
         - $ref: "#/components/parameters/Key"
         - { name: version, in: query, description: "Refuse it, with 412, unless the venue still has this version", schema: { type: string } }

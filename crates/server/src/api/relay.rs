@@ -138,7 +138,7 @@ impl Visit<'_> {
         result
     }
 
-    /// Only for an action that is in the log: the director gives up so much later.
+    /// Not while an action may be on its way to the log: the director gives up so much later.
     pub fn wait(&mut self, span: Duration) {
         std::thread::sleep(span);
         self.gives_up += span;

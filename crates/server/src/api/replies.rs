@@ -87,7 +87,11 @@ pub(super) fn refusal(error: CallError) -> Reply {
         CallError::UnknownCaller => 401,
         CallError::NotAllowed => 403,
         CallError::NoSuchSteward | CallError::NotInside => 404,
-        CallError::TokenTaken | CallError::ListFull | CallError::IdTaken | CallError::Overtaken => 409,
+        CallError::TokenTaken
+        | CallError::ListFull
+        | CallError::IdTaken
+        | CallError::Overtaken
+        | CallError::HeldUp => 409,
         CallError::VenueChanged => 412,
         _ => 400,
     };

@@ -13,8 +13,8 @@ use self::rebuilds::Rebuilds;
 use super::state::ControlState;
 use crate::log::Job;
 use crate::protocol::calls::{
-    Action, Call, CallAttempt, CallError, CallReply, Caller, Conditions, LeaderTime, Query, Request,
-    venue_version,
+    Action, Call, CallAttempt, CallError, CallReply, Caller, Conditions, LeaderTime, OLDEST_CALL, Query,
+    Request, venue_version,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{Address, Outbox};
@@ -37,6 +37,7 @@ struct Waiter {
     conditions: Conditions,
     /// Why it was left out of the entry on its way.
     refusal: Option<CallError>,
+    is_in_the_entry: bool,
 }
 
 #[derive(Debug, Default)]
@@ -83,15 +84,18 @@ impl CallQueue {
             || state.staff.has_room_for(call.caller)
             || state.reply_to(&call).is_some();
         if is_paid && has_room && self.waiting.len() < MOST_WAITING {
-            self.waiting.push(Waiter { director, call, conditions, refusal: None });
+            self.waiting.push(Waiter { director, call, conditions, refusal: None, is_in_the_entry: false });
         }
     }
 
-    /// Call it as soon as this replica leads. Its predecessor may just have allowed stewards their burst.
-    pub fn take_over(&mut self, now: Time) {
+    /// Call it in every turn in which this replica leads.
+    pub fn wake(&mut self, now: Time, state: &ControlState) {
         if !std::mem::replace(&mut self.has_taken_over, true) {
+            // Its predecessor may just have allowed stewards their burst.
             self.actions.spend(now, 195);
+            self.rebuilds.take_over(now, state);
         }
+        self.rebuilds.note_time(now);
     }
 
     /// When those who wait need an entry, if none has been proposed for another reason by then.
@@ -119,10 +123,10 @@ impl CallQueue {
                     self.waiting.push(waiter);
                     continue;
                 }
-                let has_version = waiter.conditions.venue.is_some();
-                let admit = |()| self.rebuilds.admit(now.time, call, has_version, state);
-                waiter.refusal = waiter.check(now, state).and_then(admit).err();
-                calls.extend(waiter.refusal.is_none().then(|| waiter.call.clone()));
+                waiter.refusal = waiter.check(now, state, &self.rebuilds).err();
+                waiter.is_in_the_entry = waiter.refusal.is_none();
+                let made = if is_rebuilding(call) { Some(now.time) } else { call.made };
+                calls.extend(waiter.is_in_the_entry.then(|| Call { made, ..call.clone() }));
             }
             self.in_flight.push(waiter);
         }
@@ -132,10 +136,12 @@ impl CallQueue {
     /// `state` has applied the entry that was on its way.
     pub fn committed(&mut self, state: &ControlState, out: &mut Outbox<Job>) {
         self.confirmed = self.proposed.time;
-        for Waiter { director, call, refusal, .. } in self.in_flight.drain(..) {
-            let replaced = self.rebuilds.has_replaced(call.id, state).then_some(Err(CallError::VenueChanged));
+        for Waiter { director, call, refusal, is_in_the_entry, .. } in self.in_flight.drain(..) {
+            if is_in_the_entry {
+                self.rebuilds.note_commit(&call, state);
+            }
             // A copy through another director may have been logged, though this one was refused.
-            if let Some(result) = replaced.or_else(|| state.reply_to(&call)).or(refusal.map(Err)) {
+            if let Some(result) = state.reply_to(&call).or(refusal.map(Err)) {
                 out.send(director, CallReply { id: call.id, result, at: self.proposed });
             }
         }
@@ -143,10 +149,12 @@ impl CallQueue {
 }
 
 impl Waiter {
-    fn check(&self, now: LeaderTime, state: &ControlState) -> Result<(), CallError> {
+    fn check(&self, now: LeaderTime, state: &ControlState, rebuilds: &Rebuilds) -> Result<(), CallError> {
         let (Conditions { deadline, venue }, cluster_state) = (self.conditions, state.open_cluster_state());
         if deadline.is_some_and(|deadline| !now.is_before(deadline)) {
             return Err(CallError::Expired);
+        } else if self.call.made.is_some_and(|made| now.time.since(made) > OLDEST_CALL) {
+            return Err(CallError::HeldUp);
         }
         let Request::Act(action) = &self.call.request else { return Ok(()) };
         if venue.is_some_and(|version| version != venue_version(&cluster_state.venue)) {
@@ -159,6 +167,9 @@ impl Waiter {
         let mut later = logged_later.chain(state.staff.made_in(made + SIMULTANEOUS_WITHIN..now.time));
         match later.any(|record| record.refused.is_none() && action.would_undo(&record.action)) {
             true => Err(CallError::Overtaken),
+            false if venue.is_none() && rebuilds.has_rival(now.time, &self.call, state) => {
+                Err(CallError::VenueChanged)
+            }
             false => Ok(()),
         }
     }

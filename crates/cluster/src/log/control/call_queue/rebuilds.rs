@@ -1,72 +1,59 @@
-//! The latest changes to the venue. One that names no version replaces whatever is there, so only the time tells whether its
-//! caller can have known of another. If not, the two are *rivals*, and one of them is refused.
-//!
-//! That is the later one, unless the earlier named a version and has yet to be confirmed. Its caller reads the venue
-//! before changing it, and so can make the change again.
+//! A change to the venue that names no version replaces whatever is there, so only the time tells whether its caller can
+//! have known of the change before it. If not, the two are *rivals*, and the later one is refused.
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
 use quayside_wire::Time;
 
+use super::SIMULTANEOUS_WITHIN;
 use crate::log::control::state::ControlState;
 use crate::protocol::calls::{
-    Action, Call, CallError, CallId, CallRecord, REBUILD_CONFIRMED_AFTER, RIVALS_WITHIN, Request,
+    Action, CHANGE_THE_VENUE, Call, CallRecord, REBUILD_CONFIRMED_AFTER, RIVALS_WITHIN, Request,
 };
 
-const MOST_REMEMBERED: usize = 256;
+/// A change after which the last leader sealed fewer ticks may have been committed only by the election.
+const COMMITTED_WITHIN_TICKS: u64 = 3;
+/// No director waits longer for an answer.
+const AWAITED_FOR: Duration = Duration::from_secs(3);
 
-/// Those that this leader has logged, oldest first.
+/// The log says when each change was proposed. This knows when the last was committed, which may have been much later.
 #[derive(Debug, Default)]
-pub struct Rebuilds(VecDeque<Rebuild>);
-
-#[derive(Debug)]
-struct Rebuild {
-    id: CallId,
-    logged: Time,
-    has_version: bool,
-    replaced_by: Option<CallId>,
+pub struct Rebuilds {
+    committed: Option<Time>,
+    has_just_committed: bool,
 }
 
 impl Rebuilds {
-    /// For a call that is to be logged now, unless this refuses it.
-    pub fn admit(
-        &mut self,
-        now: Time,
-        call: &Call,
-        has_version: bool,
-        state: &ControlState,
-    ) -> Result<(), CallError> {
-        let Request::Act(action @ Action::Venue(venue)) = &call.request else { return Ok(()) };
-        let is_blind = !has_version && *venue != state.open_cluster_state().venue.without_terrain();
-        if let Some(made) = call.made.filter(|_| is_blind) {
-            let span = (made - RIVALS_WITHIN).min(now - REBUILD_CONFIRMED_AFTER)..now + RIVALS_WITHIN;
-            let is_another_leaders = |it: &CallRecord| {
-                it.refused.is_none()
-                    && action.would_undo(&it.action)
-                    && self.0.iter().all(|own| own.id != it.id)
-            };
-            if state.staff.made_in(span.clone()).any(is_another_leaders) {
-                return Err(CallError::VenueChanged);
-            }
-            let is_rival = |it: &&mut Rebuild| span.contains(&it.logged) && took_effect(it.id, state);
-            let rivals = Vec::from_iter(self.0.iter_mut().filter(is_rival));
-            if !rivals.iter().all(|it| it.has_version && now < it.logged + REBUILD_CONFIRMED_AFTER) {
-                return Err(CallError::VenueChanged);
-            }
-            rivals.into_iter().for_each(|it| it.replaced_by = Some(call.id));
-        }
-        if self.0.len() == MOST_REMEMBERED {
-            self.0.pop_front();
-        }
-        self.0.push_back(Rebuild { id: call.id, logged: now, has_version, replaced_by: None });
-        Ok(())
+    pub fn take_over(&mut self, now: Time, state: &ControlState) {
+        let mut awaited = state.staff.made_in(now - AWAITED_FOR..now + SIMULTANEOUS_WITHIN);
+        self.has_just_committed =
+            awaited.any(|it| has_rebuilt(it) && it.tick + COMMITTED_WITHIN_TICKS > state.sealed);
     }
 
-    pub fn has_replaced(&self, id: CallId, state: &ControlState) -> bool {
-        self.0.iter().any(|it| it.id == id && it.replaced_by.is_some_and(|by| took_effect(by, state)))
+    /// For a call of the entry that has just been applied.
+    pub fn note_commit(&mut self, call: &Call, state: &ControlState) {
+        self.has_just_committed |= state.staff.record_of(call.id).is_some_and(has_rebuilt);
+    }
+
+    pub fn note_time(&mut self, now: Time) {
+        if std::mem::take(&mut self.has_just_committed) {
+            self.committed = Some(now);
+        }
+    }
+
+    /// For a call that names no version.
+    pub fn has_rival(&self, now: Time, call: &Call, state: &ControlState) -> bool {
+        let (Request::Act(Action::Venue(venue)), Some(made)) = (&call.request, call.made) else {
+            return false;
+        };
+        let span = (made - RIVALS_WITHIN).min(now - REBUILD_CONFIRMED_AFTER)..now + SIMULTANEOUS_WITHIN;
+        *venue != state.open_cluster_state().venue.without_terrain()
+            && (self.committed.is_some_and(|it| span.contains(&it))
+                || state.staff.made_in(span).any(has_rebuilt))
     }
 }
 
-fn took_effect(id: CallId, state: &ControlState) -> bool {
-    state.staff.record_of(id).is_some_and(|it| it.refused.is_none())
+fn has_rebuilt(record: &CallRecord) -> bool {
+    record.refused.is_none()
+        && matches!(&record.action, Action::Abridged { text, .. } if text == CHANGE_THE_VENUE)
 }

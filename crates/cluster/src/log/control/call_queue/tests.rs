@@ -175,7 +175,7 @@ fn with_a_block_at(x: f64) -> Action {
 #[test]
 fn of_two_changes_at_once_that_name_no_version_the_second_is_refused() {
     // The first may have been slow to reach the log, and a new leader may have taken over since.
-    for (slow_ticks, is_new_leader) in [(0, false), (0, true), (30, false)] {
+    for (slow_ticks, is_new_leader) in [(0, false), (0, true), (30, false), (30, true)] {
         let mut leader = Leader::new();
         let made = leader.now.time;
         leader.seal(slow_ticks);
@@ -192,31 +192,70 @@ fn of_two_changes_at_once_that_name_no_version_the_second_is_refused() {
 }
 
 #[test]
-fn a_change_that_a_rival_has_replaced_is_not_confirmed_and_one_that_is_confirmed_is_not_replaced() {
-    for (ticks_to_the_log, is_replaced) in [(1, true), (13, false)] {
+fn a_change_that_is_in_the_log_is_not_replaced_by_a_rival_and_no_leader_says_that_it_was_refused() {
+    for (ticks_to_the_log, is_new_leader) in [(1, false), (1, true), (13, false), (13, true)] {
         let mut leader = Leader::new();
         let conditions = Conditions { venue: Some(venue_version(&Venue::plaza())), ..Conditions::default() };
-        assert!(leader.act(with_a_block_at(10.0), conditions)[0].is_ok());
+        let first = leader.act(with_a_block_at(10.0), conditions);
         let made = leader.now.time + TICK;
         leader.seal(ticks_to_the_log);
-        assert_eq!(leader.act_as_of(made, with_a_block_at(20.0))[0].is_ok(), is_replaced);
+        if is_new_leader {
+            leader.queue = CallQueue::default();
+        }
+        assert_eq!(leader.act_as_of(made, with_a_block_at(20.0)), [Err(CallError::VenueChanged)]);
 
-        leader.calls = 0;
-        let asked_again = leader.act(with_a_block_at(10.0), conditions);
-        assert_eq!(asked_again == [Err(CallError::VenueChanged)], is_replaced);
+        (leader.queue, leader.calls) = (CallQueue::default(), 0);
+        assert!(first[0].is_ok() && leader.act(with_a_block_at(10.0), conditions) == first);
     }
 }
 
-/// What is left of bug 3. Only the leader remembers which change a rival has replaced.
 #[test]
-#[should_panic(expected = "both are confirmed")]
-fn a_change_that_a_rival_has_replaced_is_not_confirmed_by_the_next_leader_either() {
+fn a_change_that_a_slow_disk_or_an_election_has_held_up_is_a_rival_until_it_is_confirmed() {
+    for is_new_leader in [false, true] {
+        let mut leader = Leader::new();
+        leader.queue.wake(leader.now.time, &leader.state);
+        let made = leader.now.time + Duration::from_millis(600);
+        assert!(leader.act_as_of(leader.now.time, with_a_block_at(10.0))[0].is_ok());
+        if is_new_leader {
+            leader.queue = CallQueue::default();
+        }
+        // The turn in which it is committed.
+        leader.now = leader.now.after(Duration::from_secs(1));
+        leader.queue.wake(leader.now.time, &leader.state);
+        assert_eq!(leader.act_as_of(made, with_a_block_at(20.0)), [Err(CallError::VenueChanged)]);
+        leader.seal(13);
+        assert!(leader.act_as_of(leader.now.time, with_a_block_at(20.0))[0].is_ok());
+    }
+}
+
+#[test]
+fn a_change_that_is_made_after_the_last_was_confirmed_is_no_rival_through_a_retry_or_an_election() {
+    for is_new_leader in [false, true] {
+        let mut leader = Leader::new();
+        leader.queue.wake(leader.now.time, &leader.state);
+        assert!(leader.act_as_of(leader.now.time, with_a_block_at(10.0))[0].is_ok());
+        leader.queue.wake(leader.now.time, &leader.state);
+        leader.seal(13);
+        if is_new_leader {
+            leader.queue = CallQueue::default();
+        }
+        leader.calls = 0;
+        for x in [10.0, 20.0] {
+            leader.queue.wake(leader.now.time, &leader.state);
+            assert!(leader.act_as_of(leader.now.time, with_a_block_at(x))[0].is_ok());
+        }
+    }
+}
+
+#[test]
+fn a_call_that_is_too_old_is_not_logged_but_gets_its_first_answer_if_it_has_been() {
     let mut leader = Leader::new();
-    let conditions = Conditions { venue: Some(venue_version(&Venue::plaza())), ..Conditions::default() };
-    assert!(leader.act(with_a_block_at(10.0), conditions)[0].is_ok());
-    assert!(leader.act_as_of(leader.now.time, with_a_block_at(20.0))[0].is_ok());
-    (leader.queue, leader.calls) = (CallQueue::default(), 0);
-    assert!(leader.act(with_a_block_at(10.0), conditions)[0].is_err(), "both are confirmed");
+    let made = leader.now.time;
+    let first = leader.act_as_of(made, BAN);
+    leader.seal(26 * 30);
+    leader.calls = 0;
+    assert_eq!(leader.act_as_of(made, BAN), first);
+    assert_eq!(leader.act_as_of(made, Action::Note(String::new())), [Err(CallError::HeldUp)]);
 }
 
 #[test]
@@ -276,7 +315,7 @@ fn an_election_earns_stewards_no_new_burst() {
     let mut leader = Leader::new();
     for (ticks, allowed) in [(0, 5), (30, 50)] {
         leader.seal(ticks);
-        leader.queue.take_over(leader.now.time);
+        leader.queue.wake(leader.now.time, &leader.state);
         (0..64).for_each(|_| leader.hear(Caller::Steward(TOKEN), Request::Act(BAN), Conditions::default()));
         assert!(leader.commit().len().abs_diff(allowed) <= 1);
     }

@@ -21,3 +21,6 @@ The refused change had been in force, and was on record as made. And a new leade
 One that a slow disk or an election has held up counts from its commit. If the leader dies within 0.1 s of logging a change, the next one can get a needless 412.
 
 The tests are `of_two_changes_at_once_that_name_no_version_the_second_is_refused`, `a_change_that_is_in_the_log_is_not_replaced_by_a_rival_...`, `a_change_that_a_slow_disk_or_an_election_has_held_up_...` and the story `venues-at-once`.
+
+On real processes, with the control leader paused in the midst of each of 12 pairs, exactly one of each was confirmed. Venues sent one after another, on a kept connection or slowly, were all taken, as were eight barriers at once.
+A whole venue that is made over 300 ms after a change was logged, and reaches the leader only once that has been held for its 0.4 s, counts as the next change and replaces it.

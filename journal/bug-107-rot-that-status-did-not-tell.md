@@ -13,3 +13,4 @@ after they have let the archives go on. A claim has a new field.
 
 **Review.** A file that could not be read at all, as with a bad sector, was not told of. It also made `claim` and `restore --take-over` fail after they had claimed the store. It now counts as rot if it fails twice while the store answers
 (`a_file_that_cannot_be_read_at_all_is_told_of_and_does_not_stop_a_claim`).
+On a sound store that e83258b had pruned and opened anew, `status` told of no rot after `upgrade`, nor after either of two more prunes.

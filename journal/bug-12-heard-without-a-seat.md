@@ -23,3 +23,5 @@ went on replying. A leader gave way only for inputs that it missed. It now does 
 If no replica of the shard hears a player's only gate, the intent still lapses, as it must: their stop could not arrive either.
 
 A caller counts only for the player of a ticket that the gate has checked, so a stranger keeps nobody's intent alive. Another device of the same player can, by standing by or asking to resume.
+
+A second reviewer read whether this lets anyone pass the lead round. Reports go to every replica, so no player can choose who hears them. One lost report is far inside the leader's patience, and a replica that has given way is not handed the lead for that reason within a minute.

@@ -12,4 +12,4 @@ that holds the deepest document. A console passes on no body before the log has 
 
 **Cost.** One more commit for each call. While the log is silent, a malformed request gets 503 and not 400.
 
-**Review.** Read only. Nothing was found.
+**Review.** A reviewer sent 15 deep, huge or senseless bodies to eight calls, as a stranger, a steward and the operator. Each got an answer, and no process ended.

@@ -10,4 +10,6 @@
 
 **Cost.** Up to 752 open files for each server, in place of 128. A flood from a steward's own network, of thousands of connections a second that each send something, can still cut their handshake short.
 
-**Review.** The older test of idle callers no longer had more of them than there are places. It has again, of both kinds, and passes. The rest was only read.
+**Review.** The older test of idle callers no longer had more of them than there are places. It has again, of both kinds, and passes. A second reviewer's floods of silent and half-spoken callers, from another network, cost none of 80 bans.
+But a stranger who sent twenty requests on each new connection held bans up for 5 to over 15 s. The server accepted one connection in each round of all the others, so the kernel's queue filled and dropped the steward's.
+It now accepts 32 in a round (`callers_who_wait_to_be_accepted_do_not_take_a_round_of_all_connections_each`). Under the same flood, on a computer with far too few cores, bans then took 0.7 to 1.4 s, against 0.25 s without.

@@ -12,4 +12,4 @@ A restart is refused for the last gate, sim node or director that is ready, and 
 
 **Cost.** Two new signed calls, `/claim` and `/release`, and a field in a part's status. A cluster's only gate can no longer be restarted by `operate`. SIGTERM, and a POST straight to `/drain` or `/leave`, are not checked.
 
-**Review.** Read only. Nothing was found.
+**Review.** A reviewer drained all three gates at once, three times. Each time two were drained and one was refused.

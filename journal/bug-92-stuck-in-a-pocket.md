@@ -18,3 +18,6 @@ nothing, so the sites' check now counts a body as free only once it is grown aga
 
 **Later.** When the step changed again, site 4766 had someone standing in a corner as two zones closed it off, in less room than they take. No rule can free them without crossing a closed zone. The sites' check now lets
 that pass only if it proves it: from where they stood as it was built, not even a point can get a metre. To be eased into such a pocket still fails.
+A reviewer narrowed that: the pocket must also have no room anywhere for them to grow. After one more change to the step, the same site showed a real gap. Someone in a zone with no straight way out drifted over its edge into
+that pocket, and there is no way back in. Now whoever does not mean to move stops at the zone's edge, if there is no room beyond it (`nobody_drifts_out_of_a_zone_into_a_closed_pocket`). Whoever walks into such a gap
+still may, as it can be their only way out; if it is closed, it is a fence.

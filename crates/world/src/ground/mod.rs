@@ -91,6 +91,8 @@ pub(crate) struct Disc {
     pub barred: u8,
     /// The same bits, for the ways that are too full of people just now.
     pub thronged: u8,
+    /// Whether its player does not mean it to move.
+    pub is_idle: bool,
     pub role: PlayerRole,
     /// The zones that hold this place are no walls to it, as it is on its way out of them.
     pub leaving: Option<Place>,
@@ -104,13 +106,14 @@ impl Disc {
             radius: body.radius(),
             barred: body.barred,
             thronged: 0,
+            is_idle: false,
             role: body.role(),
             leaving: None,
         }
     }
 
     fn broadest(centre: Place, z: i32, role: PlayerRole) -> Disc {
-        Disc { centre, z, radius: MAX_RADIUS, barred: 0, thronged: 0, role, leaving: None }
+        Disc { centre, z, radius: MAX_RADIUS, barred: 0, thronged: 0, is_idle: false, role, leaving: None }
     }
 
     #[inline(always)]

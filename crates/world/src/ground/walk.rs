@@ -139,6 +139,10 @@ impl Ground {
         if step.is_none() && is_inside && self.around(disc).all(|solid| solid.is_zone) {
             let walk =
                 self.leave_zone(Disc { leaving: Some(body.centre), ..body }, disc.radius, wanted, most);
+            // There is no way back in, so nobody drifts or is pushed out into a gap that may be a closed pocket.
+            let [body_after, after] = [body, disc].map(|it| it.moved(walk.step));
+            let strays = || self.around(after).next().is_none() && self.is_pinched(body_after, after);
+            let walk = if is_fifth && body.is_idle && strays() { self.stay(body) } else { walk };
             return Walk { inside: is_fifth, ..walk };
         }
         let wedged = step.unwrap_or([0, 0]) == [0, 0]

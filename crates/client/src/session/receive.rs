@@ -152,7 +152,9 @@ impl Session {
             Down::VenuePart(part) => {
                 self.questions.on_venue_part(part).map(Event::Venue).into_iter().for_each(tell)
             }
-            Down::Partner(partner) if partner.attempt == self.attempt => self.standby.on_named(partner),
+            Down::Partner(partner) if partner.attempt == self.attempt => {
+                self.standby.on_named(now, partner, self.is_joining())
+            }
             Down::Move { .. } if self.is_joining() => _ = self.asked_to_move.get_or_insert(now),
             Down::Move { address } if self.is_seated() && self.asked_to_move.is_none() => {
                 self.asked_to_move = Some(now);

@@ -123,8 +123,12 @@ impl Standby {
         }
     }
 
-    pub fn on_named(&mut self, partner: Partner) {
+    /// A newcomer's join waits for this call, so the ones that were hung up as they were turned away must not delay it.
+    pub fn on_named(&mut self, now: Duration, partner: Partner, is_joining: bool) {
         if self.naming.hear(partner) {
+            if is_joining {
+                (self.tries, self.rests_until) = (0, self.rests_until.min(now + REST));
+            }
             self.disown();
             let is_named = self.naming.address().is_some();
             self.call.iter_mut().for_each(|call| call.is_over |= is_named || call.kind != Kind::AnyGate);
@@ -276,4 +280,22 @@ pub fn open_line_kept_until(round_trip: Duration, cut_off_since: Option<Duration
 fn a_while_after(now: Duration) -> Duration {
     let micros = (now.as_micros() as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
     now + DIAL_AFTER + Duration::from_micros(micros % (2 * DIAL_AFTER.as_micros() as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newcomer_who_has_been_turned_away_many_times_dials_their_partner_at_once() {
+        let mut standby = Standby::default();
+        for attempt in 1..20 {
+            let now = Duration::from_secs(attempt.into());
+            standby.on_new_gate();
+            standby.on_named(now, Partner { attempt, serial: 1, gate: 0, address: "partner" }, true);
+            assert!(standby.dial_due(NEVER) <= now + REST, "after {attempt} attempts");
+            standby.dial(now);
+            standby.hang_up();
+        }
+    }
 }

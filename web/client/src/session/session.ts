@@ -455,7 +455,7 @@ export class Session {
         return venue ? [{ kind: "venue", venue }] : [];
       }
       case "Partner":
-        if (isOurs) this.standby.onNamed(message);
+        if (isOurs) this.standby.onNamed(now, message, this.#isJoining);
         return [];
       case "Move":
         if (this.#isJoining) this.#askedToMove ??= now;

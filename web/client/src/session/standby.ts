@@ -108,8 +108,10 @@ export class Standby {
     if (quickestRoundTrip > URGENT_ABOVE && this.#farFrom === NEVER) this.#farFrom = now;
   }
 
-  onNamed(partner: Partner): void {
+  /** A newcomer's join waits for this call, so the ones that were hung up as they were turned away must not delay it. */
+  onNamed(now: number, partner: Partner, isJoining: boolean): void {
     if (!this.naming.hear(partner)) return;
+    if (isJoining) [this.#tries, this.#restsUntil] = [0, Math.min(this.#restsUntil, now + REST)];
     this.#disown();
     if (this.call && (this.naming.address || this.call.kind !== "anyGate")) this.call.isOver = true;
   }

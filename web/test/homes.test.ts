@@ -23,11 +23,13 @@ function ticketLasting(seconds: number, player: number): string {
 test("a body stops when its tab is closed in mid-stride", async () => {
   const [visitor, stateOf] = [await (await Visitor.join(demo, 1)).playing(), await bystander(demo, 100)];
   const { body } = await visitor.hears("connected", 0);
-  const walks = async () => wishOf((await stateOf(body))!.intent).pace > 0;
+  // The body is there by the tick of an accepted input, which may be under half a second ago.
+  const [isIn] = (await visitor.told("answer")).flatMap((it) => (it.answer === "Accepted" ? [it.tick] : []));
+  const walks = async () => wishOf((await stateOf(body, isIn))!.intent).pace > 0;
   for (await visitor.page.keyboard.down("s"); !(await walks()););
   await visitor.page.close();
   // Being shown out after 90 s is no way to stop.
-  for (let state; (state = await stateOf(body))?.intent.pace !== 0;) expect(state).toBeDefined();
+  for (let state; (state = await stateOf(body, isIn))?.intent.pace !== 0;) expect(state).toBeDefined();
 });
 
 test("where UDP lets a handshake through and then cuts the flow, the page takes to a WebSocket", async () => {

@@ -165,6 +165,8 @@ impl SliceEncoder {
         let views = &shown.views[..];
         let earlier =
             [self.earlier[0].taken(2 * SAMPLE_EVERY, tick)?, self.earlier[1].taken(SAMPLE_EVERY, tick)?];
+        // Without it the notes have only sizes. With it they are whole, and the same from every gate.
+        let before = self.turns[0].taken(SLICES, tick);
         let poses_of = |view: &View| earlier.map(|views| among(views, view).map_or(0, |it| it.pose));
         let poses = Vec::from_iter(views.iter().map(poses_of));
         // Districts begin as copies of the whole crowd and end once they are that again, so nobody needs a key for it.
@@ -182,38 +184,42 @@ impl SliceEncoder {
         let members = Vec::from_iter(centres[..count].iter().map(members));
 
         // One level for all districts, which overlap: that of the liveliest.
-        let showings = self.turns[0].taken(SLICES, tick).zip(self.turns[1].taken(2 * SLICES, tick));
+        let showings = before.zip(self.turns[1].taken(2 * SLICES, tick));
         let past = Past { twenty_ticks_ago: earlier[0], showings: showings.map(<[_; 2]>::from) };
         let level = members.iter().try_fold(Level::USUAL, |level, (views, _)| {
             Some(level.max(level::needed(tick, views, past, limits.delta_bytes)?))
         })?;
         self.chains.resize(count, first);
+        let mut leavers = leavers_by_district(before.unwrap_or_default(), views, limits).into_iter();
         let chains = self.chains.iter_mut().zip(centres).zip(&members);
         let districts = chains.map(|((chain, centre), (views, poses))| {
-            let mut notes = Notes { sizes: shown.sizes_of(views), ..Notes::default() };
-            if let Some(before) = self.turns[0].taken(SLICES, tick) {
-                let is_new = |view: &&View| among(before, view).is_none();
-                let newcomer = |view| Passage::of(view, [earlier[1], earlier[0]], false);
-                notes.newcomers.extend(views.iter().filter(is_new).map(newcomer));
-                let has_left =
-                    |view: &&View| among(&shown.views, view).is_none() && chain.last_had(view.body);
-                notes
-                    .leavers
-                    .extend(before.iter().filter(has_left).map(|view| Passage::of(view, earlier, true)));
-            }
+            let is_new = |view: &&View| before.is_some_and(|before| among(before, view).is_none());
+            let newcomer = |view| Passage::of(view, [earlier[1], earlier[0]], false);
+            let leaver = |view| Passage::of(view, earlier, true);
+            let notes = Notes {
+                sizes: shown.sizes_of(views),
+                newcomers: views.iter().filter(is_new).map(newcomer).collect(),
+                leavers: leavers.next().into_iter().flatten().map(leaver).collect(),
+            };
             (centre, chain.show(tick, level, views, poses, &notes))
         });
         Some(CodedTick { districts: districts.collect() })
     }
 }
 
-impl Chain {
-    fn last_had(&self, body: BodyId) -> bool {
-        self.showings
-            .first()
-            .is_some_and(|last| last.members.binary_search_by_key(&body, |it| it.view.body).is_ok())
+/// Those of each district a period `before` who are no longer among the `views`, whether or not this encoder showed them then.
+fn leavers_by_district<'a>(before: &'a [View], views: &[View], limits: CrowdLimits) -> Vec<Vec<&'a View>> {
+    let has_left = |view: &&View| among(views, view).is_none();
+    let all = Vec::from_iter(before.iter().filter(has_left));
+    if all.is_empty() || before.len() <= limits.members {
+        return vec![all; DISTRICTS];
     }
+    let leavers =
+        |members: Vec<usize>| members.into_iter().map(|nth| &before[nth]).filter(has_left).collect();
+    limits.districts(before).map(leavers).collect()
+}
 
+impl Chain {
     fn show(&mut self, tick: Tick, level: Level, views: &[View], poses: &[[u8; 2]], notes: &Notes) -> Pieces {
         self.showings.retain(|old| old.tick < tick && tick.since(old.tick) <= LONGEST_LEAP as u64 * SLICES);
         let far_views =

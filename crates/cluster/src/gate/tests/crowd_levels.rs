@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use quayside_wire::{Code, CodedTick, CrowdEncoder, CrowdLimits, Level, Record, Slice, View};
+use quayside_wire::{Code, CodedTick, CrowdEncoder, CrowdLimits, Knows, Level, Record, Slice, View};
 use quayside_world::scenes::{Movement, Scene};
-use quayside_world::{Bounds, Tick, Venue};
+use quayside_world::{Body, BodyId, Bounds, Place, Tick, Venue};
 
 fn step(scene: &mut Scene) -> Vec<Record> {
     scene.step();
@@ -50,4 +50,47 @@ fn a_lively_district_and_a_calm_one_show_a_body_alike() {
         }
     }
     assert!(coarser > 100, "{coarser}");
+}
+
+/// Each body stays for some seconds, and for the first of them is a speck.
+fn comers_and_goers(tick: Tick) -> Vec<Record> {
+    let record = |id: u32| {
+        let age = tick.0.checked_sub(id.into()).filter(|&age| age < u64::from(100 + id % 77))?;
+        let place = Place::from_metres(f64::from(id * 7 % 90) + age as f64 / 30.0, f64::from(id * 13 % 90));
+        Some(Record::of(&if age < 25 && !id.is_multiple_of(4) { Body::arrive } else { Body::grown }(
+            BodyId(id),
+            place,
+        )))
+    };
+    (1..900).filter_map(record).collect()
+}
+
+#[test]
+fn a_gate_that_starts_late_and_misses_ticks_notes_the_same_sizes_and_all_who_came_and_went_or_none() {
+    for members in [CrowdLimits::default().members, 3] {
+        let limits = CrowdLimits { members, ..CrowdLimits::default() };
+        let ([mut steady, mut late], mut leavers) = ([(); 2].map(|()| CrowdEncoder::within(limits)), 0);
+        for tick in (1..=900).map(Tick) {
+            let everyone = comers_and_goers(tick);
+            let one = steady.encode(tick, everyone.iter());
+            let is_heard = |tick: u64| tick >= 300 && !tick.is_multiple_of(47);
+            let Some(other) = is_heard(tick.0).then(|| late.encode(tick, everyone.iter())).flatten() else {
+                continue;
+            };
+            for district in 0..12 {
+                let [one, other] = [one.as_ref().unwrap(), &other].map(|coded| {
+                    let key = coded.district(district).bytes_for(Code::Key, Knows::ALL);
+                    Slice::decode(tick, key, None).unwrap()
+                });
+                let lists_none = other.notes.newcomers.is_empty() && other.notes.leavers.is_empty();
+                assert!(
+                    if is_heard(tick.0 - 30) { one.notes == other.notes } else { lists_none },
+                    "{tick:?}"
+                );
+                assert!((0..one.members.len()).all(|nth| one.notes.size_of(nth) == other.notes.size_of(nth)));
+                leavers += other.notes.leavers.len();
+            }
+        }
+        assert!(leavers > 1_000, "{leavers}");
+    }
 }

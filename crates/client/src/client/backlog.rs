@@ -13,13 +13,15 @@ use super::Update;
 const KEPT: usize = 256;
 /// Several minutes of the busiest show. A venue has 64 at once that hold or are to come.
 const MOST_CUES: usize = 4_096;
+/// A venue has fewer than this still to come, though each may be here twice after a restore.
+const MOST_TO_COME: usize = 512;
 
 /// A caller who falls behind misses the oldest of the kinds that keep coming. Those never push out a rarer one.
 /// Of cues they miss only those that are over, and only once thousands are waiting.
 #[derive(Default)]
 pub struct Backlog {
     updates: VecDeque<Update>,
-    /// That of the latest scene.
+    /// That of the latest scene, or one that the cues show to have passed.
     present: Tick,
     /// The cues that have been taken and may still hold: until when, by topic.
     held: HashMap<Arc<str>, Tick>,
@@ -64,6 +66,9 @@ impl Backlog {
 
     /// Drops half of them: the oldest that make no difference to what holds. If a gate has sent too few of those, the oldest.
     fn thin_cues(&mut self) {
+        // A spectator may be sent no scenes, and then only the cues tell that time has passed.
+        let mut ticks = Vec::from_iter(self.cues().map(|(_, cue)| cue.tick));
+        self.present = self.present.max(*ticks.select_nth_unstable(MOST_CUES - MOST_TO_COME).1);
         let mut latest = HashMap::new();
         for (at, cue) in self.cues().filter(|(_, cue)| cue.tick <= self.present) {
             let latest = latest.entry(&cue.topic).or_insert((cue.tick, at));
@@ -122,6 +127,14 @@ mod tests {
         assert!(left.len() <= MOST_CUES, "{}", left.len());
         assert_eq!(left[..3], needed);
         assert!(!left.contains(&replaced) || left.contains(&ending));
+    }
+
+    #[test]
+    fn nor_do_they_for_a_spectator_who_is_sent_no_scenes() {
+        let (mut backlog, song) = (Backlog::default(), cue("song", 1, u32::MAX));
+        backlog.push(song.clone());
+        (10..20_000).for_each(|tick| backlog.push(cue("lights", tick, u32::MAX)));
+        assert_eq!(backlog.pop(), Some(song));
     }
 
     #[test]

@@ -20,6 +20,8 @@ const OVERTAKEN_BY: u32 = 2;
 
 /// A partner that covers is asked for the whole crowd once the player's gate has been silent for this long, and then as often.
 const STAND_IN_AFTER: Duration = Duration::from_millis(100);
+/// The partner must have been heard for this much of that, or the silence may have been the line's.
+const HEARD_ALONE_FOR: Duration = Duration::from_millis(50);
 
 /// What a session does about the whole crowd.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,6 +48,8 @@ pub struct Viewing {
     has_asked: bool,
     /// Until then, what is said to the partner asks it for the whole crowd.
     asks_partner_until: Duration,
+    /// The partner's first frame since the player's gate was last heard.
+    covered_since: Duration,
 }
 
 impl Default for Viewing {
@@ -60,6 +64,7 @@ impl Default for Viewing {
             tellings: 0,
             has_asked: false,
             asks_partner_until: Duration::ZERO,
+            covered_since: Duration::ZERO,
         }
     }
 }
@@ -123,7 +128,11 @@ impl Viewing {
     /// The partner has sent a frame, and the player's gate was last `heard` then. Returns whether to ask the partner for the whole crowd.
     pub fn on_covered(&mut self, now: Duration, heard: Duration) -> bool {
         let wants = self.crowd.is_some() && self.budget_kbit >= *Watch::BUDGETS_KBIT.end();
-        let is_due = wants && now >= self.asks_partner_until.max(heard + STAND_IN_AFTER);
+        if self.covered_since <= heard {
+            self.covered_since = now;
+        }
+        let is_silent = now >= (heard + STAND_IN_AFTER).max(self.covered_since + HEARD_ALONE_FOR);
+        let is_due = wants && is_silent && now >= self.asks_partner_until;
         if is_due {
             self.asks_partner_until = now + STAND_IN_AFTER;
         }

@@ -67,7 +67,8 @@ pub struct PeerState {
     pub it_covered: Option<RangeInclusive<Tick>>,
     /// Until then it is known to be sending our players nothing.
     pub quiet_until: Time,
-    /// It has told of no tick sent for a while. It may be covered for long after that has ended.
+    /// It has told of no tick sent for a while, but not for so long that its players would have left it if that were true.
+    /// It may be covered for long after.
     pub stands_still: bool,
 }
 
@@ -289,7 +290,7 @@ impl Peer {
             we_cover: self.we_cover.clone(),
             it_covered: self.last.covered.clone(),
             quiet_until: quiet_from.map_or(Time::default(), |heard| heard + QUIET_FOR),
-            stands_still: now >= self.went_on + STILL_AFTER,
+            stands_still: (self.went_on + STILL_AFTER..self.went_on + ORPHANS_MOVE_WITHIN).contains(&now),
         }
     }
 }

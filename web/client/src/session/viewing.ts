@@ -15,6 +15,8 @@ const TELLINGS = 3;
 const OVERTAKEN_BY = 2n;
 /** A partner that covers is asked for the whole crowd once the player's gate has been silent for this long, and then as often. */
 const STAND_IN_AFTER = 100 * MS;
+/** The partner must have been heard for this much of that, or the silence may have been the line's. */
+const HEARD_ALONE_FOR = 50 * MS;
 const ALL = (1n << 64n) - 1n;
 
 /** What the player wants to be sent, and telling the gate what has come. That rides with other packets where it can. */
@@ -30,6 +32,8 @@ export class Viewing {
   #hasAsked = false;
   /** Until then, what is said to the partner asks it for the whole crowd. */
   #asksPartnerUntil = 0;
+  /** The partner's first frame since the player's gate was last heard. */
+  #coveredSince = 0;
 
   /** When it needs a packet of its own. */
   get due(): number {
@@ -77,7 +81,9 @@ export class Viewing {
   /** The partner has sent a frame, and the player's gate was last `heard` then. Says whether to ask the partner for the whole crowd. */
   onCovered(now: number, heard: number): boolean {
     const wants = this.#decoder !== undefined && this.#budgetKbit >= 300;
-    const isDue = wants && now >= Math.max(this.#asksPartnerUntil, heard + STAND_IN_AFTER);
+    if (this.#coveredSince <= heard) this.#coveredSince = now;
+    const isSilent = now >= Math.max(heard + STAND_IN_AFTER, this.#coveredSince + HEARD_ALONE_FOR);
+    const isDue = wants && isSilent && now >= this.#asksPartnerUntil;
     if (isDue) this.#asksPartnerUntil = now + STAND_IN_AFTER;
     return isDue;
   }

@@ -1,6 +1,7 @@
 //! A crowd that fills a player's line leaves no room to catch up in, so a partner keeps it coming while their gate is silent.
 //! Both gates and the sessions are real, and time is virtual.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -46,13 +47,15 @@ struct Guest {
     own: usize,
     /// By when they arrive, which gate they are to or from, and whether to it.
     in_flight: Vec<(Time, usize, bool, Vec<u8>)>,
+    /// What each gate sends.
+    loses_until: [Time; 2],
     random: Rng,
 }
 
 impl Guest {
     fn carry(&mut self, now: Time, gate: usize, is_up: bool, packet: Vec<u8>) {
         let Line { delay, jitter, loss, .. } = self.viewer.line;
-        if self.random.f64() >= loss {
+        if self.random.f64() >= loss && (is_up || now >= self.loses_until[gate]) {
             self.in_flight.push((now + delay + jitter.mul_f64(self.random.f64()), gate, is_up, packet));
         }
     }
@@ -88,6 +91,8 @@ impl Guest {
 struct Show {
     gates: [Rig; 2],
     guests: Vec<Guest>,
+    /// The gates cannot hear each other.
+    is_cut: bool,
 }
 
 impl Show {
@@ -99,10 +104,10 @@ impl Show {
             let line = Line { delay: ms(delay_ms), jitter: ms(30), loss: 0.02, ..Line::default() };
             gates[1].gate.frontends[0].opened(gates[1].now, ConnectionId(player.into()), Carrier::Datagrams);
             let (viewer, random) = (Viewer::new(&mut gates[0], player, line), Rng::with_seed(player.into()));
-            Guest { viewer, own: 0, in_flight: Vec::new(), random }
+            Guest { viewer, own: 0, in_flight: Vec::new(), loses_until: Default::default(), random }
         };
         let guests = (1..).zip(delays_ms).map(guest).collect();
-        let mut show = Show { gates, guests };
+        let mut show = Show { gates, guests, is_cut: false };
         // Each rig has a log of its own, which cannot tell the other of a join.
         show.run(ms(2_000), false);
         for (rig, other) in show.gates.iter_mut().zip([1, 0]).filter(|_| are_partners) {
@@ -128,7 +133,7 @@ impl Show {
                         guest.carry(at, own, false, packet);
                     }
                 }
-                for message in std::mem::take(&mut rig.to_gates) {
+                for message in std::mem::take(&mut rig.to_gates).into_iter().filter(|_| !self.is_cut) {
                     self.gates[1 - own].tell(Address::Gate(GateId(own as u16)), message);
                 }
             }
@@ -144,6 +149,12 @@ impl Show {
 
     fn silence(&mut self, span: Duration) {
         self.gates[0].paused_until = self.gates[0].now + span;
+    }
+
+    /// All that these gates send to players is lost for so long.
+    fn lose(&mut self, gates: Range<usize>, span: Duration) {
+        let until = self.gates[1].now + span;
+        self.guests.iter_mut().for_each(|guest| guest.loses_until[gates.clone()].fill(until));
     }
 
     /// The most that anyone has been sent in a second, by both gates.
@@ -188,4 +199,34 @@ fn a_gate_that_wakes_while_its_partner_stands_in_passes_no_ceiling() {
         show.run(ms(pause_ms + 1_300), false);
     }
     assert!((270..=300).contains(&show.most_kbit()), "{}", show.most_kbit());
+}
+
+/// Once the gates have not heard each other for so long, a player loses what some of them send, in bursts.
+fn assert_a_cut_passes_no_ceiling(after: Duration, gates: Range<usize>) {
+    let mut show = Show::new(&[5, 30, 60, 150, 300], true);
+    show.is_cut = true;
+    show.run(after, false);
+    for burst_ms in [150, 110, 200, 130] {
+        show.lose(gates.clone(), ms(burst_ms));
+        show.run(ms(burst_ms + 250), false);
+    }
+    show.run(ms(1_500), false);
+    assert!((270..=300).contains(&show.most_kbit()), "{} kbit were sent", show.most_kbit());
+}
+
+#[test]
+fn nor_do_gates_that_cannot_hear_each_other_when_a_line_loses_bursts() {
+    assert_a_cut_passes_no_ceiling(ms(300), 0..2);
+}
+
+#[test]
+fn nor_when_only_the_path_from_the_players_own_gate_does() {
+    assert_a_cut_passes_no_ceiling(ms(2_000), 0..1);
+}
+
+/// What is left of bug 114: to the partner and the player alike, the gate seems to have just died.
+#[test]
+#[should_panic(expected = "kbit were sent")]
+fn even_in_the_first_two_seconds_of_the_cut() {
+    assert_a_cut_passes_no_ceiling(ms(300), 0..1);
 }

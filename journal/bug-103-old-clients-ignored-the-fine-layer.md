@@ -11,3 +11,5 @@ We chose those bits over a new version or a new field of `Hello` because a gate 
 On a real cluster that build's TypeScript client ignored all of 425 fine pieces before, and takes all of them now. Its bots play, and its `audit/run --safety` passes.
 
 **Cost.** Twelve bytes with each hello. A client that does not ask has bug 40 as it always had. One that was built between the two fixes wants the checksum and does not ask, so it gets no fine layer until it is built again.
+
+**Review.** Read only. A hello's `Watch` is in its packet, so no gate has one without the other, and a fine piece with no checksum is ignored by a client that wants one.

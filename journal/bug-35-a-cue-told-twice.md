@@ -32,3 +32,4 @@ any other cue in between would lift that number past some that they never had. M
 **Review.** The first fix had loosened the stories' check `a_cue_plays_once` to excuse the set list. A reviewer made it as strict as before again.
 After the second, the stories' players all asked for places and dropped a repeat, so the check could no longer see a list's cue that the venue gave twice, even across a restart or `upgrade`.
 Now half of them do not ask, and are held to it for all but a restore's lost seconds. Those are the expected failure `set-list-and-an-older-client`.
+Places were read against a list run twice, a skip, a pause, two restores and an upgrade, and no cue is dropped or told twice. The older client's case also has an expected failure in virtual time, in `cues/tests.rs`.

@@ -20,3 +20,4 @@ But nothing except the trickle had left during the first, so it had been drainin
 **What failed.** Probing a quarter sooner left 7. Probing sooner still took a narrow line's own queue for a longer path.
 
 **Review.** Read only. It found that the gate's tests of greedy players asked for only the last 64 ticks. They now ask for all: see bug 73.
+The later fix was also only read. A sudden queue of 2.5 s now has an expected failure, `nor_one_of_two_and_a_half`.

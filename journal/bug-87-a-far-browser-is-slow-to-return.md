@@ -21,3 +21,4 @@ Dialling the standby afresh all through the outage gave 5.0 and 7.3 s, and was n
 in 3.6 to 5.5 s, and in up to 6.6 s if it must then use a WebSocket. Those seven round trips alone take 4.2 s, so a knock would have to leave every 0.7 s, and a browser allows twelve to a gate. Dialling WebSockets with no knock is throttled too, by up to 5 s. `homes.test.ts` has the expected failure.
 
 **Review.** Read only. Nothing was found.
+The later fix was also only read, in both clients.

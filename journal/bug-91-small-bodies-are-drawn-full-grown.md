@@ -18,3 +18,5 @@ A far body is sized once a second, so one that shrinks and grows again between t
 left room for the next frame only, so a lean part of one second starved the frames of the next. It now leaves room for the whole second's.
 
 **What was weighed.** An unused combination of `pose`'s bits, or the emote's bits, would have changed what every present client is shown.
+
+**Review.** The TypeScript client was given 140,000 random notes with right checksums and 550,000 damaged frames and cues, and neither threw nor drew a place that is no number. The Rust decoders were only read. The page draws in Chromium with no complaint of the shader, and C#'s layout agrees with the header.

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use quayside_client::{Event, Session};
 use quayside_wire::{
-    CueDown, Down, PlayerId, Pong, Schedule, Seat, SessionId, Terms, Time, Up, Welcome, envelopes,
+    CueDown, Down, Knows, PlayerId, Pong, Schedule, Seat, SessionId, Terms, Time, Up, Welcome, envelopes,
 };
 
 use super::*;
@@ -217,9 +217,10 @@ fn a_generation_that_ends_in_any_tick_hands_on_a_show_that_goes_on_as_it_would_h
 }
 
 /// What a client that stays open is told of the sheet, as its gate would send it.
-fn tell(session: &mut Session, log: &Log, told: &mut Vec<Cue>) {
+fn tell(session: &mut Session, log: &Log, knows: Knows, told: &mut Vec<Cue>) {
     let sheet = log.book.sheet();
     let (cues, places) = sheet.posted().iter().map(|it| (it.cue.clone(), it.place)).unzip();
+    let places = if knows.has(Knows::LIST_PLACES) { places } else { Vec::new() };
     let mut packet = Vec::new();
     Down::Cue(CueDown::Cues { after: CueNumber(0), through: sheet.last(), cues, places })
         .encode(Seat(0), &mut packet);
@@ -250,8 +251,7 @@ fn welcomed() -> Session {
 }
 
 /// History does not say what the lost cluster gave after its end, or under which numbers.
-#[test]
-fn a_set_lists_cue_that_was_given_after_history_ends_is_told_once() {
+fn assert_a_lost_cue_is_told_once(knows: Knows) {
     let opening = Tick(9000);
     let lost_commands = [None, Some(SetCommand::Pause), Some(SetCommand::Skip), Some(SetCommand::Stop)];
     for (ends, lost_command) in
@@ -265,14 +265,27 @@ fn a_set_lists_cue_that_was_given_after_history_ends_is_told_once() {
         lost_command.iter().for_each(|command| lost.command_then_run(command.clone(), 0));
         for (log, ticks) in [(&mut lost, 150), (&mut heir, 600)] {
             log.run(ticks);
-            tell(&mut session, log, &mut told);
+            tell(&mut session, log, knows, &mut told);
         }
         heir.command_then_run(SetCommand::Run(two_songs().into()), 600);
-        tell(&mut session, &heir, &mut told);
+        tell(&mut session, &heir, knows, &mut told);
         // Once in each of the two runs.
         for cue in two_songs().items.iter().flat_map(|item| &item.cues) {
             let is_it = |it: &&Cue| (&it.says.topic, &it.says.data) == (&cue.topic, &cue.data);
-            assert_eq!(told.iter().filter(is_it).count(), 2, "{cue:?}, after {ends} and {lost_command:?}");
+            let times = told.iter().filter(is_it).count();
+            assert_eq!(times, 2, "it is told {times} times: {cue:?}, after {ends} and {lost_command:?}");
         }
     }
+}
+
+#[test]
+fn a_set_lists_cue_that_was_given_after_history_ends_is_told_once() {
+    assert_a_lost_cue_is_told_once(Knows::ALL);
+}
+
+/// What is left of bug 35: a client of e83258b asks for no places.
+#[test]
+#[should_panic(expected = "it is told 3 times")]
+fn so_it_is_to_a_client_that_knows_of_no_places() {
+    assert_a_lost_cue_is_told_once(Knows::NOTHING);
 }

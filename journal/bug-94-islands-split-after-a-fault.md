@@ -1,4 +1,4 @@
-# Bug 94: islands were left split
+# Bug 94: islands were left split (partly open)
 
 **How it showed.** In `chaos.toml` with 400 nodes, 91.5% of bodies were on one node with their island, against 95. It fell to 25% for some seconds after a log leader was paused.
 Three earlier runs on 12 nodes had 86 to 90%.
@@ -14,6 +14,11 @@ The first case could not be run again as it was: on a crowded computer 400 nodes
 
 **Cost.** A tenth more handoffs in such a crowd. A lot can be as large as before, half past the budget, and is so for longer.
 
-**What failed.** We first blamed the plans that are not made while the log or a director recovers, and showed 88% after 2 s without any. But there is no such gap. With 400 simulated nodes and the faults of `chaos.toml`
-the longest was 18 ticks, and while a majority is lost no tick passes. `no_fault_holds_up_plans_for_a_second` now holds the cluster to that, and `islands_are_whole_as_soon_as_a_fault_is_over` allows it the whole second.
+**What failed.** We first blamed the plans that are not made while the log or a director recovers, and showed 88% after 2 s without any. But that run had no such gap. With 400 simulated nodes and the faults of `chaos.toml`
+the longest was 18 ticks, and while a majority is lost no tick passes. `no_fault_holds_up_plans_for_a_second` now holds the cluster to that, and `islands_are_whole_two_seconds_after_a_fault_that_holds_up_plans_for_one` allows it the whole second.
 Either half of the fix alone left 92% or 98% in the worst seed.
+
+**What is left.** After 2 s without plans, the first plan takes a third of a second to hold, and that second misses the guard. `islands_are_whole_as_soon_as_a_fault_is_over` is expected to fail.
+
+**Review.** That test had been eased to a gap of 1 s, and is restored. Sixteen single faults of a director or an owner held up plans for 24 ticks at most, but storms on one to three nodes did so for 2 s and more in 9 shows of 88.
+The planner's change was read only. On quiet cores `chaos.toml` with 400 nodes passed even before the fix, so it cannot confirm it.

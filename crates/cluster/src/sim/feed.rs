@@ -159,7 +159,7 @@ impl Feed {
 
 /// Adds batches to a sorted run of inputs, each input once. Returns those that are news, in order.
 pub fn absorb(inputs: &mut Vec<Input>, batches: &[Packed<Input>]) -> Vec<Input> {
-    let key = |input: &Input| u64::from(input.body.0) << 32 | u64::from(input.number.0);
+    let key = |input: &Input| (u64::from(input.body.0) << 32 | u64::from(input.number.0), input.intent);
     let mut news = Vec::with_capacity(batches.iter().map(|batch| batch.len()).sum());
     batches.iter().for_each(|batch| news.extend_from_slice(batch));
     news.sort_unstable_by_key(key);

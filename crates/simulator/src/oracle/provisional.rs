@@ -8,12 +8,6 @@ use quayside_world::{Body, BodyId, Bounds, Digest, Events, Input, Venue, World};
 
 use super::{Breach, promise};
 
-/// Whether a faulty node holds one input both as it is and as it misread it. Then no result is the right one.
-pub fn has_two_readings(pass: &Pass) -> bool {
-    let inputs = BTreeSet::from_iter(pass.inputs.values().flatten().flat_map(|batch| batch.iter().copied()));
-    BTreeSet::from_iter(inputs.iter().map(|input| (input.body, input.number))).len() < inputs.len()
-}
-
 /// `venue` is that of the pass's final state, and `shown` what the node made of the pass. Returns how many of the
 /// inputs were for ticks before the frame.
 pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {

@@ -180,15 +180,10 @@ impl Operator {
             call("/claim")?;
             let peers =
                 self.ask_all(|other| are_peers(part, other).then(|| self.status(other).ok()).flatten());
-            let can_spare = |counts: fn(&Status) -> bool| {
-                let others = peers.iter().filter(|&(&other, _)| other != part);
-                let others = others
-                    .filter_map(|(other, status)| Some((self.config.parts[other].machine, status.as_ref()?)));
-                let others = others.filter(|(_, status)| counts(status));
-                peers[&part]
-                    .as_ref()
-                    .is_some_and(|own| deed.can_spare(part, own, others, self.config.layout.replicas))
-            };
+            let all = Vec::from_iter(peers.iter().filter_map(|(&other, status)| {
+                Some((other, self.config.parts[&other].machine, status.as_ref()?))
+            }));
+            let can_spare = |counts| deed.can_spare(part, &all, counts, self.config.layout.replicas);
             if can_spare(|status| !status.going) {
                 break claimed;
             }
@@ -245,14 +240,15 @@ enum Deed {
 }
 
 impl Deed {
-    /// Whether the show goes on with only the `others` of the part's kind, or of its group.
-    fn can_spare<'a>(
-        self,
-        part: Address,
-        own: &Status,
-        others: impl Iterator<Item = (MachineId, &'a Status)>,
-        replicas: u8,
-    ) -> bool {
+    /// Whether the show goes on with only those others that `counts`. `peers` are all that answered, the part among them.
+    fn can_spare(self, part: Address, peers: &[Peer], counts: fn(&Status) -> bool, replicas: u8) -> bool {
+        let Some(&(.., own)) = peers.iter().find(|&&(other, ..)| other == part) else { return false };
+        let others = peers.iter().filter(|&&(other, _, status)| other != part && counts(status));
+        if self == Deed::Restart && can_agree(peers.iter()) && !can_agree(others.clone()) {
+            return false;
+        }
+        let others = others.filter(|(other, ..)| discriminant(other) == discriminant(&part));
+        let others = others.map(|&(_, machine, status)| (machine, status));
         // A replica that has been drained still votes. One that has just started does not, until it has heard the others.
         let votes = |status: &Status| status.healthy && !status.unproven && !status.disk_refuses;
         if let (Deed::Restart, Address::Log(..)) = (self, part) {
@@ -270,8 +266,19 @@ impl Deed {
     }
 }
 
+type Peer<'a> = (Address, MachineId, &'a Status);
+
+/// A tick is final only when a sim node agrees with another, or with an archive, on another machine.
+fn can_agree<'a>(parts: impl Iterator<Item = &'a Peer<'a>> + Clone) -> bool {
+    let mut sims = parts.clone().filter(|(part, _, status)| matches!(part, Address::Sim(_)) && status.ready);
+    let Some(&(_, first, _)) = sims.next() else { return false };
+    let archives = parts.filter(|(part, _, status)| matches!(part, Address::Archive(_)) && status.healthy);
+    sims.chain(archives).any(|&(_, machine, _)| machine != first)
+}
+
 fn are_peers(one: Address, other: Address) -> bool {
     match (one, other) {
+        (Address::Sim(_) | Address::Archive(_), Address::Sim(_) | Address::Archive(_)) => true,
         (Address::Log(group, _), Address::Log(theirs, _)) => group == theirs,
         _ => discriminant(&one) == discriminant(&other),
     }
@@ -307,5 +314,38 @@ impl Rebuild {
             Rebuild::Remove { block } => _ = venue.blocks.remove(known(*block)?),
         }
         Venue::from_toml("", &venue.to_toml()).map_err(|error| error.problem)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each part is on the machine of its number. Those that are `going` have been claimed by other operators.
+    fn may_restart(part: &str, running: &[&str], going: &[&str]) -> bool {
+        let status = |going| Status { healthy: true, ready: true, going, ..Status::default() };
+        let statuses = [status(false), status(true)];
+        let peers = Vec::from_iter(running.iter().map(|name| {
+            let machine = MachineId(name.rsplit_once('-').unwrap().1.parse().unwrap());
+            (name.parse().unwrap(), machine, &statuses[usize::from(going.contains(name))])
+        }));
+        Deed::Restart.can_spare(part.parse().unwrap(), &peers, |status| !status.going, 3)
+    }
+
+    #[test]
+    fn no_restart_takes_away_the_second_machine_that_a_tick_needs() {
+        let all = ["sim-0", "archive-0", "archive-1", "archive-2"];
+        assert!(may_restart("archive-1", &all, &["archive-0"]));
+        assert!(!may_restart("archive-1", &all, &["archive-2"]));
+        assert!(!may_restart("archive-1", &all[..3], &[]));
+        assert!(!may_restart("sim-1", &["sim-0", "sim-1", "archive-0"], &[]));
+        assert!(may_restart("sim-0", &["sim-0", "sim-1", "archive-0"], &[]));
+        assert!(!may_restart("sim-0", &all, &[]), "an archive is no sim node");
+    }
+
+    #[test]
+    fn an_archive_that_no_tick_needs_can_always_be_restarted() {
+        assert!(may_restart("archive-2", &["sim-0", "sim-1", "archive-2"], &[]));
+        assert!(may_restart("archive-1", &["archive-0", "archive-1"], &[]));
     }
 }

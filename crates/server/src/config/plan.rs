@@ -220,6 +220,19 @@ mod tests {
     }
 
     #[test]
+    fn a_cluster_in_which_no_second_machine_could_agree_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut config = local(folder.path(), 1, 100);
+        config.layout.archives = 1;
+        config.parts.retain(|part, _| !matches!(part, Address::Archive(id) if id.0 > 0));
+        for (machine, is_valid) in [(0, false), (1, true)] {
+            config.parts.get_mut(&"sim-0".parse().unwrap()).unwrap().machine = MachineId(0);
+            config.parts.get_mut(&"archive-0".parse().unwrap()).unwrap().machine = MachineId(machine);
+            assert_eq!(config.save().is_ok(), is_valid);
+        }
+    }
+
+    #[test]
     fn two_replicas_on_one_machine_are_refused_by_name() {
         let folder = tempfile::tempdir().unwrap();
         let mut config = local(folder.path(), 4, 100);

@@ -13,3 +13,5 @@ A replica that set a corrupt log aside, and began another, was open to the same.
 **Cost.** `upgrade` starts a thread for each read of up to 512 entries.
 
 **What failed.** It was taken for a race, and 180 upgrades after starts of random length did not show it. The first record did: only the shard that was read second lost anything, after a start too short for an election.
+
+**Review.** Read only, beside the engine's source. It fills that cache in three places, and the two that we reach, fetching entries and purging, both go through `reading`. A log that is opened again counts as another.

@@ -23,3 +23,5 @@ its own number in its rectangle keeps only those within about two pairs of it (`
 that it is sent. It is still sent all in its rectangle, 56 bytes each in every tick, and its owner predicts a thinner rim. The tests are `a_comb_costs_its_node_no_more_than_twice_any_lot` and `a_lot_that_is_strewn_through_a_riot_…`.
 A first try, which trimmed only after the usual search, passed the first test and saved almost no time.
 A reviewer stepped scattered pieces, trimmed in that way, on 25 random sites with throngs and specks: each had the bits of the whole in every tick.
+
+**Review.** The relief of gates and the rule for starved nodes were read only, for overflows, stolen keys and a relief that never ends. Nothing was found.

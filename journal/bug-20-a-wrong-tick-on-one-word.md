@@ -13,7 +13,7 @@
 - Checkpoints no longer wait for a second lane, as every tick has had one.
 
 **One lane never counts.** A cluster of one or two nodes must work, and be back within 2 s of losing one (P7). But every cluster has three machines, for its log. So while sim nodes are heard on
-fewer than three, the leading director calls the archives on the others as *verifiers* (`archive::verifier`). Each steps the whole venue from the log and its own copy of the kept checkpoint, and its reports
+fewer than three, the directors call the archives on the others as *verifiers* (`archive::verifier`). Each steps the whole venue from the log and its own copy of the kept checkpoint, and its reports
 count as those of a lane on its machine. It sends no halo and no scene, so its key gains nothing but a way to raise an alarm, and only while it is wanted.
 Silence now only calls for more verifiers, so a director that is wrong about who is alive cannot make a tick wrong. One that hears fewer machines than another gives way to it.
 With no second machine at all the venue waits, and `status` says why.
@@ -39,3 +39,12 @@ nodes could all be on one machine, so that another got two lanes. To wait for a 
 which keeps as many nodes awake as before. If more die at once, dormant ones take over, within the 2 s that the story asks.
 
 **Review.** The assigner was read only: no way was found for it to leave a lot on one machine while another has a free node.
+A reviewer played the verifiers in about 130 shows on one to three nodes, with storms, lost machines, moved barriers, stewards and no store, and found no wrong tick and no false alarm. But they could stop the show, or were missing, in four ways, all mended:
+
+- Only the leading director called them, so a lone node stood still for as long as no archive heard that one. A standby now calls too, if the leader says that it hears few machines (`an_only_node_goes_on_though_no_archive_hears_the_leading_director`).
+- One that had miscomputed kept its wrong state through the runbook, and raised the alarm again. A director that has an alarm now calls none (`a_verifiers_wrong_result_does_not_outlive_the_alarm`).
+- `operate restart` would take the last part on a second machine (`no_restart_takes_away_the_second_machine_that_a_tick_needs`).
+- A drained node counted as a third machine, though it takes no lane (`a_machine_whose_nodes_are_drained_is_made_up_for_by_a_verifier`).
+
+An archive's key could also push every other part's waiting pull out of a control replica, and now has four places there. And the oracle had stopped judging a pass of a faulty node that held two readings of one input.
+A node now puts those in the oracle's order, and every pass is judged again.

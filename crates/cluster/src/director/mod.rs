@@ -162,15 +162,17 @@ impl Director {
         }
     }
 
-    fn call_verifiers(&mut self, now: Time, out: &mut Outbox<PlanInput>) {
+    fn call_verifiers(&mut self, now: Time, leader: DirectorId, out: &mut Outbox<PlanInput>) {
         let wanted = self.quorum.wants_verifiers();
         self.quorum.review(now);
         if self.quorum.wants_verifiers() != wanted {
             out.note(Event::FewMachines(!wanted));
         }
-        let stepping = Vec::from_iter(self.quorum.stepping());
-        if self.leads && self.quorum.wants_verifiers() && !stepping.is_empty() {
-            let call = CallVerifiers { stepping };
+        // The archives may not hear the leader. But a standby that is alone in hearing few nodes sets nobody to work.
+        let may_call = self.leads || self.succession.hears_few_machines(leader);
+        // After an alarm they forget what they came to, which may be what is wrong.
+        if may_call && !self.alarmed && self.quorum.wants_verifiers() && self.quorum.hears_any(now) {
+            let call = CallVerifiers { stepping: self.quorum.stepping().collect() };
             self.layout.archives().for_each(|archive| out.send(archive, call.clone()));
         }
     }
@@ -253,7 +255,7 @@ impl Director {
             return;
         }
         self.next_heartbeat = now + DIRECTOR_HEARTBEAT_EVERY;
-        self.call_verifiers(now, out);
+        self.call_verifiers(now, cluster_state.director, out);
         let machines = self.quorum.stepping().len() as u8;
         let heartbeat = DirectorHeartbeat { last_final: self.last_final(), fit, machines };
         let others = self.layout.directors().filter(|&other| other != Address::Director(self.me));
@@ -313,7 +315,7 @@ impl Part for Director {
             }
             (Address::Sim(node), Message::NodeHeartbeat(heartbeat)) => {
                 let deaf = self.control.last_tick_events().is_some_and(|last| is_deaf(&heartbeat, last));
-                self.quorum.hear(now, node, heartbeat.machine, !deaf);
+                self.quorum.hear(now, node, &heartbeat, !deaf);
                 let Some(show) = show_progress(&self.control, last_final) else { return };
                 self.health.hear(now, node, &heartbeat, show);
                 self.overload.hear(node, &heartbeat);

@@ -10,6 +10,7 @@ use quayside_wire::Time;
 use super::assigning::LANES;
 use crate::Address;
 use crate::protocol::address::{MachineId, NodeId};
+use crate::protocol::message::NodeHeartbeat;
 use crate::timeouts::{CALL_VERIFIERS_AFTER, MACHINE_COUNTS_FOR};
 
 /// Those who have reported the same of one lot in one tick.
@@ -28,16 +29,26 @@ impl Agreeing {
 #[derive(Default)]
 pub struct Quorum {
     machines: BTreeMap<NodeId, MachineId>,
-    /// Those on which a node can step a lot, and when one last said so.
+    /// Those on which a node can step a lot and is not draining, and when one last said so.
     stepping: BTreeMap<MachineId, Time>,
+    /// The same of any node. One that is draining keeps the lanes that no other can take.
+    last_able: Option<Time>,
     short_since: Option<Time>,
     wants_verifiers: bool,
 }
 
 impl Quorum {
-    pub fn hear(&mut self, now: Time, node: NodeId, machine: MachineId, hears_the_log: bool) {
-        self.machines.insert(node, machine);
-        self.stepping.extend(hears_the_log.then_some((machine, now)));
+    pub fn hear(&mut self, now: Time, node: NodeId, heartbeat: &NodeHeartbeat, hears_the_log: bool) {
+        self.machines.insert(node, heartbeat.machine);
+        if hears_the_log {
+            self.last_able = Some(now);
+            self.stepping.extend((!heartbeat.draining).then_some((heartbeat.machine, now)));
+        }
+    }
+
+    /// Without a sim node, verifiers are of no use.
+    pub fn hears_any(&self, now: Time) -> bool {
+        self.last_able.is_some_and(|heard| now.since(heard) <= MACHINE_COUNTS_FOR)
     }
 
     /// Forgets the machines that have fallen silent.
@@ -69,11 +80,15 @@ impl Quorum {
 mod tests {
     use super::*;
 
+    const DRAINED: u16 = 5;
+
     /// Nodes 0 and 1 share a machine, and so do 2 and 3, and 4 and 5.
     fn after(heartbeats: impl IntoIterator<Item = (u64, u16)>) -> Quorum {
         let mut quorum = Quorum::default();
         for (ms, node) in heartbeats {
-            quorum.hear(Time(1000 * ms), NodeId(node), MachineId(node / 2), true);
+            let (machine, draining) = (MachineId(node / 2), node == DRAINED);
+            let heartbeat = NodeHeartbeat { machine, draining, ..NodeHeartbeat::default() };
+            quorum.hear(Time(1000 * ms), NodeId(node), &heartbeat, true);
             quorum.review(Time(1000 * ms));
         }
         quorum
@@ -106,6 +121,14 @@ mod tests {
             let quorum = after(others.iter().copied().chain(for_ten_seconds(&[0])));
             assert!(!is_met(&quorum, &[0], &[]) && quorum.wants_verifiers());
         }
+    }
+
+    /// It takes no lane, so every tick would wait for the slower of the other two.
+    #[test]
+    fn a_machine_whose_nodes_are_drained_is_made_up_for_by_a_verifier() {
+        let quorum = after(for_ten_seconds(&[0, 2, DRAINED]));
+        assert!(quorum.wants_verifiers() && quorum.stepping().eq([0, 1].map(MachineId)));
+        assert!(after(for_ten_seconds(&[DRAINED])).hears_any(Time(10_000_000)));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
+use super::assigning::LANES;
 use crate::protocol::address::DirectorId;
 use crate::protocol::message::DirectorHeartbeat;
 use crate::timeouts::SUCCEED_AFTER;
@@ -20,6 +21,8 @@ pub struct Succession {
     /// When each other director last seemed able to lead, and when it last seemed to be working at all.
     fit: BTreeMap<DirectorId, Time>,
     working: BTreeMap<DirectorId, Time>,
+    /// On how many machines each last said that it hears sim nodes.
+    machines: BTreeMap<DirectorId, usize>,
 }
 
 impl Succession {
@@ -32,11 +35,16 @@ impl Succession {
         last_final: Tick,
         machines: usize,
     ) {
+        self.machines.insert(from, heartbeat.machines.into());
         if heartbeat.last_final + BEHIND_TICKS >= last_final {
             self.working.insert(from, now);
             let is_fit = heartbeat.fit && usize::from(heartbeat.machines) >= machines;
             self.fit.extend(is_fit.then_some((from, now)));
         }
+    }
+
+    pub fn hears_few_machines(&self, director: DirectorId) -> bool {
+        self.machines.get(&director).is_some_and(|&machines| machines < LANES)
     }
 
     /// `since` is from when this director has been in a position to judge. One that is not `fit` itself

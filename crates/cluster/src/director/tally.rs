@@ -222,7 +222,7 @@ mod tests {
     use crate::Layout;
     use crate::protocol::address::MachineId;
     use crate::protocol::ids::PlanId;
-    use crate::protocol::message::ControlUpdate;
+    use crate::protocol::message::{ControlUpdate, NodeHeartbeat};
 
     const LOTS: [[u32; 2]; 2] = [[1, 2], [3, 4]];
 
@@ -260,8 +260,8 @@ mod tests {
         control.hear(ControlUpdate { tick_events, sealed: Tick(1000), ..ControlUpdate::default() });
         let (mut tally, mut quorum) = (Tally::start(&Checkpoint::opening(Venue::plaza())), Quorum::default());
         for (node, report) in reports {
-            quorum.hear(Time(0), NodeId(node), MachineId(node), true);
             let (archive, machine) = (Address::Archive(Default::default()), MachineId(node));
+            quorum.hear(Time(0), NodeId(node), &NodeHeartbeat { machine, ..NodeHeartbeat::default() }, true);
             match node {
                 9 => tally.hear_verifier(archive, VerifierReport { machine, report }),
                 _ => tally.hear(NodeId(node), report),

@@ -317,3 +317,23 @@ fn a_leading_director_that_hears_one_machine_gives_way() {
         &shows(4, |calm| Script { nodes: 3, faults: faults.clone(), ..calm }),
     );
 }
+
+/// The runbook restarts no archive.
+#[test]
+fn a_verifiers_wrong_result_does_not_outlive_the_alarm() {
+    let faults = vec![
+        fault(Harm::Miscompute, Victim::Part(Address::Archive(ArchiveId(2))), 4, 1),
+        fault(Harm::Kill, Victim::AllSims, 8, 0),
+        fault(Harm::Kill, Victim::AllDirectors, 9, 0),
+    ];
+    let shows = shows(2, |calm| Script { nodes: 1, players: 48, faults: faults.clone(), ..calm });
+    assert!(shows.iter().all(|show| show.alarms > 0), "the danger did not arise");
+}
+
+/// No director is ahead of it then, so none has a reason to replace it.
+#[test]
+fn an_only_node_goes_on_though_no_archive_hears_the_leading_director() {
+    let deaf = |archive| fault(Harm::DeafTo(Address::Director(DirectorId(0))), archive, 3, 6);
+    let faults = Vec::from_iter(archives().map(deaf));
+    stand_still_for_at_most(ms(200), &shows(2, |calm| Script { nodes: 1, faults: faults.clone(), ..calm }));
+}

@@ -47,7 +47,7 @@ pub struct CheckpointSynced {
     pub tick: Tick,
 }
 
-/// The leading director to every archive, again and again, while sim nodes are on too few machines: step the venue
+/// A director to every archive, again and again, while sim nodes are on too few machines: step the venue
 /// too, unless you are on one of these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallVerifiers {

@@ -18,3 +18,4 @@ It was stepped beside that build's own code on 119 riots of 400 ticks, with join
 `a_world_of_0b08bf4_opens_with_no_final_tick_changed` upgrades a real pit.
 
 **Review.** Version 4 was stepped beside the code of e83258b on 146 random sites of 600 ticks, with terrain, outlines, joins, and blocks and zones that come and go. Every digest was the same.
+A second reviewer read how `upgrade` uses version 3, but not that version's step, and found nothing. The limits of bugs 16 and 75 leave version 4's pinned digests as they were.

@@ -28,5 +28,5 @@ A second reviewer found that the rule for specks could lock people in place for 
 and 41 behind specks in a passage of 30 cm. Now the nearest allowed move is made, if it ends no deeper in any wall (`nobody_is_left_locked_in_the_corner_…`, `specks_do_not_plug_a_narrow_passage`). After that, 40 packed wedges
 with slanting walls all emptied once opened. On 25 sites with throngs and joins on one spot, scattered pieces with the least halo had the bits of the whole in every tick, at four levels of SIMD and with overflow checked.
 
-The sites' check that nobody is left stuck has one excuse. On site 4766 two zones were closed round someone, and left 72 by 35 cm for a body of 41: to pass, it would have had to cross a zone, which the same test forbids.
+The sites' check that nobody is left stuck has one excuse. On site 4766 two zones were once closed round someone, and left 72 by 35 cm for a body of 41: to pass, it would have had to cross a zone, which the same test forbids.
 So a body is excused only if no place that a point could reach from where it was built on has room for it to grow, or is a metre away.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_wire::{Envelope, Pong, Reason, TicketChecker, Time, Up, envelopes};
 use quayside_world::BodyId;
 
-use super::connections::{Carrier, ConnectionId, Connections, Outlet, SeatAttempt, Transmit};
+use super::connections::{Carrier, ConnectionId, Connections, Outlet, Riders, SeatAttempt, Transmit};
 use super::context::Context;
 use super::cues::CueRelay;
 use super::egress::{Egress, MAY_BUNCH_BY};
@@ -79,15 +79,23 @@ impl Frontend {
     pub fn received(&mut self, now: Time, arrived: Time, connection: ConnectionId, packet: &[u8]) {
         self.context.now = self.context.now.max(now);
         self.egress.queue = now.since(arrived);
+        let mut paid = Riders::default();
         for envelope in envelopes(packet) {
             match envelope {
-                Ok(envelope) => self.read(now, arrived, connection, envelope),
+                Ok(envelope) => self.read(now, arrived, connection, envelope, &mut paid),
                 Err(fault) => self.connections.refuse_packet(connection, &fault.to_string()),
             }
         }
     }
 
-    fn read(&mut self, now: Time, arrived: Time, connection: ConnectionId, envelope: Envelope) {
+    fn read(
+        &mut self,
+        now: Time,
+        arrived: Time,
+        connection: ConnectionId,
+        envelope: Envelope,
+        paid: &mut Riders,
+    ) {
         let (seat, mut own) = (envelope.seat, None);
         let Frontend { context, connections, sessions, ingress, .. } = self;
         if let Some(slot) = connections.players.slot_at(connection, seat) {
@@ -106,7 +114,8 @@ impl Frontend {
             }
             own = Some(player.body);
         }
-        let Some(outlet) = connections.accept(now, connection, own.is_some(), envelope.bytes.len()) else {
+        let is_paid = own.is_some() || paid.cover(envelope);
+        let Some(outlet) = connections.accept(now, connection, is_paid, envelope.bytes.len()) else {
             return;
         };
         if own.is_none() {
@@ -120,6 +129,7 @@ impl Frontend {
                 let (caller, hello) =
                     (SeatAttempt { outlet, seat, attempt }, Hello { version, session, purpose });
                 sessions.hello(arrived, caller, hello, ticket, context, connections);
+                *paid = Riders::of_hello(seat);
             }
             (Ok(Up::StandBy { ticket }), _) => {
                 sessions.stand_by(now, outlet, seat, ticket, context, connections)

@@ -4,7 +4,7 @@
 //! before a seat is paid by the connection, from a [`ConnectionMeter`] that grows with the players whose
 //! tickets it has shown. [`Holders`] keeps one ticket from being good for more than a few connections.
 
-use quayside_wire::{PlayerId, Time};
+use quayside_wire::{Envelope, PlayerId, Seat, Time, Up};
 use rustc_hash::FxHashMap;
 
 use super::outgoing::ConnectionId;
@@ -89,6 +89,29 @@ impl ConnectionMeter {
 
     fn share(&self) -> usize {
         PARTS.div_ceil(self.holders.max(1))
+    }
+}
+
+/// A hello pays for the `Partnered` and the `Watch` that follow it in its packet. They would otherwise be charged at a
+/// stranger's rate, while the tickets of those who share a connection wait to be checked.
+#[derive(Debug, Default)]
+pub struct Riders {
+    seat: Seat,
+    left: u8,
+}
+
+impl Riders {
+    pub fn of_hello(seat: Seat) -> Riders {
+        Riders { seat, left: 2 }
+    }
+
+    /// Whether this message is one of them.
+    pub fn cover(&mut self, envelope: Envelope) -> bool {
+        let rides = self.left > 0
+            && envelope.seat == self.seat
+            && matches!(Up::decode(envelope), Ok(Up::Partnered { .. } | Up::Watch(_)));
+        self.left -= u8::from(rides);
+        rides
     }
 }
 

@@ -12,6 +12,7 @@ use quayside_wire::{Answer, Down, IDLE_AFTER, MAX_ANSWERS, PlayerId, Pong, Reaso
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
+pub use self::meters::Riders;
 use self::meters::{ConnectionMeter, Holders, Showing, Verdict};
 pub use self::outgoing::{Carrier, ConnectionId, Outgoing, Outlet, Transmit};
 pub use self::player::Player;
@@ -85,16 +86,16 @@ impl Connections {
         open.bodies().for_each(|body| visit(self.players.get(body).expect("a seat's player is in"), count));
     }
 
-    /// Returns where replies go, if the message is to be read. Unless its seat is in, the connection pays for it.
+    /// Returns where replies go, if the message is to be read. Unless its seat or a hello has paid for it, the connection does.
     pub fn accept(
         &mut self,
         now: Time,
         connection: ConnectionId,
-        is_seated: bool,
+        is_paid: bool,
         bytes: usize,
     ) -> Option<Outlet> {
         let open = self.by_id.get_mut(&connection)?;
-        match if is_seated { Verdict::Read } else { open.meter.charge_unseated(now, bytes) } {
+        match if is_paid { Verdict::Read } else { open.meter.charge_unseated(now, bytes) } {
             Verdict::Read => return Some(open.outlet),
             Verdict::Drop => {}
             Verdict::HangUp => {

@@ -36,6 +36,8 @@ const SESSION_REQUEST_EVERY: Duration = Duration::from_millis(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A client repeats its hello several times a second. One that has stopped must not be given seats long afterwards (P11).
 const RESUME_WANTED_FOR: Duration = Duration::from_secs(2);
+/// Nor is a join that has been held let go after its hellos have stopped: the body would appear for nobody (P6).
+const HELD_JOIN_WANTED_FOR: Duration = Duration::from_millis(500);
 /// How long a join waits to learn where the friend that its ticket names is.
 const LOOK_FOR_A_FRIEND: Duration = Duration::from_millis(300);
 
@@ -277,9 +279,14 @@ impl PendingSessions {
         }
         for joining in self.joining.values_mut().filter(|it| it.role != PlayerRole::Spectator) {
             let Joining { caller, purpose, asked, is_awaited, .. } = joining;
+            let is_silent =
+                connections.waiting_since(*caller).is_some_and(|it| now > it + HELD_JOIN_WANTED_FOR);
             let Some((pairing, outgoing)) = connections.pairing_of(*caller) else { continue };
             let is_still_awaited = match purpose {
-                Purpose::Join => pairing.advance(context, *caller, partners, referrals, outgoing),
+                Purpose::Join => {
+                    pairing.advance(context, *caller, partners, referrals, outgoing)
+                        || (*is_awaited && is_silent)
+                }
                 Purpose::Partner { .. } => {
                     if asked.is_none_or(|asked| now >= asked + ASK_AGAIN_AFTER) {
                         say_ready(now, caller.outlet, caller.seat, context, connections);

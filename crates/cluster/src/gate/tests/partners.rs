@@ -161,18 +161,17 @@ fn a_player_who_asks_for_every_old_tick_in_every_packet_gets_two_whole_gaps_and_
     assert!((128..=141).contains(&repeats[0]) && (39..=41).contains(&repeats[1]), "{repeats:?}");
 }
 
+/// For the next 100 ms.
+fn tell_of_partner(rig: &mut Rig) {
+    rig.tell(Address::Director(DirectorId(0)), Partners { gates: vec![GateId(1)] }.into());
+    let (heard, sent, address) = (rig.tick(), rig.tick(), Some("partner:1".into()));
+    rig.tell(Address::Gate(GateId(1)), GateHeartbeat { heard, sent, address, ..Default::default() }.into());
+    rig.run(ms(100));
+}
+
 /// The player says hello ten times a second, with `report` if there is one, to a gate that has a sound partner. Returns how long the welcome took.
 fn time_to_join(report: impl Fn(u32) -> Option<PartnerState>) -> Duration {
     let (mut rig, ticket, mut serial) = (small_venue(), ticket(1), 0);
-    let tell_of_partner = |rig: &mut Rig| {
-        rig.tell(Address::Director(DirectorId(0)), Partners { gates: vec![GateId(1)] }.into());
-        let (heard, sent, address) = (rig.tick(), rig.tick(), Some("partner:1".into()));
-        rig.tell(
-            Address::Gate(GateId(1)),
-            GateHeartbeat { heard, sent, address, ..Default::default() }.into(),
-        );
-        rig.run(ms(100));
-    };
     tell_of_partner(&mut rig);
     rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
     for tenths in 1..100 {
@@ -197,6 +196,42 @@ fn a_join_is_held_until_the_partner_is_reached_but_not_for_long_and_only_if_the_
     assert_eq!(time_to_join(once_named(PartnerState::Ready)), ms(200));
     assert!(time_to_join(once_named(PartnerState::Unreachable)) < ms(500));
     assert_eq!(time_to_join(once_named(PartnerState::Dialling)), ms(5100));
+}
+
+#[test]
+fn a_newcomer_who_vanishes_while_their_join_is_held_gets_no_body_unless_they_come_back() {
+    let (mut rig, ticket) = (small_venue(), ticket(1));
+    tell_of_partner(&mut rig);
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
+    for (tenths, players) in [(80, 0), (1, 1)] {
+        rig.say(1, Seat(0), hello(VERSION, 1, &ticket));
+        rig.say(1, Seat(0), Up::Partnered { serial: 0, state: PartnerState::Dialling });
+        (0..tenths).for_each(|_| tell_of_partner(&mut rig));
+        assert_eq!(rig.gate.players(), players);
+    }
+}
+
+/// Their first three hellos are read before any ticket has been checked.
+#[test]
+fn hundreds_who_share_a_connection_are_each_named_a_partner_before_they_join() {
+    let mut rig = small_venue();
+    tell_of_partner(&mut rig);
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(0), Carrier::Stream);
+    let (camera, receipt, holdings) = Default::default();
+    let knows = quayside_wire::Knows::ALL;
+    let watch = Watch { attempt: 0, budget_kbit: 100, wants_crowd: false, knows, camera, receipt, holdings };
+    for player in (0..3).flat_map(|_| 0..600) {
+        let (ticket, mut packet) = (ticket(player), Vec::new());
+        let asks = Up::Partnered { serial: 0, state: PartnerState::Dialling };
+        for message in [hello(VERSION, 1, &ticket), asks, Up::Ping { echo: 0 }, Up::Watch(watch)] {
+            message.encode(Seat(player as u16), &mut packet);
+        }
+        rig.say_bytes(0, &packet);
+    }
+    (0..3).for_each(|_| tell_of_partner(&mut rig));
+    let is_named = |&seat: &u16| rig.heard_on(0, Seat(seat)).any(|(_, it)| matches!(it, Down::Partner(_)));
+    let named = (0..600).filter(is_named).count();
+    assert_eq!((&rig.closes[..], named, rig.gate.players()), (&[][..], 600, 0));
 }
 
 /// A resume on the seat of a player whom it covers is no new seat, and makes it their gate as at any partner.

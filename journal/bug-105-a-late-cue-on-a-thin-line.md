@@ -9,3 +9,5 @@
 **Test.** `a_partner_that_becomes_the_gate_of_a_player_on_a_low_budget_sends_the_next_cue_at_once`.
 
 **Cost.** None. The ceiling holds the page back as before, if there is no room.
+
+**Review.** Read only, and nothing found.

@@ -15,4 +15,7 @@ that their hello took, or longer if it was lost. A newcomer did the same if thei
 
 **Cost.** A gate that only its own player cannot hear is left 200 ms later. One that cannot reach the log is left up to 1.5 s later by a player whose line is losing many packets, and their partner takes copies of their inputs meanwhile.
 
-**Not seen.** `far-side.toml` has not been played since. The simulator's grid is small, and never took over 1.3 s on such lines, so the 8.4 s has not been traced.
+**Not seen.** `far-side.toml` has not been played since. The simulator's grid is small, and never took over 1.3 s on such lines.
+
+**Review.** Read only. The grid's gap ran from 20.6 to 29 s. A gate dies at 22 s, and a tenth of the players are stalled until 28 s. A stalled bot does not change gate, but goes on timing grids at its socket for as long as frames come, and a partner's frames hold no grid.
+That fits both ends, but no run has confirmed it. Either a partner that stands in should send the grid, or the bots should not time it for a stalled player whose gate is dead. The rehearsal is an expected failure in `audit/quick.txt`.

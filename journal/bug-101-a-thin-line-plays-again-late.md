@@ -10,3 +10,5 @@ and let a page of cues go first.
 **Test.** `a_far_player_on_a_low_budget_plays_again_well_within_2_s_of_their_gate_failing`, whose limit is 1.7 s. The story is no longer an expected failure.
 
 **Cost.** About 3 kbit/s while room is short, which cues wait for.
+
+**Review.** A reviewer played twelve concerts at 100 kbit whose gate dies, pauses, slows or drains. The longest wait for a player's own state was 1.57 s.

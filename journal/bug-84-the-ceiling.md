@@ -14,4 +14,8 @@ The gate's own tests of the ceiling, the simulator's, the bots and the audit no 
 **What failed.** With two ticks in a frame and no loan to a partner, the drain still reached 104 kbit, and with a slow gate five final ticks came 1.4 s late. Keeping 600 bytes free all the time left a player 82 kbit of 100.
 
 **Cost.** About 8 kbit less of the farther crowd while a player is being moved. Under 140 kbit, while two gates send or may: final ticks are up to 33 ms older, provisional state comes two or three times a second, and the coarse grid waits.
-The margin at 100 kbit is only 1 or 2%, and is measured, not proved.
+The margin at 100 kbit is a few percent, and is measured, not proved.
+
+**Review.** A reviewer played twelve seeds of each of the last two tests, and two of the concerts reached 101 kbit. `a_budget_holds_while_partners_cover_a_gate_that_is_slow_stalls_dies_or_is_drained` reached 102.6 on a new deal of seeds.
+The gate had filled the second, and then came what nobody had left room for: a far player's pongs, their own state, a slow gate's half-empty frames, and a new partner's welcomes. Under 140 kbit, while two gates send, all but final ticks and cues
+now leaves 400 bytes more, and a second's pongs. That costs up to 9 kbit of provisional state meanwhile. The concert's test has gained the two seeds. A flat 600 bytes left a player who sends no pings only 83 kbit of 100, which the gate's own test refuses.

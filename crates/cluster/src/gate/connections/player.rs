@@ -128,7 +128,11 @@ impl Player {
         // These few bytes keep final ticks coming. A player who has no replies hangs up, and the bill for a partner ends
         // only once they have confirmed a name.
         let is_urgent = is_reply || matches!(message, Down::Partner(_) | Down::Move { .. });
-        let room = if is_urgent { self.traffic.room_for_finals(now) } else { self.traffic.room(now) };
+        let room = match message {
+            _ if is_urgent => self.traffic.room_for_finals(now),
+            Down::Cue(_) => self.traffic.room_for_cues(now),
+            _ => self.traffic.room(now),
+        };
         let room = room.saturating_sub(overhead);
         let bytes = outgoing.write(self.outlet, |out| {
             message.encode(self.seat, out);
@@ -138,6 +142,9 @@ impl Player {
         });
         if bytes > 0 {
             self.traffic.spend(now, bytes + overhead);
+            if matches!(message, Down::Pong(_)) {
+                self.traffic.note_pong(now, bytes + overhead);
+            }
         }
         bytes > 0
     }

@@ -52,6 +52,12 @@ const KEPT_FREE_ON_A_STREAM: u16 = 1_200;
 const RESERVED_FOR_A_PARTNER: [usize; 2] = [650, 750];
 /// Under a tight budget all else leaves this much more while two gates are answering the player's hellos, or soon will be.
 const KEPT_FOR_GREETINGS: usize = 1_900;
+/// And while two gates send, this much and a second's pongs. Replies and a player's own state go even if there is no
+/// room, a slow gate's frames are less full than is reckoned, and a new partner's welcomes are not billed.
+const KEPT_FOR_TWO_GATES: usize = 400;
+const MOST_FOR_PONGS: u64 = 700;
+/// Under a lower budget this much is left for a backlog: all the ticks that a partner still has, one to a frame, and a page of cues.
+const KEPT_FOR_A_BACKLOG: usize = 5_000;
 const NEWCOMER_GREETS_FOR: Duration = Duration::from_millis(1_500);
 /// What can be done without leaves this much more.
 const KEPT_FREE_FOR_A_PARTNER: u16 = 650;
@@ -90,6 +96,11 @@ pub struct BandwidthBudget {
     has_partner: bool,
     /// Until then, what a partner has been billed for may still arrive in the same second as what is sent now.
     covered_until: Time,
+    /// Until then a partner may send a run of late ticks at once.
+    backlog_until: Time,
+    /// When the last pong went, and what they take in a second at that rate.
+    last_pong: Time,
+    for_pongs: usize,
     /// Of the room that there is, this much will be needed for final ticks.
     held_back: usize,
 }
@@ -108,6 +119,9 @@ impl BandwidthBudget {
             kept_free,
             has_partner: false,
             covered_until: Time::default(),
+            backlog_until: Time::default(),
+            last_pong: Time::default(),
+            for_pongs: 0,
             held_back: 0,
             slots: [0; SLOTS as usize],
             latest_slot: 0,
@@ -158,6 +172,20 @@ impl BandwidthBudget {
         if self.is_tight() {
             self.moves_by = now + NEWCOMER_GREETS_FOR;
         }
+    }
+
+    /// Ticks are becoming final faster than they start. A gate cannot keep up with that, so partners step in, and
+    /// a former one does so untold.
+    pub fn expect_a_backlog(&mut self, now: Time) {
+        if !self.is_full() && !self.is_low() {
+            self.backlog_until = now + PARTNER_MAY_BE_LATE_FOR;
+        }
+    }
+
+    /// A far player pings five times as often as a near one.
+    pub fn note_pong(&mut self, now: Time, bytes: usize) {
+        let gap = now.0.saturating_sub(std::mem::replace(&mut self.last_pong, now).0);
+        self.for_pongs = (bytes as u64 * 1_000_000 / gap.max(1)).min(MOST_FOR_PONGS) as usize;
     }
 
     pub fn leave_room_for_a_partner(&mut self) {
@@ -289,8 +317,16 @@ impl BandwidthBudget {
         )
     }
 
-    /// How many bytes may be sent at all.
+    /// How many bytes may be sent, of anything but final ticks, cues and replies.
     pub fn room(&mut self, now: Time) -> usize {
+        let for_two_gates =
+            if self.is_tight() && self.is_shared(now) { KEPT_FOR_TWO_GATES + self.for_pongs } else { 0 };
+        let for_a_backlog = if now < self.backlog_until { KEPT_FOR_A_BACKLOG } else { 0 };
+        self.room_for_cues(now).saturating_sub(for_two_gates + for_a_backlog)
+    }
+
+    /// The same for cues, to which provisional state gives way.
+    pub fn room_for_cues(&mut self, now: Time) -> usize {
         self.slide(now);
         let kept = if self.is_tight() && now < self.moves_by { KEPT_FOR_GREETINGS } else { 0 };
         self.ceiling.saturating_sub(self.sum + self.reserved() + self.held_back + kept)

@@ -54,6 +54,8 @@ const ROOM_FOR_CUES_AFTER: Duration = Duration::from_millis(600);
 const OWN_STATE_WITHIN: Duration = Duration::from_millis(400);
 /// A gate that has been hushed sends no final tick that is older than this, and so late already (P4).
 const HUSHED_SENDS_WITHIN: Duration = Duration::from_millis(500);
+/// So many final ticks more than usual may come in a round without being a backlog.
+const MOST_BUNCHED: u64 = 2;
 const SORT_PLAYERS_EVERY: u64 = 30;
 /// Each new partner costs a handshake, so no more are named in a round than would give everyone one in this many.
 const NAMED_WITHIN_ROUNDS: usize = 30;
@@ -65,6 +67,8 @@ pub struct Egress {
     sent: Tick,
     /// The tick of the round that is under way, or of the last one.
     tick: Tick,
+    /// The newest final tick at its start.
+    newest_final: Option<Tick>,
     count: u64,
     under_way: Option<SendRound>,
     /// How many times slices have been halved.
@@ -94,6 +98,8 @@ struct SendRound {
     missed: u64,
     /// How many ticks it is since the last round.
     ticks: u64,
+    /// Whether more ticks than that have become final meanwhile, as when the venue comes back from a wait.
+    has_backlog: bool,
     /// How many more players may be given a new partner.
     namings: usize,
 }
@@ -226,6 +232,9 @@ impl Egress {
             players.sort();
         }
         let (missed, ticks) = (tick.since(self.earliest_next()), tick.since(self.tick));
+        let newest = self.snapshots.finals_from(None).next().map(|newest| newest.tick);
+        let has_backlog = std::mem::replace(&mut self.newest_final, newest)
+            .is_some_and(|before| newest > Some(before + ticks + MOST_BUNCHED));
         (self.tick, self.count) = (tick, self.count + 1);
         self.under_way = Some(SendRound {
             started: now,
@@ -235,7 +244,8 @@ impl Egress {
             sent: self.sent,
             missed,
             ticks,
-            unsent: self.snapshots.finals_from(None).next().map_or(self.sent, |newest| newest.tick).next(),
+            has_backlog,
+            unsent: newest.unwrap_or(self.sent).next(),
             namings: players.served().div_ceil(NAMED_WITHIN_ROUNDS),
         });
     }
@@ -266,6 +276,9 @@ impl SendRound {
             player.over_pace = player.traffic.spare(now) == 0;
             match &mut player.duty {
                 Duty::Serve(partnership) => {
+                    if self.has_backlog {
+                        player.traffic.expect_a_backlog(now);
+                    }
                     self.namings -= usize::from(self.namings > 0 && partners.review(partnership));
                     sender.show.skip_covered(&mut player.sight, |tick| {
                         partnership.has_covered(tick, &partners.peers)

@@ -297,7 +297,11 @@ impl Sessions {
             player.sight.next_final = player.sight.next_final.max(unsent.or(first_timely_tick(context)));
         }
         player.take_over(context.now);
-        if sent.is_some_and(|sent| sent + MOST_BEHIND_IF_SOUND >= context.announcements.latest()) {
+        // One that is behind may be sending all that it can.
+        let is_sending = self.partners.peers.get(former).is_some_and(|peer| !peer.stands_still);
+        if is_sending
+            || sent.is_some_and(|sent| sent + MOST_BEHIND_IF_SOUND >= context.announcements.latest())
+        {
             player.traffic.follow_a_sound_gate();
         }
         if let Purpose::Resume { last_input } = hello.purpose {

@@ -13,3 +13,4 @@ that had a backlog stored it at once, under the original's claim.
 
 **Review.** A reviewer tried out a backup without its archives' folders. An empty folder is no copy, so in the third of four trials the archives added four segments to production's store. A part with an empty
 folder now goes by what most control replicas say of theirs (`a_part_with_an_empty_folder_knows_a_copy_by_its_control_replicas`), and four more trials added nothing.
+A second reviewer only read this, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `another_venue_under_a_key_that_has_been_used_is_not_confirmed`.
 
 **Cost.** A new kind of record in history, at the end of `Action`. A record of e83258b has no hash, and is compared by its words.
+
+**Review.** Another venue under a used key still got 409 after two upgrades, and after a prune and a restore.

@@ -10,3 +10,5 @@ player's partner was covering 100 ms behind, took their hello in the same moment
 **Tests.** `a_gate_without_its_lease_does_not_say_that_it_has_sent_any_tick`. It first showed in `a_gate_that_stops_serving_for_want_of_the_ban_list_costs_no_final_tick`.
 
 **Cost.** None.
+
+**Review.** Read only. Nothing was found.

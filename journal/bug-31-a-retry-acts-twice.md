@@ -11,6 +11,7 @@
 **Cost.** None of its own.
 
 **Review.** The test that first showed it passes unchanged. A reviewer read how the record and its index are rebuilt from a register and from a log of e83258b, and found no fault.
+A second retried a venue, an unban, a cue and the doors after two upgrades, and after a prune and a restore. Each got its first answer, and undid nothing.
 
 ## Idempotency keys were kept by count
 

@@ -11,4 +11,4 @@ An unknown token is still refused at once, but only within 40 ms of proposing an
 
 **Cost.** A read takes two commits, and fails while the control group cannot commit. Reads cause at most 250 empty entries a second.
 
-**Review.** Read only. Nothing was found.
+**Review.** Five times a reviewer paused the leader and a director, dismissed a steward and banned a player elsewhere, and had reads wait at that director. The steward got 401, and the list had the ban.

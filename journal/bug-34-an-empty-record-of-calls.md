@@ -10,4 +10,4 @@
 
 **Cost.** The record is in each of history's checkpoints.
 
-**Review.** Read only. At its limits the register is still far below the largest message between parts.
+**Review.** After two upgrades, and after a prune and a restore, a reviewer found both earlier changes to the venue listed. At its limits the register is still far below the largest message between parts.

@@ -20,3 +20,4 @@ A second reviewer upgraded a world of e83258b while spectators watched. They had
 its player has had another since, and the gate then asks to join for a spectator, whose client notices nothing. It costs a field in the control group's state and a kind of ending.
 If the doors are closed or the venue is overloaded just then, they are still shown out: e83258b kept nothing that tells them from a newcomer who claims to resume, so letting them in would be this bug again.
 The tests are `only_just_after_an_upgrade_from_e83258b_...` and `a_spectator_from_before_the_log_recorded_them_...`.
+A third reviewer only read this, and found nothing.

@@ -16,3 +16,5 @@ It now goes on from the kept checkpoint, with bodies that have the log's sums an
 and most archives have the same. The test is `upgrade_takes_no_bodies_from_an_archive_that_are_not_those_of_the_log`. It costs a second or so more of replay.
 
 `restore` holds a checkpoint only to the digests that were announced after it. Hashes in the store would add nothing: whoever can write a checkpoint there can write the segments that vouch for it. That takes the store's credentials.
+
+A second reviewer cut the power of a sound world of e83258b six times, and upgraded what each cut had left. None was refused.

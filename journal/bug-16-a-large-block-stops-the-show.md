@@ -10,7 +10,6 @@ zone, which take one lookup. Nobody feels for corners inside a solid. So a move 
 Version 4 keeps its bits, but finds blocks and zones along a way with one lookup too, and walks only the part that has terrain. So `upgrade` gets through the ticks on which a world was stuck.
 
 A pile costs too, whatever its size: 256 blocks on 1,500 people took 244 ms a step, and 16 take 8. So the API refuses a change that would leave more than 16 near one place (`Venue::check_change`). A pile that is there may stay, but nothing new goes on it or beside it.
-A new world may open with up to 32, as nobody is inside those: 1,500 who pressed along the top of 64 took 20 ms a step. The commands that make a world refuse more, and the control group's leader opens no world in them.
 It is refused there and not by the log's state machine, which must go on reading old entries as they were meant.
 
 A crowd that is eased into a nook costs too, as each is then near all the others (see the review). So does one that falls into a well. Now nobody goes further toward a *throng*: over 24 small bodies
@@ -18,17 +17,18 @@ within 34 cm on one side (`solver/leeway.rs`). Grown bodies need no count, as a 
 the halos too, which a limit on each body's neighbours would not: every lot would still be sent the whole nook. 2,000 who were swept into one corner by two zones had at most 24 pairs each, against 3 in a pit.
 Of 4,000 who were eased toward 4 m², 245 got in, and a step of them all took 13 to 21 ms on a busy computer, most of it for being inside the zone.
 
-**Tests.** `no_series_of_zones_sweeps_…`, `a_crowd_that_presses_into_a_well_…` and `whoever_finds_a_nook_full_…` count pairs. `a_pile_may_stay_or_go_…`, `no_world_opens_with_a_pile_…` and `bad_usage_exits_2_…` try piles. `a_pile_of_blocks_that_would_make_ticks_late_…` in `quayside-server`. `a_step_stays_quick_…` and `a_crowd_that_earlier_rules_left_under_a_block_…`, in `tests/closing.rs` of `quayside-world`. They count lookups, and read no clock.
+**Tests.** `no_series_of_zones_sweeps_…`, `a_crowd_that_presses_into_a_well_…` and `whoever_finds_a_nook_full_…` count pairs. `a_pile_may_stay_or_go_…` tries piles. `a_pile_of_blocks_that_would_make_ticks_late_…` in `quayside-server`. `a_step_stays_quick_…` and `a_crowd_that_earlier_rules_left_under_a_block_…`, in `tests/closing.rs` of `quayside-world`. They count lookups, and read no clock.
 
 **Cost.** New rules. Piles that were taken are now refused. Someone may be eased toward a wall of the terrain that is over 32 m off, and turn only in front of it.
 
-**What is left,** each with an expected failure in `tests/closing.rs`. A packed nook that an older build let in is as slow as it was until the operator takes it away (`a_step_is_quick_in_a_nook_that_earlier_rules_have_packed`), and so is
-a pile, which has no test of its own. Those whose only straight way out of a zone is a full nook stay in the zone, as specks who cannot walk, until the nook has room or the zone goes (`…_out_of_a_zone_can_walk_out`).
-Neither has been tried. To let them walk whenever their way is thronged would leave idle fans on a closed stage after any passing crush.
+**What is left,** each with an expected failure. A world may open with any pile (`a_move_on_top_of_a_pile_looks_at_few_of_its_blocks`). 1,500 who pressed along the top of 64 blocks took 20 ms a step, and on a round zone of 500
+corners 46 ms. For a while no world could open with over 32 in one place. That was undone: it refused our own `terraces.toml`, whose 250 steps are nested blocks and which had passed, and a replica with an empty disk would not
+start in an older world with such a venue. What is needed is an index that leaves out blocks which are buried near a place. A packed nook that an older build let in is as slow as it was until the operator takes it away
+(`a_step_is_quick_in_a_nook_that_earlier_rules_have_packed`). Those whose only straight way out of a zone is a full nook stay in the zone, as specks who cannot walk, until the nook has room or the zone goes (`…_out_of_a_zone_can_walk_out`).
+Those two have not been tried. To let them walk whenever their way is thronged would leave idle fans on a closed stage after any passing crush.
 
 **Review.** 1,500 people were timed under a dozen venues that the API takes: 16 large blocks took 13 ms a step, and 1,000 in a row 56 ms once. But a zone that leaves only a nook has everyone eased into it, where each is near
 all the others: 4,000 in 4 m² took 71 ms a step, against 1.2 before, and stay there until they walk out or the zone goes.
 
-A second reviewer found three faults in the fixes, and each is mended. A world that had opened with a pile could no longer take a control replica with an empty disk, which refused the `[venue]` before it could learn that there was
-a world: now only the leader judges it. Those whose only way out of a block was a full nook stayed in the block for good, 225 of 300, though its top was free. And a round zone of 500 corners could open, though 1,500 who pressed on it
-took 46 ms a step, against 21 for 256 corners: 9 corners now count as a block, not 16. The tests of piles were seen to fail without their checks.
+A second reviewer found that the limit at opening did more harm than good (see above). And those whose only way out of a block was a full nook stayed in the block for good, 225 of 300, though its top was free: that is mended
+(`whoever_finds_a_nook_full_and_has_no_other_way_out_of_a_block_goes_by_its_top`). The test of piles was seen to fail without its check.

@@ -88,9 +88,6 @@ pub fn bake(bytes: &[u8], folder: &Path) -> Result<Baked, Unusable> {
         .map_err(|why| Unusable(format!("{why}; {ADVICE}")))?;
     let mut venue = Venue::hall(Place::from_metres(size.x, size.y), Vec::new()).on(&terrain);
     venue.zones = zones::place(&scene.zones, venue.bounds(), &mut problems);
-    venue
-        .check_opening()
-        .map_err(|why| Unusable(format!("would give a venue that cannot be opened ({why})")))?;
     let file = VenueFile { venue, scenery };
     VenueFile::from_toml("the venue", &file.to_toml())
         .map_err(|why| Unusable(format!("would give a venue that cannot be opened ({why})")))?;

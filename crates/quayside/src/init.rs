@@ -83,7 +83,6 @@ impl Options {
         config.store = self.store.clone().unwrap_or(config.store);
         StorePlace::of(&config)?;
         if let Some(scenario) = scenario {
-            scenario.venue.check_opening().map_err(|why| misuse!("{why}"))?;
             (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
         }
         Ok(config)

@@ -124,9 +124,6 @@ impl Options {
     fn read_venue(&self, home: &Home) -> anyhow::Result<Option<Venue>> {
         let Some(path) = &self.venue else { return Ok(None) };
         let file = crate::venue::read(path)?;
-        if !home.config().exists() {
-            file.venue.check_opening().map_err(|why| misuse!("{}: {why}", path.display()))?;
-        }
         file.scenery.iter().try_for_each(|glb| Scenery::in_world(&home.0).keep(glb))?;
         Ok(Some(file.venue))
     }

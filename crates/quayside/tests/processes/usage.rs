@@ -22,11 +22,6 @@ fn bad_usage_exits_2_and_says_what_to_change() {
     config.save().unwrap();
     std::fs::remove_file(folder.path().join("show/keys/sim-1.pem")).unwrap();
     std::fs::write(folder.path().join("bad.toml"), "duration_s = 5\nwarm = 1\n").unwrap();
-    let pile = format!("blocks = [{}]", "{ rect = [1, 1, 90, 90], height = 1 },".repeat(300));
-    std::fs::write(folder.path().join("pile.venue"), pile).unwrap();
-    let scenario =
-        "duration_s = 5\n[venue]\nfile = 'pile.venue'\n[[crowd]]\nname = 'few'\ncount = 9\nspawn = 'pit'\n";
-    std::fs::write(folder.path().join("pile.toml"), scenario).unwrap();
 
     for (line, advice) in [
         ("run --config show/cluster.toml --data d sim-0", "change parts.sim-0.inner"),
@@ -42,9 +37,6 @@ fn bad_usage_exits_2_and_says_what_to_change() {
         ("up --data bad.toml/d", "name a folder that you can write to"),
         ("rehearse bad.toml --out r", "bad.toml:2"),
         ("rehearse absent.toml --out r", "absent.toml"),
-        ("up --data piled --venue pile.venue", "in one place"),
-        ("init --hosts a,b,c --out piled --scenario pile.toml", "in one place"),
-        ("rehearse pile.toml --out r", "in one place"),
         ("check absent", "`rehearse`"),
     ] {
         let output = quayside(folder.path(), line);

@@ -71,7 +71,6 @@ impl Plan {
             !config.path.exists(),
             misuse!("{} exists; give --out another folder", config.path.display())
         );
-        scenario.venue.check_opening().map_err(|why| misuse!("{why}"))?;
         (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
         config.store = store.unwrap_or(config.store);
         self.place(&mut config, size, machines)?;

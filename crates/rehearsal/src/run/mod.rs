@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use quayside_server::config::{Ports, Size};
 use quayside_server::recorder::wall_time;
-use quayside_server::{Config, keys, misuse};
+use quayside_server::{Config, keys};
 
 pub(crate) use self::bot_processes::BotProcesses;
 pub(crate) use self::clearing::make_ready;
@@ -77,7 +77,6 @@ impl Rehearsal {
     }
 
     fn prepare(&self, script: &[u8]) -> anyhow::Result<Config> {
-        self.scenario.venue.check_opening().map_err(|why| misuse!("{why}"))?;
         make_ready(&self.folder, script)?;
         let mut config = Config::new(self.folder.home().config(), self.size.layout());
         (config.venue, config.capacity) = (self.scenario.venue.clone(), self.scenario.capacity);

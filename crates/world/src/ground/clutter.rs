@@ -9,15 +9,10 @@ use crate::{Block, Bounds, Venue, Zone};
 
 /// A zone's outline costs as much as one more block for so many corners.
 const CORNERS_A_BLOCK: usize = 4;
-/// Those who only stand against it pay less, so a round stage can open. A lot of 1,500 that presses on one of 256
-/// corners is stepped within a tick, and on one of 500 it is not.
-const CORNERS_A_BLOCK_AT_OPENING: usize = 9;
 /// And so many that are far away cost as much as one that is near.
 const FAR_A_BLOCK: usize = 128;
 /// A lot of 1,500 who are all inside so many blocks is still stepped within a tick.
 const MOST_IN_A_CHANGE: usize = 16;
-/// And so is one that walks on and against so many. Nobody is inside what a world opens with.
-const MOST_AT_OPENING: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -30,12 +25,6 @@ pub struct Cluttered {
 }
 
 impl Venue {
-    /// Whether a new world may open in it.
-    pub fn check_opening(&self) -> Result<(), Cluttered> {
-        let (near, all) = self.highest_pile(CORNERS_A_BLOCK_AT_OPENING, |_| true, |_, _| true);
-        at_most(MOST_AT_OPENING, near + all / FAR_A_BLOCK)
-    }
-
     /// Whether it may take the place of any other.
     pub fn is_uncluttered(&self) -> bool {
         self.clutter() <= MOST_IN_A_CHANGE
@@ -47,28 +36,24 @@ impl Venue {
         let key = |&Block { rect: Bounds { min, max }, height }: &Block| [min.x, min.y, max.x, max.y, height];
         let had = BTreeSet::from_iter(now.blocks.iter().map(key));
         let is_new_zone = |name: &str, zone: &Zone| now.zones.get(name) != Some(zone);
-        at_most(
-            MOST_IN_A_CHANGE,
-            self.highest_pile(CORNERS_A_BLOCK, |block| !had.contains(&key(block)), is_new_zone).0,
-        )
+        at_most(MOST_IN_A_CHANGE, self.highest_pile(|block| !had.contains(&key(block)), is_new_zone).0)
     }
 
     /// The most blocks, and zones with rules, that the step finds near any one place: within a metre or two, or more
     /// in a venue of over a kilometre.
     fn clutter(&self) -> usize {
-        let (near, all) = self.highest_pile(CORNERS_A_BLOCK, |_| true, |_, _| true);
+        let (near, all) = self.highest_pile(|_| true, |_, _| true);
         near + all / FAR_A_BLOCK
     }
 
     /// Of the piles that have a chosen block or zone in them. With how many there are in the whole venue.
     fn highest_pile(
         &self,
-        corners_a_block: usize,
         block: impl Fn(&Block) -> bool,
         zone: impl Fn(&str, &Zone) -> bool,
     ) -> (usize, usize) {
         let zones = self.zones.iter().filter(|(_, it)| it.has_rules()).flat_map(|(name, it)| {
-            std::iter::repeat_n((it.rect, zone(name, it)), 1 + it.outline.len() / corners_a_block)
+            std::iter::repeat_n((it.rect, zone(name, it)), 1 + it.outline.len() / CORNERS_A_BLOCK)
         });
         let rects = self.blocks.iter().map(|it| (it.rect, block(it))).chain(zones);
         let (near, chosen): (Vec<Bounds>, Vec<bool>) =
@@ -96,7 +81,7 @@ fn at_most(most: usize, found: usize) -> Result<(), Cluttered> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Place, units};
+    use crate::{Ground, Place, PlayerRole, units};
 
     #[test]
     fn clutter_counts_what_is_piled_up_and_hardly_what_is_spread_out() {
@@ -119,10 +104,16 @@ mod tests {
             Zone { outline: vec![Place::default(); 100], ..Zone::stage(venue.bounds()) },
         );
         assert_eq!(venue.clutter(), 26);
-        venue.zones.get_mut("round").unwrap().outline.resize(256, Place::default());
-        assert_eq!([&venue, &hall(33, 0.0)].map(|it| it.check_opening().is_ok()), [true, false]);
-        venue.zones.get_mut("round").unwrap().outline.resize(500, Place::default());
-        assert!(venue.check_opening().is_err());
+    }
+
+    /// Bug 16, as far as it is open: a world may open with any pile.
+    #[test]
+    #[should_panic(expected = "blocks are looked at")]
+    fn a_move_on_top_of_a_pile_looks_at_few_of_its_blocks() {
+        let block = |height| Block { rect: Bounds::from_metres([1.0, 1.0, 90.0, 90.0]), height };
+        let venue = Venue::hall(Place::from_metres(99.0, 99.0), (1..=300).map(block).collect());
+        let near = Ground::new(&venue).near(Place::from_metres(50.0, 50.0), PlayerRole::Fan).count();
+        assert!(near <= MOST_IN_A_CHANGE, "{near} blocks are looked at");
     }
 
     #[test]

@@ -14,7 +14,7 @@ use crate::protocol::calls::LeaderTime;
 use crate::protocol::control::Proposal;
 use crate::protocol::ids::LotId;
 use crate::protocol::tick_events::{Handoff, Join, TickEvents};
-use crate::{Address, Event, Outbox};
+use crate::{Address, Outbox};
 
 const MOST_PROPOSALS: usize = 64;
 /// The most proposals from gates that may wait. Gates are trusted least, and must not crowd out a director's.
@@ -27,8 +27,6 @@ pub struct LeaderState {
     proposals: Vec<(Address, Proposal)>,
     /// An entry is on its way.
     in_flight: bool,
-    /// What [`LeaderState::may_open`] has found.
-    may_open: Option<bool>,
 }
 
 impl LeaderState {
@@ -47,15 +45,6 @@ impl LeaderState {
 
     pub fn is_waiting(&self) -> bool {
         self.in_flight
-    }
-
-    /// Whether a new world may open in the configuration's venue. If not, it says why, once. Only a leader can tell that
-    /// there is no world yet: a replica with an empty disk must start, to be sent one that has opened.
-    pub fn may_open(&mut self, settings: &Settings, out: &mut Outbox<Job>) -> bool {
-        let complain = |why: &_| {
-            out.note(Event::Waits(format!("no world opens in the configuration's `[venue]`: {why}")))
-        };
-        *self.may_open.get_or_insert_with(|| settings.venue.check_opening().inspect_err(complain).is_ok())
     }
 
     /// The next entry, if there is anything to log. It must then be proposed.

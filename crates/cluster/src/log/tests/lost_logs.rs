@@ -347,27 +347,3 @@ fn one_disk_that_is_nearly_full_stops_nobody_and_two_only_until_space_is_freed()
     rig.node(second).disk.most_entries = None;
     rig.run_until_more_are_accepted();
 }
-
-#[test]
-fn no_world_opens_with_a_pile_of_blocks_but_one_that_has_opened_takes_an_empty_replica() {
-    let mut rig = Rig::small(1);
-    let restart_all = |rig: &mut Rig, blocks| {
-        rig.venue.blocks = vec![rig.venue.blocks[0]; blocks];
-        for address in rig.addresses() {
-            rig.kill(address);
-            rig.start(address);
-        }
-        rig.run_for(seconds(3));
-    };
-    restart_all(&mut rig, 300);
-    assert_eq!(rig.last_seal(Group::Control), Tick(0));
-    assert!(rig.complaints[&rig.leader(Group::Control).unwrap()].contains("in one place"));
-
-    restart_all(&mut rig, 1);
-    let mut rig = rig.with_players(4);
-    restart_all(&mut rig, 300);
-    rig.restart_with(rig.leader(Group::Control).unwrap(), MemoryDisk::default());
-    rig.run_for(seconds(3));
-    assert!(rig.seals_within(seconds(1)));
-    rig.assert_all_ends_well();
-}

@@ -21,3 +21,6 @@
 on the way to the disk, as other replicas may share that. Tests: `a_replica_with_a_smaller_disk_frees_it_though_another_was_down_while_the_store_was_away`, and the one after it. It costs that last room.
 
 **Not taken.** A file that is set aside and deleted for the cut. The write that was refused is ahead of the cut, and would take that space, and so would any other writer. A disk that some other program fills still waits for space.
+
+**Review** of the second fix, on real processes. One control replica had a tmpfs of 12 MB, the store was away until the log took 21 MB, and a second replica was killed for 10 s. The small disk stopped at 110 kB free.
+Seconds after the store was back it had 5.6 MB, and the venue then survived the second replica's death.

@@ -15,3 +15,9 @@ To read, decide, log, apply and answer one input took a leader 200 ns, with 10,0
 **Cost.** A byte for each input between gate and log, and a list in each entry and answer. A late input may wait for the seal of a later one in its run.
 
 **Not seen.** The slow return of finality in the real run was never reproduced, and that run's scenario was not kept.
+
+**Review.** By reading, no input can get two answers. One that was in time can be refused only if its late copy is in a run that ends over 4 s beyond the shard's last seal, and is decided first.
+
+Measured again on a busy computer, runs of 2, 8, 16 and 32 cost 1.1, 1.8, 2.3 and 4.3 singles. The simulator counts the weight only for answering, and so charges 1.6, 1.6, 2.1 and 3.3: a little too little.
+And the margin is thin. The test allows slow answers until 2 s after the return. In six shows the last came after 1.1 to 1.6 s, but in one after 4.4. With the whole weight charged they came after 1.5 to 2.2 s, and three were too late.
+After an outage of 3 s, all of four shows had slow answers 5 s after the return, when the log's slowness had ended. So the bug is narrowed, and not gone: `so_they_are_after_an_outage_of_three_seconds` is expected to fail. Its cause has not been traced.

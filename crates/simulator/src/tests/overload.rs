@@ -144,29 +144,41 @@ fn lanes_that_have_no_room_make_no_tick_late() {
     }
 }
 
-/// The log has two fifths of its time to spare, and no line loses anything.
-#[test]
-fn two_seconds_after_everything_is_back_answers_are_quick_again() {
-    let (at, away) = (Duration::from_secs(5), Duration::from_secs(1));
+/// In each show, when the last answer came that had taken over a second. The log has two fifths of its time to spare, and no
+/// line loses anything.
+fn last_slow_answers(faults: &[Fault]) -> Vec<Duration> {
     let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_micros(1500), flood: 0 };
     let line = Some((Duration::from_millis(15)..Duration::from_millis(150), Duration::ZERO, 0.0));
     let habits = Habits { line, ..Habits::default() };
-    let last_slow_answers = |faults: &[Fault]| {
-        let shows = shows(|script| Script {
-            steady: true,
-            length: TOO_MUCH.end,
-            slow_log: slow_log.clone(),
-            habits: habits.clone(),
-            faults: faults.to_vec(),
-            ..script
-        });
-        Vec::from_iter(shows.iter().map(|show| show.last_slow_answer))
-    };
+    let shows = shows(|script| Script {
+        steady: true,
+        length: TOO_MUCH.end,
+        slow_log: slow_log.clone(),
+        habits: habits.clone(),
+        faults: faults.to_vec(),
+        ..script
+    });
+    Vec::from_iter(shows.iter().map(|show| show.last_slow_answer))
+}
+
+#[test]
+fn two_seconds_after_everything_is_back_answers_are_quick_again() {
+    let (at, away) = (Duration::from_secs(5), Duration::from_secs(1));
     let recovered = at + away + Duration::from_secs(2);
     assert!(
         last_slow_answers(&[]).iter().all(|&last| last < recovered),
         "the log is too slow even with no fault"
     );
+    let last = last_slow_answers(&[Fault::plain(at, Harm::Kill, Victim::All, away)]);
+    assert!(last.iter().all(|&last| last < recovered), "answers were still slow at {last:?}");
+}
+
+/// Bug 95, as far as it is left.
+#[test]
+#[should_panic(expected = "answers were still slow")]
+fn so_they_are_after_an_outage_of_three_seconds() {
+    let (at, away) = (Duration::from_secs(5), Duration::from_secs(3));
+    let recovered = at + away + Duration::from_secs(2);
     let last = last_slow_answers(&[Fault::plain(at, Harm::Kill, Victim::All, away)]);
     assert!(last.iter().all(|&last| last < recovered), "answers were still slow at {last:?}");
 }

@@ -109,7 +109,6 @@ pub enum Job {
 /// syncs get their turn.
 #[derive(Debug)]
 pub struct Recall {
-    pub(super) asker: Address,
     pub(super) cursor: Cursor,
     /// The last entry that is known to be committed.
     pub(super) to: u64,
@@ -118,9 +117,10 @@ pub struct Recall {
 
 #[derive(Debug)]
 pub enum Recalled {
-    Inputs(shard::OldInputs),
+    /// For several lanes, which want the same ticks when they catch up together.
+    Inputs(Vec<(Address, shard::OldInputs)>),
     /// To be filled with tick events, from this tick on.
-    TickEvents(quayside_world::Tick, ControlUpdate),
+    TickEvents(Address, quayside_world::Tick, ControlUpdate),
 }
 
 impl Recall {
@@ -133,18 +133,24 @@ impl Recall {
         self.cursor.move_past(last);
         let mut slice = entries.iter().take_while(|entry| entry.index <= last.min(self.to));
         let wants_more = slice.all(|entry| match &mut self.what {
-            Recalled::Inputs(inputs) => inputs.take(entry),
-            Recalled::TickEvents(from, control_update) => control::recall(entry, *from, control_update),
+            Recalled::Inputs(pulls) => {
+                let batch = shard::Batch::of(entry);
+                pulls.iter_mut().for_each(|(_, inputs)| inputs.take(&batch));
+                pulls.iter().any(|(_, inputs)| inputs.wants_more())
+            }
+            Recalled::TickEvents(_, from, control_update) => control::recall(entry, *from, control_update),
         });
         wants_more && self.cursor.next() <= self.to
     }
 
-    fn answer(self) -> Option<(Address, Message)> {
-        let answer = match self.what {
-            Recalled::Inputs(inputs) => inputs.answer()?.into(),
-            Recalled::TickEvents(_, control_update) => control_update.into(),
-        };
-        Some((self.asker, answer))
+    fn answers(self) -> Vec<(Address, Message)> {
+        match self.what {
+            Recalled::Inputs(pulls) => pulls
+                .into_iter()
+                .filter_map(|(asker, inputs)| Some((asker, inputs.answer()?.into())))
+                .collect(),
+            Recalled::TickEvents(asker, _, control_update) => vec![(asker, control_update.into())],
+        }
     }
 }
 
@@ -156,7 +162,7 @@ pub enum Done {
     NotWritten(Write),
     Fetched(Vec<Entry>),
     PartlyRecalled(Box<Recall>),
-    Recalled(Option<(Address, Message)>),
+    Recalled(Vec<(Address, Message)>),
 }
 
 /// A read that fails is an answer that is lost: whoever needs it asks again, perhaps another replica.
@@ -171,7 +177,7 @@ impl<D: Disk> Worker<Replica> for D {
             Job::Fetch { from } => Done::Fetched(self.read(from, READ_BYTES).unwrap_or_default()),
             Job::Recall(mut recall) => match recall.read_slice(self) {
                 true => Done::PartlyRecalled(recall),
-                false => Done::Recalled(recall.answer()),
+                false => Done::Recalled(recall.answers()),
             },
         }
     }

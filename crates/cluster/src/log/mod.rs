@@ -253,9 +253,9 @@ impl Part for Replica {
             Done::NotWritten(write) => self.log.not_written(now, write),
             Done::Fetched(entries) => self.log.fetched(entries),
             Done::PartlyRecalled(recall) => out.begin(Job::Recall(recall)),
-            Done::Recalled(answer) => {
+            Done::Recalled(answers) => {
                 self.log.recalled();
-                out.messages.extend(answer);
+                out.messages.extend(answers);
             }
         }
         if self.log.disk_refuses() != self.disk_refuses {

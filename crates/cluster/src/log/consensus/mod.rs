@@ -166,13 +166,15 @@ impl Consensus {
         self.raft.compact(snapshot);
     }
 
-    /// Starts to answer a pull from the disk, and returns whether it did. Only one such read
-    /// runs at a time, so that syncs get their turn.
-    pub fn recall(&mut self, asker: Address, cursor: Cursor, what: Recalled, out: &mut Outbox<Job>) -> bool {
-        if !self.recalling {
-            out.begin(Job::Recall(Recall { asker, cursor, to: self.raft.applied(), what }.into()));
-        }
-        !std::mem::replace(&mut self.recalling, true)
+    /// Only one read for pulls runs at a time, so that syncs get their turn.
+    pub fn may_recall(&self) -> bool {
+        !self.recalling
+    }
+
+    /// Starts to answer pulls from the disk.
+    pub fn recall(&mut self, cursor: Cursor, what: Recalled, out: &mut Outbox<Job>) {
+        self.recalling = true;
+        out.begin(Job::Recall(Recall { cursor, to: self.raft.applied(), what }.into()));
     }
 
     pub fn recalled(&mut self) {

@@ -116,15 +116,21 @@ impl OldInputs {
         OldInputs { tag: pull.tag, gathering: Gathering::new(pull), sealed: Tick::OPENING, read: 0 }
     }
 
-    /// Returns whether it wants the next entry too.
-    pub fn take(&mut self, entry: &Entry) -> bool {
-        let (batch, from) = (Batch::of(entry), self.gathering.from);
+    pub fn take(&mut self, batch: &Batch) {
+        if !self.wants_more() {
+            return;
+        }
+        let from = self.gathering.from;
         for (tick, inputs) in &batch.accepted {
             inputs.iter().for_each(|&input| self.gathering.offer(*tick, input));
             self.read += if (from..=self.sealed.next()).contains(tick) { inputs.len() } else { 0 };
         }
         self.sealed = self.sealed.max(batch.sealed);
-        self.sealed < self.gathering.through && (self.sealed < from || self.read <= MOST_INPUTS_IN_AN_ANSWER)
+    }
+
+    pub fn wants_more(&self) -> bool {
+        let Gathering { from, through, .. } = self.gathering;
+        self.sealed < through && (self.sealed < from || self.read <= MOST_INPUTS_IN_AN_ANSWER)
     }
 
     pub fn answer(self) -> Option<Inputs> {

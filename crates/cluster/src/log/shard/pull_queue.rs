@@ -15,6 +15,8 @@ use crate::{Address, Outbox};
 /// Messages leave only when a wake ends. So one wake answers with about this many inputs at most, which takes a
 /// fraction of a millisecond, and the first lanes are stepping while the last are served.
 const INPUTS_IN_A_WAKE: usize = 4096;
+/// So many pulls for the same old ticks share one read. Each sifts all that is read, on the thread that syncs.
+const PULLS_IN_A_RECALL: usize = 8;
 
 #[derive(Debug, Default)]
 pub struct PullQueue {
@@ -55,6 +57,7 @@ impl PullQueue {
             return Time::NEVER;
         }
         let (mut spent, mut more) = (0, false);
+        let (mut recall_from, mut recalled) = (None, Vec::new());
         let queues = [
             (&mut self.owners, INPUTS_IN_A_WAKE),
             (&mut self.understudies, INPUTS_IN_A_WAKE),
@@ -68,9 +71,13 @@ impl PullQueue {
                 let done = match pull.bodies {
                     Whose::These { since, .. } if since > state.applied => false,
                     _ if !state.has_in_memory(pull.from) => {
-                        let recall =
-                            |cursor| log.recall(asker, cursor, Recalled::Inputs(OldInputs::new(pull)), out);
-                        state.bookmarks.open_at(pull.from).is_none_or(recall)
+                        let is_cut = state.bookmarks.open_at(pull.from).is_none();
+                        let is_taken = !is_cut
+                            && log.may_recall()
+                            && recalled.len() < PULLS_IN_A_RECALL
+                            && *recall_from.get_or_insert(pull.from) == pull.from;
+                        recalled.extend(is_taken.then(|| (asker, OldInputs::new(pull))));
+                        is_cut || is_taken
                     }
                     _ if spent >= budget => {
                         more = true;
@@ -86,6 +93,9 @@ impl PullQueue {
                 self.needs_serving |= !done;
                 done
             });
+        }
+        if let Some(cursor) = recall_from.and_then(|from| state.bookmarks.open_at(from)) {
+            log.recall(cursor, Recalled::Inputs(recalled), out);
         }
         if more { now + AT_ONCE } else { Time::NEVER }
     }

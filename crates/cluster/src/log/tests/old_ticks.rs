@@ -61,7 +61,10 @@ fn one_pull_for_a_tick_from_just_after_a_long_wait_does_not_read_the_whole_wait(
         assert!(disk.1 <= (before + 512).min(2048), "{} entries were read for one tick", disk.1);
         match done {
             Done::PartlyRecalled(recall) => job = Job::Recall(recall),
-            Done::Recalled(Some((_, Message::Inputs(inputs)))) => break inputs,
+            Done::Recalled(mut answers) => match answers.pop() {
+                Some((_, Message::Inputs(inputs))) => break inputs,
+                other => panic!("{other:?}"),
+            },
             other => panic!("{other:?}"),
         }
     };
@@ -69,4 +72,33 @@ fn one_pull_for_a_tick_from_just_after_a_long_wait_does_not_read_the_whole_wait(
     // It has had that tick from a replica's memory, and compares the two.
     rig.witness.is_away = false;
     rig.witness.hear(now, inputs.into());
+}
+
+#[test]
+fn lanes_that_catch_up_together_share_one_read_and_each_gets_its_own_ticks() {
+    let (mut rig, [_, follower, _]) = show();
+    let from = rig.last_seal(SHARD);
+    rig.witness.archiving = false;
+    rig.run_for(seconds(15));
+    rig.witness.is_away = true;
+    rig.run_for(seconds(1));
+
+    let (now, mut out, node) = (rig.now, Outbox::default(), rig.node(follower));
+    let replica = node.replica.as_mut().unwrap();
+    for nth in 0..3 {
+        let bodies = Whose::Sealed { through: from + u64::from(nth), only: None };
+        let pull = PullInputs { tag: from.0 << 8, from, bodies };
+        replica.handle(now, Address::Archive(ArchiveId(nth)), pull.into(), &mut out);
+    }
+    replica.wake(now, &mut out);
+    let job = out.jobs.into_iter().find(|job| matches!(job, Job::Recall(_))).expect("it is on the disk");
+    let Done::Recalled(answers) = Worker::work(&mut node.disk.clone(), job) else {
+        panic!("it is one slice")
+    };
+    assert_eq!(answers.len(), 3);
+    rig.witness.is_away = false;
+    for (nth, (_, answer)) in (0..).zip(answers) {
+        assert!(matches!(&answer, Message::Inputs(inputs) if inputs.sealed == from + nth));
+        rig.witness.hear(now, answer);
+    }
 }

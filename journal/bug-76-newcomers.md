@@ -29,3 +29,6 @@ After a move the old gate could cover until then. That takes a third connection 
 
 A rehearsal on a starved computer let in only 30 of 3,000, and refused none. That was the bots: a thread that is behind its script dials no gate, and no partner. Such a run is void, and 3eedaac's stopped at 894 too.
 Partners that are dead, hidden or draining, bans and closed doors were only read. Each gate holds a join for 5 s at most, but a newcomer who changes gate is held anew, and nothing bounds how often.
+
+The simulator's seeds also showed newcomers who sat out the whole 5 s after an overload. Each call to a partner that they had hung up, on being turned away, had doubled their wait before the next. A newcomer now dials a
+newly named partner at once (`a_newcomer_who_has_been_turned_away_many_times_dials_their_partner_at_once`).

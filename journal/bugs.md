@@ -11,21 +11,27 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 |---|---|---|
 | Lag | A tick waits for a second machine. In virtual time it is final at 311 to 316 ms, and at 330 to 350 with a machine dead. On a starved computer the median rose from 334 to 357 ms | 20 |
 | | For 5 s after a gate has said that it is tardy, a shard seals up to 30 ms later | 79 |
-| | A call takes two commits, and so does a read. A spectator's join takes one | 2, 14, 32, 54 |
+| | A call takes two commits, and so does a read. A spectator's join takes one. A change to the venue is confirmed 0.4 to 0.8 s later | 2, 3, 14, 32, 54 |
+| | A welcome takes three to five round trips longer: 0.2 s nearby, 1.8 to 3 s from 300 ms away, and 5 s if a firewall hides the partner | 76 |
+| | Under 140 kbit/s, while two gates send, final ticks are up to 33 ms older and provisional state comes two or three times a second | 84 |
 | | Handshakes share one slice of a gate's turn, so a crowd comes in more slowly at a busy gate | 15, 88 |
-| | The last newcomer in a deep crush is full grown after 78 s, not 47 | 75 |
+| | The last newcomer in a deep crush is full grown after 57 s, not 47 | 75 |
 | Cores and memory | Three final lanes for each lot, not two: sim nodes took 0.40 cores for 900 players, against 0.33 | 20 |
+| | With sim nodes on under three machines, archives step the whole venue too, on one thread each | 20 |
+| | An archive reads up to eight stored files a second, to find rot | 107 |
 | | A gate keeps 256 final ticks, not 64: by arithmetic, 200 to 300 MB more at a full house | 83 |
 | | A large and lively crowd takes about twice the coding. Districts share one level, so a pit of 100,000 is 55 cm out, not 37 | 39 |
 | | The control group's state is encoded and stored with each of history's checkpoints | 4 |
-| Availability | With sim nodes on only two machines, losing one costs about a second of late ticks | 20 |
-| | A replica that was silent for over 10 s needs both others to come back | 45 |
+| Availability | No tick is final without a second machine. While archives verify, a stolen archive's key can raise an alarm | 20 |
+| | Whoever's only way out of a new block or zone is a full nook waits inside it | 16 |
+| | A replica that was silent for over 10 s needs both others to come back, and to write | 45 |
 | | A group stops if another knows that it has lost entries. So does a backup whose groups were copied at different times | 22 |
 | | A gate that lacks a lot's scene sends that tick to nobody until it has it. One without a lease seats nobody | 1, 19 |
 | | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |
 | | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
-| Formats | Rules 5, inner protocol 6, folders 3 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint | |
-| | The players' protocol is still 2. `Missed` has a longer form, and fine pieces end in a checksum, so older clients ignore them | 40, 83 |
+| Formats | Rules 5, inner protocol 7, folders 4 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
+| | Worlds of the builds in between, with folders of format 3, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95 |
+| | The players' protocol is still 2. `Missed` has a longer form. A client may ask for checked fine pieces, bodies' sizes, notes on who came and went, and cues' places | 35, 40, 83, 85, 91 |
 
 ## The pages
 
@@ -104,30 +110,43 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [73](bug-73-allowances.md): new hellos renew allowances, and old ticks triple a gate's searches
 - [74](bug-74-checks-that-were-weakened.md): checks that were weakened, or could not see what they claimed to
 - [75](bug-75-building-on-a-pit.md): a barrier or zone on a pit sent bodies through each other
-- [76](bug-76-newcomers.md): a newcomer's gate fails before they have a partner (open)
+- [76](bug-76-newcomers.md): a newcomer's gate failed before they had a partner
 - [77](bug-77-drains.md): drains cost final ticks
 - [78](bug-78-final-ticks-first.md): cues, or a dead partner's bill, held final ticks back
 - [79](bug-79-busy-gates.md): busy gates made inputs miss their seal
 - [80](bug-80-a-clock-that-is-slewed.md): a clock that was being slewed got a quarter of a shard's inputs refused
-- [81](bug-81-a-sudden-overload.md): a sudden overload of a shard sets off elections, and makes ticks late
+- [81](bug-81-a-sudden-overload.md): a sudden overload of a shard set off elections, and made ticks late
 - [82](bug-82-one-heavy-lot.md): one heavy lot closed no door
 - [83](bug-83-a-download-costs-final-ticks.md): a download cost a third of all final ticks
 - [84](bug-84-the-ceiling.md): traffic passed the ceiling, or a lower budget
-- [85](bug-85-the-worst-frame.md): the whole crowd's worst frame (open)
-- [86](bug-86-bad-lines.md): final ticks on a line that turns bad (open)
+- [85](bug-85-the-worst-frame.md): the whole crowd's worst frame
+- [86](bug-86-bad-lines.md): final ticks on a line that turns bad
 - [87](bug-87-a-far-browser-is-slow-to-return.md): a far browser was not back within 2 s of its line
 - [88](bug-88-handshakes-hold-up-answers.md): strangers' handshakes held up honest answers
 - [89](bug-89-reading-past-a-wait.md): one pull read a whole wait, on the thread that syncs
 - [90](bug-90-large-crowds.md): large crowds have late ticks (open)
-- [91](bug-91-small-bodies-are-drawn-full-grown.md): a small body is drawn larger than its solid
+- [91](bug-91-small-bodies-are-drawn-full-grown.md): a small body was drawn larger than its solid
 - [92](bug-92-stuck-in-a-pocket.md): a body could be left stuck in a pocket
 - [93](bug-93-districts.md): districts hold under 99% of some players' nearest (open)
-- [94](bug-94-islands-split-after-a-fault.md): islands are left split after a fault (open)
-- [95](bug-95-slow-answers-after-a-restart.md): answers stay slow after everything restarts (open)
+- [94](bug-94-islands-split-after-a-fault.md): islands were left split (partly open)
+- [95](bug-95-slow-answers-after-a-restart.md): answers stayed slow after everything restarted
 - [96](bug-96-the-schedule-restarts.md): the schedule restarts though no majority was lost (open)
 - [97](bug-97-a-stopped-group-that-status-did-not-name.md): a group had stopped for lost entries, and neither `status` nor the remedy worked
 - [98](bug-98-an-election-renews-the-stewards-burst.md): an election renewed the stewards' burst
 - [99](bug-99-shut-out-after-an-overload.md): a player who knocked all through an overload was shut out after it
-- [100](bug-100-answers-lost-between-upgrades.md): one shard's answers were forgotten between upgrades
-- [101](bug-101-a-thin-line-plays-again-late.md): a far player on a thin line takes just over 2 s to play again
+- [100](bug-100-answers-lost-between-upgrades.md): `upgrade` read one shard's entries for another's
+- [101](bug-101-a-thin-line-plays-again-late.md): a far player on a thin line took over 2 s to play again
 - [102](bug-102-a-copy-writes-to-the-store.md): a backup that was tried out wrote to production's store
+- [103](bug-103-old-clients-ignored-the-fine-layer.md): a client of e83258b ignored the whole fine layer
+- [104](bug-104-a-slow-gate-on-a-full-computer.md): a slow gate's players wait over 2 s when the other gates are short of cores (open)
+- [105](bug-105-a-late-cue-on-a-thin-line.md): a late cue on a thin line, after a change of gate
+- [106](bug-106-another-venue-under-a-used-key.md): another venue under a used key was confirmed, and not made
+- [107](bug-107-rot-that-status-did-not-tell.md): `status` said that all was well though history had rotted
+- [108](bug-108-unread-cues.md): unread cues took memory without bound
+- [109](bug-109-a-budget-after-a-wait.md): a budget is passed as the venue comes back from a wait (open at the full 300 kbit)
+- [110](bug-110-ticks-that-were-never-sent.md): a gate without its lease said that it had sent ticks
+- [111](bug-111-frames-are-missed-before-overload.md): provisional frames are missed before overload is declared (open)
+- [112](bug-112-an-input-shows-late-at-closing-time.md): an input takes over 100 ms to show in `closing-time.toml` (open)
+- [113](bug-113-a-lost-last-answer.md): a far player left a sound gate when the answer to their last input was lost
+- [114](bug-114-standing-in-passes-the-ceiling.md): a partner that stands in passed the ceiling
+- [115](bug-115-catching-up-crawls.md): after a long outage, catching up crawled

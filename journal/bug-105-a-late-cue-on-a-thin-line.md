@@ -12,6 +12,6 @@
 
 **Review.** Read only, and nothing found.
 
-**Still open.** On 69455a5, which has that fix and those of bugs 84 and 101, the story had 23 late cues, to six players, by up to 1,145 ms. The cores had time to spare, and no tick was over 426 ms old.
+**Still open.** On 69455a5, which has that fix and those of bugs 84 and 101, the story had 23 late cues, to six players, by up to 1,145 ms. On 155725d it had 25. The cores had time to spare, and no tick was over 426 ms old.
 One player had 100 kbit/s. Their partner sent one page of two cues while it covered, and after it had become their gate it sent none for another second, though its final ticks came steadily. So it seems to be the budget that holds the page back.
 From then on it sent two cues each half second, and eight were late before that had made up for it. No fix has been tried. The story is an expected failure in `audit/quick.txt`.

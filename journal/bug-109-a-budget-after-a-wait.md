@@ -13,4 +13,4 @@ behind, takes the last second to have been full.
 
 **Cost.** On such a budget, 40 kbit less of the farther crowd and of old ticks for those 1.4 s.
 
-**Still open.** Nothing has changed for a player with no lower budget, where the same two rules would slow everybody's catching up after an outage, and that has not been measured. The story has not been played since, and stays an expected failure in `audit/quick.txt`.
+**Still open.** Nothing has changed for a player with no lower budget, where the same two rules would slow everybody's catching up after an outage, and that has not been measured. The story has been played once since, on 155725d, and kept every budget; just before the fix five players had 212 to 231 of 200. It stays an expected failure in `audit/quick.txt`.

@@ -1,13 +1,13 @@
-# Bug 116: two control disks that are full to the last byte stop the venue at once, if the third replica leads (open)
+# Bug 116: two control disks that were full to the last byte stopped the venue at once, if the third replica led
 
 **How it showed.** In the audit's story `reserve-control-majority` on 69455a5, another program filled two of the three control disks. The sound replica took the lead. No more ticks became final, and a ban was answered 503 for the
-two minutes that it was tried. On 5f14f23 the story passed. Nothing was lost, and no answer was wrong.
+two minutes that it was tried. On 5f14f23 the story passed. Nothing was lost, and no answer was wrong. `full-control-majority` was void, as its replicas stopped before a write failed.
 
-**Cause,** by reading. Since [bug 61's second fix](bug-61-a-reserve-in-every-group.md) a follower drops the entries that would take the room that a cut needs. It does not count the room that its log's file has already set aside. A leader drops none.
-So in a run in which a full replica happened to take the lead, the show went on for the 35 s that it was watched: a majority could write (C10). With 8 MB left on each disk the story passed, in one run.
+**Cause.** Since [bug 61's second fix](bug-61-a-reserve-in-every-group.md) a follower drops the entries that would take the room that a cut needs. It did not count the room that its log's file had already taken in advance.
 
-**Fix.** None was tried.
+**Fix.** It counts that too (`EngineFiles::spare_bytes`). The cut goes into the same file.
 
-**Test.** The story is an expected failure in `audit/quick.txt`. It shows only if the sound replica leads.
+**Test.** The story `reserve-control-followers`, in which the sound replica leads from the start. It fails on 69455a5. The two stories above pass again, unchanged. They need `status` to exit 0, so `./test` plays none of them.
 
-**Also.** `full-control-majority` was void on 69455a5, as its replicas stop before a write fails. All its other steps passed. It is unchanged, and needs another way to make a write fail.
+**Cost.** None. A file has at most 2 MB to spare, and on a disk of over 256 MB more than that is kept for the cut. There a follower whose disk is full to the last byte still takes no entry until it has room,
+where it used to go on for those 2 MB. That is a cost of bug 61's fix.

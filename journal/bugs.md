@@ -25,6 +25,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | Availability | No tick is final without a second machine. While archives verify, a stolen archive's key can raise an alarm | 20 |
 | | Whoever's only way out of a new block or zone is a full nook waits inside it | 16 |
 | | A replica that was silent for over 10 s needs both others to come back, and to write | 45 |
+| | A follower whose disk has only the room for a cut left takes no entries | 61, 116 |
 | | A group stops if another knows that it has lost entries. So does a backup whose groups were copied at different times | 22 |
 | | A gate that lacks a lot's scene sends that tick to nobody until it has it. One without a lease seats nobody | 1, 19 |
 | | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |
@@ -139,7 +140,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [102](bug-102-a-copy-writes-to-the-store.md): a backup that was tried out wrote to production's store
 - [103](bug-103-old-clients-ignored-the-fine-layer.md): a client of e83258b ignored the whole fine layer
 - [104](bug-104-a-slow-gate-on-a-full-computer.md): a slow gate's players wait over 2 s when the other gates are short of cores (open)
-- [105](bug-105-a-late-cue-on-a-thin-line.md): a late cue on a thin line, after a change of gate
+- [105](bug-105-a-late-cue-on-a-thin-line.md): a late cue on a thin line, after a change of gate (open)
 - [106](bug-106-another-venue-under-a-used-key.md): another venue under a used key was confirmed, and not made
 - [107](bug-107-rot-that-status-did-not-tell.md): `status` said that all was well though history had rotted
 - [108](bug-108-unread-cues.md): unread cues took memory without bound
@@ -150,3 +151,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [113](bug-113-a-lost-last-answer.md): a far player left a sound gate when the answer to their last input was lost
 - [114](bug-114-standing-in-passes-the-ceiling.md): a partner that stands in passed the ceiling
 - [115](bug-115-catching-up-crawls.md): after a long outage, catching up crawled
+- [116](bug-116-two-brimful-control-disks.md): two control disks that were full to the last byte stopped the venue at once, if the third replica led

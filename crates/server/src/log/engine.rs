@@ -262,11 +262,12 @@ impl Disk for EngineDisk {
         let Some(disk) = fstatvfs(&self.lock).ok().filter(|disk| disk.f_blocks > 0) else {
             return Room::default();
         };
-        let free = (disk.f_bavail * disk.f_frsize).saturating_sub(2 * self.snapshot_bytes);
+        let (free, snapshots) = (disk.f_bavail * disk.f_frsize, 2 * self.snapshot_bytes);
         let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 8);
         Room {
-            is_nearly_full: free < reserve,
-            bytes_for_entries: free.saturating_sub(reserve / KEPT_FOR_THE_CUT),
+            is_nearly_full: free < reserve + snapshots,
+            bytes_for_entries: (free + self.system.spare_bytes())
+                .saturating_sub(snapshots + reserve / KEPT_FOR_THE_CUT),
             entry_overhead: ENTRY_OVERHEAD,
         }
     }

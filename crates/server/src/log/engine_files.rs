@@ -51,12 +51,14 @@ pub struct EngineFiles {
     synced: Position,
     /// Where the last write ended.
     written: Arc<Mutex<Position>>,
+    /// Where the space ends that was last taken in advance.
+    allocated: Arc<Mutex<Position>>,
 }
 
 impl EngineFiles {
     pub fn new(files: Files) -> EngineFiles {
-        let (failed_sync, failed_read, synced, written) = Default::default();
-        EngineFiles { files, failed_sync, failed_read, synced, written }
+        let (failed_sync, failed_read, synced, written, allocated) = Default::default();
+        EngineFiles { files, failed_sync, failed_read, synced, written, allocated }
     }
 
     pub fn synced_to(self, synced: Position) -> EngineFiles {
@@ -65,6 +67,13 @@ impl EngineFiles {
 
     pub fn written(&self) -> Position {
         *self.written.lock().expect("nothing panics while it is held")
+    }
+
+    /// How much more the newest file can take, however full its disk is.
+    pub fn spare_bytes(&self) -> u64 {
+        let (written, allocated) =
+            (self.written(), *self.allocated.lock().expect("nothing panics while it is held"));
+        if allocated.file == written.file { allocated.offset.saturating_sub(written.offset) } else { 0 }
     }
 
     /// An error for ever after a sync has failed, as nothing is then known about that file.
@@ -186,6 +195,15 @@ pub struct Cursor {
     offset: u64,
 }
 
+impl Cursor {
+    fn note_allocated(&self, offset: u64) {
+        if let Some(file) = self.handle.number {
+            *self.handle.system.allocated.lock().expect("nothing panics while it is held") =
+                Position { file, offset };
+        }
+    }
+}
+
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let EngineFile { file, system, .. } = &*self.handle;
@@ -230,10 +248,13 @@ impl WriteExt for Cursor {
     fn truncate(&mut self, size: usize) -> io::Result<()> {
         self.handle.for_writing()?.truncate(size as u64)?;
         self.offset = size as u64;
+        self.note_allocated(self.offset);
         Ok(())
     }
 
     fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
-        self.handle.for_writing()?.allocate(offset as u64, bytes as u64)
+        self.handle.for_writing()?.allocate(offset as u64, bytes as u64)?;
+        self.note_allocated((offset + bytes) as u64);
+        Ok(())
     }
 }

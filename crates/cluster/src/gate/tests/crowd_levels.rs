@@ -94,3 +94,20 @@ fn a_gate_that_starts_late_and_misses_ticks_notes_the_same_sizes_and_all_who_cam
         assert!(leavers > 1_000, "{leavers}");
     }
 }
+
+/// What is left of bug 85 (W15). Who came and went follows from the tick a second before, which this gate never had.
+#[test]
+#[should_panic(expected = "two gates wrote different notes")]
+fn a_gate_that_has_just_started_writes_the_same_notes_as_the_others() {
+    let [mut steady, mut late] = [(); 2].map(|()| CrowdEncoder::within(CrowdLimits::default()));
+    for tick in (1..=400).map(Tick) {
+        let everyone = comers_and_goers(tick);
+        let one = steady.encode(tick, everyone.iter());
+        let other = (tick.0 >= 300).then(|| late.encode(tick, everyone.iter())).flatten();
+        let Some((one, other)) = one.zip(other) else { continue };
+        let [one, other] = [one, other].map(|coded| {
+            Slice::decode(tick, coded.district(0).bytes_for(Code::Key, Knows::ALL), None).unwrap().notes
+        });
+        assert!(one == other, "two gates wrote different notes");
+    }
+}

@@ -113,6 +113,8 @@ def main():
     add_program(parser)
     parser.add_argument("--only", type=lambda names: names.split(","), metavar="STORY,...")
     parser.add_argument("--jobs", type=int, default=min(8, max(2, len(os.sched_getaffinity(0)) // 2)), help="stories at once")
+    # Gains word of an expected failure that no longer shows. Off, because a race that is not lost would then fail CI. Turn
+    # it on by hand, on a quiet computer. No gain was measured, and the journal has no page on it.
     parser.add_argument("--strict", action="store_true", help="also exit 1 if an expected failure does not show")
     options = parser.parse_args()
     need_program(parser, options)

@@ -18,7 +18,11 @@ def parse():
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__, epilog=STORIES)
     add = parser.add_argument
     add_program(parser)
+    # Gains a run of about 110 s, not six minutes, that a busy computer can pass. Off, because it holds no deadline. Turn it
+    # on in CI. The journal has no page on it.
     add("--safety", action="store_true", help="a short, light run that asserts no deadline")
+    # Gains a check of the wait and the catching up. Off, because it needs a quiet computer. Turn it on after a change to
+    # those. No gain was measured, and the journal has no page on it.
     add("--outage", action="store_true", help="with --safety: begin with 30 s in which no tick can become final")
     add("--out", type=Path, help="keep the record in this new folder (by default it is kept only on failure)")
     add("--players", type=int, help="the audit's own (240, or 20 with --safety)")
@@ -27,6 +31,8 @@ def parse():
     add("--seed", type=int, default=random.randrange(10**6))
     add("--attach", type=Path, metavar="CONFIG", help="play against a cluster that is already running")
     add("--seconds", type=float, default=120, help="with --attach: how long to play once faults may begin")
+    # Gains an audit beside players who come and go. Off, because it drops the count of heads, which finds a lost body. Turn
+    # it on only beside such players. No gain was measured, and the journal has no page on it.
     add("--others-vary", action="store_true", help="with --attach: others come or go, so do not count heads")
     add("--check", type=Path, metavar="DIR", help="only check a kept record")
     add("--faults", type=Path, metavar="FILE", help="the faults that were caused from outside, as JSON lines")

@@ -92,6 +92,8 @@ def main():
     parser.add_argument("--jobs", type=int, default=min(12, len(os.sched_getaffinity(0)) * 4 // 3), help="stories at once")
     parser.add_argument("--port", type=int, default=23000, help="the first port; each story has loopback addresses of its own")
     parser.add_argument("--out", type=lambda p: Path(p).resolve(), help="the folder for records, verdicts and logs")
+    # Gains the disks to look at. Off, because they take room. Turn it on to trace a failure. No gain was measured, and the
+    # journal has no page on it.
     parser.add_argument("--keep", action="store_true", help="also keep the clusters' folders")
     parser.add_argument("--list", action="store_true")
     parser.add_argument("--check", type=Path, metavar="RECORD", help="only judge a record.json again")

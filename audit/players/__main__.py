@@ -28,6 +28,8 @@ def parse():
     add_program(parser)
     add("--only", type=lambda names: names.split(","), default=[name for name in STORIES if name not in EXTRA], metavar="STORY,...")
     add("--seed", type=int, default=1, help="fixes victims, lines and storms, but not the timing")
+    # Gains a verdict on a busy computer. Off, because it holds no deadline. Turn it on without ten quiet cores. No gain was
+    # measured, and the journal has no page on it.
     add("--safety", action="store_true", help="assert only what a busy computer cannot excuse")
     add("--list", action="store_true", help="say what each story and each check is")
     add("--out", type=Path, help="keep each story's record here. Otherwise only the logs and notes of failed ones are kept")

@@ -12,6 +12,9 @@ namespace Quayside
         readonly Handle handle;
         Frame frame;
 
+        // `renews` gains a way back in after the first ticket has expired. Off, because the client would wait for a
+        // game that never answers. Turn it on if the game can ask its login service again. No gain was measured. See
+        // journal/a-client-for-game-engines.md for the library; no page is on this alone.
         /// <summary>Starts to join. The first event says how it went.</summary>
         /// <param name="gates">Each is host:port.</param>
         /// <param name="certificates">The hashes of self-signed certificates, if the gates have those.</param>

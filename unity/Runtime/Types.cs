@@ -41,6 +41,9 @@ namespace Quayside
         public ushort BudgetKbit;
         byte wholeCrowd, hasCamera;
 
+        // The whole crowd gains every body of 40,000, within about 40 cm at p99, for about 120 kbit/s. It is off
+        // because it takes all of the budget that is left, and a client that draws nothing has no use for it. Turn it
+        // on to draw the far crowd. See journal/the-whole-crowd.md.
         public bool WholeCrowd { get { return wholeCrowd != 0; } set { wholeCrowd = (byte)(value ? 1 : 0); } }
         public bool HasCamera { get { return hasCamera != 0; } set { hasCamera = (byte)(value ? 1 : 0); } }
     }

@@ -83,6 +83,9 @@ pub struct Viewing {
     pub camera_y: f32,
     /// The most to be sent in any second, from 100 to 300. 0 is 300.
     pub budget_kbit: u16,
+    // The whole crowd gains every body of 40,000, within about 40 cm at p99, for about 120 kbit/s. It is off
+    // because it takes all of the budget that is left, and a client that draws nothing has no use for it.
+    // Turn it on to draw the far crowd. See journal/the-whole-crowd.md.
     /// Not 0 for every body in the venue, and not only the nearest few hundred.
     pub whole_crowd: u8,
     /// Not 0 to have the crowd finest around the camera, and not around the player's body.

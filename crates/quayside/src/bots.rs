@@ -63,6 +63,8 @@ pub struct Options {
     /// [default: webtransport, or websocket for shared connections, whose packets it can send together]
     #[arg(long, value_parser = ["webtransport", "websocket"])]
     transport: Option<String>,
+    // Gains nothing, so it is off and hidden: it is taken only so that older commands still run. There is no
+    // reason to turn it on, and the journal has no page on it.
     /// Changes nothing: players always pick their gates whatever their place
     #[arg(long, hide = true)]
     gates_in_turn: bool,

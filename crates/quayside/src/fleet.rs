@@ -46,6 +46,9 @@ struct PlanOptions {
     out: PathBuf,
     #[command(flatten)]
     sizing: Sizing,
+    // Gains runs that need not wait for the check of the one before. Off, because it takes a machine from the
+    // show. Turn it on for several long runs in a row. No gain was measured, and the journal has no page on
+    // it.
     /// Give the first machine no part, so that it can check one run while the others play the next
     #[arg(long)]
     first_only_checks: bool,

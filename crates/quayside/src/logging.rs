@@ -45,6 +45,8 @@ pub fn start() {
     let filter = EnvFilter::try_from_default_env()
         .unwrap_or_else(|_| EnvFilter::new("warn,quayside=info,raft_engine=error"));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Stderr);
+    // JSON gains lines that a collector can read. Off, because people read them most. Turn it on where logs
+    // are collected. No gain was measured, and the journal has no page on it.
     match std::env::var_os("QUAYSIDE_LOG_JSON") {
         Some(_) => log.json().init(),
         None => log.with_ansi(io::stderr().is_terminal()).init(),

@@ -34,9 +34,15 @@ pub struct Options {
     /// Export only every Nth tick
     #[arg(long, value_name = "N", default_value = "1", requires = "export")]
     every: NonZeroU64,
+    // Gains the calls that are older than the 5,120 of `operate calls`. Off, because it lists them in place
+    // of checking the ticks. Turn it on after a token is stolen. No gain was measured. See
+    // journal/bug-52-a-thief-stays-in.md.
     /// Only list every call of an operator or a steward, with who made it
     #[arg(long, conflicts_with_all = ["pieces", "from", "export", "serve"])]
     calls: bool,
+    // Gains a picture of any tick: with 38,000 bodies a seek took 30 ms of CPU time to a checkpoint, and 1.7
+    // to 3.5 s at worst. Off, because it then runs until it is stopped, and a script wants a verdict. Turn it
+    // on to look at a show that is over. See journal/looking-in-from-outside.md.
     /// Open it in the console's page, with seeking
     #[arg(long, conflicts_with_all = ["pieces", "from", "export"])]
     serve: bool,

@@ -23,6 +23,10 @@ pub struct Options {
     /// The folder to make
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    // Gains one history in one store, and no body id that two restores share. Off, because it shuts out the
+    // cluster that has the store, which a trial must not do. Turn it on when that cluster is gone for good.
+    // No gain was measured. See journal/bug-08-restore-for-several-machines.md and
+    // journal/bug-30-ticks-used-twice.md.
     /// Go on writing to PLACE, and shut out the cluster that had it
     #[arg(long)]
     take_over: bool,

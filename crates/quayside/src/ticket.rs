@@ -41,6 +41,9 @@ pub struct Options {
     /// How long it can be used to come in
     #[arg(long, value_name = "SECONDS", default_value_t = 24 * 3600)]
     valid_s: u32,
+    // Gains all that a client needs, in one piece. Off, because a login service that knows its gates wants
+    // only the ticket. Turn it on to join with no such service. No gain was measured, and the journal has no
+    // page on it.
     /// Print JSON that also has the gates' addresses and certificate: all that a client needs to join
     #[arg(long)]
     admission: bool,

@@ -49,6 +49,8 @@ pub struct Options {
     /// The port of the console and of the venue's page, on loopback [default: any free]
     #[arg(long, value_name = "PORT", default_value_t = 0, hide_default_value = true)]
     console_port: u16,
+    // Gains a fault that lasts. Off, because a show should mend itself. Turn it on to watch the venue go on
+    // without a part, or to start parts by hand. No gain was measured, and the journal has no page on it.
     /// Leave a part that dies dead
     #[arg(long)]
     no_restart: bool,

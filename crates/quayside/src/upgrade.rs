@@ -17,9 +17,15 @@ pub struct Options {
     /// How many shards the log is to have [default: as many as now]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     shards: Option<u8>,
+    // Gains a history that is whole again, once `prune` has taken what came before. Off, because an upgrade
+    // with nothing to change should change nothing. Turn it on after a file of history is lost or has rotted.
+    // No gain was measured. See journal/bug-04-restore-past-a-rotten-file.md for such holes.
     /// Open a new generation even if nothing changes, so that `restore` needs no earlier history
     #[arg(long)]
     anew: bool,
+    // Gains a new generation that keeps its store. Off, because gathered folders look like a trial's copy,
+    // which must not write to production's store. Turn it on for the live cluster's own folders. No gain was
+    // measured. See journal/an-attack-on-our-own-mending.md.
     /// The folders have been gathered from the live cluster, and its object store is to go with them
     #[arg(long)]
     take_over: bool,

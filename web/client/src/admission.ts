@@ -8,6 +8,9 @@ export interface Admission {
   gates: string[];
   /** For gates with a self-signed certificate: its SHA-256, in hex. */
   certificates?: string[];
+  // Gains a fallback with no certificate warning, as a browser can pin a certificate only for WebTransport. Off,
+  // because the ticket goes unencrypted. Turn it on only for gates on this computer. No gain was measured. See
+  // journal/the-page-and-the-demo.md.
   /** Use `ws://`, which a gate takes only from its own computer. */
   plainWebSocket?: boolean;
 }

@@ -23,6 +23,9 @@ const STAND_IN_AFTER: Duration = Duration::from_millis(100);
 /// The partner must have been heard for this much of that, or the silence may have been the line's.
 const HEARD_ALONE_FOR: Duration = Duration::from_millis(50);
 
+// The whole crowd gains every body of 40,000, within about 40 cm at p99, for about 120 kbit/s. It is off
+// because it takes all of the budget that is left, and a client that draws nothing has no use for it. Turn it
+// on to draw the far crowd. See journal/the-whole-crowd.md.
 /// What a session does about the whole crowd.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum CrowdWish {

@@ -37,6 +37,9 @@ pub struct Options {
     /// Serve it at this address, for stewards elsewhere: over HTTPS, with the gates' certificate [default: loopback]
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
+    // Gains a way in with no login service. Off, because anyone on this computer gets a ticket, and the
+    // console must hold the key that signs them. Turn it on to try a cluster out. No gain was measured. See
+    // journal/the-page-and-the-demo.md for the page that it serves.
     /// Also serve the venue's page, and give a ticket to anyone on this computer who opens it. It needs keys/tickets.key
     #[arg(long, conflicts_with = "listen")]
     box_office: bool,

@@ -25,6 +25,8 @@ pub struct Options {
     /// The cluster's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    // Gains output that a program can read. Off, because people read it most. Turn it on in scripts. No gain
+    // was measured, and the journal has no page on it.
     /// Print JSON
     #[arg(long)]
     json: bool,

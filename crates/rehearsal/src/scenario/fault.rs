@@ -17,6 +17,8 @@ pub struct Fault {
     pub lasts: Option<Duration>,
     pub every: Option<Duration>,
     pub until: Option<Duration>,
+    // Gains a fault at the moment that is hardest for P6. Off, because the fault then waits for a plan, and
+    // not for its time. Turn it on to test handoffs. No gain was measured, and the journal has no page on it.
     /// Wait until a plan that takes bodies from the target, or gives it some, is proposed, and strike
     /// before that plan's first tick is final.
     pub in_handoff: bool,
@@ -28,6 +30,8 @@ pub enum Harm {
     Pause,
     /// It loses its traffic with the rest. If `one_way`, it still hears them.
     Cut {
+        // Gains a part that does not know that it is cut off. Off, because most cuts go both ways. Turn it on
+        // to test elections. No gain was measured. See journal/bug-47-a-leader-that-gates-cannot-hear.md.
         one_way: bool,
     },
     /// It gets a tenth of a core.

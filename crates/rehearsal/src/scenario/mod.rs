@@ -29,8 +29,13 @@ pub struct Scenario {
     pub duration: Duration,
     /// Latency figures start here. Safety checks cover the whole run.
     pub warmup: Duration,
+    // Gains a fair verdict on a load that is meant to be too much. Off, or a slow cluster could pass by
+    // declaring overload. Turn it on only for such a load. No gain was measured. See
+    // journal/declaring-overload.md.
     /// It is meant to be more than the cluster can carry, so declared overload excuses slow provisional state.
     pub overloads: bool,
+    // Gains proof that an overload came and went. Off, because any run without one would fail. Turn it on for
+    // a scenario that tests P9. No gain was measured. See journal/declaring-overload.md.
     /// The run fails unless it shows all of P9, from the start of an overload to the recovery.
     pub shows_overload: bool,
     /// The venue refuses joins past this many bodies.

@@ -26,6 +26,9 @@ struct Options {
     players: usize,
     #[arg(long, default_value_t = 1)]
     per_connection: usize,
+    // Gains about 40,000 players for a core with 500 to a connection, against 7,240 with 100 over
+    // WebTransport. Off, because real players use WebTransport first. Turn it on to cost the fallback, or
+    // shared connections. See journal/the-cost-of-a-packet.md.
     #[arg(long, conflicts_with = "round_trip_ms")]
     websocket: bool,
     #[arg(long, default_value_t = 20)]
@@ -35,6 +38,8 @@ struct Options {
     /// Over how many processes the players are spread.
     #[arg(long, default_value_t = 2)]
     processes: usize,
+    // Gains a figure for reconnecting: 1,000 were back in 1.6 to 2.4 s. Off, because it spoils the steady
+    // cost. Turn it on after a change to handshakes. See journal/the-cost-of-a-packet.md.
     /// Half of the connections are dropped and dialled again at once, in the middle of the run.
     #[arg(long)]
     stampede: bool,

@@ -39,6 +39,8 @@ struct ZoneSpec {
     #[serde(default)]
     outline: Vec<[f64; 2]>,
     admits: Option<BTreeSet<PlayerRole>>,
+    // Gains a place where nobody shoves, is shoved or surfs. Off, because a pit wants all three. Turn it on
+    // for families, or a way out. No gain was measured. See journal/the-shape-of-a-venue.md.
     #[serde(default)]
     calm: bool,
 }

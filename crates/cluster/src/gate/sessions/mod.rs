@@ -206,7 +206,7 @@ impl Sessions {
                 [true, true] => {
                     match spectators::sanction(&self.bans, admitted.session.player, admitted.since) {
                         Some(reason) => spectators::close(caller, reason, connections),
-                        None => self.spectators.seat(caller, admitted, context, connections),
+                        None => self.spectators.seat(caller, purpose, admitted, context, connections),
                     }
                 }
                 // A spectator's ticket resumes no body, and no other ticket a spectator's session.

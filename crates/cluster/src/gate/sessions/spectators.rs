@@ -1,7 +1,7 @@
 //! Spectators, who have no body and take no place. The log admits them, as it does anyone, and each gate gives one a
 //! single seat.
 
-use quayside_wire::{NO_BODY, PlayerId, Reason};
+use quayside_wire::{NO_BODY, PlayerId, Purpose, Reason};
 use quayside_world::Tick;
 
 use super::bans::BanList;
@@ -32,11 +32,14 @@ impl SpectatorSeats {
     pub fn seat(
         &mut self,
         caller: SeatAttempt,
+        purpose: Purpose,
         admitted: Admitted,
         context: &Context,
         connections: &mut Connections,
     ) {
-        let Some(config) = &context.config else { return };
+        if context.config.is_none() {
+            return;
+        }
         let (session, key) =
             (admitted.session, connections.players.key_for_spectator(admitted.session.player));
         match connections.players.get(key).map(|it| (it.caller(), it.session, it.answers.since)) {
@@ -52,7 +55,9 @@ impl SpectatorSeats {
         }
         let player = Player::new(context.now, Admitted { body: key, ..admitted }, caller, Duty::Spectate);
         let Some(player) = connections.seat(player) else { return };
-        player.cues = CueCursor::of_newcomer(config.terms.schedule.tick_at(context.now));
+        if purpose == Purpose::Join {
+            player.cues = CueCursor::of_newcomer(context.announcements.latest().max(admitted.since));
+        }
         connections.welcome(context, key);
         self.tell(session, caller);
     }

@@ -17,13 +17,13 @@ use crate::protocol::message::{ControlUpdate, GateHeartbeat};
 use crate::protocol::set_list::{Item, ItemCue, SetCommand, SetList};
 
 impl Rig {
-    fn post_cues(&mut self, book: &CueBook) {
+    pub(super) fn post_cues(&mut self, book: &CueBook) {
         let cues = Some(book.sheet().clone());
         let control_update = ControlUpdate { cues, ..ControlUpdate::default() };
         self.tell(Address::Log(Group::Control, ReplicaId(0)), control_update.into());
     }
 
-    fn cue_messages(&self, player: u32) -> Vec<CueDown> {
+    pub(super) fn cue_messages(&self, player: u32) -> Vec<CueDown> {
         self.heard(player)
             .filter_map(|(_, it)| if let Down::Cue(it) = it { Some(it) } else { None })
             .collect()

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use quayside_wire::{
-    Area, Down, NO_BODY, PlayerId, Profile, Purpose, Reason, Seat, SessionId, Ticket, TicketIssuer, Tier,
-    Time, Turnaway, Up, VERSION, Watch,
+    Area, CueDown, CueDraft, CueNumber, CueUp, Down, NO_BODY, PlayerId, Profile, Purpose, Reason, Seat,
+    SessionId, Ticket, TicketIssuer, Tier, Time, Turnaway, Up, VERSION, Watch,
 };
 use quayside_world::{BodyId, InputNumber, Place, PlayerRole};
 
@@ -14,6 +14,7 @@ use super::crowd::Crowd;
 use super::inputs::input;
 use super::rig::{Loss, Rig, SPECTATOR, ms};
 use super::small_venue;
+use crate::cues::CueBook;
 use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::calls::{Sanction, Sanctions};
@@ -279,4 +280,19 @@ fn a_gate_that_wakes_from_a_pause_believes_no_answer_that_waited_for_it() {
     assert!(!is_served(&rig, 1) && !is_served(&rig, 2));
     rig.closes.sort_by_key(|&(connection, _)| connection);
     assert_eq!(rig.closes, [1, 2].map(|nth| (ConnectionId(nth), Reason::Banned)));
+}
+
+#[test]
+fn a_spectator_who_resumes_is_sent_the_cues_that_ended_while_they_were_away() {
+    let (mut rig, mut book) = (small_venue(), CueBook::default());
+    come(&mut rig, 1, 1);
+    let all_clear = CueDraft { topic: "announcement".into(), ..CueDraft::default() };
+    book.give(rig.tick(), None, &all_clear).unwrap();
+    rig.run(ms(3_000));
+    rig.post_cues(&book);
+    resume(&mut rig, 0, 2, 2);
+    rig.say(2, Seat(0), Up::Cue(CueUp::Heard(CueNumber(0))));
+    rig.run(ms(500));
+    let has_it = |page: &CueDown| matches!(page, CueDown::Cues { cues, .. } if cues.len() == 1);
+    assert!(rig.cue_messages(2).iter().any(has_it), "{:?}", rig.cue_messages(2));
 }

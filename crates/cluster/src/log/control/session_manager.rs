@@ -206,6 +206,7 @@ impl SessionManager {
         self.is_full = state.members.len() - state.leaving.len() >= capacity as usize;
         let mut allocator = PlaceAllocator::new(state, &mut self.landings);
         let (mut decided, mut first_put_off) = (FxHashSet::default(), None);
+        let mut places_held = state.places_held.keys().filter(|it| !state.bodies.contains_key(it)).count();
         self.joins.decide(|joiner| {
             let Joiner { session, ref area, ref profile, ref gates, crowded, beside, .. } = *joiner;
             let had_run_short = allocator.landings.has_run_short();
@@ -213,6 +214,8 @@ impl SessionManager {
             let id = u64::from(state.last_body.0) + 1 + joins.len() as u64;
             let is_overloaded = cluster_state.overloaded || crowded;
             let waits = cluster_state.overloaded && state.past.is_impatient(session.player);
+            let has_place = state.places_held.contains_key(&session.player);
+            let taken = inside + places_held - usize::from(has_place && places_held > 0);
             let turnaway = match state.bodies.get(&session.player) {
                 // It was asked again while its entry was on its way.
                 _ if state.has_decided(session) => None,
@@ -238,24 +241,32 @@ impl SessionManager {
                 Some(body) if state.leaving.contains(body) || control_entry.leaving.contains_key(body) => {
                     return false;
                 }
-                Some(&body) => {
+                Some(&body) if state.role_of(body) == profile.role => {
                     let older = state.members[&body].session;
                     self.in_flight.extend(self.gates.iter().map(|&gate| (older, gate)));
-                    // A body has one role for life.
-                    if state.role_of(body) != profile.role {
-                        control_entry.leaving.insert(body, Departure::NewRole);
-                        return false;
-                    }
                     control_entry.takeovers.push((body, session.id));
                     None
                 }
-                None if cluster_state.closed => Some(Turnaway::Closed),
-                None if inside - state.leaving.len() >= capacity as usize => Some(Turnaway::Full),
-                None if !is_id_available(id, tick) => Some(Turnaway::Full),
-                None if !state.past.may_have_new_body(tick, session.player) => Some(Turnaway::TooOften),
-                None if waits => return false,
-                None if is_overloaded => Some(Turnaway::Overloaded),
-                None if inside >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return false,
+                None if !has_place && cluster_state.closed => Some(Turnaway::Closed),
+                None if !has_place && inside - state.leaving.len() >= capacity as usize => {
+                    Some(Turnaway::Full)
+                }
+                _ if !is_id_available(id, tick) => Some(Turnaway::Full),
+                _ if !state.past.may_have_new_body(tick, session.player) => Some(Turnaway::TooOften),
+                _ if !has_place && waits => return false,
+                _ if !has_place && is_overloaded => Some(Turnaway::Overloaded),
+                // A body has one role for life. It goes only once nothing stands in the way of the next.
+                Some(&body) => match allocator.deal(beside, area, body, profile.role) {
+                    Ok(None) => return false,
+                    Ok(Some(_)) => {
+                        let older = state.members[&body].session;
+                        self.in_flight.extend(self.gates.iter().map(|&gate| (older, gate)));
+                        control_entry.leaving.insert(body, Departure::NewRole);
+                        return false;
+                    }
+                    Err(turnaway) => Some(turnaway),
+                },
+                None if taken >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return false,
                 None => match allocator.deal(beside, area, BodyId(id as u32), profile.role) {
                     // They keep their turn until there is room.
                     Ok(None) => {
@@ -267,6 +278,7 @@ impl SessionManager {
                         profiles
                             .extend((*profile != Profile::default()).then(|| (join.body, profile.clone())));
                         joins.push(join);
+                        places_held -= usize::from(has_place);
                         None
                     }
                     Err(turnaway) => Some(turnaway),

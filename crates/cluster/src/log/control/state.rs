@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quayside_wire::{NO_BODY, PlayerId, Profile, SessionId, Turnaway};
-use quayside_world::{BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Place, PlayerRole, Tick};
+use quayside_world::{
+    BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Place, PlayerRole, TICKS_PER_SECOND, Tick,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Secret;
@@ -29,6 +31,8 @@ use crate::protocol::tick_events::TickEvents;
 
 /// Tickets may name any rectangle. Past this many, the least used starts its lattice again.
 const MOST_CURSORS: usize = 1024;
+/// Long enough to ask again of another gate and another leader.
+const PLACE_HELD_TICKS: u64 = 30 * TICKS_PER_SECOND;
 
 /// One entry of the control group's log. Its leader proposes one at a time, and decides each from all
 /// that came before.
@@ -151,6 +155,9 @@ pub struct ControlState {
     /// Of its receipts. It never leaves the group.
     #[serde(with = "crate::protocol::added")]
     pub secret: Option<Secret>,
+    /// Players who are in, and whose body must make way for a new one. Each has so many ticks to take it once the old has gone.
+    #[serde(with = "crate::protocol::added")]
+    pub places_held: BTreeMap<PlayerId, u64>,
 }
 
 impl ControlState {
@@ -237,8 +244,15 @@ impl ControlState {
     }
 
     pub(super) fn begin_leaving(&mut self, body: BodyId, departure: Departure) {
-        if let Some(&Member { session, epoch, .. }) = self.members.get(&body)
-            && self.leaving.insert(body)
+        let Some(&Member { session, epoch, .. }) = self.members.get(&body) else { return };
+        match departure {
+            Departure::NewRole | Departure::OutOfNumbers if !self.leaving.contains(&body) => {
+                self.places_held.insert(session.player, PLACE_HELD_TICKS);
+            }
+            Departure::Removed | Departure::Banned => _ = self.places_held.remove(&session.player),
+            _ => {}
+        }
+        if self.leaving.insert(body)
             && let Some(end) = departure.end(body, epoch)
         {
             self.past.end(self.sealed, session, end);
@@ -310,6 +324,10 @@ impl ControlState {
             self.bodies.remove(&member.session.player);
             self.profiles.remove(body);
         }
+        self.places_held.retain(|player, ticks| match self.bodies.get(player) {
+            Some(body) => self.leaving.contains(body),
+            None => ticks.checked_sub(1).map(|left| *ticks = left).is_some(),
+        });
         self.staff.note_seal();
         self.past.forget_old(tick_events.tick);
         if let Some(cluster_state) = &self.cluster_state {

@@ -127,6 +127,7 @@ impl ControlState {
             past: _,
             spectators: _,
             spectators_unrecorded_until: _,
+            places_held: _,
             restored_through: _,
             // These follow from the rest, or from the bodies.
             bodies: _,
@@ -188,6 +189,7 @@ impl ControlState {
             past,
             spectators,
             spectators_unrecorded_until,
+            places_held,
             sealed,
             restored_through,
             staff,
@@ -255,6 +257,7 @@ impl ControlState {
             last_body,
             past,
             spectators,
+            places_held,
             spectators_unrecorded_until: tick
                 + spectators_unrecorded_until.since(sealed).min(SHOWN_OUT_TICKS),
             restored_through,

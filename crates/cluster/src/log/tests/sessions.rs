@@ -8,16 +8,16 @@ use quayside_wire::{
 };
 use quayside_world::{BodyId, InputNumber, PlayerRole, Tick};
 
-use super::rig::Rig;
+use super::rig::{Fate, Rig};
 use super::witness::{Player, issuer};
 use super::{SHARD, ms, seconds};
-use crate::Address;
 use crate::log::MemoryDisk;
 use crate::protocol::address::{DirectorId, GateId, Group};
 use crate::protocol::calls::{Action, Call};
 use crate::protocol::control::Proposal;
 use crate::protocol::ids::{Epoch, SessionKey};
-use crate::protocol::message::{Admitted, Findings, JoinRequest, SessionEnd, SessionRequest};
+use crate::protocol::message::{Admitted, AskPeople, Findings, JoinRequest, SessionEnd, SessionRequest};
+use crate::{Address, Message};
 
 const PLAYER: PlayerId = PlayerId(0);
 
@@ -181,6 +181,69 @@ fn a_ticket_for_another_role_gets_a_new_body_and_ends_the_older_session() {
     rig.run_for(seconds(1));
     assert_eq!(rig.witness.ends[&fan.session], SessionEnd::Replaced(fan.body, fan.epoch));
     assert_eq!((rig.witness.history.joined.len(), rig.witness.history.left.len()), (2, 1));
+}
+
+const ON_STAGE: SessionKey = SessionKey { player: PLAYER, id: SessionId(u64::MAX) };
+
+fn performers_ticket(area: Area) -> String {
+    let profile = Profile::new(PlayerRole::Performer, "Nina", "").unwrap();
+    issuer().issue(&Ticket { profile, ..Ticket::new(PLAYER, area, Time::NEVER) })
+}
+
+#[test]
+fn a_player_who_changes_role_keeps_their_place_though_the_doors_close_or_others_want_it_and_the_leader_dies()
+{
+    for closed in [true, false] {
+        let (mut rig, _) = quiet_venue(1);
+        rig.operate(Action::Doors { closed });
+        rig.witness.sessions.remove(&PLAYER);
+        let ticket = performers_ticket(Area::Anywhere);
+        let joins = vec![JoinRequest {
+            session: ON_STAGE,
+            ticket: ticket.as_str().into(),
+            asked: rig.now,
+            beside: None,
+        }];
+        rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
+        rig.run_until("the old body went", |rig| !rig.witness.history.left.is_empty());
+        rig.kill(rig.leader(Group::Control).unwrap());
+        rig.knock(1);
+        rig.run_for(seconds(1));
+
+        assert_eq!(rig.join_again(ON_STAGE, &ticket, rig.now), None);
+        assert_eq!(rig.resume(ON_STAGE), Ok(()));
+        assert!(matches!(rig.witness.players[&PlayerId(1)], Player::TurnedAway(_)));
+    }
+}
+
+#[test]
+fn a_place_that_is_held_for_a_change_of_role_is_given_up_if_its_player_stays_away() {
+    let (mut rig, _) = quiet_venue(1);
+    rig.witness.sessions.remove(&PLAYER);
+    let ticket = performers_ticket(Area::Anywhere).into();
+    let joins = vec![JoinRequest { session: ON_STAGE, ticket, asked: rig.now, beside: None }];
+    rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
+    rig.run_until("the fan was told", |rig| !rig.witness.ends.is_empty());
+    rig.kill(rig.leader(Group::Control).unwrap());
+    rig.run_for(seconds(32));
+    assert!(matches!(rig.knock(1), Player::In(_)));
+}
+
+#[test]
+fn a_change_of_role_that_is_turned_away_leaves_the_player_their_body() {
+    for (area, why) in
+        [(Area::Zone("stgae".into()), Turnaway::NoSuchArea), (Area::Anywhere, Turnaway::Overloaded)]
+    {
+        let (mut rig, fan) = quiet_venue(9);
+        rig.witness.sessions.remove(&PLAYER);
+        if why == Turnaway::Overloaded {
+            rig.decree(Address::Director(DirectorId(0)), Proposal::Overloaded(true));
+        }
+        rig.join_again(ON_STAGE, &performers_ticket(area), rig.now);
+        rig.run_for(seconds(1));
+        assert_eq!(rig.witness.ends[&ON_STAGE], SessionEnd::TurnedAway(why));
+        assert_eq!(rig.resume(fan.session), Ok(()));
+    }
 }
 
 #[test]

@@ -270,8 +270,9 @@ pub const ROLL_EVERY_SWEEPS: u64 = 3;
 pub const GATES_SILENT_TICKS: u64 = 15 * TICKS_PER_SECOND;
 /// How long a shard remembers an answer: P2's 60 s, and the most by which seals that are catching up can outrun the clock.
 pub const ANSWERS_KEPT_TICKS: u64 = 65 * TICKS_PER_SECOND;
-/// How long a body stays once no gate has named its player.
-pub const SHOWN_OUT_TICKS: u64 = 90 * TICKS_PER_SECOND;
+/// How long a body stays once no gate has named its player: 90 s from when their gate lost them, which may be up to a
+/// roll later, and a sweep for a roll that is late.
+pub const SHOWN_OUT_TICKS: u64 = (90 + ROLL_EVERY_SWEEPS + 1) * TICKS_PER_SECOND;
 /// A client repeats its hello several times a second. One that has not for this long wants no body any more.
 pub const JOIN_BELIEVED_FOR: Duration = Duration::from_secs(10);
 /// How long the control group remembers a session that has ended.

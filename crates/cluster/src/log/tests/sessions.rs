@@ -246,6 +246,22 @@ fn a_change_of_role_that_is_turned_away_leaves_the_player_their_body() {
     }
 }
 
+/// The last roll to name them may be three seconds older than the moment at which their gate lost them.
+#[test]
+fn whoever_is_back_90_s_after_their_gate_lost_them_resumes() {
+    let (mut rig, fan) = quiet_venue(9);
+    let spectator = SessionKey { player: PlayerId(70), id: SessionId(1) };
+    rig.knock(1);
+    rig.witness.sessions.remove(&PLAYER);
+    rig.witness.players.insert(PLAYER, Player::Away(fan.body));
+    assert_eq!(rig.watch(spectator), None);
+    rig.run_for(seconds(3 + 90) - ms(300));
+    let resumes = vec![fan.session, spectator];
+    rig.witness.session_request(SessionRequest { resumes, ..SessionRequest::default() });
+    rig.run_for(ms(300));
+    assert_eq!([fan.session, spectator].map(|session| rig.resume(session)), [Ok(()); 2]);
+}
+
 #[test]
 fn a_few_tickets_that_begin_sessions_at_every_gate_keep_nobody_else_waiting() {
     let (mut rig, _) = quiet_venue(99);

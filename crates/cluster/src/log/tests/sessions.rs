@@ -263,6 +263,27 @@ fn whoever_is_back_90_s_after_their_gate_lost_them_resumes() {
 }
 
 #[test]
+fn a_replica_that_is_cut_off_from_its_group_tells_no_gate_that_a_friend_is_not_in() {
+    let (mut rig, _) = quiet_venue(9);
+    let [leader, follower] = [rig.leader(Group::Control).unwrap(), rig.followers(Group::Control)[0]];
+    rig.censor(move |from, to, raft| match (raft, from, to) {
+        (Some(_), ..) if from == follower || to == follower => Fate::Lost,
+        (None, Address::Log(..), Address::Gate(GateId(7))) => Fate::Held,
+        _ => Fate::Sent,
+    });
+    let Player::In(friend) = rig.knock(1) else { panic!("the friend was not let in") };
+    rig.run_for(seconds(1));
+    let ask = AskPeople { bodies: Vec::new(), players: vec![PlayerId(1)] };
+    rig.arrive([leader, follower].map(|to| (Address::Gate(GateId(7)), to, ask.clone().into())).into());
+    rig.run_for(ms(100));
+    let told = rig.take_held().into_iter().flat_map(|(.., message)| match message {
+        Message::People(people) => people.bodies,
+        _ => Vec::new(),
+    });
+    assert_eq!(Vec::from_iter(told), [(PlayerId(1), Some(friend.body))]);
+}
+
+#[test]
 fn a_few_tickets_that_begin_sessions_at_every_gate_keep_nobody_else_waiting() {
     let (mut rig, _) = quiet_venue(99);
     for player in (100..108).map(PlayerId) {

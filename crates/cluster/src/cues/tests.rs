@@ -114,6 +114,40 @@ fn a_cue_ends_when_the_next_on_its_topic_starts_and_is_forgotten_later() {
 }
 
 #[test]
+fn the_cue_that_ended_a_song_is_kept_for_whoever_missed_it_however_many_follow() {
+    let mut log = Log::default();
+    for (lasts, topic) in [(u32::MAX, "song"), (0, "song"), (u32::MAX, "news"), (30, "news"), (0, "news")] {
+        log.give(None, draft(topic, 0, lasts)).unwrap();
+        log.run(60);
+    }
+    // Longer than it takes a gate to lose a silent player, and the log to show them out.
+    for _ in 0..5 * 130 {
+        log.give(None, draft("lights", 0, u32::MAX)).unwrap();
+        log.run(6);
+    }
+    let restored = CueBook::opening(log.sealed + 90_000, log.followed.clone());
+    for sheet in [log.book.sheet(), restored.sheet()] {
+        let others = sheet.posted().iter().filter(|it| &*it.cue.says.topic != "lights");
+        assert_eq!(Vec::from_iter(others.map(|it| it.cue.number.0)), [2, 5]);
+        assert!(sheet.posted().len() <= 130);
+    }
+}
+
+#[test]
+fn ever_new_topics_that_are_begun_and_ended_take_only_so_much_room_and_none_for_good() {
+    let mut log = Log::default();
+    for nth in 0..600 {
+        for lasts in [u32::MAX, 0] {
+            log.give(None, draft(&nth.to_string(), 0, lasts)).unwrap();
+            log.run(2);
+        }
+    }
+    assert!(log.book.sheet().posted().len() <= 128 + 256);
+    (1..20_000).for_each(|nth| log.book.seal(log.sealed + nth, &[], std::iter::empty()));
+    assert!(log.book.sheet().posted().is_empty());
+}
+
+#[test]
 fn no_late_repeat_of_a_performers_cue_is_judged_again() {
     let mut book = CueBook::default();
     let session = SessionKey { player: PlayerId(1), id: SessionId(1) };

@@ -1,6 +1,6 @@
 //! The cues that anyone may still need.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict, ListPlace};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
@@ -13,6 +13,10 @@ use crate::protocol::set_list::SetStatus;
 const KEPT_TICKS: u64 = 90 * TICKS_PER_SECOND;
 /// But beyond so many cues, the oldest that are over go sooner.
 const MOST_KEPT: usize = 128;
+/// Whoever misses the cue that ended another takes that one to hold for good. So such cues are kept apart from the rest,
+/// and far longer than a session can be away.
+const ENDINGS_KEPT_TICKS: u64 = 10 * 60 * TICKS_PER_SECOND;
+const MOST_ENDINGS: usize = 256;
 /// For each performer.
 const MOST_VERDICTS: usize = 16;
 /// More than the log could ever take in a tick. A new generation's numbers start above all that came before.
@@ -39,6 +43,9 @@ pub struct Posted {
     pub ends: Tick,
     #[serde(with = "crate::protocol::added")]
     pub place: ListPlace,
+    /// Until when the cues that it has replaced would hold.
+    #[serde(with = "crate::protocol::added")]
+    hides_until: Tick,
 }
 
 /// A performer's cue, as their gate passes it on.
@@ -54,8 +61,8 @@ impl CueSheet {
     /// that nobody is told it twice. Clients know by the jump in the numbers that they should ask for the new ticks.
     pub(crate) fn move_to(&mut self, opening: Tick, skipped: u64) {
         self.last = self.last.max(CueNumber(opening.0 * NUMBERS_IN_A_TICK));
-        for Posted { cue, logged, ends, place: _ } in &mut self.posted {
-            for tick in [&mut cue.says.tick, logged, ends] {
+        for Posted { cue, logged, ends, place: _, hides_until } in &mut self.posted {
+            for tick in [&mut cue.says.tick, logged, ends, hides_until] {
                 *tick = *tick + skipped;
             }
         }
@@ -80,23 +87,47 @@ impl CueSheet {
     }
 
     pub(crate) fn post(&mut self, logged: Tick, by: Option<BodyId>, says: CueDraft, place: ListPlace) -> Cue {
-        let mut ends = says.until();
+        let (mut ends, mut hides_until) = (says.until(), Tick(0));
         for other in self.posted.iter_mut().filter(|other| other.cue.says.topic == says.topic) {
             if other.cue.says.tick <= says.tick {
                 other.ends = other.ends.min(says.tick);
+                hides_until = hides_until.max(other.cue.says.until()).max(other.hides_until);
             } else {
                 ends = ends.min(other.cue.says.tick);
+                other.hides_until = other.hides_until.max(says.until());
             }
         }
-        if self.posted.len() >= MOST_KEPT
-            && let Some(over) = self.posted.iter().position(|it| it.ends < logged)
-        {
-            self.posted.remove(over);
-        }
+        self.make_room(logged);
         self.last.0 += 1;
         let cue = Cue { number: self.last, by, says };
-        self.posted.push(Posted { cue: cue.clone(), logged, ends, place });
+        self.posted.push(Posted { cue: cue.clone(), logged, ends, place, hides_until });
         cue
+    }
+
+    fn make_room(&mut self, sealed: Tick) {
+        if self.posted.len() < MOST_KEPT {
+            return;
+        }
+        let endings = self.endings(sealed);
+        let is_ending = |it: &Posted| endings.contains(&it.cue.number);
+        let has_too_many = [self.posted.len() - endings.len() >= MOST_KEPT, endings.len() >= MOST_ENDINGS];
+        let goes = |it: &Posted| it.ends < sealed && has_too_many[usize::from(is_ending(it))];
+        if let Some(oldest) = self.posted.iter().position(goes) {
+            self.posted.remove(oldest);
+        }
+    }
+
+    /// The cues that are over, but without which an earlier one would seem to hold.
+    fn endings(&self, sealed: Tick) -> BTreeSet<CueNumber> {
+        let latest = self.latest_by_topic(sealed).into_values();
+        latest.filter(|it| it.ends < sealed && sealed < it.hides_until).map(|it| it.cue.number).collect()
+    }
+
+    /// The last on each topic to have begun by a tick.
+    pub(crate) fn latest_by_topic(&self, tick: Tick) -> BTreeMap<&str, &Posted> {
+        let mut begun = Vec::from_iter(self.posted.iter().filter(|it| it.cue.says.tick <= tick));
+        begun.sort_by_key(|it| it.cue.says.tick);
+        begun.into_iter().map(|it| (&*it.cue.says.topic, it)).collect()
     }
 
     /// Posts a cue that history has, under its own number, unless it is here already.
@@ -122,10 +153,18 @@ impl CueSheet {
     }
 
     pub(crate) fn has_stale(&self, sealed: Tick) -> bool {
-        self.posted.iter().any(|it| it.ends < sealed - KEPT_TICKS)
+        self.posted.iter().any(self.staleness(sealed))
     }
 
     pub(crate) fn forget_stale(&mut self, sealed: Tick) {
-        self.posted.retain(|it| it.ends >= sealed - KEPT_TICKS);
+        let is_stale = self.staleness(sealed);
+        self.posted.retain(|it| !is_stale(it));
+    }
+
+    fn staleness(&self, sealed: Tick) -> impl Fn(&Posted) -> bool + use<> {
+        let endings = self.endings(sealed);
+        move |it| {
+            it.ends < sealed - if endings.contains(&it.cue.number) { ENDINGS_KEPT_TICKS } else { KEPT_TICKS }
+        }
     }
 }

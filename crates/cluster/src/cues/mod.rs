@@ -61,6 +61,10 @@ impl CueBook {
         let most_open = if by.is_some() { MOST_OPEN_FOR_PERFORMERS } else { MOST_OPEN };
         // However full it is, there is a way to end what holds.
         let replaces = count(&|it| it.cue.says.topic == draft.topic && it.ends > sealed + MOST_LEAD) > 0;
+        // The place that performers are lent for that is none of the operator's.
+        let lent =
+            count(&|it| it.cue.by.is_some() && it.ends > sealed).saturating_sub(MOST_OPEN_FOR_PERFORMERS);
+        let most_open = most_open + usize::from(replaces) + if by.is_none() { lent } else { 0 };
         match () {
             () if tick < sealed + LEAST_LEAD => Err(CueRefusal::TooLate),
             () if tick > sealed + MOST_LEAD => Err(CueRefusal::TooEarly),
@@ -69,7 +73,7 @@ impl CueBook {
             {
                 Err(CueRefusal::TooOften)
             }
-            () if count(&|it| it.ends > sealed) >= most_open + usize::from(replaces) => Err(CueRefusal::Full),
+            () if count(&|it| it.ends > sealed) >= most_open => Err(CueRefusal::Full),
             () => Ok(self.post(sealed, by, CueDraft { tick, ..draft.clone() }, ListPlace::NONE)),
         }
     }
@@ -83,7 +87,11 @@ impl CueBook {
     /// It takes effect in two seconds, since the cues before then are already on their way.
     pub fn command(&mut self, sealed: Tick, command: &SetCommand) -> Result<(), BadSetList> {
         let tick = sealed.next() + USUAL_LEAD;
-        let drafts = Runner::obey(&mut self.runner, command, tick)?;
+        let latest = self.sheet.latest_by_topic(tick);
+        let is_its_own = |draft: &CueDraft| {
+            latest.get(&*draft.topic).is_some_and(|it| it.cue.by.is_none() && it.cue.says.data == draft.data)
+        };
+        let drafts = Runner::obey(&mut self.runner, command, tick, is_its_own)?;
         drafts.into_iter().for_each(|draft| _ = self.post(sealed, None, draft, ListPlace::NONE));
         self.show_set(tick);
         let change = self.set_change.get_or_insert_default();

@@ -100,6 +100,29 @@ fn performers_cannot_fill_the_sheet_and_what_holds_for_ever_can_be_ended() {
 }
 
 #[test]
+fn a_performer_who_is_lent_a_place_to_replace_a_cue_takes_none_of_the_operators() {
+    let mut log = Log::default();
+    for nth in (0..48).chain([0]) {
+        log.run(15);
+        log.give(Some(SINGER), draft(&nth.to_string(), log.sealed.0 + 9_000, u32::MAX)).unwrap();
+    }
+    let given = (0..17).map(|nth| log.give(None, draft(&format!("own {nth}"), 0, u32::MAX)));
+    assert_eq!(given.flatten().count(), 16);
+}
+
+#[test]
+fn a_set_list_ends_no_topic_that_another_has_taken_from_it() {
+    for command in [SetCommand::Stop, SetCommand::Pause, SetCommand::Skip] {
+        let mut log = Log::default();
+        log.command_then_run(SetCommand::Run(two_songs().into()), 100);
+        let house = CueDraft { data: "house".into(), ..draft("song", 0, u32::MAX) };
+        let number = log.give(None, house).unwrap();
+        log.book.command(log.sealed, &command).unwrap();
+        assert_eq!(log.book.sheet().last(), number, "{command:?}");
+    }
+}
+
+#[test]
 fn a_cue_ends_when_the_next_on_its_topic_starts_and_is_forgotten_later() {
     let mut log = Log::default();
     for (topic, tick, lasts) in

@@ -141,15 +141,18 @@ pub(crate) struct Playhead {
 }
 
 impl Runner {
-    /// Returns the cues that make it so at `tick`, which is the next that would be given any.
+    /// Returns the cues that make it so at `tick`, which is the next that would be given any. Of the cues that it
+    /// would hold, it ends only what still `is_its_own`: another may have taken the topic.
     pub fn obey(
         slot: &mut Option<Runner>,
         command: &SetCommand,
         tick: Tick,
+        is_its_own: impl Fn(&CueDraft) -> bool,
     ) -> Result<Vec<CueDraft>, BadSetList> {
         let ending = |draft: CueDraft| CueDraft { tick, topic: draft.topic, ..CueDraft::default() };
         let playing = slot.iter().filter(|runner| !runner.at.paused);
-        let mut drafts = Vec::from_iter(playing.flat_map(|runner| runner.holding(tick)).map(ending));
+        let mut drafts =
+            Vec::from_iter(playing.flat_map(|runner| runner.holding(tick)).filter(is_its_own).map(ending));
         match (command, slot.as_mut()) {
             (SetCommand::Run(list), _) => {
                 list.check()?;

@@ -1,0 +1,11 @@
+# Bug 135: stopping a set list ended a cue of the operator's
+
+**How it showed.** A list held `lights`. The operator gave the house lights on that topic, and stopped the list, which put them out. And a performer with 48 cues who replaced one for an hour ahead took one of the operator's 16 places. Found by a tester who held a record of requests against every promise, on real processes.
+
+**Cause.** The list went by its own cues, and not by what held. The place that is lent for a replacement counted against the operator.
+
+**Fix.** A list ends a topic only if the last cue on it has the list's data, and is no performer's. Resuming still gives the list's cues again, as whoever has played music in a pause would expect. The operator's limit allows for the lent place.
+
+**Test.** `a_set_list_ends_no_topic_that_another_has_taken_from_it` and `a_performer_who_is_lent_a_place_…`.
+
+**Cost.** None. `upgrade` reads the last entries of an older log by the new rule, so house lights that were put out in the last seconds before it come on again.

@@ -48,10 +48,10 @@ impl VenueFetch {
 
     /// Gives the venue, once all of it has come.
     pub fn on_part(&mut self, part: VenuePart<'_>) -> Option<Venue> {
-        if self.due == NEVER || part.total > MOST_BYTES {
+        // Only the terms say which of two venues is the later.
+        if self.due == NEVER || part.total > MOST_BYTES || part.tag != self.tag {
             return None;
         }
-        self.on_tag(part.tag);
         self.missing().take(WINDOW).find(|&offset| offset == part.offset)?;
         self.parts.insert(part.offset, part.bytes.to_vec());
         (self.total, self.awaited) = (part.total, self.awaited.saturating_sub(1));
@@ -80,5 +80,28 @@ impl VenueFetch {
     fn held(&self) -> &[u8] {
         let is_same = self.parts.get(&0).is_some_and(|start| describes_terrain(start, &self.terrain));
         if is_same { self.terrain.bytes() } else { &[] }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::describe_venue;
+    use quayside_world::Place;
+
+    use super::*;
+
+    #[test]
+    fn a_part_that_newer_terms_have_overtaken_does_not_bring_the_old_venue_back() {
+        let venues = [20.0, 30.0].map(|side| Venue::hall(Place::from_metres(side, side), Vec::new()));
+        let [old, new] = venues.each_ref().map(describe_venue);
+        let mut fetch = VenueFetch::default();
+        for description in [&old, &new] {
+            fetch.on_tag(venue_tag(description));
+            fetch.ask(Duration::ZERO, Duration::from_secs(1));
+        }
+        let told = [&old, &new].map(|bytes| {
+            fetch.on_part(VenuePart { tag: venue_tag(bytes), total: bytes.len() as u32, offset: 0, bytes })
+        });
+        assert_eq!(told, [None, Some(venues[1].clone())]);
     }
 }

@@ -35,8 +35,8 @@ export class VenueFetch {
   }
 
   onPart({ tag, total, offset, bytes }: VenuePart): Venue | undefined {
-    if (this.due === NEVER || total > MOST_BYTES) return;
-    this.onTag(tag);
+    // Only the terms say which of two venues is the later.
+    if (this.due === NEVER || total > MOST_BYTES || tag !== this.#tag) return;
     if (!this.#missing().includes(offset)) return;
     this.#parts.set(offset, Uint8Array.from(bytes));
     this.#total = total;

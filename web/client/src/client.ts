@@ -179,18 +179,23 @@ export class Client {
 
   /** The next update of a kind. Rejects if the client closes first. */
   next<Kind extends Update["kind"]>(kind: Kind, matches: (update: UpdateOf<Kind>) => boolean = () => true) {
+    return this.#first([kind], matches);
+  }
+
+  #first<Kind extends Update["kind"]>(kinds: Kind[], matches: (update: UpdateOf<Kind>) => boolean) {
+    const has = (kind: Update["kind"]) => kinds.includes(kind as Kind);
     return new Promise<UpdateOf<Kind>>((resolve, reject) => {
       if (this.#closedBy) throw new QuaysideError(this.#closedBy);
       const forget = () => (unsubscribe(), this.#waiters.delete(waiter));
       const waiter = {
-        needsBody: kind === "answer" || kind === "cueJudged",
+        needsBody: has("answer") || has("cueJudged"),
         fail: (error: Error) => (forget(), reject(error)),
       };
-      if (kind === "cue") this.#beginToTellCues();
+      if (has("cue")) this.#beginToTellCues();
       const unsubscribe = this.#listen((update) => {
         const found = update as UpdateOf<Kind>;
         try {
-          if (update.kind === kind && matches(found)) (forget(), resolve(found));
+          if (has(update.kind) && matches(found)) (forget(), resolve(found));
         } catch (error) {
           waiter.fail(error as Error);
         }
@@ -246,14 +251,20 @@ export class Client {
     return number;
   }
 
-  /** Whose a body is, unless it has left. About 40 are looked up in a second, and the answers are kept. */
+  /**
+   * Whose a body is, unless it has left. About 40 are looked up in a second, and the answers are kept.
+   * It fails as `Unanswered` if no gate says, as for a body that has never joined.
+   */
   async who(body: number): Promise<Person | undefined> {
     const known = this.#people.get(whole("A body", body, 32));
     if (known) return known;
     if (!this.#session.who.ask(body)) throw new RangeError("256 look-ups are open. Wait for some.");
-    const person = this.next("person", (it) => it.body === body).then(
-      (it) => (it.person || this.#people.delete(body), it.person),
-    );
+    const told = this.#first(["person", "whoUnanswered"], (it) => it.body === body);
+    const person = told.then((it) => {
+      if (it.kind === "person" && it.person) return it.person;
+      this.#people.delete(body);
+      if (it.kind === "whoUnanswered") throw new QuaysideError("Unanswered");
+    });
     this.#people.set(body, person);
     if (this.#people.size > MOST_PEOPLE) this.#people.delete(this.#people.keys().next().value!);
     return person;

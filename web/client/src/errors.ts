@@ -2,7 +2,7 @@ import type { CueRefusal } from "./wire/show.js";
 import type { Reason, Turnaway } from "./wire/down.js";
 
 /** `Gone` is for a client that was closed, or whose body is no longer in the venue. */
-export type Setback = Turnaway | Reason | "Unreachable" | "Backlogged" | "Gone";
+export type Setback = Turnaway | Reason | "Unreachable" | "Backlogged" | "Unanswered" | "Gone";
 
 const AT_FAULT = "The venue did not understand this client. Update it, and join again.";
 
@@ -30,6 +30,7 @@ export const ADVICE: Record<Setback, string> = {
     "No gate could be reached. Check that the venue is running, and the admission's `gates`. " +
     "Gates with a self-signed certificate also need its `certificates`.",
   Backlogged: "Too many inputs have no answer. Wait until the venue can be reached.",
+  Unanswered: "No gate has said whose that body is. It has never joined, or the line is bad. Ask again.",
   Gone: "You are not in the venue. Join first.",
 };
 

@@ -133,3 +133,12 @@ test("slabs that are far larger than their venue fill no memory", () => {
   });
   expect(ground.floorAt(5, 5)).toBe(1);
 });
+
+test("a look-up that no gate answers fails, and does not say that the body is nobody's", async () => {
+  const client = await joined(new Gates(20));
+  for (let times = 0; times < 2; times++) {
+    const outcome = client.who(7).catch((why) => why.reason);
+    await pass(3_000);
+    expect(await outcome).toBe("Unanswered");
+  }
+});

@@ -24,6 +24,8 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 /// A caller need never ask what was made again, so only so many are kept.
 const MOST_MADE_AGAIN: usize = 1_024;
 
+type LookedUp = Result<Option<Person>, Error>;
+
 /// What the caller and the thread both touch.
 pub struct Shared {
     pub origin: Instant,
@@ -33,7 +35,7 @@ pub struct Shared {
     pub made_again: VecDeque<oneshot::Receiver<Answer>>,
     pub findings: Vec<((Tick, BodyId), oneshot::Sender<Finding>)>,
     pub verdicts: BTreeMap<u64, oneshot::Sender<CueVerdict>>,
-    pub people: Vec<(BodyId, oneshot::Sender<Option<Person>>)>,
+    pub people: Vec<(BodyId, oneshot::Sender<LookedUp>)>,
     /// The session forgets that when its ticket is refused.
     pub is_leaving: bool,
     pub ending: Option<Error>,
@@ -244,7 +246,11 @@ impl Driver {
             }
             Event::Person { body, person } => {
                 let askers = shared.people.extract_if(.., |(asked, _)| *asked == body);
-                askers.for_each(|(_, asker)| reply(Some(asker), person.clone()));
+                askers.for_each(|(_, asker)| reply(Some(asker), Ok(person.clone())));
+            }
+            Event::WhoUnanswered { body } => {
+                let askers = shared.people.extract_if(.., |(asked, _)| *asked == body);
+                askers.for_each(|(_, asker)| reply(Some(asker), Err(Error::Unanswered)));
             }
             Event::Move { .. } => {}
             Event::TurnedAway { reason, retry_after } => {

@@ -79,6 +79,8 @@ pub enum Error {
     CueRefused(#[from] CueRefusal),
     #[error("a player can follow eight friends, and have 256 questions open about who is who")]
     TooMany,
+    #[error("no gate has said whose that body is: it has never joined, or the line is bad; ask again")]
+    Unanswered,
     #[error("the player has left")]
     Gone,
     #[error("the client's network thread met a bug of its own; the same ticket finds the body again")]
@@ -195,10 +197,10 @@ impl Client {
 
     /// Whose a body is: their number, role, name and look. That never changes, so keep the answer.
     pub fn who(&self, body: BodyId) -> impl Future<Output = Result<Option<Person>, Error>> + use<> {
-        self.ask(|shared, asker| {
+        let reply = self.ask(|shared, asker| {
             shared.session.ask_who(body).then(|| shared.people.push((body, asker))).ok_or(Error::TooMany)
-        })
-        .wait()
+        });
+        async { reply.wait().await? }
     }
 
     /// Has up to eight friends shown ten times a second wherever they are, in place of any before.

@@ -56,6 +56,10 @@ pub enum Event<'a> {
         body: BodyId,
         person: Option<Person>,
     },
+    /// No gate has said whose this body is. It has never joined, or the questions were lost.
+    WhoUnanswered {
+        body: BodyId,
+    },
     /// Each friend with their body, if they are in the venue. It comes again when that changes.
     Following(Vec<(PlayerId, Option<BodyId>)>),
     /// The gate asks the player to move to their partner, which is at this address if it is given. The connection actions

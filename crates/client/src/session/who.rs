@@ -73,10 +73,10 @@ impl Who {
         }
     }
 
-    /// Gives up on bodies that no gate tells of.
+    /// Gives up on bodies that no gate tells of. Silence cannot be told from loss, so it is no answer.
     pub fn expire<'a>(&mut self, now: Duration, tell: &mut impl FnMut(Event<'a>)) {
         let hopeless = self.open.extract_if(.., |lookup| lookup.tries == MOST_TRIES && lookup.due <= now);
-        hopeless.for_each(|Lookup { body, .. }| tell(Event::Person { body, person: None }));
+        hopeless.for_each(|Lookup { body, .. }| tell(Event::WhoUnanswered { body }));
     }
 
     pub fn due(&self) -> Duration {
@@ -98,5 +98,21 @@ impl Who {
             self.next_ask = now + ASK_EVERY;
             Up::Who(WhoUp::Ask(bodies)).encode(seat, out);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_question_that_is_lost_every_time_is_not_taken_for_the_answer_nobody() {
+        let (mut who, mut told) = (Who::default(), Vec::new());
+        who.ask(BodyId(7));
+        for now in (0..20).map(|nth| nth * ASK_EVERY) {
+            who.write(now, now + ASK_EVERY, Seat(0), &mut Vec::new());
+            who.expire(now, &mut |event| told.push(event));
+        }
+        assert_eq!(told, [Event::WhoUnanswered { body: BodyId(7) }]);
     }
 }

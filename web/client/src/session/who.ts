@@ -12,6 +12,8 @@ const MOST_TRIES = 8;
 
 export type WhoEvent =
   | { kind: "person"; body: number; person?: Person }
+  /** No gate has said whose this body is. It has never joined, or the questions were lost. */
+  | { kind: "whoUnanswered"; body: number }
   /** It comes again when a friend comes or goes. */
   | { kind: "following"; friends: Friend[] };
 
@@ -61,10 +63,10 @@ export class Who {
     return before === this.#following ? [] : [{ kind: "following", friends }];
   }
 
-  /** Gives up on bodies that no gate tells of. */
+  /** Gives up on bodies that no gate tells of. Silence cannot be told from loss, so it is no answer. */
   expire(now: number): WhoEvent[] {
     const hopeless = [...this.#open].filter(([, it]) => it.tries === MOST_TRIES && it.due <= now);
-    return hopeless.map(([body]) => (this.#open.delete(body), { kind: "person", body }));
+    return hopeless.map(([body]) => (this.#open.delete(body), { kind: "whoUnanswered", body }));
   }
 
   takeDue(now: number, againAt: number): Up[] {

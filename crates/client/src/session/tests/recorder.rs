@@ -123,6 +123,7 @@ fn name(event: &Event) -> String {
         Event::CueMoved(_) => " cueMoved".into(),
         Event::CueJudged { verdict: Some(_), .. } => " cueJudged".into(),
         Event::Person { .. } => " person".into(),
+        Event::WhoUnanswered { .. } => " whoUnanswered".into(),
         Event::Following(_) => " following".into(),
         _ => String::new(),
     }

@@ -78,7 +78,7 @@ namespace Quayside
         public fixed byte Text[408];
 
         /// <summary>Whether the session is over.</summary>
-        public bool IsLast => Kind >= EventKind.Left;
+        public bool IsLast => Kind >= EventKind.Left && Kind <= EventKind.Panicked;
 
         /// <summary>A cue's topic, or a person's name. This allocates a string.</summary>
         public string GetName() { fixed (byte* name = Name) return Encoding.UTF8.GetString(name, (int)NameLength); }

@@ -69,6 +69,9 @@ static class Play
         var bytes = Allocated(() => { for (var number = 0; number < 500 || answers == 0; number++) Frame(number); });
         Console.WriteLine($"frames allocated {bytes} bytes; the counter sees an object: {Allocated(() => kept = new object()) > 0}");
 
+        var kinds = (EventKind[])Enum.GetValues(typeof(EventKind));
+        Console.WriteLine($"last: {string.Join(" ", Array.FindAll(kinds, kind => new Event { Kind = kind }.IsLast))}");
+
         client.Leave();
         Await(EventKind.Left);
         client.Dispose();

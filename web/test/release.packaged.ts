@@ -123,6 +123,7 @@ test.concurrent("in C#, a performer plays among the whole crowd, and frames allo
     "a cue with a NUL: BadArgument",
     "cue solo é 30",
     "frames allocated 0 bytes; the counter sees an object: True",
+    "last: Left TurnedAway Ended Panicked",
   ]);
 });
 

@@ -13,6 +13,7 @@ use quayside_world::{BodyId, Input, InputNumber, Tick};
 pub use self::answers::RecentAnswers;
 use self::heard::HeardReports;
 pub use self::heard::LastHeard;
+use self::relay::GIVE_UP_AFTER;
 use self::relay::Relay;
 use super::Out;
 use super::connections::{Connections, Player, Players, SeatEntry, Slot};
@@ -145,7 +146,8 @@ impl Ingress {
                 if objection.is_none() {
                     relay.note_tardy(now.since(schedule.window_closes(tick)));
                 }
-                relay.submit(arrived, schedule.window_closes(tick), submitted);
+                // One that has waited through a pause of the gate must not be given up before the log can answer.
+                relay.submit(arrived.max(now - GIVE_UP_AFTER / 2), schedule.window_closes(tick), submitted);
             }
         }
         let owed_by = player.owed_by;

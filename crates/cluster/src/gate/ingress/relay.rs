@@ -27,7 +27,7 @@ const RESEND_AFTER: Duration = Duration::from_millis(50);
 const MOST_RESENT: usize = 4096;
 /// The log leaves some inputs of a hostile player unanswered, and those must not fill the room that others
 /// need. An honest player is still repeating theirs, and this far past its window nothing is lost with it.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// Beyond this many unanswered, players are told to slow down. They keep their inputs and repeat them.
 const MOST_UNANSWERED: usize = 32_768;
 /// One body may hold this fraction of the places that are still free, so that the greedy always leave some.

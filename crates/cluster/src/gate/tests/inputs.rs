@@ -42,6 +42,18 @@ fn an_input_is_answered_within_the_guard_and_mostly_in_a_frames_packet() {
 }
 
 #[test]
+fn an_input_that_has_waited_through_a_long_pause_of_its_gate_is_answered_though_it_is_never_repeated() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let (arrived, mut packet) = (rig.now, Vec::new());
+    input(1, 1, rig.tick()).encode(Seat(0), &mut packet);
+    rig.run(ms(8_000));
+    rig.gate.frontends[0].received(rig.now, arrived, ConnectionId(1), &packet);
+    rig.run(ms(500));
+    assert_eq!(answers(&rig, 1, 1).len(), 1);
+}
+
+#[test]
 fn the_window_is_judged_by_arrival_and_not_by_when_the_gate_reads() {
     let mut rig = small_venue();
     rig.admit([1]);

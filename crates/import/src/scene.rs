@@ -35,11 +35,12 @@ pub struct Scene {
     triangles: usize,
 }
 
-/// What a node is for. Its name says so, for it and all under it.
+/// What a node is for. Its name says so, for it and all under it that do not say otherwise.
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Solid,
     Zone(usize),
+    Decor,
 }
 
 #[derive(Deserialize)]
@@ -50,6 +51,7 @@ struct Node {
     children: Vec<usize>,
     mesh: Option<usize>,
     skin: Option<usize>,
+    weights: Option<Vec<f32>>,
     matrix: Option<[f64; 16]>,
     translation: Option<[f64; 3]>,
     rotation: Option<[f64; 4]>,
@@ -82,22 +84,33 @@ impl Scene {
             let Some(node) = nodes.get(index).filter(|_| seen.insert(index)) else {
                 return Err(Unusable(format!("names node {index}, which is missing, or has two parents")));
             };
+            let (pose, is_collider) =
+                (parent * node.transform(), after_word("collider", &node.name).is_some());
             if after_word("decor", &node.name).is_some() {
-                continue;
-            }
-            let pose = parent * node.transform();
-            if let Some(name) = after_word("zone", &node.name).filter(|name| !name.is_empty()) {
+                purpose = Purpose::Decor;
+            } else if is_collider && purpose == Purpose::Decor {
+                purpose = Purpose::Solid;
+            } else if let Some(name) = after_word("zone", &node.name).filter(|name| !name.is_empty()) {
                 purpose = Purpose::Zone(scene.zones.len());
                 scene.zones.push(ZoneNode::new(name, node.extras.clone(), pose));
             }
+            todo.extend(node.children.iter().map(|&child| (child, pose, purpose)));
+            if purpose == Purpose::Decor {
+                continue;
+            }
             let (at, name) = (pose.w_axis.truncate().truncate(), scene.names[index].clone());
+            if is_collider && purpose != Purpose::Solid {
+                problems.add(at, format!("{name} is under a zone, so it is part of that, and is not solid"));
+            }
+            if node.is_morphed(file) {
+                problems.add(at, format!("{name} is baked without its morph targets; apply its shape keys"));
+            }
             if node.skin.is_some() || animated.contains(&(index as u64)) {
                 problems.add(at, format!("{name} moves, and is baked as it stands at rest"));
             }
             for loss in scene.add_mesh(file, node, (index, pose, purpose)) {
                 problems.add(at, format!("a part of {name} is left out: {loss}"));
             }
-            todo.extend(node.children.iter().map(|&child| (child, pose, purpose)));
         }
         Ok(scene)
     }
@@ -143,6 +156,7 @@ impl Scene {
                     Purpose::Solid => {
                         self.faces.extend(posed.into_iter().map(|corners| Face { corners, node: index }))
                     }
+                    Purpose::Decor => {}
                     Purpose::Zone(zone) => {
                         self.zones[zone].points.extend(posed.as_flattened().iter().map(|at| at.truncate()))
                     }
@@ -155,6 +169,11 @@ impl Scene {
 }
 
 impl Node {
+    fn is_morphed(&self, file: &File) -> bool {
+        let of_mesh = || file.root.meshes.get(self.mesh?)?.weights.as_ref();
+        self.weights.as_ref().or_else(of_mesh).is_some_and(|weights| weights.iter().any(|&it| it != 0.0))
+    }
+
     fn transform(&self) -> DMat4 {
         self.matrix
             .as_ref()

@@ -15,7 +15,7 @@ pub struct ZoneNode {
     name: String,
     /// What editors call custom properties.
     extras: Value,
-    /// Of its mesh, and of those under it.
+    /// Of its mesh, and of those under it: three for each triangle.
     pub points: Vec<Vector2>,
     /// In their place, if it has none.
     square: Vec<Vector2>,
@@ -28,6 +28,14 @@ impl ZoneNode {
 
     pub fn shift(&mut self, by: Vector2) {
         self.points.iter_mut().chain(&mut self.square).for_each(|point| *point += by);
+    }
+
+    /// Whether its meshes leave much of their hull bare, seen from above or from below.
+    fn is_hollow(&self, hull: &Polygon) -> bool {
+        let areas = self.points.as_chunks().0.iter().map(|&[a, b, c]| (b - a).perp_dot(c - a) / 2.0);
+        let [up, down] =
+            [1.0, -1.0].map(|side| areas.clone().map(|area| (side * area).max(0.0)).sum::<f64>());
+        !self.points.is_empty() && up.max(down) < 0.95 * hull.area()
     }
 
     fn zone(&self, outline: &Polygon, venue: Bounds) -> Result<Zone, String> {
@@ -66,7 +74,13 @@ pub fn place(nodes: &[ZoneNode], venue: Bounds, problems: &mut Problems) -> BTre
     let mut zones = BTreeMap::new();
     for node in nodes {
         let points = if node.points.is_empty() { &node.square } else { &node.points };
-        let made = match node.zone(&Polygon::hull(points.clone()), venue) {
+        let hull = Polygon::hull(points.clone());
+        if node.is_hollow(&hull) {
+            let loss =
+                "is not convex, and takes in all that lies between its parts; make it of several zones";
+            problems.add(points[0], format!("the zone {:?} {loss}", node.name));
+        }
+        let made = match node.zone(&hull, venue) {
             Ok(_) if zones.contains_key(&node.name) => Err("another has the same name".to_owned()),
             made => made,
         };

@@ -253,6 +253,30 @@ fn zones_come_from_named_nodes_and_decor_is_not_solid() {
 }
 
 #[test]
+fn a_collider_and_a_zone_count_under_decor() {
+    let mut model = yard([]);
+    let [plain, fine] =
+        [[1.0, 1.0, 5.0, 5.0], [8.0, 1.0, 12.0, 5.0]].map(|rect| Shape::cuboid(rect, 0.0, 1.0));
+    let [plain, fine] = [plain, fine].map(|shape| model.mesh(&shape, [1.0; 3]));
+    let children = [("collider", plain), ("zone_stage", plain), ("truss", fine)];
+    let children = children.map(|(name, mesh)| model.node(json!({ "name": name, "mesh": mesh })));
+    let decor = model.node(json!({ "name": "decor_stage", "children": children }));
+    let site = Site::of(&model.edited_glb(|json| json["scenes"][0]["nodes"] = json!([0, decor])));
+    site.assert_floors(&[([3.0, 3.0], Some(1.0)), ([10.0, 3.0], Some(0.0))]);
+    assert!(site.0.file.venue.zones.contains_key("stage"));
+}
+
+#[test]
+fn a_zone_that_is_not_convex_and_a_mesh_that_is_morphed_are_named() {
+    let mut model = yard([Shape::cuboid([20.0, 20.0, 25.0, 25.0], 0.0, 1.0)]);
+    let arms = [[1.0, 1.0, 15.0, 3.0], [1.0, 3.0, 3.0, 15.0]].map(|rect| Shape::cuboid(rect, 0.0, 2.0).0);
+    model.solid("zone_backstage", &Shape(arms.concat()));
+    let baked = bake(&model.edited_glb(|json| json["meshes"][1]["weights"] = json!([1.0])), "".as_ref());
+    let told = format!("{:?}", baked.unwrap().problems);
+    assert!(told.contains("not convex") && told.contains("morph targets"), "{told}");
+}
+
+#[test]
 fn extensions_and_broken_parts_are_named() {
     let model = yard([Shape::cuboid([1.0, 1.0, 5.0, 5.0], 0.0, 1.0)]);
     let tells = |word: &str, edit: fn(&mut Value)| {

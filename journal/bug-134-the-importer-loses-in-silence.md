@@ -1,0 +1,11 @@
+# Bug 134: the importer dropped colliders and zones, and reshaped zones, and listed no problem
+
+**How it showed.** A collider or a zone under a `decor` node was left out. A zone in the shape of a U took in the whole hall. A mesh with morph targets was baked without them. Found by a tester of the clients, on real processes.
+
+**Cause.** It never looked under `decor`, took each zone's hull unchecked, and did not read `weights`.
+
+**Fix.** Colliders and zones count under `decor`. It names a zone whose meshes cover under 95% of their hull, a mesh with weights, and a collider that is under a zone.
+
+**Test.** `a_collider_and_a_zone_count_under_decor` and `a_zone_that_is_not_convex_and_a_mesh_that_is_morphed_are_named`.
+
+**Cost.** None.

@@ -40,7 +40,8 @@ pub struct Joiner {
     pub crowded: bool,
     /// Counts up, in the order in which they came.
     number: u64,
-    asked: Time,
+    /// When its latest hello arrived.
+    pub asked: Time,
     ticket: Arc<str>,
 }
 
@@ -151,8 +152,9 @@ impl JoinQueue {
             let session = self.checked.pop_front().expect("they were counted");
             let joiner = &self.joiners[&session];
             // Or a session that its player has given up could take the body from the next.
+            let turn = |it: &Joiner| (it.asked, it.number);
             let is_first =
-                sessions_of(session.player, &self.joiners).all(|other| other.number >= joiner.number);
+                sessions_of(session.player, &self.joiners).all(|other| turn(other) >= turn(joiner));
             if is_first && decide(joiner) {
                 self.joiners.remove(&session);
             } else {

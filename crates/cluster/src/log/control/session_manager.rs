@@ -19,7 +19,7 @@ use crate::log::Job;
 use crate::protocol::address::Group;
 use crate::protocol::finality::HORIZON;
 use crate::protocol::ids::{Epoch, SessionKey};
-use crate::protocol::message::{Findings, Inquiry, JoinRequest, SessionEnd, SessionReply, SessionRequest};
+use crate::protocol::message::{Findings, Inquiry, SessionEnd, SessionReply, SessionRequest};
 use crate::protocol::tick_events::{Join, TickEvents};
 use crate::{Address, Layout, Outbox};
 
@@ -79,7 +79,9 @@ impl SessionManager {
         session_request.joins.retain(|request| self.seats.may_ask(now, request.session.player));
         session_request.resumes.retain(|session| self.seats.may_ask(now, session.player));
         for request in session_request.joins {
-            if !self.answer((request.session, gate), state) && !is_overtaken(&request, state) {
+            if !self.answer((request.session, gate), state)
+                && !is_overtaken(request.session, request.asked, state)
+            {
                 self.joins.push(now, gate, request, session_request.crowded);
             }
         }
@@ -224,6 +226,7 @@ impl SessionManager {
                 _ if !state.past.has_room_for(session.player) => return false,
                 _ if !state.past.may_begin_session(session.player) => Some(Turnaway::TooOften),
                 _ if profile.role == PlayerRole::Spectator => match () {
+                    _ if is_overtaken(session, joiner.asked, state) => return true,
                     _ if cluster_state.closed => Some(Turnaway::Closed),
                     _ if state.spectators.is_full() => Some(Turnaway::Full),
                     _ if waits => return false,
@@ -241,6 +244,8 @@ impl SessionManager {
                 Some(body) if state.leaving.contains(body) || control_entry.leaving.contains_key(body) => {
                     return false;
                 }
+                // Its successor may have begun while it was queued.
+                Some(_) if is_overtaken(session, joiner.asked, state) => return true,
                 Some(&body) if state.role_of(body) == profile.role => {
                     let older = state.members[&body].session;
                     self.in_flight.extend(self.gates.iter().map(|&gate| (older, gate)));
@@ -386,9 +391,9 @@ impl SessionManager {
 /// Whether another session of this player's has begun or ended since the request's latest hello. Such a request is
 /// dropped. A client that still wants a body says hello again, and one that has gone must neither replace its
 /// successor nor be given a body.
-fn is_overtaken(request: &JoinRequest, state: &ControlState) -> bool {
-    let changed = state.last_change(request.session.player);
-    changed.is_some_and(|tick| request.asked < state.open_cluster_state().schedule.start_of(tick))
+fn is_overtaken(session: SessionKey, asked: Time, state: &ControlState) -> bool {
+    let changed = state.last_change(session.player);
+    changed.is_some_and(|tick| asked < state.open_cluster_state().schedule.start_of(tick))
 }
 
 /// Chooses where each of one tick's joiners lands.

@@ -13,10 +13,11 @@ use super::witness::{Player, issuer};
 use super::{SHARD, ms, seconds};
 use crate::log::MemoryDisk;
 use crate::protocol::address::{DirectorId, GateId, Group};
-use crate::protocol::calls::{Action, Call};
+use crate::protocol::calls::{Action, Call, PullSanctions};
 use crate::protocol::control::Proposal;
 use crate::protocol::ids::{Epoch, SessionKey};
 use crate::protocol::message::{Admitted, AskPeople, Findings, JoinRequest, SessionEnd, SessionRequest};
+use crate::timeouts::RENEW_BAN_LEASE_EVERY;
 use crate::{Address, Message};
 
 const PLAYER: PlayerId = PlayerId(0);
@@ -281,6 +282,23 @@ fn a_replica_that_is_cut_off_from_its_group_tells_no_gate_that_a_friend_is_not_i
         _ => Vec::new(),
     });
     assert_eq!(Vec::from_iter(told), [(PlayerId(1), Some(friend.body))]);
+}
+
+#[test]
+fn a_dead_sessions_hello_that_reaches_the_leader_just_after_its_successors_does_not_replace_it() {
+    for apart in (0..60).step_by(4).map(ms) {
+        let (mut rig, _) = quiet_venue(9);
+        let [living, dead] = [1, 2].map(|id| SessionKey { player: PlayerId(70), id: SessionId(id) });
+        for (session, asked) in [(living, rig.now), (dead, rig.now - seconds(4))] {
+            let ticket = ticket(&issuer(), session.player).into();
+            let joins = vec![JoinRequest { session, ticket, asked, beside: None }];
+            rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
+            rig.run_for(apart);
+        }
+        rig.run_for(ms(300));
+        rig.join_again(living, &ticket(&issuer(), living.player), rig.now);
+        assert_eq!(rig.resume(living), Ok(()), "{apart:?} apart");
+    }
 }
 
 #[test]

@@ -223,6 +223,8 @@ impl Part for Replica {
             Message::Submit(_)
                 | Message::Heard(_)
                 | Message::SessionRequest(_)
+                // A gate where nobody comes or goes calls its roll too seldom to show a broken link.
+                | Message::PullSanctions(_)
                 | Message::DirectorHeartbeat(_)
         ) {
             self.log.called_by(now, from);

@@ -301,6 +301,20 @@ fn a_dead_sessions_hello_that_reaches_the_leader_just_after_its_successors_does_
     }
 }
 
+/// Only the leader reads a gate's roll, and tells it of sessions that have ended.
+#[test]
+fn a_leader_that_cannot_hear_a_gate_hands_over_though_nobody_comes_or_goes_there() {
+    let (mut rig, _) = quiet_venue(9);
+    rig.run_for(seconds(3));
+    let (leader, others) = (rig.leader(Group::Control), rig.followers(Group::Control));
+    for _ in 0..20 {
+        let pull = PullSanctions { heard: 0, asked: rig.now, pass_on: false };
+        rig.arrive(others.iter().map(|&to| (Address::Gate(GateId(7)), to, pull.into())).collect());
+        rig.run_for(RENEW_BAN_LEASE_EVERY);
+    }
+    assert_ne!(rig.leader(Group::Control), leader);
+}
+
 #[test]
 fn a_few_tickets_that_begin_sessions_at_every_gate_keep_nobody_else_waiting() {
     let (mut rig, _) = quiet_venue(99);

@@ -27,6 +27,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A replica that was silent for over 10 s needs both others to come back, and to write | 45 |
 | | A follower whose disk has only the room for a cut left takes no entries | 61, 116 |
 | | A group stops if another knows that it has lost entries. So does a backup whose groups were copied at different times | 22 |
+| | After a restart of every part the venue waits for most archives: a second longer if one is missing, and two if the store hangs. One archive's folder from a snapshot that has run keeps it waiting until that is emptied | 22 |
 | | A gate that lacks a lot's scene sends that tick to nobody until it has it. One without a lease seats nobody | 1, 19 |
 | | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |
 | | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
@@ -152,3 +153,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [114](bug-114-standing-in-passes-the-ceiling.md): a partner that stands in passed the ceiling
 - [115](bug-115-catching-up-crawls.md): after a long outage, catching up crawled
 - [116](bug-116-two-brimful-control-disks.md): two control disks that were full to the last byte stopped the venue at once, if the third replica led
+- [141](bug-141-a-part-of-a-copy-stops-the-show.md): a part that was moved from a copy of the cluster stopped the live control group

@@ -63,6 +63,10 @@ impl ControlClient {
         self.cluster_state.as_ref()
     }
 
+    pub fn receipt(&self) -> Option<Receipt> {
+        self.receipt
+    }
+
     /// Also follows the cue sheet.
     pub fn with_cues(self) -> ControlClient {
         ControlClient { cues: Some(Arc::default()), ..self }

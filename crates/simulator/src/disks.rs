@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quayside_cluster::archive::{Done, Job, Replayer, Shipping, Upload};
+use quayside_cluster::archive::{Done, Job, Replayer, Shipping, StoreSearch, Upload};
 use quayside_cluster::log::MemoryDisk;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
+use quayside_cluster::protocol::message::Receipt;
 use quayside_world::{Body, Tick};
 
 #[derive(Clone, Default)]
@@ -14,6 +15,8 @@ pub struct Disk {
     /// A fault has at some time made it lose what was synced.
     pub damaged: bool,
     full_checkpoints: BTreeMap<Tick, FullCheckpoint>,
+    /// That of the last to be saved.
+    receipt: Option<Receipt>,
 }
 
 /// The object store.
@@ -72,9 +75,10 @@ impl Disk {
     /// `on_the_way` is the upload that this archive has started to send.
     pub fn archive(&mut self, job: Job, on_the_way: &mut Option<Arc<Upload>>, store: &mut Store) -> Done {
         match job {
-            Job::Save(full_checkpoint) => {
+            Job::Save(full_checkpoint, receipt) => {
                 let (tick, synced) = (full_checkpoint.checkpoint.tick, !self.is_full());
                 self.full_checkpoints.extend(synced.then_some((tick, full_checkpoint)));
+                self.receipt = if synced { receipt } else { self.receipt };
                 Done::Saved { tick, synced }
             }
             Job::Load(tick) => Done::Loaded(tick, self.full_checkpoints.get(&tick).cloned()),
@@ -88,6 +92,13 @@ impl Disk {
                 Done::Shipping(Shipping::UnderWay)
             }
             Job::SeekHistory => Done::HistorySought((!store.away).then_some(!store.uploads.is_empty())),
+            Job::SeekReceipts => {
+                let found = StoreSearch::Found(store.uploads.last().and_then(|upload| upload.receipt));
+                Done::ReceiptsSought {
+                    on_disk: self.receipt,
+                    in_store: if store.away { StoreSearch::Failed } else { found },
+                }
+            }
             Job::Track => Done::Shipping(match on_the_way.take().filter(|_| !store.away) {
                 Some(upload) => {
                     store.uploads.push(upload);

@@ -14,7 +14,9 @@ use crate::protocol::control::ClusterState;
 use crate::protocol::finality::{CHECKPOINT_EVERY, Checkpoint, FullCheckpoint, LotHashes};
 use crate::protocol::history::HISTORY_CHECKPOINT_EVERY;
 use crate::protocol::ids::LotId;
-use crate::protocol::message::{CheckpointPart, CheckpointSynced, FetchCheckpointPart};
+use crate::protocol::message::{
+    CheckpointPart, CheckpointSynced, FetchCheckpointPart, Receipt, SyncCheckpoint,
+};
 use crate::protocol::packed::Packed;
 use crate::{Address, Event, Layout, Outbox};
 
@@ -48,6 +50,7 @@ pub(super) struct CheckpointStore {
 struct CheckpointSlot {
     checkpoint: Option<Arc<Checkpoint>>,
     hashes: LotHashes,
+    receipt: Option<Receipt>,
     lots: BTreeMap<LotId, Packed<Body>>,
     /// Whether the disk has been searched for it, in case it was stored before a restart.
     searched: bool,
@@ -86,8 +89,7 @@ impl CheckpointStore {
         &mut self,
         now: Time,
         from: Address,
-        checkpoint: Arc<Checkpoint>,
-        hashes: LotHashes,
+        SyncCheckpoint { checkpoint, hashes, receipt }: SyncCheckpoint,
         out: &mut Outbox<Job>,
     ) {
         let tick = checkpoint.tick;
@@ -96,7 +98,7 @@ impl CheckpointStore {
         } else if tick >= self.kept {
             let slot = self.slot(tick);
             slot.set_checkpoint(now, checkpoint, hashes);
-            slot.wanted_until = now + WANTED_FOR;
+            (slot.wanted_until, slot.receipt) = (now + WANTED_FOR, receipt);
             self.make_room();
         }
     }
@@ -147,10 +149,17 @@ impl CheckpointStore {
         }
     }
 
-    pub fn wake(&mut self, now: Time, cluster_state: Option<&ClusterState>, out: &mut Outbox<Job>) {
+    pub fn wake(
+        &mut self,
+        now: Time,
+        cluster_state: Option<&ClusterState>,
+        receipt: Option<Receipt>,
+        out: &mut Outbox<Job>,
+    ) {
         if let Some(cluster_state) = cluster_state.filter(|cluster_state| cluster_state.kept.tick > self.kept)
         {
             self.move_on(now, cluster_state.kept.clone(), cluster_state.kept_hashes.clone(), out);
+            self.slots.entry(self.kept).or_default().receipt = receipt;
         }
         self.next_wake = Time::NEVER;
         let unfinished = self.slots.iter().filter(|(_, slot)| slot.checkpoint.is_some() && !slot.stored);
@@ -215,7 +224,7 @@ impl CheckpointStore {
                     self.history_checkpoint = Some(full_checkpoint.clone());
                 }
                 self.disk_busy = true;
-                out.begin(Job::Save(full_checkpoint));
+                out.begin(Job::Save(full_checkpoint, slot.receipt));
             }
         } else if !slot.searched && !self.disk_busy {
             (slot.searched, self.disk_busy) = (true, true);

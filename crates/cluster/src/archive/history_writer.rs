@@ -133,8 +133,8 @@ impl HistoryWriter {
             let is_in_reach = gathering.last() <= cluster_state.archived + MOST_SEGMENTS * SEGMENT_TICKS;
             if is_in_reach && let Some(tick_logs) = gathering.take_if_complete() {
                 let (after, history_checkpoint) = (gathering.after, self.history_checkpoint.take());
-                let upload =
-                    Arc::new(Upload { lineage: cluster_state.lineage, after, tick_logs, history_checkpoint });
+                let (lineage, receipt) = (cluster_state.lineage, control.receipt());
+                let upload = Arc::new(Upload { lineage, after, tick_logs, history_checkpoint, receipt });
                 self.state = WriterState::Shipping { next: Some((now, Job::Ship(upload.clone()))), upload };
             }
         }

@@ -5,6 +5,7 @@
 mod checkpoint_store;
 mod history_checkpoint;
 mod history_writer;
+mod receipts;
 mod replayer;
 #[cfg(test)]
 mod tests;
@@ -21,12 +22,13 @@ use crate::protocol::address::{ArchiveId, MachineId};
 use crate::protocol::finality::{Checkpoint, FullCheckpoint};
 use crate::protocol::history::Head;
 use crate::protocol::lineage::Lineage;
-use crate::protocol::message::{AskOpened, TellOpened};
+use crate::protocol::message::{AskOpened, Receipt, SyncCheckpoint, TellOpened};
 use crate::protocol::packed::Packed;
 use crate::protocol::tick_events::TickEvents;
 use crate::{Address, Layout, Message, Outbox, Part};
 use checkpoint_store::CheckpointStore;
 use history_writer::HistoryWriter;
+use receipts::KeptReceipts;
 pub use replayer::Replayer;
 use verifier::Verifier;
 
@@ -48,6 +50,8 @@ pub struct Upload {
     pub tick_logs: Vec<TickLog>,
     /// With the bytes of its register.
     pub history_checkpoint: Option<(FullCheckpoint, Bytes)>,
+    /// Of an entry no earlier than that which sealed the last of these ticks.
+    pub receipt: Option<Receipt>,
 }
 
 impl Upload {
@@ -58,8 +62,8 @@ impl Upload {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Job {
-    /// Sync this to the archive's own disk.
-    Save(FullCheckpoint),
+    /// Sync this to the archive's own disk, with a receipt that shows that its tick was sealed.
+    Save(FullCheckpoint, Option<Receipt>),
     Load(Tick),
     /// Start to work out this checkpoint's bodies from the object store, or tell if that has been done. It is
     /// answered as a `Load` is, and must not wait for the store.
@@ -73,6 +77,9 @@ pub enum Job {
     Track,
     /// Start to look for any history in the object store, or tell what was found. It must not wait for the store.
     SeekHistory,
+    /// Likewise, for the receipt of the store's last segment. Also tell that of the latest checkpoint which the disk had
+    /// at the start.
+    SeekReceipts,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -88,6 +95,18 @@ pub enum Done {
     Shipping(Shipping),
     /// Whether the store holds any, once that is known.
     HistorySought(Option<bool>),
+    ReceiptsSought {
+        on_disk: Option<Receipt>,
+        in_store: StoreSearch,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum StoreSearch {
+    UnderWay,
+    /// The store is away.
+    Failed,
+    Found(Option<Receipt>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,6 +136,7 @@ pub struct Archive {
     history_writer: HistoryWriter,
     verifier: Verifier,
     store: StoreSurvey,
+    receipts: KeptReceipts,
 }
 
 impl Archive {
@@ -127,6 +147,7 @@ impl Archive {
             history_writer: HistoryWriter::new(layout, id),
             verifier: Verifier::new(layout, id, machine),
             store: StoreSurvey::Unknown,
+            receipts: KeptReceipts::default(),
         }
     }
 
@@ -160,13 +181,8 @@ impl Part for Archive {
             Message::CheckpointPart(checkpoint_part) => self.checkpoint_store.put_part(checkpoint_part),
             Message::SyncCheckpoint(keep) => {
                 if let Some(cluster_state) = self.control.cluster_state() {
-                    self.checkpoint_store.sync(
-                        now,
-                        from,
-                        keep.checkpoint.on(&cluster_state.venue.terrain).into(),
-                        keep.hashes,
-                        out,
-                    );
+                    let checkpoint = keep.checkpoint.on(&cluster_state.venue.terrain).into();
+                    self.checkpoint_store.sync(now, from, SyncCheckpoint { checkpoint, ..keep }, out);
                 }
             }
             Message::FetchCheckpointPart(fetch) => self.checkpoint_store.fetch_part(from, fetch, out),
@@ -182,6 +198,7 @@ impl Part for Archive {
                 self.control.hear(control_update)
             }
             Message::AskOpened(ask) => self.answer_roll_call(from, ask, out),
+            Message::AskReceipts(_) => self.receipts.answer(now, from, self.control.receipt(), out),
             Message::NotLeader(hint) => self.control.redirect(hint),
             _ => {}
         }
@@ -195,13 +212,14 @@ impl Part for Archive {
             Done::HistorySought(found) => {
                 self.store = found.map_or(StoreSurvey::Unknown, StoreSurvey::HasHistory)
             }
+            Done::ReceiptsSought { on_disk, in_store } => self.receipts.sought(on_disk, in_store),
             Done::Shipping(shipping) => self.history_writer.tracked(now, shipping, out),
         }
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
         let cluster_state = self.control.cluster_state().cloned();
-        self.checkpoint_store.wake(now, cluster_state.as_deref(), out);
+        self.checkpoint_store.wake(now, cluster_state.as_deref(), self.control.receipt(), out);
         if let Some(history_checkpoint) = self.checkpoint_store.take_history_checkpoint() {
             self.history_writer.history_checkpoint.replace(history_checkpoint);
         }

@@ -116,7 +116,7 @@ impl Rig {
         self.mail.push_back((
             DIRECTOR,
             at,
-            SyncCheckpoint { checkpoint: checkpoint(tick), hashes: Default::default() }.into(),
+            SyncCheckpoint { checkpoint: checkpoint(tick), hashes: Default::default(), receipt: None }.into(),
         ));
     }
 
@@ -168,7 +168,7 @@ impl Rig {
     fn work(&mut self, at: usize, job: Job) -> Done {
         let machine = &mut self.machines[at];
         match job {
-            Job::Save(full_checkpoint) => {
+            Job::Save(full_checkpoint, _) => {
                 let tick = full_checkpoint.checkpoint.tick;
                 machine.disk.extend((!machine.full).then_some((tick, full_checkpoint)));
                 Done::Saved { tick, synced: !machine.full }
@@ -184,6 +184,7 @@ impl Rig {
                 Done::Shipping(Shipping::UnderWay)
             }
             Job::SeekHistory => Done::HistorySought(Some(!self.store.is_empty())),
+            Job::SeekReceipts => unreachable!("nobody asks"),
             Job::Track => {
                 let tick_logs = &machine.upload.as_ref().unwrap().tick_logs;
                 if self.shipping == arrived() {
@@ -395,15 +396,25 @@ fn a_checkpoint_that_leaves_memory_while_it_is_being_synced_is_read_back() {
     let checkpoint_part =
         |tick, lot| CheckpointPart { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
     (0..2).for_each(|lot| checkpoint_store.put_part(checkpoint_part(30, lot)));
-    checkpoint_store.sync(now, DIRECTOR, checkpoint(30), Default::default(), &mut out);
-    checkpoint_store.wake(now, None, &mut out);
-    assert!(matches!(out.jobs.pop(), Some(Job::Save(_))));
+    checkpoint_store.sync(
+        now,
+        DIRECTOR,
+        SyncCheckpoint { checkpoint: checkpoint(30), hashes: Default::default(), receipt: None },
+        &mut out,
+    );
+    checkpoint_store.wake(now, None, None, &mut out);
+    assert!(matches!(out.jobs.pop(), Some(Job::Save(..))));
 
     (2..2 + checkpoint_store::MOST_SLOTS as u64)
         .for_each(|later| checkpoint_store.put_part(checkpoint_part(30 * later, 0)));
-    checkpoint_store.sync(now, DIRECTOR, checkpoint(30), Default::default(), &mut out);
+    checkpoint_store.sync(
+        now,
+        DIRECTOR,
+        SyncCheckpoint { checkpoint: checkpoint(30), hashes: Default::default(), receipt: None },
+        &mut out,
+    );
     checkpoint_store.saved(now, Tick(30), true, &mut out);
-    checkpoint_store.wake(now, None, &mut out);
+    checkpoint_store.wake(now, None, None, &mut out);
     assert_eq!(out.jobs, [Job::Load(Tick(30))]);
 }
 

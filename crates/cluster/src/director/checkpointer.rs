@@ -92,7 +92,11 @@ impl Checkpointer {
             for archive in (0..layout.archives).map(ArchiveId).filter(|archive| !holders.contains(archive)) {
                 out.send(
                     Address::Archive(archive),
-                    SyncCheckpoint { checkpoint: checkpoint.clone(), hashes: hashes.clone() },
+                    SyncCheckpoint {
+                        checkpoint: checkpoint.clone(),
+                        hashes: hashes.clone(),
+                        receipt: control.receipt(),
+                    },
                 );
             }
         }
@@ -181,7 +185,7 @@ mod tests {
                 archive.wake(now, &mut out);
                 for job in out.jobs {
                     match job {
-                        Job::Save(full_checkpoint) => {
+                        Job::Save(full_checkpoint, _) => {
                             *saving = Some((ms + save_ms[usize::from(id.0)], full_checkpoint.checkpoint.tick))
                         }
                         Job::Load(tick) => {

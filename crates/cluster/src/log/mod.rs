@@ -31,7 +31,7 @@ use crate::protocol::message::{HailReply, LogEnd};
 use crate::{Address, Event, Layout, Message, Outbox, Part};
 pub use consensus::safety::roll_call::STOPPED_FOR_LOSS;
 use consensus::{Consensus, Store, ToApply};
-use control::Control;
+use control::{Control, Holder};
 pub use control::{IDS_AT_THE_OPENING, MOST_JOINS_IN_A_TICK, Residents, SEAL_EVENTS_AFTER, Secret};
 pub use disk::{Disk, Done, DurableState, Eviction, HardState, Job, Room, Write};
 pub use genesis::{Genesis, Legacy, Remains};
@@ -110,6 +110,16 @@ trait Machine: Send {
 
     /// Whether other parts have acted on ticks that it has not sealed. For a leader that means lost entries.
     fn is_behind_the_world(&self) -> bool;
+
+    /// Whether it has heard all those, apart from the other groups, who may know that its group's disks are old.
+    fn has_heard_enough(&self, _now: Time) -> bool {
+        true
+    }
+
+    /// The furthest entry that any of them knows to be committed, and that its log lacks.
+    fn furthest_receipt(&self) -> Option<(LogEnd, Holder)> {
+        None
+    }
 
     /// Why this program must not go on with this log, if it must not.
     fn objection(&self) -> Option<String> {
@@ -206,6 +216,14 @@ impl Replica {
         }
     }
 
+    /// Tells the log how far it must reach, by all that is known outside its group.
+    fn set_mark(&mut self, now: Time) {
+        let (receipt, mark) = (self.machine.furthest_receipt(), self.marks.own_mark());
+        let mark = mark.map(|mark| mark.max(receipt.map_or(mark, |(entry, _)| entry)));
+        self.log.set_mark(mark.filter(|_| self.machine.has_heard_enough(now)));
+        self.log.contradicted_by = receipt.map(|(_, holder)| holder);
+    }
+
     fn set_leading_term(&mut self, leading_term: Option<u64>, out: &mut Outbox<Job>) {
         self.leading_term = leading_term;
         self.machine.set_leading(leading_term.is_some(), out);
@@ -230,17 +248,19 @@ impl Part for Replica {
             self.log.called_by(now, from);
         }
         match message {
-            Message::PeerEnvelope(envelope) => self.log.hear(now, from, envelope),
+            Message::PeerEnvelope(envelope) => {
+                if !self.log.is_trusted() {
+                    self.set_mark(now);
+                }
+                self.log.hear(now, from, envelope)
+            }
             Message::Hail(hail) => {
                 self.log.hailed_by(now, from, hail);
                 out.send(from, HailReply);
             }
             Message::AskOpened(ask) => out.send(from, self.log.answer_roll_call(ask)),
             Message::TellOpened(tell) => self.log.hear_roll_call(from, tell),
-            Message::Marks(marks) => {
-                self.marks.hear(from, marks);
-                self.log.set_mark(self.marks.own_mark());
-            }
+            Message::Marks(marks) => self.marks.hear(from, marks),
             message => self.machine.handle(now, from, message, &self.log, out),
         }
     }
@@ -270,7 +290,12 @@ impl Part for Replica {
         self.log.wake(now, out);
         let mut work = 0.0;
         self.settle(now, &mut work, out);
-        let is_behind = || self.machine.is_behind_the_world() || self.marks.contradicts(&self.log);
+        self.set_mark(now);
+        let is_behind = || {
+            self.log.contradicted_by.is_some()
+                || self.machine.is_behind_the_world()
+                || self.marks.contradicts(&self.log)
+        };
         self.log.set_behind_the_world(self.leading_term.is_some() && is_behind());
         self.machine_due = self.machine.wake(now, &mut self.log, out);
         if self.log.may_compact(now)

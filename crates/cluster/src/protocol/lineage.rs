@@ -81,6 +81,10 @@ impl Lineage {
         self.is_named() && self.latest.contains(&start)
     }
 
+    pub fn last_start(&self) -> StartId {
+        self.latest[self.starts as usize % REMEMBERED]
+    }
+
     /// The very first start names the world.
     pub fn add(&mut self, start: Start) {
         if !self.is_named() {

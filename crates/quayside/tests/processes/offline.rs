@@ -72,7 +72,7 @@ fn forge_checkpoints(folder: &Path, archives: &[&str]) {
             (bodies[0].id, bodies[1].id) = (bodies[1].id, bodies[0].id);
             bodies.swap(0, 1);
             forged.lots[0].1 = bodies.into();
-            Checkpoints::open(Files::real(), &disk).unwrap().save(&forged).unwrap();
+            Checkpoints::open(Files::real(), &disk).unwrap().save(&forged, None).unwrap();
         }
     }
 }
@@ -171,12 +171,15 @@ fn upgrade_refuses_disks_that_were_put_back_and_have_run_past_the_end_of_their_s
     // As from a machine's snapshot, each folder stays what it is.
     contents(&parts).keys().for_each(|file| fs::remove_file(file).unwrap());
     copy(&folder.join("snapshot/."), &parts);
+    // With the store in sight they would not run.
+    fs::rename(folder.join("store"), folder.join("away")).unwrap();
     let up = Up::start(folder, 2);
     let operator = Operator::new(up.config.clone()).unwrap();
     wait_until("it is past the store's end", || {
         operator.cluster_state().is_ok_and(|it| it.kept.tick > stored)
     });
     up.stop(Signal::INT);
+    fs::rename(folder.join("away"), folder.join("store")).unwrap();
     assert!(refused(folder, "upgrade --data show --anew").contains("forked"));
 }
 

@@ -54,6 +54,13 @@ struct Visit {
 impl Show {
     /// The parts in `later` have addresses, but are not in the file. They are returned with the rest.
     pub fn open(size: Size, later: &[Address]) -> (Show, Config) {
+        let (mut show, whole) = Show::without_a_crowd(size, later);
+        (0..CROWD).for_each(|_| show.admit());
+        show.play_on();
+        (show, whole)
+    }
+
+    pub fn without_a_crowd(size: Size, later: &[Address]) -> (Show, Config) {
         let (_turn, _folder) = (take_turn(), tempfile::tempdir().unwrap());
         let home = Home(_folder.path().to_owned());
         home.occupy().unwrap();
@@ -70,10 +77,8 @@ impl Show {
             .recording(Some(events))
             .sabotaged(sabotage);
         config.parts.keys().for_each(|&part| launcher.start(part).unwrap());
-        let mut show = Show { launcher, players: Vec::new(), over: Arc::default(), _folder, _turn };
+        let show = Show { launcher, players: Vec::new(), over: Arc::default(), _folder, _turn };
         wait_until("ticks are final", || config.gates().all(|(gate, _)| show.status(gate).tick.is_some()));
-        (0..CROWD).for_each(|_| show.admit());
-        show.play_on();
         (show, whole)
     }
 

@@ -4,9 +4,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use quayside_cluster::protocol::finality::FullCheckpoint;
+use quayside_cluster::protocol::message::Receipt;
 use quayside_world::Tick;
 
-use super::format::{decode_full_checkpoint, encode_full_checkpoint};
+use super::format::{decode_full_checkpoint, decode_receipt, encode_full_checkpoint};
 use crate::files::Files;
 
 pub struct Checkpoints {
@@ -22,9 +23,11 @@ impl Checkpoints {
     }
 
     /// It is synced when this returns.
-    pub fn save(&self, full_checkpoint: &FullCheckpoint) -> io::Result<()> {
-        self.files
-            .replace(&self.path(full_checkpoint.checkpoint.tick), &encode_full_checkpoint(full_checkpoint))
+    pub fn save(&self, full_checkpoint: &FullCheckpoint, receipt: Option<Receipt>) -> io::Result<()> {
+        self.files.replace(
+            &self.path(full_checkpoint.checkpoint.tick),
+            &encode_full_checkpoint(full_checkpoint, receipt),
+        )
     }
 
     pub fn load(&self, tick: Tick) -> Option<FullCheckpoint> {
@@ -33,6 +36,13 @@ impl Checkpoints {
             read => read.and_then(|bytes| decode_full_checkpoint(&bytes).map_err(io::Error::other)),
         };
         read.inspect_err(|error| tracing::warn!(%tick, %error, "a checkpoint is unreadable")).ok()
+    }
+
+    /// That of the latest checkpoint which has one, and can be read.
+    pub fn last_receipt(&self) -> io::Result<Option<Receipt>> {
+        let mut paths = self.files.list(&self.folder)?;
+        paths.retain(|path| path.extension().is_some_and(|it| it == "checkpoint"));
+        Ok(paths.iter().rev().find_map(|path| decode_receipt(&self.files.read(path).ok()?).ok()?))
     }
 
     /// And whatever a crash has left of a save.

@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use quayside_cluster::archive::TickLog;
 use quayside_cluster::protocol::finality::FullCheckpoint;
+use quayside_cluster::protocol::message::Receipt;
 use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_world::{BodyId, Input, InputNumber, Intent};
 use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::stored::{Damaged, FORMAT, compress, damaged, decompress, encode};
@@ -115,12 +117,20 @@ fn changed(old: Intent, [turn, glance, pace, deeds]: [u8; 4]) -> Intent {
     }
 }
 
-/// A checkpoint on an archive's own disk. The folder's stamp says whose it is.
-pub(super) fn encode_full_checkpoint(full_checkpoint: &FullCheckpoint) -> Vec<u8> {
-    [&FULL_CHECKPOINT_MARK[..], &compress(&encode(full_checkpoint))].concat()
+/// A checkpoint on an archive's own disk, and then its receipt. The folder's stamp says whose it is.
+pub(super) fn encode_full_checkpoint(full_checkpoint: &FullCheckpoint, receipt: Option<Receipt>) -> Vec<u8> {
+    [&FULL_CHECKPOINT_MARK[..], &compress(&encode(&(full_checkpoint, receipt)))].concat()
 }
 
 pub fn decode_full_checkpoint(bytes: &[u8]) -> Result<FullCheckpoint, Damaged> {
+    decode(bytes)
+}
+
+pub(super) fn decode_receipt(bytes: &[u8]) -> Result<Option<Receipt>, Damaged> {
+    decode(bytes).map(|(_, receipt): (FullCheckpoint, _)| receipt)
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
     let frame =
         bytes.strip_prefix(&FULL_CHECKPOINT_MARK).ok_or_else(|| damaged("it starts with the wrong mark"))?;
     postcard::from_bytes(&decompress(frame)?).map_err(damaged)

@@ -11,6 +11,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, PutMode, RetryConfig};
 use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_cluster::protocol::history::SEGMENT_TICKS;
+use quayside_cluster::protocol::message::Receipt;
 use quayside_wire::Time;
 use quayside_world::Tick;
 use tokio::runtime::Runtime;
@@ -164,6 +165,17 @@ impl History {
     /// The tick and the size in bytes of each checkpoint, in order.
     pub fn checkpoints(&self) -> Result<Vec<(Tick, u64)>, HistoryError> {
         self.ticks(Kind::Checkpoint)
+    }
+
+    /// That of the last segment which can be read.
+    pub fn last_receipt(&self) -> Result<Option<Receipt>, HistoryError> {
+        for (tick, _) in self.segments()?.into_iter().rev() {
+            match self.read(Kind::Segment, tick, |file| Ok(file.receipt)) {
+                Err(error) if error.is_in_the_history() => {}
+                read => return read,
+            }
+        }
+        Ok(None)
     }
 
     pub fn is_empty(&self) -> Result<bool, HistoryError> {

@@ -25,9 +25,10 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::Worker;
-use quayside_cluster::archive::{Archive, Done, Job, Shipping, Upload};
+use quayside_cluster::archive::{Archive, Done, Job, Shipping, StoreSearch, Upload};
 use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
+use quayside_cluster::protocol::message::Receipt;
 
 use crate::files::Files;
 use crate::process::Priority;
@@ -67,10 +68,15 @@ type Reach = Arc<dyn Fn(bool) -> Result<History, HistoryError> + Send + Sync>;
 pub struct ArchiveWorker {
     checkpoints: Checkpoints,
     uploads: SyncSender<Arc<Upload>>,
-    receipts: Receiver<Shipping>,
+    shippings: Receiver<Shipping>,
     reach: Reach,
     rebuilding: Option<JoinHandle<Option<FullCheckpoint>>>,
     seeking: Option<JoinHandle<Option<bool>>>,
+    /// As the folder was found.
+    receipt_on_disk: Option<Receipt>,
+    /// A backup that is tried out is meant to be behind its original's store.
+    ignores_stored_receipts: bool,
+    seeking_receipt: Option<JoinHandle<StoreSearch>>,
 }
 
 impl ArchiveWorker {
@@ -83,8 +89,10 @@ impl ArchiveWorker {
     ) -> io::Result<ArchiveWorker> {
         let (checkpoints, reach) = (Checkpoints::open(Files::real(), folder)?, Arc::new(reach) as Reach);
         let (uploads, outbound) = mpsc::sync_channel::<Arc<Upload>>(1);
-        let (inbound, receipts) = mpsc::sync_channel(1);
+        let (inbound, shippings) = mpsc::sync_channel(1);
         let (outbox, reach_store, mut reached) = (Outbox::of(folder), reach.clone(), None);
+        let (receipt_on_disk, ignores_stored_receipts) =
+            (checkpoints.last_receipt()?, uploader.has_originals_store());
         let mut uptime_notes = UptimeNotes::default();
         let mut ship = move |upload: &Upload| {
             uploader.check_has_own_name(upload)?;
@@ -111,7 +119,17 @@ impl ArchiveWorker {
                 });
             }
         })?;
-        Ok(ArchiveWorker { checkpoints, uploads, receipts, reach, rebuilding: None, seeking: None })
+        Ok(ArchiveWorker {
+            checkpoints,
+            uploads,
+            shippings,
+            reach,
+            rebuilding: None,
+            seeking: None,
+            receipt_on_disk,
+            ignores_stored_receipts,
+            seeking_receipt: None,
+        })
     }
 
     fn seek_history(&mut self) -> Option<bool> {
@@ -136,6 +154,24 @@ impl ArchiveWorker {
             self.seeking = thread::Builder::new().name("seeker".into()).spawn(seek).ok();
         }
         None
+    }
+
+    fn seek_stored_receipt(&mut self) -> StoreSearch {
+        if self.ignores_stored_receipts {
+            return StoreSearch::Found(None);
+        } else if let Some(done) = self.seeking_receipt.take_if(|thread| thread.is_finished()) {
+            return done.join().unwrap_or(StoreSearch::Failed);
+        }
+        let reach = self.reach.clone();
+        let seek = move || {
+            reach(false)
+                .and_then(|history| history.last_receipt())
+                .map_or(StoreSearch::Failed, StoreSearch::Found)
+        };
+        if self.seeking_receipt.is_none() {
+            self.seeking_receipt = thread::Builder::new().name("seeker".into()).spawn(seek).ok();
+        }
+        StoreSearch::UnderWay
     }
 
     fn rebuild(&mut self, checkpoint: Arc<Checkpoint>) -> Option<FullCheckpoint> {
@@ -170,9 +206,9 @@ impl ArchiveWorker {
 impl Worker<Archive> for ArchiveWorker {
     fn work(&mut self, job: Job) -> Done {
         match job {
-            Job::Save(full_checkpoint) => {
+            Job::Save(full_checkpoint, receipt) => {
                 let tick = full_checkpoint.checkpoint.tick;
-                let saved = self.checkpoints.save(&full_checkpoint);
+                let saved = self.checkpoints.save(&full_checkpoint, receipt);
                 let saved =
                     saved.inspect_err(|error| tracing::warn!(%tick, %error, "cannot save a checkpoint"));
                 Done::Saved { tick, synced: saved.is_ok() }
@@ -190,7 +226,10 @@ impl Worker<Archive> for ArchiveWorker {
                 Done::Shipping(Shipping::UnderWay)
             }
             Job::SeekHistory => Done::HistorySought(self.seek_history()),
-            Job::Track => Done::Shipping(self.receipts.try_recv().unwrap_or(Shipping::UnderWay)),
+            Job::SeekReceipts => {
+                Done::ReceiptsSought { on_disk: self.receipt_on_disk, in_store: self.seek_stored_receipt() }
+            }
+            Job::Track => Done::Shipping(self.shippings.try_recv().unwrap_or(Shipping::UnderWay)),
         }
     }
 }

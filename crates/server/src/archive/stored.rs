@@ -1,5 +1,5 @@
 //! The files of an object store. Each is a four-byte mark and a zstd frame with a checksum, in which a header
-//! says whose the file is and what wrote it.
+//! says whose the file is and what wrote it. A segment may end with a receipt, in a frame that zstd skips.
 
 use std::collections::BTreeMap;
 use std::io::Read;
@@ -11,6 +11,7 @@ use quayside_cluster::protocol::calls::{CallRecord, TokenHash};
 use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_cluster::protocol::history::{Head, IdleSpan, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{Lineage, WorldId};
+use quayside_cluster::protocol::message::Receipt;
 use quayside_wire::{PlayerId, Profile, Schedule, TicketKey};
 use quayside_world::{BodyId, RULES_VERSION, Rules, Tick};
 use serde::de::DeserializeOwned;
@@ -23,6 +24,7 @@ pub const FORMAT: u8 = 2;
 /// The last build that wrote the first format, whose files have no header.
 pub const FIRST_FORMATS_BUILD: &str = "0b08bf4";
 const ZSTD_LEVEL: i32 = 1;
+const SKIPPABLE_FRAME: u32 = 0x184D_2A50;
 /// Far above any real file. It bounds what a damaged one can make us allocate.
 const MOST_BYTES: u64 = 1 << 30;
 
@@ -176,6 +178,12 @@ impl StoredFile {
         (StoredFile { name: kind.name(tick), bytes }, link(header, content))
     }
 
+    /// It is no part of history, and no link covers it: each archive has another.
+    pub fn with_receipt(mut self, receipt: Option<Receipt>) -> StoredFile {
+        self.bytes.extend(receipt.into_iter().flat_map(receipt_frame));
+        self
+    }
+
     /// Two builds of one format write the same history with different headers.
     pub fn says_the_same_as(&self, bytes: &[u8]) -> bool {
         let link = |bytes| Unpacked::of(bytes).ok().map(|it| it.link());
@@ -186,6 +194,7 @@ impl StoredFile {
 /// A stored file whose checksum and header have been read.
 pub struct Unpacked {
     pub header: Header,
+    pub receipt: Option<Receipt>,
     mark: [u8; 3],
     plain: Vec<u8>,
     content_at: usize,
@@ -199,9 +208,13 @@ impl Unpacked {
             &[b'Q', _, _, format, ..] => return Err(Damaged::Format(format)),
             _ => return Err(Damaged::Bytes("it starts with the wrong mark".into())),
         };
-        let plain = decompress(frame)?;
+        let length = zstd::zstd_safe::find_frame_compressed_size(frame)
+            .map_err(|code| damaged(zstd::zstd_safe::get_error_name(code)))?;
+        let (frame, rest) = frame.split_at(length);
+        let (plain, receipt) =
+            (decompress(frame)?, (!rest.is_empty()).then(|| receipt_in(rest)).transpose()?);
         let (header, content) = postcard::take_from_bytes(&plain).map_err(damaged)?;
-        Ok(Unpacked { header, mark, content_at: plain.len() - content.len(), plain })
+        Ok(Unpacked { header, receipt, mark, content_at: plain.len() - content.len(), plain })
     }
 
     pub fn link(&self) -> Link {
@@ -236,6 +249,19 @@ impl Unpacked {
         }
         postcard::from_bytes(&self.plain[self.content_at..]).map_err(damaged)
     }
+}
+
+fn receipt_frame(receipt: Receipt) -> Vec<u8> {
+    let plain = encode(&receipt);
+    let content = [&plain, &ring::digest::digest(&ring::digest::SHA256, &plain).as_ref()[..4]].concat();
+    [&SKIPPABLE_FRAME.to_le_bytes()[..], &(content.len() as u32).to_le_bytes(), &content].concat()
+}
+
+fn receipt_in(frame: &[u8]) -> Result<Receipt, Damaged> {
+    let receipt = frame.get(8..).and_then(|content| postcard::from_bytes(content).ok());
+    receipt
+        .filter(|&it| receipt_frame(it) == frame)
+        .ok_or_else(|| damaged("it does not end as it was written"))
 }
 
 fn link(header: &Header, content: &[u8]) -> Link {

@@ -109,6 +109,11 @@ impl Uploader {
         }
     }
 
+    /// Whether the store is, as far as is known, that of the cluster from which this one was copied.
+    pub fn has_originals_store(&self) -> bool {
+        self.sharing == Sharing::Shared && self.copy_of.is_some()
+    }
+
     /// Whether a folder that is not there is one that has yet to be made, and not one that has vanished.
     pub fn may_begin(&self, upload: &Upload) -> bool {
         self.sharing == Sharing::Scattered || upload.tick_logs[0].tick_events.tick == Tick(1)
@@ -214,7 +219,7 @@ impl Uploader {
         for tick_logs in upload.tick_logs.chunks(SEGMENT_TICKS as usize) {
             let file;
             (file, head) = StoredFile::segment_unless_idle(&header, head, &Segment::of(tick_logs));
-            segments.extend(file);
+            segments.extend(file.map(|file| file.with_receipt(upload.receipt)));
         }
         let history_checkpoint = upload.history_checkpoint.iter().filter(|(it, _)| head.wants(it));
         let files = history_checkpoint

@@ -117,7 +117,7 @@ impl Generation {
                         now,
                     ))?
                 }
-                _ => Checkpoints::open(files.clone(), &folder)?.save(&self.genesis.full_checkpoint)?,
+                _ => Checkpoints::open(files.clone(), &folder)?.save(&self.genesis.full_checkpoint, None)?,
             }
         }
         Ok(())

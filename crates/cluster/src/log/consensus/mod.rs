@@ -11,6 +11,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use super::bookmarks::Cursor;
+use super::control::Holder;
 use super::disk::{Recall, Recalled};
 use super::{Job, Settings, Write};
 use crate::protocol::address::{Group, ReplicaId};
@@ -60,6 +61,8 @@ pub struct Consensus {
     next_fetch: Time,
     recalling: bool,
     is_behind_the_world: bool,
+    /// Who has a receipt for an entry that this log lacks.
+    pub contradicted_by: Option<Holder>,
     stopped_heartbeats: u64,
     /// What it last told the operator about why it cannot commit.
     complaint: Option<String>,
@@ -84,6 +87,7 @@ impl Consensus {
             next_fetch: Time::default(),
             recalling: false,
             is_behind_the_world: false,
+            contradicted_by: None,
             stopped_heartbeats: 0,
             complaint: None,
         }
@@ -122,6 +126,10 @@ impl Consensus {
     /// Takes in how far other groups say that this one has committed. None if too few have said.
     pub fn set_mark(&mut self, mark: Option<LogEnd>) {
         self.raft.set_mark(mark);
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term()
     }
 
     pub fn term_led(&self) -> Option<u64> {
@@ -292,10 +300,10 @@ impl Consensus {
 
     fn why_stopped(&self) -> String {
         let recovery = self.raft.recovery();
+        let stopped =
+            |why: &str| roll_call::stopped(&self.contradicted_by.map_or(why.into(), |it| it.to_string()));
         match recovery.blank_majority() {
-            _ if self.is_behind_the_world => {
-                roll_call::stopped("other parts have gone beyond its log, so most of its disks are old")
-            }
+            _ if self.is_behind_the_world => stopped("other parts have gone beyond its log, so most of its disks are old"),
             _ if !self.is_suspect() => {
                 "this replica's group has no leader; see that a majority of it can talk, and write".into()
             }
@@ -314,11 +322,11 @@ impl Consensus {
                 )
             }
             Some(blank) if !self.roll_call.is_first_boot() => self.roll_call.complaint(&blank),
-            _ if recovery.falls_short_of_mark() => roll_call::stopped(
+            _ if recovery.falls_short_of_mark() => stopped(
                 "another group knows of a committed entry that none of its replicas has, so most of its disks are old",
             ),
             _ if recovery.unheard().next().is_none() => {
-                let others = if self.group == Group::Control { "a shard" } else { "the control group" };
+                let others = if self.group == Group::Control { "a shard, and of the archives" } else { "the control group" };
                 format!(
                     "this replica cannot know that its group's disks are not old; see that they can all talk, and \
                      start a majority of {others}"

@@ -52,7 +52,7 @@ pub struct ControlEntry {
     pub turned_away: Vec<(SessionKey, Turnaway)>,
     pub proposals: Vec<(Address, Proposal)>,
     pub calls: Vec<Call>,
-    /// In the first entry that a replica proposes in its life.
+    /// In the first entry that a replica proposes in its life, and whenever it has to part from a copy.
     pub start: Option<Start>,
     /// Spectators' sessions that end, and then those that begin, each in the place of its player's last.
     #[serde(with = "crate::protocol::added")]

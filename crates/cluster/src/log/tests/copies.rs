@@ -6,7 +6,9 @@ use super::rig::Rig;
 use super::{SHARD, ms, seconds};
 use crate::Address;
 use crate::log::{Disk, MemoryDisk};
-use crate::protocol::address::Group;
+use crate::protocol::address::{GateId, Group};
+use crate::protocol::lineage::LineageMismatch;
+use crate::protocol::message::{ArchivedReceipts, PullControl};
 
 /// The live world, and a copy of it that has been started, and has run for so long.
 fn parted(copy_runs: Duration) -> (Rig, Rig) {
@@ -18,7 +20,7 @@ fn parted(copy_runs: Duration) -> (Rig, Rig) {
 }
 
 impl Rig {
-    fn restart_all(&mut self) {
+    pub fn restart_all(&mut self) {
         self.addresses().into_iter().for_each(|replica| self.kill(replica));
         self.addresses().into_iter().for_each(|replica| self.start(replica));
     }
@@ -77,5 +79,42 @@ fn a_log_of_a_copy_beside_an_empty_disk_stops_its_group_until_it_is_put_right() 
     assert!(live.leader(SHARD).is_none() && live.nodes[&emptied].disk.entries().len() == 0);
 
     live.restart_with(victim, own);
+    live.assert_all_ends_well();
+}
+
+/// The live world has not started since, so hellos take the copy's chain of starts for more of the same.
+#[test]
+fn a_gate_or_an_archives_folder_from_a_copy_does_not_stop_a_show_and_is_refused_from_then_on() {
+    for asked in [Some(0), Some(1), None] {
+        let (mut live, copy) = parted(seconds(8));
+        let (theirs, receipt) = (copy.witness.cluster_state().lineage, copy.witness.receipt);
+        assert_eq!(live.witness.cluster_state().lineage.reconcile(&theirs), Ok(()));
+        let pull = PullControl { cluster_state: 0, from: None, cues: None, receipt };
+        match asked.and_then(|nth| live.layout.replicas_of(Group::Control).nth(nth)) {
+            Some(replica) => live.arrive(vec![(Address::Gate(GateId(1)), replica, pull.into())]),
+            None => {
+                live.archived_receipts = Some(ArchivedReceipts { on_disk: receipt, ..Default::default() })
+            }
+        }
+        live.run_for(seconds(3));
+        assert!(live.seals_within(seconds(1)), "the copy's receipt has stopped the show");
+        assert_eq!(live.witness.cluster_state().lineage.reconcile(&theirs), Err(LineageMismatch::Fork));
+
+        live.restart_all();
+        live.assert_all_ends_well();
+    }
+}
+
+/// Nothing tells it from the only disk that has not gone back.
+#[test]
+fn an_archives_folder_from_a_copy_keeps_a_stopped_world_from_starting_only_until_it_is_emptied() {
+    let (mut live, copy) = parted(seconds(8));
+    live.archived_receipts = Some(ArchivedReceipts { on_disk: copy.witness.receipt, ..Default::default() });
+    live.restart_all();
+    live.run_for(seconds(3));
+    assert_eq!(live.leader(Group::Control), None);
+    assert!(live.complaints.values().any(|it| it.contains("give the archive its own, or an empty one")));
+
+    live.archived_receipts = Some(ArchivedReceipts::default());
     live.assert_all_ends_well();
 }

@@ -9,7 +9,7 @@ use super::rig::{Fate, Rig, group_of};
 use super::{SHARD, for_each_seed, ms, seconds};
 use crate::log::{Disk, MemoryDisk};
 use crate::protocol::address::{DirectorId, GateId, Group};
-use crate::protocol::message::{DirectorHeartbeat, LogEnd, PullControl, RaftKind, Receipt};
+use crate::protocol::message::{ArchivedReceipts, DirectorHeartbeat, LogEnd, PullControl, RaftKind, Receipt};
 use crate::{Address, Message};
 
 impl Rig {
@@ -179,6 +179,87 @@ fn a_world_whose_disks_all_go_back_together_stops_if_a_director_or_a_gate_has_se
         rig.run_for(seconds(3));
         assert!(rig.says_that_it_has_stopped(Group::Control) && !rig.seals_within(seconds(2)));
     }
+}
+
+impl Rig {
+    /// Every disk of the log goes back a second, and every part is down. Returns the last receipt, and the disks as they were.
+    fn lose_a_second(&mut self, restarts_in_it: bool) -> (Option<Receipt>, Vec<(Address, MemoryDisk)>) {
+        let disks = |rig: &Rig| Vec::from_iter(rig.nodes.iter().map(|(&it, node)| (it, node.disk.clone())));
+        let backups = disks(self);
+        if restarts_in_it {
+            self.restart_all();
+        }
+        self.run_for(seconds(1));
+        let latest = disks(self);
+        backups.into_iter().for_each(|(replica, backup)| self.swap_disk(replica, backup));
+        self.run_for(ms(10));
+        self.witness.is_away = true;
+        (self.witness.receipt, latest)
+    }
+}
+
+/// However late the archive starts, and whether or not the world was restarted after the backups.
+#[test]
+fn a_world_whose_logs_all_go_back_stops_before_it_writes_if_an_archives_disk_or_its_store_knows_better() {
+    for (holder, restarts) in ["folder", "store"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut rig, _) = show::<3>();
+        let (receipt, latest) = rig.lose_a_second(restarts);
+        let written = |rig: &Rig| {
+            Vec::from_iter(
+                rig.layout.replicas_of(Group::Control).map(|it| rig.nodes[&it].disk.entries().len()),
+            )
+        };
+        let before = written(&rig);
+        rig.archived_receipts = None;
+        rig.start_all();
+        rig.run_for(seconds(3));
+        rig.archived_receipts = Some(match holder {
+            "folder" => ArchivedReceipts { on_disk: receipt, ..Default::default() },
+            _ => ArchivedReceipts { in_store: Some(receipt), ..Default::default() },
+        });
+        rig.run_for(seconds(3));
+        assert!(rig.says_that_it_has_stopped(Group::Control), "{:?}", rig.complaints);
+        assert!(rig.complaints.values().any(|it| it.contains(&format!("the {holder} of archive-0"))));
+        assert_eq!(written(&rig), before);
+
+        latest.into_iter().for_each(|(replica, disk)| rig.swap_disk(replica, disk));
+        rig.witness.is_away = false;
+        rig.start_all();
+        rig.assert_all_ends_well();
+    }
+}
+
+#[test]
+fn a_world_that_has_gone_on_from_old_logs_stops_when_the_store_that_knows_better_is_back() {
+    let (mut rig, _) = show::<3>();
+    let (receipt, _) = rig.lose_a_second(false);
+    rig.start_all();
+    assert!(rig.seals_within(seconds(3)));
+    rig.archived_receipts = Some(ArchivedReceipts { in_store: Some(receipt), ..Default::default() });
+    rig.run_for(seconds(3));
+    assert!(rig.says_that_it_has_stopped(Group::Control) && !rig.seals_within(seconds(2)));
+}
+
+#[test]
+fn a_control_group_that_restarts_amid_a_show_needs_no_archive() {
+    let (mut rig, _) = show::<3>();
+    rig.archived_receipts = None;
+    rig.restart_all();
+    let pull = PullControl { cluster_state: 0, from: None, cues: None, receipt: rig.witness.receipt };
+    let gate = Address::Gate(GateId(0));
+    rig.arrive(rig.layout.replicas_of(Group::Control).map(|to| (gate, to, pull.into())).collect());
+    assert!(rig.seals_within(seconds(1)));
+}
+
+/// P11.
+#[test]
+fn a_stolen_archives_key_cannot_keep_a_world_from_starting_with_a_receipt_that_never_was() {
+    let (mut rig, _) = show::<3>();
+    let lie = rig.witness.receipt.map(|it| Receipt { entry: LogEnd { index: 1 << 40, ..it.entry }, ..it });
+    rig.archived_receipts = Some(ArchivedReceipts { in_memory: lie, on_disk: lie, in_store: Some(lie) });
+    rig.restart_all();
+    assert!(lie.is_some() && rig.seals_within(seconds(1)));
+    rig.assert_all_ends_well();
 }
 
 /// P11.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quayside_world::{Body, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::Report;
+use super::{Receipt, Report};
 use crate::protocol::address::MachineId;
 use crate::protocol::finality::{Checkpoint, LotHashes};
 use crate::protocol::ids::LotId;
@@ -38,6 +38,8 @@ pub struct FetchCheckpointPart {
 pub struct SyncCheckpoint {
     pub checkpoint: Arc<Checkpoint>,
     pub hashes: LotHashes,
+    /// The director's, to be kept with it. The archive's own may be a second older.
+    pub receipt: Option<Receipt>,
 }
 
 /// An archive to a director: every body of this checkpoint is synced to my disk. It stays there until a

@@ -11,6 +11,7 @@ use crate::protocol::address::ReplicaId;
 use crate::protocol::control::ClusterState;
 use crate::protocol::cue_sheet::CueSheet;
 use crate::protocol::ids::{Epoch, SessionKey};
+use crate::protocol::lineage::StartId;
 use crate::protocol::packed::Packed;
 use crate::protocol::tick_events::TickEvents;
 
@@ -319,7 +320,25 @@ pub struct PullControl {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub entry: LogEnd,
+    /// How many starts the lineage had with that entry, and the last of them.
+    pub starts: u64,
+    pub start: StartId,
     pub tag: [u8; 16],
+}
+
+/// A control replica to every archive, now and again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AskReceipts;
+
+/// The answer to an [`AskReceipts`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ArchivedReceipts {
+    /// As in its pulls.
+    pub in_memory: Option<Receipt>,
+    /// That of the latest checkpoint which its folder had when it started.
+    pub on_disk: Option<Receipt>,
+    /// That of the store's last segment, once the store has been read.
+    pub in_store: Option<Option<Receipt>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::history::{Head, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::lineage::{Lineage, StartId, WorldId};
+use quayside_cluster::protocol::message::{LogEnd, Receipt};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_world::{Body, BodyId, Input, InputNumber, Intent, Place, Tick, Venue};
 use rand::rngs::SmallRng;
@@ -66,6 +67,7 @@ fn first_upload(seed: u64) -> Arc<Upload> {
         after: Head::default(),
         tick_logs: noisy_pages(1, 10, seed),
         history_checkpoint: None,
+        receipt: None,
     }
     .into()
 }
@@ -95,6 +97,24 @@ fn a_flipped_bit_or_a_lost_tail_is_never_read_as_another_history() {
     }
 }
 
+const RECEIPT: Receipt =
+    Receipt { entry: LogEnd { term: 3, index: 900 }, starts: 2, start: StartId(5), tag: [9; 16] };
+
+#[test]
+fn a_segments_receipt_is_no_part_of_history_and_does_not_rot_unseen() {
+    let segment = Segment::of(&noisy_pages(3, 10, 4));
+    let bare = StoredFile::segment(&Header::new(&lineage(1), "test"), Head::default(), &segment).0;
+    let bytes = bare.clone().with_receipt(Some(RECEIPT)).bytes;
+    assert!(bare.says_the_same_as(&bytes) && Unpacked::of(&bytes).unwrap().receipt == Some(RECEIPT));
+    // As builds read it that know of no receipts.
+    assert_eq!(stored::decompress(&bytes[4..]).unwrap(), stored::decompress(&bare.bytes[4..]).unwrap());
+    for (at, bit) in (bare.bytes.len()..bytes.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+        let mut flipped = bytes.clone();
+        flipped[at] ^= 1 << bit;
+        assert!(decode(&flipped).is_err() && decode(&bytes[..at.max(bare.bytes.len() + 1)]).is_err());
+    }
+}
+
 #[test]
 fn checkpoints_are_saved_while_the_store_hangs_and_outlive_a_restart() {
     let folder = tempfile::tempdir().unwrap();
@@ -110,7 +130,7 @@ fn checkpoints_are_saved_while_the_store_hangs_and_outlive_a_restart() {
     worker.work(Job::Ship(first_upload(5)));
     for tick in [30, 60] {
         assert_eq!(
-            worker.work(Job::Save(full_checkpoint(tick))),
+            worker.work(Job::Save(full_checkpoint(tick), None)),
             Done::Saved { tick: Tick(tick), synced: true }
         );
     }
@@ -133,7 +153,7 @@ fn an_archive_starts_while_the_store_is_away_and_ships_once_it_is_back() {
     .unwrap();
     let mut ship = || {
         worker.work(Job::Ship(first_upload(6)));
-        worker.receipts.recv().unwrap()
+        worker.shippings.recv().unwrap()
     };
     assert_eq!(ship(), Shipping::Failed);
     fs::remove_file(&store).unwrap();

@@ -126,7 +126,7 @@ impl Workload for SavedCheckpoints {
     }
 
     fn step(&self, checkpoints: &mut Checkpoints, step: usize) -> io::Result<()> {
-        checkpoints.save(&full_checkpoint(step / 2))?;
+        checkpoints.save(&full_checkpoint(step / 2), None)?;
         checkpoints.discard_before(Tick((step / 2).saturating_sub(1) as u64))
     }
 

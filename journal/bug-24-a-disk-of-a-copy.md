@@ -27,5 +27,10 @@ With an odd seed the log's rig counts terms by one, as does the adversary, so th
 **Review** of the first fix. On real processes a running cluster was copied, the copy was run, and one of its shard's folders was put in the live one. Without the fix no more ticks became final. With it the folder was left unopened, and the show went on.
 
 **Review** of rule 9, by reading and one test. It can take a sound log for a copy's. One replica must hold entries that were committed only in a later term, know that, and have nothing of that term. Another must have died as the leader of a term in between.
-If both then start with the rest, the group stops and blames a copy, until one of the two is emptied. Nothing is lost. `a_tail_that_can_never_be_committed_is_not_taken_for_a_copys` shows the verdict on such logs, and is expected to fail. No run has made them.
-A fix would let a better log that agrees with both settle it, and must go through the model.
+If both then started with the rest, the group stopped and blamed a copy, until one of the two was emptied. Nothing was lost.
+
+**Third fix.** A log that is better than both, and agrees with both, now settles it. A sound group always has one, as a majority hold the later entry with which the disputed ones were committed.
+
+The model now checks, in every state of a group without a copy, that no log would be doubted. By the old rule it finds the false stop in 1,567 states, with one wipe and one restart: `a_doomed_tail_beside_a_replica_that_is_being_refilled_is_not_taken_for_a_copys`.
+A copy's tail that it does not know to be committed can pass for a doomed one, if the live group has reached a later term. It is then overwritten, as it always was when no replica lagged, and the model shows that nothing committed changes.
+`a_tail_that_can_never_be_committed_is_not_taken_for_a_copys` passes. The fix costs nothing. No run of real processes has ever made such logs.

@@ -18,10 +18,22 @@ impl Course {
     /// Whether the two have committed different entries, or one would win an election and undo what the other has committed.
     fn contradicts(&self, other: &Course) -> bool {
         let (better, worse) = if self.last > other.last { (self, other) } else { (other, self) };
-        let index = worse.commit.min(better.last.index);
-        let differ =
-            |index| self.term_at(index).zip(other.term_at(index)).is_some_and(|(one, other)| one != other);
-        differ(index) || differ(self.commit.min(other.commit))
+        self.differs_at(worse.commit.min(better.last.index), other) || self.has_committed_otherwise(other)
+    }
+
+    fn has_committed_otherwise(&self, other: &Course) -> bool {
+        self.differs_at(self.commit.min(other.commit), other)
+    }
+
+    /// Whether this log shows that the two are of one course after all. The better of them then has a tail that can never
+    /// be committed, and the other has yet to get the later entry with which its own were.
+    fn reconciles(&self, one: &Course, other: &Course) -> bool {
+        !one.has_committed_otherwise(other)
+            && [one, other].iter().all(|it| self.last > it.last && !self.contradicts(it))
+    }
+
+    fn differs_at(&self, index: u64, other: &Course) -> bool {
+        self.term_at(index).zip(other.term_at(index)).is_some_and(|(one, other)| one != other)
     }
 
     fn term_at(&self, index: u64) -> Option<u64> {
@@ -90,8 +102,11 @@ impl Courses {
     /// Those whose logs contradict this one's.
     pub fn rivals(&self, replica: ReplicaId) -> impl Iterator<Item = ReplicaId> {
         let own = self.heard[replica.index()].as_ref();
-        let is_rival =
-            move |theirs: Option<&Course>| own.zip(theirs).is_some_and(|(own, it)| own.contradicts(it));
+        let is_rival = move |theirs: Option<&Course>| {
+            own.zip(theirs).is_some_and(|(own, it)| {
+                own.contradicts(it) && !self.heard.iter().flatten().any(|third| third.reconciles(own, it))
+            })
+        };
         (0..u8::MAX)
             .map(ReplicaId)
             .zip(&self.heard)
@@ -109,10 +124,9 @@ mod tests {
     use super::*;
     use crate::protocol::message::LogEnd;
 
-    /// Bug 24. Entry 2, of term 2, was committed only in term 4. One follower has been sent no more than that entry, and another
+    /// Entry 2, of term 2, was committed only in term 4. One follower has been sent no more than that entry, and another
     /// replica died as the leader of term 3, whose one entry nobody got. Their group is sound.
     #[test]
-    #[should_panic(expected = "a sound log is in dispute")]
     fn a_tail_that_can_never_be_committed_is_not_taken_for_a_copys() {
         let course = |terms: &[u64], commit| {
             let terms = Vec::from_iter(terms.iter().zip(1..).map(|(&term, index)| LogEnd { term, index }));

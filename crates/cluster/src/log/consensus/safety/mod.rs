@@ -29,6 +29,8 @@ use crate::protocol::message::{
 };
 use crate::{Event, Outbox};
 use convert::raft_id;
+#[cfg(test)]
+pub use courses::Courses;
 pub use courses::Standing;
 pub use follower_commit::Acknowledged;
 pub use recovery::{Phase, Recovery};

@@ -11,7 +11,7 @@ use super::node::{Body, COPY_TERM, Disk, Flaw, Log, Node, Role};
 use super::rules::Rules;
 use super::shared::Shared;
 use crate::log::Eviction;
-use crate::log::consensus::safety::Phase;
+use crate::log::consensus::safety::{Courses, Phase, Standing};
 use crate::protocol::address::ReplicaId;
 use crate::protocol::message::Incarnation;
 
@@ -19,6 +19,7 @@ pub const SAVED: &str = "a committed entry is on a majority of the disks, counti
 pub const UNCHANGED: &str = "no committed entry changes, and no later leader lacks one";
 pub const ONE_LEADER: &str = "a term has one leader";
 pub const MATCHES: &str = "a follower holds what it has told its leader that it holds";
+pub const AGREED: &str = "no log is taken for a copy's, unless one is or too many disks are old";
 pub const RECOVERS: &str = "after every fault all are trusted, and an entry is committed";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -48,12 +49,14 @@ pub enum Nonce {
     Higher,
 }
 
-/// At first replica 0 leads in term 1, and all are trusted.
+/// At first replica 0 leads, and all are trusted.
 #[derive(Clone, Debug)]
 pub struct Bounds {
     pub replicas: u8,
     /// So many replicas begin with an entry on their disks. If they are a majority it is committed.
     pub holders: u8,
+    /// Or they begin with these logs, and not in term 1 but in that of the first log's end, up to which that is committed.
+    pub logs: &'static [Log],
     /// In this order. Each may come at any step.
     pub restarts: Vec<Restart>,
     /// So often, at any step, a trusted replica may evict one of these.
@@ -129,6 +132,28 @@ impl<R: Rules> Group<R> {
         let commit =
             self.0.compares.then_some(if self.0.holders > self.0.replicas / 2 { log.0[0] } else { 0 });
         Disk { term: 1, vote: Some(replica), log, recovered: true, eviction: None, commit }
+    }
+
+    fn opening_disk(&self, replica: u8) -> Disk {
+        let first = self.first_disk(replica);
+        let Some(&log) = self.0.logs.get(usize::from(replica)) else { return first };
+        Disk { term: self.0.logs[0].end().term as u8, log, ..first }
+    }
+
+    fn has_a_copy(&self) -> bool {
+        self.0.restarts.iter().flat_map(|restart| restart.1).any(|fault| matches!(fault, Fault::Copy { .. }))
+    }
+
+    /// Whether every replica would stand as agreed, if all their logs were compared now.
+    fn is_agreed(&self, state: &State<R>) -> bool {
+        if !self.0.compares || self.has_a_copy() {
+            return true;
+        }
+        let mut courses = Courses::new(state.nodes.len());
+        for node in &state.nodes {
+            courses.note(ReplicaId(node.me), node.memory.log.course(node.memory.commit.unwrap_or(0)));
+        }
+        state.nodes.iter().all(|node| courses.standing(ReplicaId(node.me)) == Standing::Agreed)
     }
 
     /// Changes one replica, and notes what that shows.
@@ -208,9 +233,15 @@ impl<R: Rules> Group<R> {
         if from.rules.may_promise(ReplicaId(to.me)) || bounds.flaw == Some(Flaw::PromisesToAnyone) {
             from.raft_messages(to.me, &mut offer);
         }
-        if R::TRANSFERS_STATE && matches!(to.rules.phase(), Phase::CatchingUp { .. }) {
+        // One that copies two rival logs in turn raises its term each time, without end.
+        let has_term_left = bounds.logs.is_empty() || to.memory.term <= bounds.terms;
+        if R::TRANSFERS_STATE && has_term_left && matches!(to.rules.phase(), Phase::CatchingUp { .. }) {
             let log = from.memory.log;
-            (1..=log.len()).for_each(|len| offer(Body::NewState { end: log.end(), log: log.prefix(len) }));
+            // Nobody gives up what they know to be committed. Safety beside a copy must not rest on that.
+            let known = to.memory.log.prefix(to.memory.commit.unwrap_or(0).into());
+            let is_taken = |part: &Log| part.starts_with(known) || self.has_a_copy();
+            let parts = (1..=log.len()).map(|len| log.prefix(len)).filter(is_taken);
+            parts.for_each(|part| offer(Body::NewState { end: log.end(), log: part }));
         }
         if bounds.meets && from.me < to.me {
             steps.push(Step::Meet(from.me, to.me));
@@ -261,10 +292,11 @@ impl<R: Rules> Model for Group<R> {
             self.change(&mut state, replica, |node| {
                 node.sync();
                 assert!(node.is_trusted());
-                (node.memory, node.disk) = (self.first_disk(replica), self.first_disk(replica));
+                (node.memory, node.disk) = (self.opening_disk(replica), self.opening_disk(replica));
                 node.role = if replica == 0 { Role::Leader } else { Role::Follower };
             });
         }
+        state.committed = self.0.logs.first().copied().unwrap_or(state.committed);
         vec![state]
     }
 
@@ -364,6 +396,7 @@ impl<R: Rules> Model for Group<R> {
                     followers.all(|it| it.memory.log.starts_with(leader.memory.log.prefix(it.matched.into())))
                 })
             }),
+            Property::always(AGREED, Self::is_agreed),
             Property::sometimes(RECOVERS, |group: &Self, state: &State<R>| {
                 usize::from(state.restarts) == group.0.restarts.len()
                     && state.nodes.iter().all(|node| node.is_trusted())

@@ -19,7 +19,7 @@ use crate::log::consensus::safety::Recovery;
 use crate::protocol::message::LogEnd;
 use group::Fault::{self, Crash, Rewind, Wipe};
 use group::Nonce::{self, Higher, Lower};
-use group::{Bounds, Group, MATCHES, ONE_LEADER, RECOVERS, Restart, SAVED, Step, UNCHANGED};
+use group::{AGREED, Bounds, Group, MATCHES, ONE_LEADER, RECOVERS, Restart, SAVED, Step, UNCHANGED};
 use node::{Body, Flaw, Log};
 use rules::{OldRules, Rules};
 use sampling::Weighted;
@@ -34,6 +34,7 @@ fn group_of(replicas: u8) -> Bounds {
     Bounds {
         replicas,
         holders: 0,
+        logs: &[],
         restarts: Vec::new(),
         evictions: (0, &[]),
         most_old_disks: usize::from(replicas / 2),
@@ -63,7 +64,7 @@ fn lively(replicas: u8, terms: u8, proposals: u8) -> Bounds {
 fn first_breach<R: Rules>(checker: &impl Checker<Group<R>>) -> Option<&'static str> {
     let name = std::thread::current().name().unwrap_or_default().to_owned();
     println!("{name}: {} states, {} distinct", checker.state_count(), checker.unique_state_count());
-    let (breach, path) = [SAVED, UNCHANGED, ONE_LEADER, MATCHES]
+    let (breach, path) = [SAVED, UNCHANGED, ONE_LEADER, MATCHES, AGREED]
         .into_iter()
         .find_map(|it| Some((it, checker.discovery(it)?)))?;
     println!("not true: {breach}");
@@ -294,6 +295,45 @@ fn a_log_of_a_copy_changes_nothing_that_is_committed_whatever_befalls_a_second_r
 #[ignore = "takes minutes"]
 fn wide_a_log_of_a_copy_changes_nothing_amid_an_election() {
     with_a_copy(2).into_iter().for_each(|bounds| assert_eq!(breach::<Recovery>(bounds), None));
+}
+
+/// The entry of term 1 was committed only in term 3, and replica 1 has one of term 2 in its place. A replica that is refilled
+/// can have the first and not the second.
+fn doomed_tail(restarts: Vec<Restart>, terms: u8) -> Bounds {
+    let logs = &[Log([1, 3, 0, 0]), Log([2, 0, 0, 0]), Log([1, 3, 0, 0])];
+    Bounds { logs, restarts, compares: true, meets: true, counting: &[], ..lively(3, terms, 0) }
+}
+
+#[test]
+fn a_doomed_tail_beside_a_replica_that_is_being_refilled_is_not_taken_for_a_copys() {
+    let restarts = vec![Restart(&[2], &[Wipe], &[Lower]), Restart(ANYONE, &[Crash], &[Lower])];
+    assert_safe(doomed_tail(restarts, 3));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_a_doomed_tail_is_not_taken_for_a_copys_in_any_three_restarts_amid_an_election() {
+    assert_safe(doomed_tail(vec![Restart(ANYONE, ANYHOW, &[Lower]); 3], 4));
+}
+
+/// The group has gone on in a later term than the copy, whose tail therefore passes for a doomed one.
+fn with_an_overtaken_copy(more: &[Restart], terms: u8) -> Bounds {
+    let logs = &[Log([1, 9, 0, 0]), Log([1, 9, 0, 0]), Log([1, 0, 0, 0])];
+    let restarts = [&[Restart(&[1], COPIES, &[Lower])], more].concat();
+    Bounds { logs, restarts, proposals: 0, ..with_a_copy(terms)[0].clone() }
+}
+
+#[test]
+fn a_copys_tail_that_passes_for_a_doomed_one_changes_nothing_that_is_committed() {
+    let more = [Restart(&[2], &[Crash], &[Lower]), Restart(&[0], ANYHOW, &[Lower])];
+    assert_eq!(breach::<Recovery>(with_an_overtaken_copy(&more, 9)), None);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_a_copys_tail_that_passes_for_a_doomed_one_changes_nothing_amid_an_election() {
+    let more = [Restart(ANYONE, ANYHOW, &[Lower]); 2];
+    assert_eq!(breach::<Recovery>(with_an_overtaken_copy(&more, 10)), None);
 }
 
 /// A sound log with a doomed tail can seem to contradict the others too.

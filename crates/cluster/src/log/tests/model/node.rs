@@ -28,7 +28,7 @@ impl Log {
         self
     }
 
-    fn course(self, commit: u8) -> Course {
+    pub fn course(self, commit: u8) -> Course {
         let ends = (1..=self.len()).map(|len| self.prefix(len).end());
         let mut terms = Vec::from_iter(ends);
         terms.dedup_by_key(|first| first.term);

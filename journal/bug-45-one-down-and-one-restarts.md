@@ -18,7 +18,7 @@ No rule gives both. If the third may go on with X alone, then Y, which cannot te
 until it has met both. Three fields were added to the replicas' statuses.
 
 **Second fix.** A second look at the proof below found that it did not cover all that was left. An eviction was only in memory, so a machine that had been lost for a day still stopped the venue at the next power cut, or restart of both others. Now it is on the disks too (rule 10).
-The model, with disks that go back to an eviction, shows that a witness must sync its end before the evicted replica comes back. That is its cost: one more write before a replica returns, and a witness whose disk is full cannot make it. It also takes a key in each write, and a field in statuses.
+The model, with disks that go back to an eviction, shows that a witness must sync its end before the evicted replica comes back. That is its cost: one more write before a replica returns. It also takes a key in each write, and a field in statuses.
 The model broke the first form of this rule too: an old disk's eviction, which had ended and was not yet wiped, came alive again with the next eviction. Now one that has ended stays so.
 Tests: `two_machines_of_three_go_on_after_a_power_cut_if_the_third_had_died_before_it`, and the one after it.
 
@@ -37,5 +37,8 @@ On real processes the players' story once ended with an input unanswered. A far 
 The audit's lines now let no new input through while it waits for the last answers.
 
 **Review** of the second fix. A leader whose disk filled as the third replica died kept that one out for good, for an eviction that it had never been able to write. Now one that no write has had is forgotten at once:
-`a_replica_that_was_evicted_comes_back_beside_one_whose_disk_was_full_all_the_while`. If the disk fills after the eviction is on it, the two sound replicas still wait for room, which they did not before this fix. The test after that one is expected to fail.
-Only another program can fill a disk so far. To end an eviction by deleting a file would need no room, and has not been tried.
+`a_replica_that_was_evicted_comes_back_beside_one_whose_disk_was_full_all_the_while`. If the disk filled after the eviction was on it, the two sound replicas still waited for room.
+
+**Third fix.** An eviction in the log counts only while the file `may-evict` is beside it. A replica whose write is refused ends its eviction by deleting that, which needs no room. The file is made again only after a write with a new eviction,
+so an old one never comes alive. In the model a replica may now end an eviction on its disk and sync nothing else. It costs two more syncs at a log's first eviction.
+Tests: `a_replica_that_was_evicted_comes_back_beside_one_whose_disk_has_filled_since`, and `an_eviction_is_ended_without_a_write_stays_so_and_the_next_one_counts`. It was not tried on a real full disk.

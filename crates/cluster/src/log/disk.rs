@@ -66,6 +66,9 @@ pub trait Disk {
 
     fn write(&mut self, write: &Write) -> io::Result<()>;
 
+    /// Takes the eviction out of the hard state, and syncs that. It needs no room.
+    fn end_eviction(&mut self) -> io::Result<()>;
+
     /// Consecutive entries starting at `from`, until they exceed `bytes`. None if `from` is not held.
     fn read(&mut self, from: u64, bytes: usize) -> io::Result<Vec<Entry>>;
 
@@ -95,6 +98,8 @@ impl Default for Room {
 #[derive(Debug)]
 pub enum Job {
     Write(Write),
+    /// For a disk that refuses writes. See [`Disk::end_eviction`].
+    EndEviction,
     /// Tell how much room the disk has now.
     Measure,
     /// Entries for a follower that is far behind.
@@ -157,6 +162,8 @@ impl Recall {
 #[derive(Debug)]
 pub enum Done {
     Written(Room),
+    /// Whether it has.
+    EvictionEnded(bool),
     Measured(Room),
     /// The disk is full or failing. The write is given back, to be tried again.
     NotWritten(Write),
@@ -173,6 +180,7 @@ impl<D: Disk> Worker<Replica> for D {
                 Ok(()) => Done::Written(self.room()),
                 Err(_) => Done::NotWritten(write),
             },
+            Job::EndEviction => Done::EvictionEnded(self.end_eviction().is_ok()),
             Job::Measure => Done::Measured(self.room()),
             Job::Fetch { from } => Done::Fetched(self.read(from, READ_BYTES).unwrap_or_default()),
             Job::Recall(mut recall) => match recall.read_slice(self) {

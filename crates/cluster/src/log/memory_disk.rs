@@ -97,6 +97,11 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn end_eviction(&mut self) -> io::Result<()> {
+        self.durable_state.hard_state.eviction = None;
+        Ok(())
+    }
+
     fn read(&mut self, from: u64, bytes: usize) -> io::Result<Vec<Entry>> {
         let mut total = 0;
         let held = self.entries.range(self.count_before(from)..).zip(from..);

@@ -272,7 +272,8 @@ impl Part for Replica {
                 self.log.written(now, out);
             }
             Done::Measured(room) => self.log.space.note(now, room),
-            Done::NotWritten(write) => self.log.not_written(now, write),
+            Done::NotWritten(write) => self.log.not_written(now, write, out),
+            Done::EvictionEnded(has_ended) => self.log.eviction_ended(has_ended),
             Done::Fetched(entries) => self.log.fetched(entries),
             Done::PartlyRecalled(recall) => out.begin(Job::Recall(recall)),
             Done::Recalled(answers) => {

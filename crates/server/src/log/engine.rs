@@ -18,6 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::engine_files::{END_MARK, EngineFiles};
+use super::eviction_switch::EvictionSwitch;
 use super::folder;
 use super::high_water::HighWater;
 use crate::files::Files;
@@ -66,6 +67,7 @@ pub struct EngineDisk {
     engine: Engine<EngineFiles>,
     system: EngineFiles,
     high_water: HighWater,
+    eviction_switch: EvictionSwitch,
     /// For each of the engine's files, oldest first: no entry in it is later than this one.
     files: VecDeque<u64>,
     /// Whether [`FILES_KEY`] has all of them but the newest.
@@ -117,6 +119,7 @@ impl EngineDisk {
             engine,
             system,
             high_water: HighWater::new(files, folder),
+            eviction_switch: EvictionSwitch::new(files, folder),
             files: VecDeque::new(),
             are_files_listed: true,
             snapshot_bytes: 0,
@@ -276,7 +279,7 @@ impl Disk for EngineDisk {
         Ok(DurableState {
             snapshot: self.snapshot()?,
             hard_state: HardState {
-                eviction: self.get(EVICTION_KEY)?.flatten(),
+                eviction: self.get(EVICTION_KEY)?.flatten().filter(|_| self.eviction_switch.is_on()),
                 ..self.get(HARD_STATE_KEY)?.unwrap_or_default()
             },
             marks: self.marks()?,
@@ -296,6 +299,9 @@ impl Disk for EngineDisk {
         }
         if written.is_ok() {
             self.high_water.raise(self.system.written());
+            if write.hard_state.eviction.is_some() {
+                self.eviction_switch.turn_on();
+            }
         }
         self.note_files();
         if let (Ok(()), Some(snapshot)) = (&written, &write.snapshot) {
@@ -303,6 +309,10 @@ impl Disk for EngineDisk {
             self.purge(snapshot.index);
         }
         written
+    }
+
+    fn end_eviction(&mut self) -> io::Result<()> {
+        self.eviction_switch.turn_off()
     }
 
     fn read(&mut self, from: u64, bytes: usize) -> io::Result<Vec<Entry>> {

@@ -2,6 +2,7 @@
 
 mod engine;
 mod engine_files;
+mod eviction_switch;
 mod folder;
 mod high_water;
 pub(crate) mod owner;

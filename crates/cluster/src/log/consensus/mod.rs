@@ -200,8 +200,12 @@ impl Consensus {
         self.raft.is_disk_failing() || self.space.is_nearly_full()
     }
 
-    pub fn not_written(&mut self, now: Time, write: Write) {
-        self.raft.not_written(now, write);
+    pub fn not_written(&mut self, now: Time, write: Write, out: &mut Outbox<Job>) {
+        self.raft.not_written(now, write, out);
+    }
+
+    pub fn eviction_ended(&mut self, has_ended: bool) {
+        self.raft.eviction_ended(has_ended);
     }
 
     pub fn fetched(&mut self, entries: Vec<Entry>) {

@@ -17,6 +17,10 @@ impl Disk for CountingDisk {
         self.0.durable_state()
     }
 
+    fn end_eviction(&mut self) -> io::Result<()> {
+        self.0.end_eviction()
+    }
+
     fn write(&mut self, write: &Write) -> io::Result<()> {
         self.0.write(write)
     }

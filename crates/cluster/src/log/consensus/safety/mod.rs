@@ -61,7 +61,7 @@ pub struct RaftNode {
     longest_stride: u64,
     /// That of the last write to be begun.
     eviction: Option<Eviction>,
-    /// That of the last write to have been synced.
+    /// That of the last write to have been synced, or one that is being ended.
     synced_eviction: Option<Eviction>,
     /// The last entry that was delivered to the group's state machine. It can be ahead of this replica's own disk: a
     /// committed entry is on a majority of disks, so a slow sync here need delay nobody.
@@ -368,8 +368,18 @@ impl RaftNode {
         }
     }
 
-    pub fn not_written(&mut self, now: Time, write: Write) {
+    pub fn not_written(&mut self, now: Time, mut write: Write, out: &mut Outbox<Job>) {
+        // Rule 10. The evicted replica waits for this, and must not wait for room here.
+        if self.recovery.must_forget_eviction() {
+            write.hard_state.eviction = None;
+            self.synced_eviction = self.eviction.take().or(self.synced_eviction);
+            out.begin(Job::EndEviction);
+        }
         self.writes.not_written(now, write);
+    }
+
+    pub fn eviction_ended(&mut self, has_ended: bool) {
+        self.synced_eviction.take_if(|_| has_ended);
     }
 
     /// Whether another replica needs entries that are only on the disk.

@@ -287,7 +287,8 @@ impl Game {
         node.backups.push(node.disk.clone());
         match Worker::<Replica>::work(&mut node.disk, job) {
             Done::Written { .. } => node.log.written(node.now, out),
-            Done::NotWritten(write) => node.log.not_written(node.now, write),
+            Done::NotWritten(write) => node.log.not_written(node.now, write, out),
+            Done::EvictionEnded(has_ended) => node.log.eviction_ended(has_ended),
             Done::Fetched(entries) => node.log.fetched(entries),
             Done::PartlyRecalled(_) | Done::Recalled(_) | Done::Measured { .. } => {
                 unreachable!("nobody pulls")

@@ -99,6 +99,7 @@ pub enum Step {
     Arrive(usize),
     Meet(u8, u8),
     Sync(u8),
+    EndEviction(u8),
     Learn(u8),
     Propose(u8),
     Campaign(u8),
@@ -314,6 +315,7 @@ impl<R: Rules> Model for Group<R> {
             steps.extend(may_campaign.then_some(Step::Campaign(node.me)));
             steps.extend((leads && state.proposals < bounds.proposals).then_some(Step::Propose(node.me)));
             steps.extend((!node.is_synced()).then_some(Step::Sync(node.me)));
+            steps.extend(node.rules.eviction().1.then_some(Step::EndEviction(node.me)));
             steps.extend(bounds.compares.then_some(Step::Learn(node.me)));
             if state.evictions < bounds.evictions.0 {
                 let others =
@@ -340,6 +342,7 @@ impl<R: Rules> Model for Group<R> {
             }
             Step::Meet(one, other) => self.meet(&mut state, one, other),
             Step::Sync(replica) => self.change(&mut state, replica, Node::sync),
+            Step::EndEviction(replica) => self.change(&mut state, replica, Node::end_eviction),
             Step::Learn(replica) => self.change(&mut state, replica, |node| {
                 let is_held = |&len: &usize| node.memory.log.starts_with(before.committed.prefix(len));
                 let held = (0..=before.committed.len()).rfind(is_held).map(|len| len as u8);

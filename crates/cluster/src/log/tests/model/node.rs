@@ -144,6 +144,12 @@ impl<R: Rules> Node<R> {
         self.settle();
     }
 
+    /// All that a full disk can do.
+    pub fn end_eviction(&mut self) {
+        self.disk.eviction = None;
+        self.rules.eviction_ended();
+    }
+
     pub fn settle(&mut self) {
         self.rules.holds(self.memory.log.end(), self.disk.log.end());
         self.memory.eviction = self.rules.eviction().0;

@@ -36,6 +36,8 @@ pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     fn eviction(&self) -> (Option<Eviction>, bool) {
         (None, false)
     }
+    /// The disk has no eviction any more, whatever else it lacks.
+    fn eviction_ended(&mut self) {}
     fn evict(&mut self, _: ReplicaId) -> bool {
         false
     }
@@ -96,6 +98,9 @@ impl Rules for Recovery {
     }
     fn eviction(&self) -> (Option<Eviction>, bool) {
         (self.eviction(), self.must_forget_eviction())
+    }
+    fn eviction_ended(&mut self) {
+        self.saved(None);
     }
     fn evict(&mut self, other: ReplicaId) -> bool {
         self.evict(other)

@@ -30,7 +30,7 @@ impl<R: Rules> Chooser<Group<R>> for Weighted {
             Step::Delay(..) | Step::Campaign(_) | Step::Evict(..) => 0.02,
             Step::Send(.., super::node::Body::TimeoutNow { .. }) => 0.02,
             Step::Arrive(_) | Step::Propose(_) | Step::Learn(_) => 0.1,
-            Step::Send(..) | Step::Meet(..) | Step::Sync(_) => 1.0,
+            Step::Send(..) | Step::Meet(..) | Step::Sync(_) | Step::EndEviction(_) => 1.0,
         };
         let mut order: Vec<_> = steps.iter().map(|step| -rng.f64().ln() / chance(step)).zip(0..).collect();
         order.sort_by(|one: &(f64, usize), other| one.0.total_cmp(&other.0));

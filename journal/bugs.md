@@ -153,4 +153,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [114](bug-114-standing-in-passes-the-ceiling.md): a partner that stands in passed the ceiling
 - [115](bug-115-catching-up-crawls.md): after a long outage, catching up crawled
 - [116](bug-116-two-brimful-control-disks.md): two control disks that were full to the last byte stopped the venue at once, if the third replica led
+- [140](bug-140-late-inputs-are-held-through-a-wait.md): while the venue waited, a late input got no answer
 - [141](bug-141-a-part-of-a-copy-stops-the-show.md): a part that was moved from a copy of the cluster stopped the live control group

@@ -93,7 +93,7 @@ impl Uncommitted {
             // Whose number this is will not be known until the fence is committed. Its gate sends it again.
             _ if self.fencing.get(&input.body).is_some_and(|&newest| epoch < newest) => None,
             Some((first, answer)) => (first != gate).then_some(answer),
-            None if objection == Some(Refusal::Late) && self.is_open(tick) => {
+            None if objection == Some(Refusal::Late) && self.may_come_in_time(tick) => {
                 self.held.hold(gate, submitted);
                 None
             }
@@ -140,7 +140,7 @@ impl Uncommitted {
         if new_pages > account.answer_window.pages_left() || !run.numbers().all(is_undecided) {
             return false;
         }
-        if self.is_open(submitted.tick) {
+        if self.may_come_in_time(submitted.tick) {
             self.held.hold(gate, submitted);
         } else if has_quota() {
             self.new_pages.insert(body, new_pages);
@@ -165,8 +165,8 @@ impl Uncommitted {
         })
     }
 
-    fn is_open(&self, tick: Tick) -> bool {
-        (self.sealed.next()..=self.sealed + MOST_TICKS_AHEAD).contains(&tick)
+    fn may_come_in_time(&self, tick: Tick) -> bool {
+        (self.sealed.next()..=self.sealed + MOST_TICKS_AHEAD).contains(&tick) && self.held.awaits(tick)
     }
 
     /// These are sent once the next entry is committed.

@@ -280,10 +280,12 @@ export class Client {
 
   /** Waits for every answer, takes the body out of the venue, and closes. */
   async leave(): Promise<void> {
-    if (this.body === undefined) return this.close();
+    // Once a hello has left, there may be a body that the client has yet to hear of.
+    const isOutside = this.#closedBy || !this.#hasReachedGate || this.#rejoinsAt < Infinity;
+    if (this.body === undefined && isOutside) return this.close();
     this.#isLeaving = true;
     this.#session.leave(micros());
-    await this.next("left");
+    await this.#first(this.body === undefined ? ["left", "turnedAway"] : ["left"], () => true);
   }
 
   /** Hangs up. The body stays for 90 s, in which a ticket for the same player leads back to it. */

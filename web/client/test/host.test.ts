@@ -142,3 +142,26 @@ test("a look-up that no gate answers fails, and does not say that the body is no
     expect(await outcome).toBe("Unanswered");
   }
 });
+
+test("whenever a player leaves while they are joining, no body stays behind", async () => {
+  for (let after = 0; after < 2_000; after += 100) {
+    const gates = new Gates(150);
+    let hasSaidLeave = false;
+    gates.after = (kind) => ((hasSaidLeave ||= kind === 135), []);
+    const client = new Client(ADMISSION, { dial: gates.dial });
+    await pass(after);
+    const left = client.leave();
+    await pass(5_000);
+    await left;
+    expect(hasSaidLeave, `after ${after} ms`).toBe(gates.hellos.size > 0);
+  }
+});
+
+test("a player who leaves while they are being turned away has left", async () => {
+  const gates = Object.assign(new Gates(150), { isFull: true });
+  for (const after of [400, 1_500]) {
+    const client = new Client(ADMISSION, { dial: gates.dial });
+    await pass(after);
+    await Promise.all([client.leave(), pass(1_000)]);
+  }
+});

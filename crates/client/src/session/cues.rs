@@ -92,6 +92,10 @@ impl Cues {
         })
     }
 
+    pub fn are_all_judged(&self) -> bool {
+        self.unjudged.is_empty()
+    }
+
     /// The body has gone, and its verdicts with it.
     pub fn abandon<'a>(&mut self, tell: &mut impl FnMut(Event<'a>)) {
         self.unjudged.drain(..).for_each(|(key, _)| tell(Event::CueJudged { key, verdict: None }));

@@ -454,7 +454,7 @@ impl Session {
 
     fn leave_due(&self) -> Duration {
         match self.wish {
-            Wish::Leave { due, .. } if self.unanswered() == 0 => due,
+            Wish::Leave { due, .. } if self.unanswered() == 0 && self.cues.are_all_judged() => due,
             _ => NEVER,
         }
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quayside_wire::{
-    Answer, Close, Cue, CueVerdict, Down, Finding, Frame, Malformed, NO_BODY, Person, PlayerId, Reason,
-    Refusal, Section, Stamped, Terms, Tier, Turnaway, Welcome, envelopes,
+    Answer, Close, Cue, CueDown, CueVerdict, Down, Finding, Frame, Malformed, NO_BODY, Person, PlayerId,
+    Reason, Refusal, Section, Stamped, Terms, Tier, Turnaway, Welcome, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, Tick, Venue};
 
@@ -115,7 +115,10 @@ impl Session {
                 }
                 self.on_terms(pong.terms);
                 // A gate returns pings before it has read the ticket, and tells the log nothing of those.
-                self.inputs.iter_mut().filter(|_| !greeting).for_each(|inputs| inputs.on_pong(now));
+                self.inputs
+                    .iter_mut()
+                    .filter(|_| !greeting)
+                    .for_each(|inputs| inputs.on_pong(now));
                 if greeting {
                     self.watch.on_first_word(now);
                 }
@@ -165,7 +168,13 @@ impl Session {
                 self.standby.ask_at_once(now);
                 tell(Event::Move { address });
             }
-            Down::Cue(message) if self.inputs.is_some() => self.cues.hear(now, message, tell),
+            Down::Cue(message) if self.inputs.is_some() => {
+                // A leave waits for verdicts as it does for answers.
+                if let (CueDown::Verdict { .. }, Wish::Leave { since, .. }) = (&message, &mut self.wish) {
+                    *since = now;
+                }
+                self.cues.hear(now, message, tell)
+            }
             Down::Who(message) => self.who.get_or_insert_default().hear(now, message, tell),
             Down::Crowd(packet) => self.viewing.on_packet(now, self.attempt, packet),
             Down::Close(close) => self.on_close(now, close, tell),

@@ -172,7 +172,8 @@ impl CueRelay {
     ) {
         let (key, draft) = match message {
             CueUp::Heard(number) => return player.cues.hear(number),
-            CueUp::Give { body, .. } if body != player.body || !player.meter.cues.take(now) => return,
+            CueUp::Give { body, .. } if body != player.body && !player.is_spectator() => return,
+            CueUp::Give { .. } if !player.meter.cues.take(now) => return,
             CueUp::Give { key, draft, .. } => (key, draft),
         };
         let refusal = (player.role != PlayerRole::Performer).then_some(CueRefusal::NotAllowed);

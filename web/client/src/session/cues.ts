@@ -40,6 +40,10 @@ export class Cues {
   #lastKey = 0;
   #giveDue = 0;
 
+  get areAllJudged(): boolean {
+    return this.#unjudged.length === 0;
+  }
+
   get due(): number {
     return Math.min(this.#replyDue, this.#unjudged.length > 0 ? this.#giveDue : NEVER);
   }

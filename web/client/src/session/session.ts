@@ -356,7 +356,7 @@ export class Session {
   }
 
   get #leaveDue(): number {
-    return this.#wish.to === "leave" && this.#isAnswered ? this.#wish.due : NEVER;
+    return this.#wish.to === "leave" && this.#isAnswered && this.#cues.areAllJudged ? this.#wish.due : NEVER;
   }
 
   #greet(now: number, wordDue: number, takesInputs = false): void {
@@ -465,7 +465,10 @@ export class Session {
         return [{ kind: "move", address: message.address }];
       case "Cues":
       case "CueVerdict":
-        return this.#inputs ? this.#cues.hear(now, message) : [];
+        if (!this.#inputs) return [];
+        // A leave waits for verdicts as it does for answers.
+        if (message.kind === "CueVerdict" && this.#wish.to === "leave") this.#wish.since = now;
+        return this.#cues.hear(now, message);
       case "People":
       case "Following":
         return this.who.hear(now, message);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::Answer;
+use quayside_wire::{Answer, CueDown, CueNumber, Down, Seat};
 use quayside_world::{Intent, Stance};
 
 use super::stage::{Link, Stage, ms};
@@ -195,6 +195,20 @@ fn an_intent_that_lapsed_while_the_line_was_down_is_made_again_without_its_jump(
     stage.play(seconds(20), 0);
     assert_eq!(Vec::from_iter(stage.acted[first + 1..].iter().map(|it| it.input.intent)), [walk]);
     assert_eq!(stage.late_share(first), 0.0);
+}
+
+#[test]
+fn a_leave_waits_for_the_verdict_on_a_cue() {
+    let mut stage = Stage::joined(1, Link { loss: 0.0, ..usual(20) });
+    let key = stage.session.give_cue(stage.now, 9).unwrap();
+    stage.session.leave(stage.now);
+    stage.play(ms(300), 0);
+    assert!(!stage.left);
+    let mut verdict = Vec::new();
+    Down::Cue(CueDown::Verdict { key, verdict: Ok(CueNumber(1)) }).encode(Seat(0), &mut verdict);
+    stage.session.receive_on(stage.now, 0, &verdict);
+    stage.play(ms(300), 0);
+    assert!(stage.left);
 }
 
 /// From the line's return to the player's next frame.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Answer, Stamped};
+use quayside_wire::{Answer, Stamped, Time};
 use quayside_world::{InputNumber, Intent};
 
 /// An active intent lapses when no gate has heard its player for 2 s. Until then one replies every 500 ms.
@@ -20,17 +20,36 @@ pub struct Holding {
     /// The latest input that asked the body to move.
     last_active: InputNumber,
     last_reply: Duration,
+    /// By the venue's clock.
+    last_ping_heard: Option<Time>,
 }
 
 impl Holding {
     /// Nothing is known at first: an earlier session may have left the body walking.
     pub fn new(last: InputNumber) -> Holding {
-        Holding { held: None, settled: last, last_active: last, last_reply: Duration::MAX }
+        Holding {
+            held: None,
+            settled: last,
+            last_active: last,
+            last_reply: Duration::MAX,
+            last_ping_heard: None,
+        }
     }
 
     /// A gate has shown that it hears the player.
     pub fn on_reply(&mut self, now: Duration) {
         let silence = now.saturating_sub(std::mem::replace(&mut self.last_reply, now));
+        self.on_silence(silence);
+    }
+
+    /// Replies that were queued on the way down go on coming while no gate hears the player. So its own word counts too.
+    pub fn on_ping_heard(&mut self, heard: Time) {
+        let last = self.last_ping_heard.unwrap_or(heard);
+        self.last_ping_heard = Some(last.max(heard));
+        self.on_silence(heard.since(last));
+    }
+
+    fn on_silence(&mut self, silence: Duration) {
         if silence > MAY_LAPSE_AFTER && self.may_lapse() {
             (self.held, self.settled) = (None, self.settled.max(self.last_active));
         }

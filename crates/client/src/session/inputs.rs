@@ -222,8 +222,9 @@ impl Inputs {
         }
     }
 
-    pub fn on_pong(&mut self, now: Duration) {
+    pub fn on_pong(&mut self, now: Duration, heard: Time) {
         self.holding.on_reply(now);
+        self.holding.on_ping_heard(heard);
     }
 
     /// Gives the input and when the player acted, unless it has been answered before.

@@ -118,7 +118,7 @@ impl Session {
                 self.inputs
                     .iter_mut()
                     .filter(|_| !greeting)
-                    .for_each(|inputs| inputs.on_pong(now));
+                    .for_each(|inputs| inputs.on_pong(now, pong.received));
                 if greeting {
                     self.watch.on_first_word(now);
                 }

@@ -18,6 +18,8 @@ export class Holding {
   /** The latest input that asked the body to move. */
   #lastActive = 0;
   #lastReply = NEVER;
+  /** By the venue's clock. */
+  #lastPingHeard: number | undefined;
 
   /** The answers up to the `settled` one say nothing more about what is held. */
   constructor(private settled: number) {}
@@ -29,9 +31,20 @@ export class Holding {
 
   /** A gate has shown that it hears the player. */
   onReply(now: number): void {
-    if (now - this.#lastReply > MAY_LAPSE_AFTER && this.#mayLapse)
-      [this.#held, this.settled] = [undefined, Math.max(this.settled, this.#lastActive)];
+    this.#onSilence(now - this.#lastReply);
     this.#lastReply = now;
+  }
+
+  /** Replies that were queued on the way down go on coming while no gate hears the player. So its own word counts too. */
+  onPingHeard(heard: number): void {
+    const last = this.#lastPingHeard ?? heard;
+    this.#lastPingHeard = Math.max(last, heard);
+    this.#onSilence(heard - last);
+  }
+
+  #onSilence(silence: number): void {
+    if (silence > MAY_LAPSE_AFTER && this.#mayLapse)
+      [this.#held, this.settled] = [undefined, Math.max(this.settled, this.#lastActive)];
   }
 
   /** If nothing could lapse, the silence until `now` does not count. */

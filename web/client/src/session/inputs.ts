@@ -162,8 +162,9 @@ export class Inputs {
     return isDue && !this.#holding.holds(this.#last.intent) ? held(this.#last.intent) : undefined;
   }
 
-  onPong(now: number): void {
+  onPong(now: number, heard: number): void {
     this.#holding.onReply(now);
+    this.#holding.onPingHeard(heard);
   }
 
   /** Gives when the player acted, unless the input has been answered before. */

@@ -197,6 +197,25 @@ fn an_intent_that_lapsed_while_the_line_was_down_is_made_again_without_its_jump(
     assert_eq!(stage.late_share(first), 0.0);
 }
 
+/// The replies that were queued go on coming while no gate hears the player, so the silence seems short.
+#[test]
+fn an_intent_that_lapsed_while_a_queue_on_the_way_down_emptied_is_made_again() {
+    let mut stage = Stage::joined(1, Link { loss: 0.0, ..usual(20) });
+    stage.intent = Intent::new(Stance::Walk, 0, 200);
+    stage.act();
+    for nth in 0..=60 {
+        stage.down_queue = ms(20 * nth).min(ms(1_100));
+        stage.play(ms(100), 0);
+    }
+    let (acted, link) = (stage.acted.len(), stage.link);
+    // What is sent from now on is lost, and what is on its way is not.
+    stage.link.loss = 1.0;
+    stage.play(ms(1_800), 0);
+    (stage.link, stage.down_queue) = (link, Duration::ZERO);
+    stage.play(seconds(5), 0);
+    assert!(stage.acted.len() > acted);
+}
+
 #[test]
 fn a_leave_waits_for_the_verdict_on_a_cue() {
     let mut stage = Stage::joined(1, Link { loss: 0.0, ..usual(20) });

@@ -24,6 +24,8 @@ use super::sessions::Pairing;
 /// For this many seconds a seat remembers how it ended, in case the message that said so was lost.
 const ENDING_KEPT: u8 = 10;
 const IDLE_SECONDS: u8 = IDLE_AFTER.as_secs() as u8;
+/// One that may be owed answers does so until a connection with no other seat would be closed.
+pub const RETIRED_KEPT: u8 = ENDING_KEPT + IDLE_SECONDS + 1;
 
 /// A gate's connections, their seats and their players. Only this type seats or unseats a player, so a seat that is
 /// in always has its player.
@@ -352,11 +354,13 @@ impl Connections {
                 match entry.state {
                     SeatState::Waiting | SeatState::StandingBy => entry.age <= IDLE_SECONDS,
                     SeatState::In(_) => true,
+                    SeatState::Ended(_) if entry.retired.is_some() => entry.age <= RETIRED_KEPT,
                     SeatState::Ended(_) => entry.age <= ENDING_KEPT,
                 }
             });
             self.recounted.extend((open.meter.holders > 1 && open.seats.len() < seats).then_some(connection));
-            open.vacant = if open.seats.is_empty() { open.vacant + 1 } else { 0 };
+            let is_over = |it: &SeatEntry| matches!(it.state, SeatState::Ended(_)) && it.age > ENDING_KEPT;
+            open.vacant = if open.seats.values().all(is_over) { open.vacant + 1 } else { 0 };
             vacant.extend((open.vacant > IDLE_SECONDS).then_some(connection));
         }
         for connection in vacant {

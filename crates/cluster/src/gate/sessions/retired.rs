@@ -5,12 +5,9 @@ use std::collections::BTreeMap;
 use quayside_wire::{Answer, Down, MAX_ANSWERS, PlayerId, Seat, Time};
 use quayside_world::{BodyId, InputNumber};
 
-use crate::gate::connections::{Outgoing, Outlet};
+use crate::gate::connections::{Outgoing, Outlet, RETIRED_KEPT};
 use crate::protocol::ids::Epoch;
 use crate::token_bucket::TokenBucket;
-
-/// In seconds since the session last asked, within its allowance.
-const KEPT_FOR: u8 = 10;
 
 #[derive(Debug, Default)]
 pub struct Retired {
@@ -26,6 +23,7 @@ struct Session {
     outlet: Outlet,
     seat: Seat,
     player: PlayerId,
+    /// In seconds since it last asked, within its allowance.
     silent: u8,
     /// To a restore. What the log does not have of it may have been accepted all the same.
     is_lost: bool,
@@ -76,7 +74,7 @@ impl Retired {
         self.allowances.retain(|_, allowance| !allowance.is_full(now));
         self.sessions.retain(|_, session| {
             session.silent += 1;
-            session.silent <= KEPT_FOR
+            session.silent <= RETIRED_KEPT
         });
     }
 }

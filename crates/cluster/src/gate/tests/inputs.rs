@@ -42,6 +42,23 @@ fn an_input_is_answered_within_the_guard_and_mostly_in_a_frames_packet() {
 }
 
 #[test]
+fn a_seat_that_has_left_is_answered_for_as_long_as_its_connection_stays_open() {
+    for silent in [13_000, 25_000, 39_000] {
+        let mut rig = small_venue();
+        rig.admit([1]);
+        let asked = input(1, 1, rig.tick());
+        rig.say(1, Seat(0), asked.clone());
+        rig.run(ms(100));
+        rig.say(1, Seat(0), Up::Leave { body: BodyId(1) });
+        rig.run(ms(silent));
+        rig.packets.clear();
+        rig.say(1, Seat(0), asked);
+        rig.run(ms(500));
+        assert!(answers(&rig, 1, 1).len() == 1 || !rig.closes.is_empty(), "after {silent} ms");
+    }
+}
+
+#[test]
 fn an_input_that_has_waited_through_a_long_pause_of_its_gate_is_answered_though_it_is_never_repeated() {
     let mut rig = small_venue();
     rig.admit([1]);

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use quayside_wire::{
-    Area, CueDown, CueDraft, CueNumber, CueUp, Down, NO_BODY, PlayerId, Profile, Purpose, Reason, Seat,
-    SessionId, Ticket, TicketIssuer, Tier, Time, Turnaway, Up, VERSION, Watch,
+    Area, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, NO_BODY, PlayerId, Profile, Purpose, Reason,
+    Seat, SessionId, Ticket, TicketIssuer, Tier, Time, Turnaway, Up, VERSION, Watch,
 };
 use quayside_world::{BodyId, InputNumber, Place, PlayerRole};
 
@@ -295,4 +295,29 @@ fn a_spectator_who_resumes_is_sent_the_cues_that_ended_while_they_were_away() {
     rig.run(ms(500));
     let has_it = |page: &CueDown| matches!(page, CueDown::Cues { cues, .. } if cues.len() == 1);
     assert!(rig.cue_messages(2).iter().any(has_it), "{:?}", rig.cue_messages(2));
+}
+
+#[test]
+fn a_spectators_cue_is_refused() {
+    let mut rig = small_venue();
+    come(&mut rig, 1, 1);
+    let draft = CueDraft { topic: "song".into(), ..CueDraft::default() };
+    rig.say(1, Seat(0), Up::Cue(CueUp::Give { body: NO_BODY, key: 7, draft }));
+    rig.run(ms(50));
+    assert_eq!(rig.cue_messages(1), [CueDown::Verdict { key: 7, verdict: Err(CueRefusal::NotAllowed) }]);
+}
+
+/// Bug 154, as far as it is open: the log never hears of a join that a ban has refused.
+#[test]
+#[should_panic(expected = "it was told that it had ended")]
+fn a_session_that_was_refused_for_a_ban_stays_ended_once_the_ban_is_lifted() {
+    let mut rig = small_venue();
+    for (count, sanction) in [(1, Sanction::Banned(rig.tick())), (2, Sanction::Unbanned)] {
+        let sanctions = vec![(PlayerId(PLAYER.into()), sanction)];
+        let news = Sanctions { after: Some(count - 1), sanctions, count };
+        rig.tell(Address::Log(Group::Control, ReplicaId(0)), news.into());
+        come(&mut rig, count as u32, 1);
+    }
+    assert_eq!(rig.closes[0], (ConnectionId(1), Reason::Banned));
+    assert_eq!(rig.gate.players(), 0, "it was told that it had ended");
 }

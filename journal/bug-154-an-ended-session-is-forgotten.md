@@ -1,0 +1,14 @@
+# Bug 154: an ended session's seat went silent after 10 s (partly open)
+
+**How it showed.** A client whose line stalled for 13 to 25 s after its session had ended got no answers, and no `Close`, on a connection that stayed open. And a join that had been told `Banned` was welcomed, in the same session, once the ban was lifted. Found by a tester who held a record of requests against every promise, on real processes.
+
+**Cause.** The seat was forgotten after 10 s, and its connection closed 30 s later. A join of a banned player is refused by the gate, and the log never hears of it.
+
+**Fix.** For the first: a seat that may be owed answers is kept until its connection would be closed.
+
+**Test.** `a_seat_that_has_left_is_answered_for_as_long_as_its_connection_stays_open`.
+
+**Cost.** Such a seat is kept for 41 s, not 10.
+
+**Still open.** The second has had no fix. It would take an entry in the log for each hello of a banned player, who would so be given a way to write to it. The player who gets in is no longer banned.
+`a_session_that_was_refused_for_a_ban_stays_ended_once_the_ban_is_lifted` is expected to fail.

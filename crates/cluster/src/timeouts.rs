@@ -99,6 +99,28 @@ const _: () = {
     );
 };
 
+// A gate that is behind while its partners are not (`gate::egress::staleness`).
+
+/// From the tick's start. A tick that is sent later than this is stale.
+pub const STALE_AFTER: Duration = SENT_BY.saturating_add(TICK);
+/// A player who has been sent only stale ticks for this long is sent on. The rest of P7's 2 s is for the way.
+pub const STALE_FOR: Duration = Duration::from_millis(500);
+/// A gate is steady, and so may be sent such players, if for [`STEADY_FOR`] it has never gone this long without having
+/// sent a tick by [`SENT_BY`]. Its word for that holds as long.
+pub const LONGEST_LAPSE: Duration = Duration::from_millis(300);
+pub const STEADY_FOR: Duration = Duration::from_secs(1);
+
+const _: () = {
+    assert!(
+        micros(LONGEST_LAPSE) + 2 * micros(GATE_HEARTBEAT_EVERY) < micros(STALE_FOR),
+        "as the whole venue fell behind, gates would send each other their players"
+    );
+    assert!(
+        micros(STALE_FOR) < micros(STEADY_FOR),
+        "as it caught up, the first gate to do so would be sent everyone"
+    );
+};
+
 // Subscriptions, which a gate renews.
 
 /// How often a gate asks the simulation nodes to go on sending it scenes.

@@ -317,7 +317,7 @@ impl Frontend {
             &mut sessions.partners,
             outgoing,
         );
-        if let players @ 1.. = sessions.take_sent_on() {
+        if let players @ 1.. = sessions.take_sent_on() + std::mem::take(&mut egress.sent_on) {
             out.note(Event::SentOn { players });
         }
         ingress.send_due_answers(now, egress.most_lone_answers(), connections);
@@ -393,10 +393,12 @@ impl Frontend {
             && self.ingress.is_idle()
             && self.sessions.pending.is_idle();
         let (players, sent) = (self.connections.players.served() as u32, self.egress.sent());
+        // However idle it is, it has no room for the players whom it has just sent away.
+        let is_failing = self.egress.is_behind() && self.sessions.partners.has_a_refuge();
         Status {
             players,
             sent,
-            busy_percent: self.busy_percent,
+            busy_percent: if is_failing { 100 } else { self.busy_percent },
             overloaded: self.egress.is_overloaded(),
             idle,
             doubted: self.sessions.pending.doubts.latest(),

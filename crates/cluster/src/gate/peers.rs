@@ -21,7 +21,7 @@ use super::Out;
 use crate::Address;
 use crate::protocol::address::GateId;
 use crate::protocol::message::{GateHeartbeat, Relief};
-use crate::timeouts::{GATE_HEARTBEAT_EVERY, LOST_AFTER, QUIET_FOR, SENT_BY};
+use crate::timeouts::{GATE_HEARTBEAT_EVERY, LONGEST_LAPSE, LOST_AFTER, QUIET_FOR, SENT_BY, STEADY_FOR};
 
 /// Ticks are announced about 330 ms after they start. Stepping in must come well before 400, so that a
 /// gate which wakes up later than that is never the first to send the tick (P4).
@@ -70,6 +70,8 @@ pub struct PeerState {
     /// It has told of no tick sent for a while, but not for so long that its players would have left it if that were true.
     /// It may be covered for long after.
     pub stands_still: bool,
+    /// It has just said that its own players are sent final ticks in time.
+    pub is_steady: bool,
 }
 
 impl PeerTable {
@@ -123,6 +125,8 @@ pub struct Peers {
     /// Players may lack some of the ticks after this one. Until then, heartbeats tell of no progress.
     torn: Option<(Tick, Time)>,
     judges_from: Time,
+    /// When the gate was last in time with final ticks, and since when it has been so without a lapse.
+    in_time: (Time, Time),
     table: PeerTable,
     next_cover: Option<Time>,
 }
@@ -183,6 +187,7 @@ impl Peers {
     pub fn wake(&mut self, now: Time, schedule: Schedule, mut own: Own, out: &mut Out) -> Option<PeerTable> {
         self.torn.take_if(|(_, until)| now >= *until);
         own.sent = self.torn.map_or(own.sent, |(whole, _)| own.sent.min(whole));
+        let is_steady = self.note_progress(now, schedule, own);
         self.regulars
             .iter()
             .for_each(|&gate| self.peers.entry(gate).or_default().wanted_until = now + PARTING);
@@ -205,7 +210,7 @@ impl Peers {
         {
             self.told = (heard, own.sent, now);
             for (&gate, peer) in &self.peers {
-                peer.heartbeat(now, (self.first_heard, heard), own)
+                peer.heartbeat(now, (self.first_heard, heard), own, is_steady)
                     .into_iter()
                     .for_each(|it| out.send(Address::Gate(gate), it));
             }
@@ -225,6 +230,18 @@ impl Peers {
     pub fn next_wake(&self) -> Time {
         let heartbeat = if self.peers.is_empty() { Time::NEVER } else { self.told.2 + GATE_HEARTBEAT_EVERY };
         self.next_cover.unwrap_or(Time::NEVER).min(heartbeat)
+    }
+
+    /// Returns whether the gate is steady.
+    fn note_progress(&mut self, now: Time, schedule: Schedule, own: Own) -> bool {
+        let (last, since) = &mut self.in_time;
+        if now >= *last + LONGEST_LAPSE {
+            *since = now;
+        }
+        if now <= schedule.start_of(own.sent) + SENT_BY {
+            *last = now;
+        }
+        now >= *since + STEADY_FOR && !own.overloaded
     }
 
     fn heard(&self) -> Tick {
@@ -265,6 +282,7 @@ impl Peer {
         now: Time,
         (first_heard, heard): (Option<Tick>, Tick),
         own: Own,
+        is_steady: bool,
     ) -> Option<GateHeartbeat> {
         let is_heard = self.heard.is_some_and(|heard| now < heard + LOST_AFTER);
         let wants_reply = now < self.wanted_until + PARTING;
@@ -274,6 +292,7 @@ impl Peer {
             sent: own.sent,
             covered: self.we_cover.clone(),
             is_covering: now < self.covering_until,
+            is_steady,
             wants_reply,
             address: own.address.filter(|_| is_heard).map(str::to_owned),
         })
@@ -291,6 +310,7 @@ impl Peer {
             it_covered: self.last.covered.clone(),
             quiet_until: quiet_from.map_or(Time::default(), |heard| heard + QUIET_FOR),
             stands_still: (self.went_on + STILL_AFTER..self.went_on + ORPHANS_MOVE_WITHIN).contains(&now),
+            is_steady: self.last.is_steady && self.heard.is_some_and(|heard| now < heard + LONGEST_LAPSE),
         }
     }
 }

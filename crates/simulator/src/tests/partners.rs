@@ -201,6 +201,17 @@ fn a_gate_that_is_behind_is_relieved_or_drained_without_a_late_tick() {
     }
 }
 
+/// Its threads have time to spare, so no director relieves it. Partners cover while the queue builds up, and for the way,
+/// which for the farthest is over a second.
+#[test]
+fn a_gate_that_stays_behind_is_left_by_its_players_without_a_late_tick() {
+    let faults = |seed| vec![strike(seed, Harm::Congest { ms: 200 + 20 * (seed % 5) }, 1, 4500, 4000)];
+    let shows = shows(seeds(5), |seed| steady(seed, faults(seed)));
+    assert_final_state_was_on_time("behind", &shows);
+    let returns = Vec::from_iter(shows.iter().map(|show| show.slowest_return));
+    assert!(returns.iter().all(|time| (ms(1)..ms(3000)).contains(time)), "{returns:?}");
+}
+
 #[test]
 fn a_gate_that_loses_some_sim_nodes_and_some_gates_costs_no_final_tick() {
     let faults = |seed| vec![strike(seed, Harm::FraySimsAndGates, 1, 5000, 4000)];

@@ -2,8 +2,8 @@
 //! then stay in the processor's cache. It goes a slice at a time, so that no input waits long.
 //!
 //! `select` chooses whom a player sees, `frame` packs that, `bandwidth` keeps each player under their ceiling, and
-//! `overload` notices when rounds take too long. `cover` is for the players of other gates. For a `viewer`,
-//! `crowd` fills the rest of each packet with the whole crowd, and `congestion` notices a line that is too thin.
+//! `overload` notices when rounds take too long, and `staleness` when final ticks are too old. `cover` is for the players
+//! of other gates. For a `viewer`, `crowd` fills the rest of each packet with the whole crowd, and `congestion` notices a line that is too thin.
 
 mod bandwidth;
 mod congestion;
@@ -14,6 +14,7 @@ mod frame;
 mod overload;
 mod resends;
 mod select;
+mod staleness;
 mod viewer;
 
 use std::time::Duration;
@@ -28,11 +29,12 @@ use self::frame::FrameBuilder;
 use self::overload::OverloadDetector;
 pub use self::select::ShownBodies;
 use self::select::Visible;
+use self::staleness::Staleness;
 pub use self::viewer::Viewer;
 use super::connections::{Outgoing, Player, Players, Slot};
 use super::cues;
 use super::peers::PeerTable;
-use super::sessions::{Bill, Duty, Matchmaker};
+use super::sessions::{Bill, Duty, Matchmaker, send_to_a_refuge};
 use super::view::{MOST_FINALS_BEHIND, Neighbours, SHOWN_BY, Snapshot, Snapshots};
 
 /// A round starts when its provisional view comes, or if there is none, this long after its tick starts.
@@ -81,6 +83,10 @@ pub struct Egress {
     whole_slice_took: Duration,
     was_cut_short: bool,
     strain: OverloadDetector,
+    /// Of the newest final tick, and which that was at the last wake.
+    staleness: (Staleness, Tick),
+    /// How many players have been asked to move for stale ticks, until that is told.
+    pub sent_on: u32,
     frame: FrameBuilder,
     found: Neighbours,
 }
@@ -152,6 +158,11 @@ impl Egress {
         self.strain.is_overloaded()
     }
 
+    /// Whether final ticks have been stale for a while by the time that they reach this thread.
+    pub fn is_behind(&self) -> bool {
+        self.staleness.0.has_lasted()
+    }
+
     /// Every player who has a partner has been sent every final tick up to this one.
     pub fn sent(&self) -> Tick {
         self.sent
@@ -206,6 +217,12 @@ impl Egress {
         let pace = self.strain.pace(self.under_way.map_or(Duration::ZERO, |round| now.since(round.started)));
         let (slice, snapshots) = (self.next_slice(), &self.snapshots);
         let show = Visible { now, schedule, pace, round: self.tick, snapshots };
+        let (staleness, seen) = &mut self.staleness;
+        if let Some(newest) = snapshots.finals_from(None).next().filter(|newest| newest.tick != *seen) {
+            *seen = newest.tick;
+            staleness.note(now, show.is_stale(newest.tick));
+        }
+        let is_behind = staleness.has_lasted();
         let mut sender = Sender {
             show,
             may_serve,
@@ -223,7 +240,7 @@ impl Egress {
             Some(if player.traffic.is_low() { player.next_pair } else { now })
         });
         if let Some(round) = &mut self.under_way {
-            round.send_slice(slice, &mut sender, players, partners);
+            self.sent_on += round.send_slice(slice, is_behind, &mut sender, players, partners);
         }
     }
 
@@ -252,15 +269,16 @@ impl Egress {
 }
 
 impl SendRound {
-    /// Goes on until it has sent `most` frames.
+    /// Goes on until it has sent `most` frames. Returns how many players it has asked to move.
     fn send_slice(
         &mut self,
         most: usize,
+        is_behind: bool,
         sender: &mut Sender,
         players: &mut Players,
         partners: &mut Matchmaker,
-    ) {
-        let (now, mut frames) = (sender.show.now, 0);
+    ) -> u32 {
+        let (now, mut frames, mut sent_on) = (sender.show.now, 0, 0);
         // Even if nobody is left to wait: the partner of one who has just gone goes on from what is said to have been sent.
         if !sender.may_serve {
             self.unsent = self.sent.next();
@@ -274,6 +292,7 @@ impl SendRound {
                 FrameBuilder::owe_grid_for(player, self.missed);
             }
             player.over_pace = player.traffic.spare(now) == 0;
+            let next_final = player.sight.next_final;
             match &mut player.duty {
                 Duty::Serve(partnership) => {
                     if self.has_backlog {
@@ -292,6 +311,14 @@ impl SendRound {
                     // Partners step in for everyone, and could do nothing for one whom their own traffic has held back.
                     let unsent = player.sight.next_final.filter(|&it| is_ready && had_room && it > self.sent);
                     self.unsent = unsent.map_or(self.unsent, |it| it.min(self.unsent));
+                    if let Some(next) = player.sight.next_final.filter(|&next| Some(next) > next_final) {
+                        // While there is time for every frame, only their own line can hold one player back.
+                        let is_stale = sender.show.pace.is_thin() && sender.show.is_stale(next - 1);
+                        player.sight.staleness.note(now, is_stale);
+                    }
+                    if is_behind || player.sight.staleness.has_lasted() {
+                        sent_on += u32::from(send_to_a_refuge(now, player, partners, sender.outgoing));
+                    }
                 }
                 Duty::Spectate => _ = sender.send_frame(player, false),
                 Duty::Hushed { sends_finals: true } => {
@@ -306,6 +333,7 @@ impl SendRound {
             players.note_owed_by(slot, owed_by);
         }
         self.last_slice = now;
+        sent_on
     }
 }
 

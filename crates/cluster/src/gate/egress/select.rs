@@ -7,11 +7,12 @@ use quayside_world::{BodyId, Tick};
 
 use super::frame::FrameBuilder;
 use super::overload::Pace;
+use super::staleness::Staleness;
 use crate::gate::connections::Player;
 use crate::gate::sessions::Duty;
 use crate::gate::view::{Edge, FinalView, Neighbours, ProvisionalView, Snapshots, SpatialIndex};
 use crate::protocol::delta::Notes;
-use crate::timeouts::FINAL_SENT_BY;
+use crate::timeouts::{FINAL_SENT_BY, STALE_AFTER};
 
 /// The far tier's reach is measured once in each turn of it, so it takes in a few more than it must.
 const FAR_SPARE: usize = 10;
@@ -69,6 +70,9 @@ pub struct ShownBodies {
     /// From then on their own provisional state goes with their final ticks, however short of room they are.
     pub own_due: Time,
     pub next_final: Option<Tick>,
+    /// Of what a gate that is short of frames has sent, and when the player was last asked to move for stale ticks.
+    pub staleness: Staleness,
+    pub sent_on: Time,
     /// The earlier final ticks that the player has asked for, or that the gate had passed over.
     pub missed: Missed,
     /// On a narrow line, the round of the last frame.
@@ -199,6 +203,10 @@ impl Visible<'_> {
             sight.next_final = sight.next_final.max(newest);
         }
         (provisional, finals)
+    }
+
+    pub fn is_stale(&self, tick: Tick) -> bool {
+        self.schedule.start_of(tick) + STALE_AFTER < self.now
     }
 
     fn is_overdue(&self, tick: Tick) -> bool {

@@ -199,6 +199,19 @@ impl Matchmaker {
         self.peers.iter().any(is_fit)
     }
 
+    /// Whether some gate would serve players better than one that is behind.
+    pub fn has_a_refuge(&self) -> bool {
+        self.peers.iter().any(is_a_refuge)
+    }
+
+    /// Which of those a player is sent to: if it can be their partner, as that takes no handshake.
+    pub fn refuge_for(&mut self, partnership: &Partnership) -> Option<PeerState> {
+        let mut refuges = self.peers.iter().filter(|peer| is_a_refuge(peer));
+        let partner = refuges.clone().find(|peer| partnership.holds_with(peer));
+        self.dealt += usize::from(partner.is_none());
+        partner.or_else(|| refuges.nth(self.dealt % refuges.clone().count().max(1))).cloned()
+    }
+
     /// Gives the player a partner if they need one, and if it can be helped not the same again. Returns whether it did.
     #[inline]
     pub fn review(&mut self, partnership: &mut Partnership) -> bool {
@@ -216,6 +229,10 @@ impl Matchmaker {
         }
         is_news
     }
+}
+
+fn is_a_refuge(peer: &PeerState) -> bool {
+    is_fit(peer) && peer.is_steady
 }
 
 fn is_fit(peer: &PeerState) -> bool {

@@ -1,5 +1,5 @@
-//! Sends players on to the gate that the leading director names. That gate becomes their partner first, and then
-//! their own, so they lose no frame.
+//! Sends players on: to the gate that the leading director names, or to a steady partner if this gate can send them only
+//! stale final ticks. That gate becomes their partner first, and then their own, so they lose no frame.
 
 use std::time::Duration;
 
@@ -7,10 +7,14 @@ use quayside_wire::{Down, Time};
 
 use super::partnership::{Duty, Matchmaker};
 use crate::gate::connections::{Outgoing, Player, Players};
+use crate::gate::peers::PeerState;
+use crate::protocol::address::GateId;
 use crate::protocol::message::{Movers, Relief};
 
 /// A referral of newcomers holds until the next is due.
 const NEWCOMERS_WITHIN: Duration = Duration::from_millis(250);
+/// A `Move` may be lost.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
 
 #[derive(Debug, Default)]
 pub struct Referrals {
@@ -41,7 +45,9 @@ impl Referrals {
             }
             self.next_slot = (self.next_slot + 1) % players.order().len();
             let player = players.at(players.order()[self.next_slot]);
-            if player.is_some_and(|player| send_on(now, &relief, player, partners, outgoing)) {
+            if player.is_some_and(|player| {
+                send_on(now, (relief.gate, &relief.address), player, partners, outgoing)
+            }) {
                 (wanted, self.asked) = (wanted - 1, self.asked + 1);
             }
         }
@@ -55,7 +61,7 @@ impl Referrals {
         outgoing: &mut Outgoing,
     ) {
         if let Some(relief) = self.refer_newcomer(now) {
-            send_on(now, &relief, player, partners, outgoing);
+            send_on(now, (relief.gate, &relief.address), player, partners, outgoing);
         }
     }
 
@@ -68,20 +74,40 @@ impl Referrals {
     }
 }
 
+/// For a player who is sent only stale final ticks. It waits for no director and asks for no room: to them the gate has
+/// failed, and partners take the players of one that has. Returns whether they were asked to move.
+#[cold]
+pub fn send_to_a_refuge(
+    now: Time,
+    player: &mut Player,
+    partners: &mut Matchmaker,
+    outgoing: &mut Outgoing,
+) -> bool {
+    let Duty::Serve(partnership) = &player.duty else { return false };
+    if now < player.sight.sent_on + ASK_AGAIN_AFTER {
+        return false;
+    }
+    let Some(PeerState { gate, address: Some(address), .. }) = partners.refuge_for(partnership) else {
+        return false;
+    };
+    player.sight.sent_on = now;
+    send_on(now, (gate, &address), player, partners, outgoing)
+}
+
 /// Returns whether the player was this gate's to send.
 fn send_on(
     now: Time,
-    relief: &Relief,
+    (gate, address): (GateId, &str),
     player: &mut Player,
     partners: &Matchmaker,
     outgoing: &mut Outgoing,
 ) -> bool {
     let Duty::Serve(partnership) = &mut player.duty else { return false };
-    if let Some(peer) = partners.peers.get(relief.gate).filter(|peer| peer.address.is_some()) {
+    if let Some(peer) = partners.peers.get(gate).filter(|peer| peer.address.is_some()) {
         partnership.name(Some(peer));
     }
     player.tell_partner(now, partners, outgoing);
     player.traffic.expect_a_move(now);
-    player.send(now, Down::Move { address: &relief.address }, outgoing);
+    player.send(now, Down::Move { address }, outgoing);
     true
 }

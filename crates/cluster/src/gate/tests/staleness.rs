@@ -1,0 +1,106 @@
+//! A gate whose final ticks keep coming, but too late (P7). No director has room for its players.
+
+use std::time::Duration;
+
+use quayside_wire::{Down, Seat, Time};
+
+use super::crowd::Crowd;
+use super::rig::{Rig, SCHEDULE, ms};
+use crate::gate::{Carrier, ConnectionId};
+use crate::protocol::address::{DirectorId, GateId};
+use crate::protocol::message::{GateHeartbeat, Partners};
+use crate::{Address, Message};
+
+const PLAYERS: std::ops::RangeInclusive<u32> = 1..=100;
+
+fn gate_with_players() -> Rig {
+    let mut rig = Rig::new(Crowd::scattered(9, 1, &[(600, [2.0, 2.0, 20.0, 15.0])]), 2);
+    rig.admit(PLAYERS);
+    run_beside(&mut rig, &[1, 2], ms(200));
+    rig.packets.clear();
+    rig
+}
+
+/// With three partners, of which these are steady.
+fn run_beside(rig: &mut Rig, steady: &[u16], span: Duration) {
+    let end = rig.now + span;
+    while rig.now < end {
+        rig.tell(Address::Director(DirectorId(0)), Partners { gates: [1, 2, 3].map(GateId).into() }.into());
+        for gate in 1..=3 {
+            let (heard, address) = (rig.tick(), Some(format!("gate:{gate}")));
+            let is_steady = steady.contains(&gate);
+            let heartbeat = GateHeartbeat { heard, sent: heard, address, is_steady, ..Default::default() };
+            rig.tell(Address::Gate(GateId(gate)), heartbeat.into());
+        }
+        rig.run(ms(30));
+    }
+}
+
+fn first_move(rig: &Rig, player: u32) -> Option<(Time, &str)> {
+    rig.heard(player).find_map(|(at, message)| match message {
+        Down::Move { address } => Some((at, address)),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_gate_that_is_behind_sends_all_of_its_players_to_steady_partners_within_a_second() {
+    let mut rig = gate_with_players();
+    rig.announce_after = |_| ms(600);
+    run_beside(&mut rig, &[1, 2], ms(1000));
+    for player in PLAYERS {
+        let to = first_move(&rig, player).map(|(_, address)| address);
+        assert!(matches!(to, Some("gate:1" | "gate:2")), "player {player} was sent to {to:?}");
+    }
+    assert_eq!(rig.gate.frontends[0].status().busy_percent, 100);
+
+    // One who comes to it now has used up much of their 2 s on the way.
+    let came = rig.now;
+    rig.gate.frontends[0].opened(came, ConnectionId(101), Carrier::Datagrams);
+    rig.hello(101, Seat(0), 1, 101);
+    run_beside(&mut rig, &[1, 2], ms(100));
+    assert!(first_move(&rig, 101).is_some());
+}
+
+/// A frame holds three ticks, and one comes every 2.7 or so. The gate itself hears of every tick in time.
+#[test]
+fn so_does_one_that_has_too_few_frames_to_make_up_a_delay() {
+    let mut rig = gate_with_players();
+    rig.packet_cost = ms(85) / 100;
+    run_beside(&mut rig, &[], ms(1500));
+    rig.announce_after = |_| ms(700);
+    run_beside(&mut rig, &[], ms(500));
+    rig.announce_after = |_| ms(320);
+    rig.packets.clear();
+    run_beside(&mut rig, &[1, 2], ms(1200));
+    for player in PLAYERS {
+        let mut finals = rig.scenes(player).filter(|(_, scene)| scene.is_final());
+        let is_served = finals.any(|(at, scene)| at.since(SCHEDULE.start_of(scene.tick)) < ms(500));
+        assert!(is_served || first_move(&rig, player).is_some(), "player {player} has only stale ticks");
+    }
+}
+
+#[test]
+fn nobody_is_sent_on_for_a_pause_or_while_every_gate_is_behind() {
+    let mut rig = gate_with_players();
+    rig.paused_until = rig.now + ms(800);
+    run_beside(&mut rig, &[1, 2], ms(2000));
+    rig.announce_after = |_| ms(600);
+    run_beside(&mut rig, &[1, 2], ms(400));
+    run_beside(&mut rig, &[], ms(3000));
+    assert_eq!(PLAYERS.filter_map(|player| first_move(&rig, player)).count(), 0);
+}
+
+#[test]
+fn a_gate_says_that_it_is_steady_only_once_it_has_been_in_time_for_a_second() {
+    let mut rig = gate_with_players();
+    let mut says_after = |announce_after, span| {
+        rig.announce_after = announce_after;
+        run_beside(&mut rig, &[], span);
+        matches!(rig.to_gates.last(), Some(Message::GateHeartbeat(it)) if it.is_steady)
+    };
+    assert!(says_after(|_| ms(320), ms(500)));
+    assert!(!says_after(|_| ms(600), ms(500)));
+    assert!(!says_after(|_| ms(320), ms(900)));
+    assert!(says_after(|_| ms(320), ms(300)));
+}

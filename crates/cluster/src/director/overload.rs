@@ -8,6 +8,7 @@ use quayside_wire::{FINAL_WITHIN, Time};
 
 use crate::protocol::address::NodeId;
 use crate::protocol::message::NodeHeartbeat;
+use crate::timeouts::NODE_HEARTBEAT_EVERY;
 
 const PERIOD: Duration = Duration::from_millis(500);
 /// A tick that is final this late had little slack left.
@@ -18,11 +19,17 @@ const ONE_IN: u32 = 4;
 /// turn anyone away.
 const TO_CLOSE: u32 = 3;
 const TO_OPEN: u32 = 3;
+/// It is declared at once if so many frames of a strained period are missed by strained nodes. Each of those has had ten
+/// slow passes, so it is no passing stall, and players are going without frames that they are promised.
+const FAILED_FRAMES: u32 = 2;
+/// So far into a period every node has told of its frames.
+const ALL_HEARD_AFTER: Duration = NODE_HEARTBEAT_EVERY.saturating_mul(2);
 
 #[derive(Default)]
 pub struct Overload {
     period_ends: Time,
     frames: BTreeMap<NodeId, Share>,
+    frames_failed: u32,
     /// For how many periods in a row each node has been strained. One is enough, as no other can do its lot's work.
     strained_for: BTreeMap<NodeId, u32>,
     /// Those that are strained while others are not. Either the lot is heavy or the node is slow.
@@ -52,6 +59,7 @@ impl Overload {
             let frames = self.frames.entry(node).or_default();
             frames.bad += heartbeat.frames_strained;
             frames.all += heartbeat.frames;
+            self.frames_failed += heartbeat.frames_failed;
         }
     }
 
@@ -69,10 +77,14 @@ impl Overload {
     }
 
     pub fn judge(&mut self, now: Time) -> bool {
+        let total = |count: fn(&Share) -> u32| self.frames.values().map(count).sum();
+        let frames = Share { bad: total(|share| share.bad), all: total(|share| share.all) };
+        let is_heard = now + PERIOD >= self.period_ends + ALL_HEARD_AFTER;
+        if is_heard && frames.is_high() && self.frames_failed >= FAILED_FRAMES {
+            (self.overloaded, self.against) = (true, 0);
+        }
         if now >= self.period_ends {
             let (by_node, ticks) = (std::mem::take(&mut self.frames), std::mem::take(&mut self.ticks));
-            let total = |count: fn(&Share) -> u32| by_node.values().map(count).sum();
-            let frames = Share { bad: total(|share| share.bad), all: total(|share| share.all) };
             let strained_nodes = by_node.iter().filter(|(_, share)| share.is_high()).map(|(&node, _)| node);
             self.strained_for =
                 strained_nodes.map(|node| (node, self.strained_for.get(&node).unwrap_or(&0) + 1)).collect();
@@ -91,7 +103,7 @@ impl Overload {
             if has_lasted || self.against >= if self.overloaded { TO_OPEN } else { TO_CLOSE } {
                 (self.overloaded, self.against) = (strained, 0);
             }
-            self.period_ends = now + PERIOD;
+            (self.period_ends, self.frames_failed) = (now + PERIOD, 0);
         }
         self.overloaded
     }

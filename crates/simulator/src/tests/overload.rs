@@ -187,3 +187,29 @@ fn follows_the_load(declared: &Range<Duration>) -> bool {
     let soon_after = |edge: Duration| edge..edge + Duration::from_secs(3);
     soon_after(TOO_MUCH.start).contains(&declared.start) && soon_after(TOO_MUCH.end).contains(&declared.end)
 }
+
+/// It takes ten slow passes for a node to tell a strain from a stall, and these miss two or five frames.
+#[test]
+fn a_venue_that_misses_frames_for_want_of_time_declares_overload_at_once() {
+    for (pass_ms, most_missed_before) in [(40, 5), (50, 9)] {
+        let (slow_passes, sizing) = ((TOO_MUCH, Duration::from_millis(pass_ms)), Sizing { usual_lot: 1000 });
+        for show in shows(|script| Script { sizing, slow_passes: slow_passes.clone(), ..script }) {
+            let ([undeclared, _], after) = (show.frames_thinned, show.overloaded.start - TOO_MUCH.start);
+            assert!(
+                undeclared <= most_missed_before,
+                "{undeclared} frames were missed in {after:?} before overload"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_quarter_of_a_second_of_slow_passes_closes_no_door() {
+    let spell = TOO_MUCH.start..TOO_MUCH.start + Duration::from_millis(250);
+    for pass_ms in [40, 100, 400] {
+        let slow_passes = (spell.clone(), Duration::from_millis(pass_ms));
+        for show in shows(|script| Script { slow_passes: slow_passes.clone(), ..script }) {
+            assert!(show.overloaded.is_empty(), "{pass_ms} ms: {:?}", show.overloaded);
+        }
+    }
+}

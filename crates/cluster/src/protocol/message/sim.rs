@@ -79,6 +79,8 @@ pub struct NodeHeartbeat {
     /// Provisional frames that it has owed, and how many of them it missed, or ran while it was strained.
     pub frames: u32,
     pub frames_strained: u32,
+    /// Those that it both missed and was strained for.
+    pub frames_failed: u32,
 }
 
 /// A sim node to every director, in place of heartbeats, while one turn of its loop goes on and on. Its process runs

@@ -15,6 +15,10 @@ const TOO_MUCH: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(12
 
 /// Forty-eight players make about 380 inputs a second. The oracle demands right answers to all, and recovery.
 fn shows(change: impl Fn(Script) -> Script + Sync) -> Vec<Summary> {
+    so_many_shows(SHOWS, change)
+}
+
+fn so_many_shows(count: u64, change: impl Fn(Script) -> Script + Sync) -> Vec<Summary> {
     let show = |seed| {
         let calm = Script::with_profile(FaultProfile::Calm, seed);
         let (layout, length) = (Layout { shards: 1, ..calm.layout }, Duration::from_secs(16));
@@ -22,7 +26,7 @@ fn shows(change: impl Fn(Script) -> Script + Sync) -> Vec<Summary> {
         let script = Script { profile, faults, layout, length, players: 48, capacity: u32::MAX, ..calm };
         play(&change(script)).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))
     };
-    (0..SHOWS).into_par_iter().map(show).collect()
+    (0..count).into_par_iter().map(show).collect()
 }
 
 fn with_a_log_that_does(inputs_a_second: u32) -> Vec<Summary> {
@@ -58,11 +62,21 @@ fn a_sudden_overload_of_a_shard_makes_no_tick_late() {
     );
 }
 
-/// Bug 81, as far as it is left. A turn's share of inputs is a count, and here it takes 22 ms.
+/// A turn's share of inputs takes 22 ms here. A seal that had to share its turn, or wait for more, was late in every show.
+#[test]
+fn at_nearly_eight_times_what_it_can_do_most_shows_have_no_late_tick() {
+    let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_millis(20), flood: 0 };
+    let shows = so_many_shows(8, |script| Script { steady: true, slow_log: slow_log.clone(), ..script });
+    let worst = Vec::from_iter(shows.iter().map(|show| show.received.worst_finality));
+    assert!(worst.iter().filter(|&&it| it <= quayside_wire::FINAL_WITHIN).count() >= 4, "{worst:?}");
+}
+
+/// Bug 81, as far as it is left: two hand-overs in a row, or a turn's share that takes longer than a tick.
 #[test]
 #[should_panic(expected = "ticks were late")]
-fn nor_does_one_of_nearly_eight_times_what_it_can_do() {
-    let worst = Vec::from_iter(with_a_log_that_does(50).iter().map(|show| show.received.worst_finality));
+fn an_overload_of_eight_or_fifteen_times_what_it_can_do_makes_no_tick_late() {
+    let shows = [50, 25].into_iter().flat_map(with_a_log_that_does);
+    let worst = Vec::from_iter(shows.map(|show| show.received.worst_finality));
     assert!(worst.iter().all(|&it| it <= quayside_wire::FINAL_WITHIN), "ticks were late, by up to {worst:?}");
 }
 

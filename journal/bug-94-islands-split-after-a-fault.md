@@ -20,5 +20,8 @@ Either half of the fix alone left 92% or 98% in the worst seed.
 
 **What is left.** After 2 s without plans, the first plan takes a third of a second to hold, and that second misses the guard. `islands_are_whole_as_soon_as_a_fault_is_over` is expected to fail.
 
+**What failed for that.** No plan can hold sooner than a third of a second after its survey, so only the last plan before the fault could help, by placing more of the bodies near an island with it. That second has 87.6%.
+With two or three times the margin it had 91.4, and with twice the look ahead 87.9. With four times both, and lots of twice the budget, which puts this whole crowd on one node, it had 93.9. None reaches 95, so none was kept.
+
 **Review.** That test had been eased to a gap of 1 s, and is restored. Sixteen single faults of a director or an owner held up plans for 24 ticks at most, but storms on one to three nodes did so for 2 s and more in 9 shows of 88.
 The planner's change was read only. On quiet cores `chaos.toml` with 400 nodes passed even before the fix, so it cannot confirm it.

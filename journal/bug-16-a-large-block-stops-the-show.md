@@ -17,13 +17,16 @@ within 34 cm on one side (`solver/leeway.rs`). Grown bodies need no count, as a 
 the halos too, which a limit on each body's neighbours would not: every lot would still be sent the whole nook. 2,000 who were swept into one corner by two zones had at most 24 pairs each, against 3 in a pit.
 Of 4,000 who were eased toward 4 m², 245 got in, and a step of them all took 13 to 21 ms on a busy computer, most of it for being inside the zone.
 
-**Tests.** `no_series_of_zones_sweeps_…`, `a_crowd_that_presses_into_a_well_…` and `whoever_finds_a_nook_full_…` count pairs. `a_pile_may_stay_or_go_…` tries piles. `a_pile_of_blocks_that_would_make_ticks_late_…` in `quayside-server`. `a_step_stays_quick_…` and `a_crowd_that_earlier_rules_left_under_a_block_…`, in `tests/closing.rs` of `quayside-world`. They count lookups, and read no clock.
+A world may open with a pile, as nested steps are one. A block whose middle is among over 16 others is now found only near where no higher one buries it (`ground/piles.rs`). On a pyramid of a hundred steps a move looks at
+no more than 30, and on 300 blocks of one outline at one. Venues with no such pile, and version 4, keep their bits.
+
+**Tests.** `a_move_on_top_of_a_pile_looks_at_few_of_its_blocks`, and those of `piles`. `no_series_of_zones_sweeps_…`, `a_crowd_that_presses_into_a_well_…` and `whoever_finds_a_nook_full_…` count pairs. `a_pile_may_stay_or_go_…` tries piles. `a_pile_of_blocks_that_would_make_ticks_late_…` in `quayside-server`. `a_step_stays_quick_…` and `a_crowd_that_earlier_rules_left_under_a_block_…`, in `tests/closing.rs` of `quayside-world`. They count lookups, and read no clock.
 
 **Cost.** New rules. Piles that were taken are now refused. Someone may be eased toward a wall of the terrain that is over 32 m off, and turn only in front of it.
 
-**What is left,** each with an expected failure. A world may open with any pile (`a_move_on_top_of_a_pile_looks_at_few_of_its_blocks`). 1,500 who pressed along the top of 64 blocks took 20 ms a step, and on a round zone of 500
-corners 46 ms. For a while no world could open with over 32 in one place. That was undone: it refused our own `terraces.toml`, whose 250 steps are nested blocks and which had passed, and a replica with an empty disk would not
-start in an older world with such a venue. What is needed is an index that leaves out blocks which are buried near a place. A packed nook that an older build let in is as slow as it was until the operator takes it away
+**What is left,** each with an expected failure. A world may open with any number of edges in one place, none of them buried: steps of a millimetre, or a round zone of 500 corners, on which 1,500 took 46 ms a step
+(`a_move_beside_steps_of_a_millimetre_or_a_zone_of_500_corners_looks_at_few_edges`). For a while no world could open with over 32 blocks in one place. That was undone: it refused our own `terraces.toml`, and a replica with an empty disk would not
+start in an older world with such a venue. A packed nook that an older build let in is as slow as it was until the operator takes it away
 (`a_step_is_quick_in_a_nook_that_earlier_rules_have_packed`). Those whose only straight way out of a zone is a full nook stay in the zone, as specks who cannot walk, until the nook has room or the zone goes (`…_out_of_a_zone_can_walk_out`).
 Those two have not been tried. To let them walk whenever their way is thronged would leave idle fans on a closed stage after any passing crush.
 

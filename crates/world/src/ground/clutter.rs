@@ -12,7 +12,7 @@ const CORNERS_A_BLOCK: usize = 4;
 /// And so many that are far away cost as much as one that is near.
 const FAR_A_BLOCK: usize = 128;
 /// A lot of 1,500 who are all inside so many blocks is still stepped within a tick.
-const MOST_IN_A_CHANGE: usize = 16;
+pub(super) const MOST_IN_A_CHANGE: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -106,9 +106,28 @@ mod tests {
         assert_eq!(venue.clutter(), 26);
     }
 
-    /// Bug 16, as far as it is open: a world may open with any pile.
+    /// Bug 16, as far as it is open: a world may open with any number of edges in one place.
     #[test]
-    #[should_panic(expected = "blocks are looked at")]
+    #[should_panic(expected = "edges are looked at")]
+    fn a_move_beside_steps_of_a_millimetre_or_a_zone_of_500_corners_looks_at_few_edges() {
+        let step = |nth| Block {
+            rect: Bounds::from_metres([50.0 + f64::from(nth) / 1e3, 1.0, 90.0, 90.0]),
+            height: nth,
+        };
+        let stairs = Venue::hall(Place::from_metres(99.0, 99.0), (1..=300).map(step).collect());
+        let mut round = Venue::hall(stairs.size, Vec::new());
+        let corner = |nth| (f64::from(nth) / 500.0 * std::f64::consts::TAU).sin_cos();
+        let outline = (0..500).map(corner).map(|(y, x)| Place::from_metres(70.0 + 20.0 * x, 50.0 + 20.0 * y));
+        let rect = Bounds::from_metres([50.0, 30.0, 90.0, 70.0]);
+        round.zones.insert("round".into(), Zone { outline: outline.collect(), ..Zone::stage(rect) });
+        let edges = [stairs, round].map(|venue| {
+            let corners: usize = venue.zones.values().map(|zone| zone.outline.len()).sum();
+            corners + 4 * Ground::new(&venue).near(Place::from_metres(50.0, 50.0), PlayerRole::Fan).count()
+        });
+        assert!(edges.iter().any(|&it| it <= 4 * MOST_IN_A_CHANGE), "{edges:?} edges are looked at");
+    }
+
+    #[test]
     fn a_move_on_top_of_a_pile_looks_at_few_of_its_blocks() {
         let block = |height| Block { rect: Bounds::from_metres([1.0, 1.0, 90.0, 90.0]), height };
         let venue = Venue::hall(Place::from_metres(99.0, 99.0), (1..=300).map(block).collect());

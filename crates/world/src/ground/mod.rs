@@ -4,6 +4,7 @@
 //! than its own radius at a time, no force can carry it through a wall, however thin.
 
 mod clutter;
+mod piles;
 mod slabs;
 mod solid;
 mod walk;
@@ -37,6 +38,8 @@ pub struct Ground {
     is_bare: bool,
     /// The blocks, and the zones that are closed to some.
     movables: Rectangles,
+    /// The same without what is buried in piles, if there are any.
+    exposed: Option<Rectangles>,
     calm: Rectangles,
 }
 
@@ -50,11 +53,16 @@ struct Rectangles {
 
 impl Rectangles {
     fn new(size: Place, solids: Vec<Solid>) -> Rectangles {
-        let near = || solids.iter().map(|solid| solid.bounds.grown(MARGIN));
+        Rectangles::of_parts(size, solids.into_iter().map(|solid| (solid.bounds, solid)).collect())
+    }
+
+    /// Each solid is found only near the part of it that is given.
+    fn of_parts(size: Place, parts: Vec<(Bounds, Solid)>) -> Rectangles {
+        let near = || parts.iter().map(|(part, _)| part.grown(MARGIN));
         Rectangles {
             columns: Strips::new(size.x, near().map(|near| near.min.x..=near.max.x)),
             rows: Strips::new(size.y, near().map(|near| near.min.y..=near.max.y)),
-            solids,
+            solids: parts.into_iter().map(|(_, solid)| solid).collect(),
         }
     }
 
@@ -155,13 +163,15 @@ impl Ground {
         let zones =
             |wanted: fn(&Zone) -> bool| venue.zones.values().filter(move |it| wanted(it)).map(Solid::zone);
         let closed = zones(|zone| zone.admits.len() < PlayerRole::ALL.len());
+        let movables = Rectangles::new(size, venue.blocks.iter().map(Solid::block).chain(closed).collect());
         terrain.index();
         Ground {
             rules: Rules::LATEST,
             size,
             terrain: terrain.clone(),
             is_bare: terrain.slabs().is_empty(),
-            movables: Rectangles::new(size, venue.blocks.iter().map(Solid::block).chain(closed).collect()),
+            exposed: piles::exposed(size, &movables),
+            movables,
             calm: Rectangles::new(size, zones(|zone| zone.calm).collect()),
         }
     }
@@ -209,7 +219,7 @@ impl Ground {
         };
         (self.bounds().contains(from) && !self.bounds().contains(to))
             || match Bounds::at(from).grown(MARGIN / 2).contains(to) {
-                true => self.near(from, role).any(crosses),
+                true => self.near_in(&self.movables, from, role).any(crosses),
                 false => self.movables.solids.iter().chain(self.terrain.index().all()).any(crosses),
             }
     }
@@ -308,7 +318,12 @@ impl Ground {
     }
 
     fn touched(&self, disc: Disc) -> impl Iterator<Item = Intrusion> {
-        self.met_by(disc).filter_map(move |solid| solid.intrusion(disc.centre, disc.radius))
+        // Whoever is inside a pile may stand on a block that it has buried.
+        let is_inside = self.exposed.is_some() && self.walls(disc).any(|wall| wall.is_underfoot(disc.radius));
+        let near =
+            self.near_in(if is_inside { &self.movables } else { self.outermost() }, disc.centre, disc.role);
+        near.filter(move |solid| !disc.is_leaving(solid))
+            .filter_map(move |it| it.intrusion(disc.centre, disc.radius))
     }
 
     fn outer_walls(&self, disc: Disc) -> [Intrusion; 4] {
@@ -320,14 +335,27 @@ impl Ground {
         self.near(disc.centre, disc.role).filter(move |solid| !disc.is_leaving(solid))
     }
 
-    /// All within [`MARGIN`] that are solid to this role, and some others, always in the same order.
+    /// All within [`MARGIN`] that are solid to this role, and some others, always in the same order. But none that
+    /// is buried there.
     #[inline(always)]
     fn near(&self, place: Place, role: PlayerRole) -> impl Iterator<Item = &Solid> {
+        self.near_in(self.outermost(), place, role)
+    }
+
+    #[inline(always)]
+    fn outermost(&self) -> &Rectangles {
+        self.exposed.as_ref().filter(|_| self.rules >= Rules::Fifth).unwrap_or(&self.movables)
+    }
+
+    #[inline(always)]
+    fn near_in<'a>(
+        &'a self,
+        movables: &'a Rectangles,
+        place: Place,
+        role: PlayerRole,
+    ) -> impl Iterator<Item = &'a Solid> {
         note_lookup();
-        self.movables
-            .near(place)
-            .filter(move |solid| !solid.admits(role))
-            .chain(self.terrain.index().near(place))
+        movables.near(place).filter(move |solid| !solid.admits(role)).chain(self.terrain.index().near(place))
     }
 }
 

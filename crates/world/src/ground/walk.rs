@@ -270,7 +270,8 @@ impl Ground {
 
     /// The solids that a disc's centre is in, and too deep to step out of.
     fn around(&self, disc: Disc) -> impl Iterator<Item = &Solid> {
-        let over = self.met_by(disc).filter(move |solid| solid.contains(disc.centre));
+        let near = self.near_in(&self.movables, disc.centre, disc.role);
+        let over = near.filter(move |solid| !disc.is_leaving(solid) && solid.contains(disc.centre));
         over.filter(move |solid| solid.top(disc.centre) > disc.z.saturating_add(STEP))
     }
 

@@ -153,5 +153,22 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [114](bug-114-standing-in-passes-the-ceiling.md): a partner that stands in passed the ceiling
 - [115](bug-115-catching-up-crawls.md): after a long outage, catching up crawled
 - [116](bug-116-two-brimful-control-disks.md): two control disks that were full to the last byte stopped the venue at once, if the third replica led
+- [117](bug-117-a-spectator-loses-cues.md): a spectator who resumed was never told the cues that they had missed
+- [121](bug-121-a-change-of-role.md): a player who showed a ticket for another role lost their body, and was then turned away
+- [122](bug-122-shown-out-before-90-s.md): a player who was back after 87 to 90 s had lost their body
+- [123](bug-123-an-ended-song-holds-for-good.md): a player who missed the cue that ended a song was told for good that it held
+- [124](bug-124-who-says-nobody.md): `who` said that a body was nobody's when its questions were lost
+- [128](bug-128-a-cut-off-replica-says-who-is-in.md): a control replica that was cut off went on telling gates who was in
+- [130](bug-130-a-stale-hello.md): a gate that woke from a long pause took the body from a session that was playing
+- [132](bug-132-a-stale-venue.md): an overtaken part left a client with the old venue for good
+- [133](bug-133-csharp-takes-a-moved-cue-for-the-end.md): C# said that the session was over when a cue had moved
+- [134](bug-134-the-importer-loses-in-silence.md): the importer dropped colliders and zones, and reshaped zones, and listed no problem
+- [135](bug-135-a-set-list-ends-anothers-cue.md): stopping a set list ended a cue of the operator's
 - [140](bug-140-late-inputs-are-held-through-a-wait.md): while the venue waited, a late input got no answer
 - [141](bug-141-a-part-of-a-copy-stops-the-show.md): a part that was moved from a copy of the cluster stopped the live control group
+- [142](bug-142-a-held-key-stands-still.md): a held key stood still for good, if the way down got quicker during an outage
+- [143](bug-143-a-leave-at-the-door.md): TypeScript's `leave` resolved, and the body stayed in
+- [144](bug-144-cues-with-no-true-answer.md): a spectator's cue never settled, and one before a leave failed though it was given
+- [146](bug-146-a-dead-session-overtakes.md): after an outage, a dead session's old hello took the body from the newer one
+- [147](bug-147-one-cut-link.md): one cut link showed a gate's spectators out while they watched
+- [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s (partly open)

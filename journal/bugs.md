@@ -30,6 +30,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | After a restart of every part the venue waits for most archives: a second longer if one is missing, and two if the store hangs. One archive's folder from a snapshot that has run keeps it waiting until that is emptied | 22 |
 | | A gate that lacks a lot's scene sends that tick to nobody until it has it. One without a lease seats nobody | 1, 19 |
 | | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |
+| | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |
 | | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
 | Formats | Rules 5, inner protocol 7, folders 4 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95 |
@@ -154,6 +155,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [115](bug-115-catching-up-crawls.md): after a long outage, catching up crawled
 - [116](bug-116-two-brimful-control-disks.md): two control disks that were full to the last byte stopped the venue at once, if the third replica led
 - [117](bug-117-a-spectator-loses-cues.md): a spectator who resumed was never told the cues that they had missed
+- [118](bug-118-upgrade-on-a-faulty-machine.md): `upgrade` on a machine that computes wrongly opened a wrong world, and `replay` passed it
 - [121](bug-121-a-change-of-role.md): a player who showed a ticket for another role lost their body, and was then turned away
 - [122](bug-122-shown-out-before-90-s.md): a player who was back after 87 to 90 s had lost their body
 - [123](bug-123-an-ended-song-holds-for-good.md): a player who missed the cue that ended a song was told for good that it held

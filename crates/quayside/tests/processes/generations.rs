@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use quayside_rehearsal::replay;
-use quayside_server::archive::{Checkpoints, History, Kind, Opening};
+use quayside_server::archive::{Checkpoints, History, Kind, Opening, StoredFile};
 use quayside_server::files::Files;
 use quayside_server::keys;
 use quayside_server::launcher::Signal;
@@ -184,6 +184,50 @@ fn the_ticks_of_e83258b_are_replayed_restored_and_upgraded_by_the_rules_that_mad
     assert!(succeed(folder, "replay show").contains(r#""mismatches":0"#));
     let opening = History::in_folder(&folder.join("show/history")).unwrap().checkpoint(last_opening(folder));
     assert_eq!(opening.unwrap().checkpoint.digest.to_string(), "85909a82743a65bb");
+}
+
+#[test]
+fn a_machine_that_computes_wrongly_opens_no_generation() {
+    let top = tempfile::tempdir().unwrap();
+    let (folder, library) = (top.path(), top.path().join("rounding.so"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../audit/operators/rounding.c");
+    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-lm", "-o"]).arg(&library).status();
+    assert!(built.unwrap().success());
+    unpack(PIT, folder);
+    let old = contents(&folder.join("show"));
+    for line in ["upgrade --data show", "restore --store show/history --data new"] {
+        let mut faulty = Command::new(PROGRAM);
+        faulty
+            .args(line.split(' '))
+            .current_dir(folder)
+            .env("LD_PRELOAD", &library)
+            .env("FAULT_FILE", source);
+        let output = faulty.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains("computes wrongly"), "{line}: {said}");
+        assert!(contents(&folder.join("show")) == old);
+    }
+    succeed(folder, "restore --store show/history --data new");
+}
+
+#[test]
+fn replay_takes_no_generations_first_checkpoint_on_trust() {
+    let top = tempfile::tempdir().unwrap();
+    let folder = top.path();
+    unpack(PIT, folder);
+    succeed(folder, "upgrade --data show");
+    let history = History::in_folder(&folder.join("show/history")).unwrap();
+    let (header, mut opened) =
+        (history.last_stretch().unwrap().header, history.checkpoint(last_opening(folder)).unwrap());
+    let mut bodies = opened.lots[0].1.to_vec();
+    bodies[0] = Body::grown(bodies[0].id, Place::from_metres(50.0, 50.0));
+    opened.lots[0].1 = bodies.into();
+    let wrong = StoredFile::checkpoint(&header, &opened, &[]);
+    fs::write(folder.join("show/history").join(wrong.name), wrong.bytes).unwrap();
+    let replayed = quayside(folder, "replay show");
+    assert!(
+        !replayed.status.success() && String::from_utf8_lossy(&replayed.stdout).contains(r#""mismatches":1"#)
+    );
 }
 
 /// Its pit of 300 was pressing. The places are those that its own `replay` came to.

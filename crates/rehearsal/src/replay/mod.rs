@@ -10,9 +10,10 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Instant;
 
+use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_server::archive::{Damaged, Entry, History, HistoryError, StorePlace, Stretch};
 use quayside_world::{
-    BodyId, Digest, Events, Piece, RULES_VERSION, Solver, TICKS_PER_SECOND, Tick, Touch, World,
+    BodyId, Digest, Events, Piece, RULES_VERSION, Solver, StateSum, TICKS_PER_SECOND, Tick, Touch, World,
 };
 use rayon::prelude::*;
 use serde::Serialize;
@@ -121,7 +122,9 @@ fn each_stretch(
     let history_checkpoints = Vec::from_iter(history.checkpoints()?.into_iter().map(|(tick, _)| tick));
     let (mut outcome, mut stepped, stretches) = (Outcome::default(), 0, history.stretches()?);
     let first = stretches.iter().rposition(|stretch| stretch.start.0 <= options.from).unwrap_or_default();
+    let mut ended = None;
     for (nth, stretch) in stretches.iter().enumerate().skip(first) {
+        let before = ended.take();
         outcome
             .notes
             .extend(stretch.opening.as_ref().map(|it| format!("At tick {}: {}", it.tick, it.account)));
@@ -133,9 +136,15 @@ fn each_stretch(
                 options.from,
                 &mut outcome.notes,
             );
-            let mut digest_checker = DigestChecker { compared: start, waiting: VecDeque::new(), outcome };
+            let opened = history.state(stretch, start)?;
+            let latest = opened.checkpoint.digest;
+            let mut digest_checker =
+                DigestChecker { compared: start, waiting: VecDeque::new(), latest, outcome };
+            if before.is_some_and(|before| start == stretch.start.0 && !follows(&opened, before)) {
+                digest_checker.mismatch(start);
+            }
             stepped += replay(stretch, &history_checkpoints, &mut digest_checker)?;
-            outcome = digest_checker.outcome;
+            (outcome, ended) = (digest_checker.outcome, Some(digest_checker.latest));
         } else if nth + 1 < stretches.len() {
             outcome.notes.push(format!("{}.", ReplayError::rules_of(stretch)));
         } else {
@@ -144,6 +153,12 @@ fn each_stretch(
     }
     let show_seconds = stepped as f64 / TICKS_PER_SECOND as f64;
     Ok(Outcome { times_real_time: show_seconds / began.elapsed().as_secs_f64(), ..outcome })
+}
+
+/// Whether a generation was opened from the state in which the one before it ends. Its first digest goes on from that one's last.
+fn follows(FullCheckpoint { checkpoint, lots }: &FullCheckpoint, ended: Digest) -> bool {
+    checkpoint.digest
+        == ended.then(checkpoint.tick, lots.iter().map(|(_, bodies)| StateSum::of(bodies)).sum())
 }
 
 /// Where to start for a replay from `from`, and the checkpoints after that. History can do without one that is damaged.
@@ -245,6 +260,8 @@ struct DigestChecker {
     compared: Tick,
     /// Of the ticks after `compared`.
     waiting: VecDeque<Digest>,
+    /// Of the last tick that has been replayed.
+    latest: Digest,
     outcome: Outcome,
 }
 
@@ -252,6 +269,7 @@ impl DigestChecker {
     /// Takes the next tick's digest, and the earlier ones that its events record.
     fn enter(&mut self, replayed: Digest, announced: &[(Tick, Digest)]) {
         self.waiting.push_back(replayed);
+        self.latest = replayed;
         announced.iter().for_each(|&(tick, digest)| self.compare(tick, digest));
     }
 

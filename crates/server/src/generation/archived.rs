@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use quayside_cluster::archive::Replayer;
 use quayside_cluster::log::{IDS_AT_THE_OPENING, Legacy, MOST_JOINS_IN_A_TICK, Residents};
 use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
 use quayside_wire::{Schedule, Time};
@@ -185,11 +186,15 @@ impl Archived {
         entries
     }
 
-    pub fn ending(&self, history: &History, now: Time) -> Result<Ending, HistoryError> {
+    pub fn replay(&self, history: &History) -> Result<Replayer, HistoryError> {
+        history.replay_to(&self.stretch, self.last)
+    }
+
+    /// `replayer` is at its last tick.
+    pub fn ending(&self, history: &History, replayer: Replayer, now: Time) -> Ending {
         let (last, mut residents) = (self.last, self.register.residents.clone());
         // Only an opening that a prune by build e83258b stored can still have such players.
         residents.players.retain(|_, player| !residents.banned.contains_key(player));
-        let replayer = history.replay_to(&self.stretch, last)?;
 
         let mut legacy = Legacy::default();
         for Entry { tick_events, inputs } in self.earlier_entries(history).iter().chain(&self.entries) {
@@ -206,7 +211,7 @@ impl Archived {
             replayer.world().bodies().iter().map(|body| body.id).fold(residents.last_body, Ord::max);
         let (ticks, ids) = skipped(self.register.schedule.map(|it| it.start_of(last)), now, last_body);
         residents.last_body = BodyId(last_body.0.saturating_add(ids));
-        Ok(Ending {
+        Ending {
             replayer,
             residents,
             legacy,
@@ -214,7 +219,7 @@ impl Archived {
             link: self.link,
             horizon: self.stretch.last + ticks,
             account: format!("restored from a history that went up to tick {last}; what came after is lost."),
-        })
+        }
     }
 }
 

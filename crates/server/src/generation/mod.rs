@@ -2,6 +2,7 @@
 //! differ only in where they find the end of the generation before. See `docs/worlds.md`.
 
 mod archived;
+mod arithmetic;
 mod dates;
 mod first_format;
 mod prune;

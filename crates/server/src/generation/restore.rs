@@ -9,8 +9,8 @@ use quayside_cluster::protocol::lineage::Lineage;
 use quayside_wire::TicketKey;
 use quayside_world::Tick;
 
-use super::Generation;
 use super::archived::Archived;
+use super::{Generation, arithmetic};
 use crate::archive::{Damaged, History, HistoryError, Hole, Kind, Outbox, Sharing, StorePlace, Unpacked};
 use crate::files::Files;
 use crate::launcher::Home;
@@ -65,7 +65,8 @@ pub fn restore(
         .into());
     }
     archived.read(&source).map_err(unusable)?;
-    let mut ending = archived.ending(&source, wall_time()).map_err(unusable)?;
+    let replayer = arithmetic::checked(|| Ok(archived.replay(&source).map_err(unusable)?))?;
+    let mut ending = archived.ending(&source, replayer, wall_time());
     let doors_closed = ending.residents.doors_closed;
     let ticket_keys = choose_ticket_keys(&mut ending.residents, config, home)?;
     let whole_through = ending.replayer.world().tick();

@@ -19,7 +19,7 @@ use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::{Address, Layout};
 use quayside_world::{Input, RULES_VERSION, Rules, Tick};
 
-use super::{Ending, first_format};
+use super::{Ending, arithmetic, first_format};
 use crate::archive::stored::FIRST_FORMATS_BUILD;
 use crate::archive::{self, Header, History, Kind, Segment, StoredFile, decode_full_checkpoint};
 use crate::files::Files;
@@ -137,15 +137,12 @@ impl Stopped {
         }
 
         let start = self.checkpoint(&remains, sealed)?;
-        let replayer = match self.lineage {
-            Some(_) => replay(&start, &header, &remains, last)?,
-            None => old.replay(
-                &start,
-                self.checkpoint_paths().filter_map(|it| fs::read(it).ok()),
-                &remains,
-                last,
-            )?,
-        };
+        let replayer = arithmetic::checked(|| match self.lineage {
+            Some(_) => replay(&start, &header, &remains, last),
+            None => {
+                old.replay(&start, self.checkpoint_paths().filter_map(|it| fs::read(it).ok()), &remains, last)
+            }
+        })?;
         let account = match header.rules {
             RULES_VERSION => format!("opened anew, with every body where it was in tick {last}."),
             version => {

@@ -160,6 +160,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [122](bug-122-shown-out-before-90-s.md): a player who was back after 87 to 90 s had lost their body
 - [123](bug-123-an-ended-song-holds-for-good.md): a player who missed the cue that ended a song was told for good that it held
 - [124](bug-124-who-says-nobody.md): `who` said that a body was nobody's when its questions were lost
+- [125](bug-125-two-restores-in-one-folder.md): a second `restore` into one folder hid all later history behind the first one's opening
 - [128](bug-128-a-cut-off-replica-says-who-is-in.md): a control replica that was cut off went on telling gates who was in
 - [130](bug-130-a-stale-hello.md): a gate that woke from a long pause took the body from a session that was playing
 - [132](bug-132-a-stale-venue.md): an overtaken part left a client with the old venue for good

@@ -299,3 +299,22 @@ fn an_empty_venue_whose_shard_stopped_first_can_be_upgraded() {
     config.parts.keys().for_each(|&part| parts.kill(part));
     succeed(top.path(), "upgrade --data show --anew");
 }
+
+#[test]
+fn a_restore_is_not_mixed_with_an_earlier_one_into_the_same_folder() {
+    let top = old_world();
+    let (folder, line) = (top.path(), "restore --store show/history --data new");
+    succeed(folder, line);
+    fs::rename(folder.join("new/parts"), folder.join("away")).unwrap();
+    fs::remove_dir_all(folder.join("new/keys")).unwrap();
+    assert!(refused(folder, line).contains("holds another history"));
+
+    // As if the first had been killed just before its last step, with a clock that was far ahead.
+    fs::rename(folder.join("away"), folder.join("new/parts.draft")).unwrap();
+    let history = History::in_folder(&folder.join("new/history")).unwrap();
+    let first = history.ticks(Kind::Opening).unwrap()[0].0;
+    let path = |tick| folder.join("new/history").join(Kind::Opening.name(tick));
+    fs::rename(path(first), path(first + 3_000_000)).unwrap();
+    succeed(folder, line);
+    assert!(matches!(history.ticks(Kind::Opening).unwrap()[..], [(tick, _)] if tick < first + 3_000_000));
+}

@@ -1,5 +1,6 @@
 //! Makes the folder of a new generation from an object store.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use anyhow::Context;
@@ -74,8 +75,18 @@ pub fn restore(
     let lineage = generation.genesis.lineage;
 
     let (draft, target) = (home.0.join("parts.draft"), History::of(config)?);
+    let strays = if take_over { Vec::new() } else { strays(&source, &target, whole_through)? };
     if draft.exists() {
+        // A restore that was cut short has left them, and nothing has run from it.
+        target.delete(strays)?;
         fs::remove_dir_all(&draft)?;
+    } else if let Some(stray) = strays.last() {
+        return Err(misuse!(
+            "{} holds another history, such as an earlier restore's, with {stray}; move it away, or give --data \
+             another folder",
+            StorePlace::of(config)?
+        )
+        .into());
     }
     generation.prepare_disks(config, &draft)?;
     // Each machine will have a store of its own, which only its archive can give the opening.
@@ -145,6 +156,19 @@ fn choose_ticket_keys(
         )
         .into()),
     }
+}
+
+/// The names of the files in `target` that are no part of the copy. Readers would take such an opening for the live one.
+fn strays(source: &History, target: &History, through: Tick) -> Result<Vec<String>, HistoryError> {
+    let mut strays = Vec::new();
+    for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening] {
+        let copied = BTreeSet::from_iter(source.ticks(kind)?.into_iter().map(|(tick, _)| tick));
+        let there = target.ticks(kind)?.into_iter().map(|(tick, _)| tick);
+        strays.extend(
+            there.filter(|tick| *tick > through || !copied.contains(tick)).map(|tick| kind.name(tick)),
+        );
+    }
+    Ok(strays)
 }
 
 /// All but the checkpoints that are damaged, which history can do without.

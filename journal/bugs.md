@@ -161,6 +161,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [123](bug-123-an-ended-song-holds-for-good.md): a player who missed the cue that ended a song was told for good that it held
 - [124](bug-124-who-says-nobody.md): `who` said that a body was nobody's when its questions were lost
 - [125](bug-125-two-restores-in-one-folder.md): a second `restore` into one folder hid all later history behind the first one's opening
+- [127](bug-127-a-folders-stale-history.md): `replay`, `restore` and `prune` took a stale `DIR/history` for the cluster's store
 - [128](bug-128-a-cut-off-replica-says-who-is-in.md): a control replica that was cut off went on telling gates who was in
 - [130](bug-130-a-stale-hello.md): a gate that woke from a long pause took the body from a session that was playing
 - [132](bug-132-a-stale-venue.md): an overtaken part left a client with the old venue for good

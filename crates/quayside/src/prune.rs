@@ -3,7 +3,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use quayside_rehearsal::replay;
-use quayside_server::archive::Uptime;
+use quayside_server::archive::{History, Uptime};
 use quayside_server::launcher::Home;
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, Operator, generation, misuse};
@@ -32,7 +32,15 @@ fn age(text: &str) -> Result<Duration, String> {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let history = replay::open(&self.dir).map_err(|error| misuse!("{error}"))?;
+        let place = replay::locate(&self.dir).map_err(|error| misuse!("{error}"))?;
+        // The folder may be a backup, whose file names production's store.
+        if Home(self.dir.clone()).config().exists() && place.within(&self.dir).is_none() {
+            let dir = self.dir.display();
+            anyhow::bail!(misuse!(
+                "the store of {dir} is {place}, which is outside it; to prune that, name it"
+            ));
+        }
+        let history = History::open(&place)?;
         let (kept, now) = (self.kept_by_its_cluster(), wall_time());
         let leap = kept.map(|kept| generation::clocks_leapt_by(&history, kept, now)).transpose()?;
         let before = now - self.older_than - leap.unwrap_or_default();

@@ -318,3 +318,18 @@ fn a_restore_is_not_mixed_with_an_earlier_one_into_the_same_folder() {
     succeed(folder, line);
     assert!(matches!(history.ticks(Kind::Opening).unwrap()[..], [(tick, _)] if tick < first + 3_000_000));
 }
+
+#[test]
+fn a_clusters_folder_stands_for_its_store_and_not_for_a_copy_that_was_left_in_it() {
+    let top = old_world();
+    let folder = top.path();
+    copy(&folder.join("show/history"), &folder.join("shared"));
+    let mut config = Config::load(&folder.join("show/cluster.toml")).unwrap();
+    config.store = folder.join("shared").display().to_string();
+    config.save().unwrap();
+    succeed(folder, "upgrade --data show --take-over");
+
+    assert!(succeed(folder, "replay show").contains("upgraded from version 4"));
+    assert!(succeed(folder, "restore --store show --data new").contains("generation 3"));
+    assert!(refused(folder, "prune show --older-than 0s").contains("to prune that, name it"));
+}

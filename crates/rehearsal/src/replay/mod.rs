@@ -11,7 +11,9 @@ use std::sync::mpsc;
 use std::time::Instant;
 
 use quayside_cluster::protocol::finality::FullCheckpoint;
+use quayside_server::Config;
 use quayside_server::archive::{Damaged, Entry, History, HistoryError, StorePlace, Stretch};
+use quayside_server::launcher::Home;
 use quayside_world::{
     BodyId, Digest, Events, Piece, RULES_VERSION, Solver, StateSum, TICKS_PER_SECOND, Tick, Touch, World,
 };
@@ -87,8 +89,8 @@ pub struct Step<'a> {
     pub world: &'a World,
 }
 
-/// The history of a rehearsal or of a local cluster, given its folder. Also takes the history's own folder,
-/// or an `s3://` address.
+/// The history of a rehearsal or a cluster, given its folder: the `store` of its cluster.toml. Also takes the history's
+/// own folder, or an `s3://` address.
 pub fn open(place: &Path) -> Result<History, ReplayError> {
     Ok(History::open(&locate(place)?)?)
 }
@@ -97,8 +99,17 @@ pub fn locate(place: &Path) -> Result<StorePlace, ReplayError> {
     let store = StorePlace::parse(&place.to_string_lossy(), Path::new("")).map_err(HistoryError::from)?;
     let StorePlace::Folder(_) = store else { return Ok(store) };
     let holds_history = |folder: &PathBuf| ["segments", "openings"].iter().any(|it| folder.join(it).is_dir());
-    let folder = [place.join("history"), place.to_owned()].into_iter().find(holds_history);
-    folder.map(StorePlace::Folder).ok_or_else(|| ReplayError::NoHistory(place.display().to_string()))
+    let file = Home(place.into()).config();
+    let folders = match file.exists() {
+        // Its `history` may be a copy that was left behind when it got another store.
+        true => match Config::load(&file).and_then(|it| StorePlace::of(&it)).map_err(HistoryError::from)? {
+            StorePlace::Folder(folder) => vec![folder],
+            bucket => return Ok(bucket),
+        },
+        false => vec![place.join("history"), place.to_owned()],
+    };
+    let lacking = || ReplayError::NoHistory(folders[folders.len() - 1].display().to_string());
+    folders.iter().find(|it| holds_history(it)).cloned().map(StorePlace::Folder).ok_or_else(lacking)
 }
 
 /// Replays all that is archived under rules that this program can step, in order, and shows each tick to `watch`.

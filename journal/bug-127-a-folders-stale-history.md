@@ -1,0 +1,11 @@
+# Bug 127: `replay`, `restore` and `prune` took a stale `DIR/history` for the cluster's store
+
+**How it showed.** Found by a tester of the operators' commands. After a move to a shared store, `replay DIR --calls` listed no new call, and `restore --store DIR` lost a confirmed ban. Both exited 0.
+
+**Cause.** They took `DIR/history` whenever it held files, and never read `store` in `DIR/cluster.toml`.
+
+**Fix.** A folder with a `cluster.toml` stands for the store that this names. `prune` deletes nothing outside the folder that it is given, as that may be a backup of production: it says which store to name.
+
+**Test.** `a_clusters_folder_stands_for_its_store_and_not_for_a_copy_that_was_left_in_it`.
+
+**Cost.** To read such a copy, name `DIR/history` itself.

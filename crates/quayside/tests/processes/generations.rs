@@ -186,28 +186,51 @@ fn the_ticks_of_e83258b_are_replayed_restored_and_upgraded_by_the_rules_that_mad
     assert_eq!(opening.unwrap().checkpoint.digest.to_string(), "85909a82743a65bb");
 }
 
+/// Runs the program with a library in front, which is built from `source`. Tells whether it succeeds, and what it says.
+fn with_fault(folder: &Path, source: &str, settings: &[(&str, &str)], line: &str) -> (bool, String) {
+    let (source, library) = (Path::new(env!("CARGO_MANIFEST_DIR")).join(source), folder.join("fault.so"));
+    let built = Command::new("cc").arg(source).args(["-shared", "-fPIC", "-lm", "-o"]).arg(&library).status();
+    assert!(built.unwrap().success());
+    let mut program = Command::new(PROGRAM);
+    program.args(line.split(' ')).current_dir(folder).env("LD_PRELOAD", library).envs(settings.to_vec());
+    let output = program.output().unwrap();
+    (output.status.success(), String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned())
+}
+
 #[test]
 fn a_machine_that_computes_wrongly_opens_no_generation() {
     let top = tempfile::tempdir().unwrap();
-    let (folder, library) = (top.path(), top.path().join("rounding.so"));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../audit/operators/rounding.c");
-    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-lm", "-o"]).arg(&library).status();
-    assert!(built.unwrap().success());
+    let folder = top.path();
     unpack(PIT, folder);
     let old = contents(&folder.join("show"));
     for line in ["upgrade --data show", "restore --store show/history --data new"] {
-        let mut faulty = Command::new(PROGRAM);
-        faulty
-            .args(line.split(' '))
-            .current_dir(folder)
-            .env("LD_PRELOAD", &library)
-            .env("FAULT_FILE", source);
-        let output = faulty.output().unwrap();
-        let said = String::from_utf8_lossy(&output.stderr);
-        assert!(!output.status.success() && said.contains("computes wrongly"), "{line}: {said}");
+        let (succeeds, said) =
+            with_fault(folder, "../../audit/operators/rounding.c", &[("FAULT_FILE", ".")], line);
+        assert!(!succeeds && said.contains("computes wrongly"), "{line}: {said}");
         assert!(contents(&folder.join("show")) == old);
     }
     succeed(folder, "restore --store show/history --data new");
+}
+
+#[test]
+fn a_restore_goes_on_past_a_bad_sector_but_not_past_a_file_that_it_may_not_read() {
+    let top = tempfile::tempdir().unwrap();
+    let folder = top.path();
+    unpack(PIT, folder);
+    let (bad_sector, forbidden) = ("5", "13");
+    for (nth, (kind, error)) in
+        [(Kind::Segment, bad_sector), (Kind::Checkpoint, bad_sector), (Kind::Segment, forbidden)]
+            .into_iter()
+            .enumerate()
+    {
+        let file = format!("show/history/{}", kind.name(Tick(1200)));
+        let line = format!("restore --store show/history --data new-{nth}");
+        let settings = [("BAD_FILE", &*file), ("BAD_ERROR", error)];
+        let (succeeds, said) = with_fault(folder, "tests/fixtures/bad_sector.c", &settings, &line);
+        assert_eq!(succeeds, error == bad_sector, "{said}");
+        assert_eq!(said.contains("with 208 bodies"), succeeds, "{said}");
+        assert_eq!(said.contains("000000001200.bin"), kind == Kind::Segment, "{said}");
+    }
 }
 
 #[test]

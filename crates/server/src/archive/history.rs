@@ -14,9 +14,10 @@ use quayside_cluster::protocol::history::SEGMENT_TICKS;
 use quayside_cluster::protocol::message::Receipt;
 use quayside_wire::Time;
 use quayside_world::Tick;
+use rustix::io::Errno;
 use tokio::runtime::Runtime;
 
-use super::stored::{Damaged, Kind, StoredFile, Unpacked};
+use super::stored::{Damaged, Kind, StoredFile, Unpacked, damaged};
 use super::{FolderStore, Segment, StorePlace};
 use crate::files::Files;
 use crate::{Config, Misuse};
@@ -260,9 +261,19 @@ impl History {
     }
 
     async fn get_with(&self, name: &str, options: GetOptions) -> Result<Option<Vec<u8>>, HistoryError> {
-        match self.store.get_opts(&name.into(), options).await {
+        let get = async || self.store.get_opts(&name.into(), options.clone()).await?.bytes().await;
+        let read = match get().await {
+            Err(error) if is_of_the_disk(&error) => get().await,
+            read => read,
+        };
+        match read {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
-            found => Ok(Some(found?.bytes().await?.into())),
+            Err(error) if is_of_the_disk(&error) => {
+                // It is this file's fault only if the rest of the store is still there.
+                self.list(Kind::Opening.folder(), ".bin").await?;
+                Err(HistoryError::Damaged(name.into(), damaged(error)))
+            }
+            read => Ok(Some(read?.into())),
         }
     }
 
@@ -279,6 +290,13 @@ impl History {
         found.sort_by_key(|&(number, _)| number);
         Ok(found)
     }
+}
+
+/// A bad sector, or a file system that has found the file corrupt. Any other failure may pass, or be put right.
+fn is_of_the_disk(error: &object_store::Error) -> bool {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
+    let mut numbers = causes.filter_map(|it| Errno::from_io_error(it.downcast_ref()?));
+    numbers.any(|it| [Errno::IO, Errno::BADMSG, Errno::UCLEAN].contains(&it))
 }
 
 pub(super) fn date_of(file: &ObjectMeta) -> Time {

@@ -96,8 +96,8 @@ pub fn restore(
     }
     if take_over {
         target.add_claim(&lineage, whole_through)?;
-    } else {
-        copy(&source, &target, whole_through)?;
+    } else if let Some(unread) = copy(&source, &target, whole_through)? {
+        archived.passed_over.get_or_insert(unread.to_string());
     }
     generation.files.chunks(1).try_for_each(|file| target.put(file))?;
     config.save()?;
@@ -171,15 +171,23 @@ fn strays(source: &History, target: &History, through: Tick) -> Result<Vec<Strin
     Ok(strays)
 }
 
-/// All but the checkpoints that are damaged, which history can do without.
-fn copy(source: &History, target: &History, through: Tick) -> Result<(), HistoryError> {
+/// All but the checkpoints that are damaged, which history can do without, and what the disk cannot read. Tells of the
+/// first such file that it cannot do without.
+fn copy(source: &History, target: &History, through: Tick) -> Result<Option<HistoryError>, HistoryError> {
+    let mut unread = None;
     for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening] {
         for (tick, _) in source.ticks(kind)?.into_iter().filter(|&(tick, _)| tick <= through) {
-            let file = source.file(kind, tick)?;
+            let file = match source.file(kind, tick) {
+                Err(error @ HistoryError::Damaged(..)) => {
+                    unread = unread.or((kind != Kind::Checkpoint).then_some(error));
+                    continue;
+                }
+                read => read?,
+            };
             if kind != Kind::Checkpoint || !matches!(Unpacked::of(&file.bytes), Err(Damaged::Bytes(_))) {
                 target.put(&[file])?;
             }
         }
     }
-    Ok(())
+    Ok(unread)
 }

@@ -31,6 +31,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A gate that lacks a lot's scene sends that tick to nobody until it has it. One without a lease seats nobody | 1, 19 |
 | | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |
 | | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |
+| | A mistaken `claim` for a backup that is seconds old holds up production's archives for 15 s | 126 |
 | | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
 | Formats | Rules 5, inner protocol 7, folders 4 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95 |
@@ -162,6 +163,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [123](bug-123-an-ended-song-holds-for-good.md): a player who missed the cue that ended a song was told for good that it held
 - [124](bug-124-who-says-nobody.md): `who` said that a body was nobody's when its questions were lost
 - [125](bug-125-two-restores-in-one-folder.md): a second `restore` into one folder hid all later history behind the first one's opening
+- [126](bug-126-claim-refuses-a-moved-cluster.md): `claim` refused a moved cluster its own store for good
 - [127](bug-127-a-folders-stale-history.md): `replay`, `restore` and `prune` took a stale `DIR/history` for the cluster's store
 - [128](bug-128-a-cut-off-replica-says-who-is-in.md): a control replica that was cut off went on telling gates who was in
 - [130](bug-130-a-stale-hello.md): a gate that woke from a long pause took the body from a session that was playing

@@ -1,8 +1,12 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use quayside_server::archive::{History, StorePlace};
 use quayside_server::{Config, Operator, misuse};
+
+/// For the archives to compare their ticks with the last that the store has.
+const LENT_FOR: Duration = Duration::from_secs(15);
 
 /// Gives the object store to a running cluster whose archives refuse it, and shuts out whichever had it.
 ///
@@ -20,11 +24,22 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let config = Config::load(&self.config)?;
-        let (place, cluster_state) = (StorePlace::of(&config)?, Operator::new(config)?.cluster_state()?);
-        let (history, ours) = (History::create(&place)?, &cluster_state.lineage);
-        let last = history
-            .hand_to(ours, cluster_state.head.stored())
-            .map_err(|error| misuse!("cannot claim {place}: {error}"))?;
+        let (place, operator) = (StorePlace::of(&config)?, Operator::new(config)?);
+        let (found, history) = (operator.cluster_state()?, History::create(&place)?);
+        let (ours, cannot) = (&found.lineage, |error| misuse!("cannot claim {place}: {error}"));
+        let reaches = |last| {
+            let gives_up = Instant::now() + LENT_FOR;
+            while Instant::now() < gives_up {
+                if operator.cluster_state().is_ok_and(|it| it.head.stored() >= last) {
+                    return true;
+                }
+                std::thread::sleep(Duration::from_millis(200));
+            }
+            false
+        };
+        history.lend_to(ours, (found.archived, found.head), reaches).map_err(cannot)?;
+        let cluster_state = operator.cluster_state()?;
+        let last = history.hand_to(ours, cluster_state.head.stored()).map_err(cannot)?;
         println!("{place} is now claimed by {ours}.");
         if last < cluster_state.head.stored() {
             println!(

@@ -29,7 +29,7 @@ const PULL_PATIENCE: Duration = Duration::from_millis(250);
 /// Each archive stays this far behind the one before it, so that if two are writing, one is soon overtaken and stops.
 const RANK_GAP: Duration = Duration::from_millis(500);
 /// An upload takes all the segments that are due, up to this many, so that a slow store is caught up with.
-const MOST_SEGMENTS: u64 = 16;
+pub const MOST_SEGMENTS: u64 = 16;
 const TRACK_EVERY: Duration = Duration::from_millis(20);
 const SHIP_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const PROPOSE_EVERY: Duration = Duration::from_millis(200);

@@ -28,6 +28,7 @@ use crate::protocol::tick_events::TickEvents;
 use crate::{Address, Layout, Message, Outbox, Part};
 use checkpoint_store::CheckpointStore;
 use history_writer::HistoryWriter;
+pub use history_writer::MOST_SEGMENTS;
 use receipts::KeptReceipts;
 pub use replayer::Replayer;
 use verifier::Verifier;

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use quayside_cluster::archive::MOST_SEGMENTS;
+use quayside_cluster::protocol::history::{Head, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{ClusterId, Lineage, WorldId};
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
@@ -79,7 +81,7 @@ impl History {
 
     /// On an operator's word: shuts out whichever cluster had the store, even if its claim cannot be read.
     pub fn add_claim(&self, ours: &Lineage, excused_through: Tick) -> Result<(), HistoryError> {
-        let number = self.wait(self.list(FOLDER, ".json"))?.last().map_or(1, |&(number, _)| number + 1);
+        let number = self.next_claim()?;
         let holes = self.holes(excused_through)?;
         let claim = Claim { number, excused_through, holes, ..Claim::after(None, ours) };
         self.put(&[claim.file()])?;
@@ -93,10 +95,7 @@ impl History {
     /// The same for a running cluster, whose last stored file ends at `archived`, unless that would mix two histories.
     /// Gives the last tick that the store has.
     pub fn hand_to(&self, ours: &Lineage, archived: Tick) -> Result<Tick, HistoryError> {
-        let earlier = match self.claim() {
-            Err(HistoryError::Damaged(..)) => None,
-            read => read?,
-        };
+        let earlier = self.sound_claim()?;
         if let Some(claim) =
             earlier.as_ref().filter(|it| it.world != ours.world || it.generation > ours.generation)
         {
@@ -117,6 +116,48 @@ impl History {
             }
         }
         self.add_claim(ours, archived).map(|()| last)
+    }
+
+    /// Comes before [`History::hand_to`]. A cluster that stopped between an upload and its logging has files beyond
+    /// `head`, and so has one that is an old backup. Only its archives can tell which it is, and they write nothing if the
+    /// files differ from their own. So the store is lent to them, and given back unless `reaches` says that they have got there.
+    pub fn lend_to(
+        &self,
+        ours: &Lineage,
+        (archived, head): (Tick, Head),
+        reaches: impl FnOnce(Tick) -> bool,
+    ) -> Result<(), HistoryError> {
+        let (earlier, last) = (self.sound_claim()?, self.segments()?.last().map_or(Tick::OPENING, |it| it.0));
+        let is_ours = |world, generation| (world, generation) == (ours.world, ours.generation);
+        if !(head.stored().next()..=archived + MOST_SEGMENTS * SEGMENT_TICKS).contains(&last)
+            || earlier.as_ref().is_some_and(|it| it.is_of(ours) || !is_ours(it.world, it.generation))
+            || !self.last_stretch().map(|it| is_ours(it.header.world, it.header.generation))?
+        {
+            return Ok(());
+        }
+        let earlier = earlier.unwrap_or(Claim { cluster: ClusterId::default(), ..Claim::after(None, ours) });
+        let give_to =
+            |cluster| self.put(&[Claim { number: self.next_claim()?, cluster, ..earlier.clone() }.file()]);
+        give_to(ours.cluster)?;
+        if reaches(last) {
+            return Ok(());
+        }
+        give_to(earlier.cluster)?;
+        Err(HistoryError::Claimed(format!(
+            "the store has history up to tick {last}, and this cluster's archives have not come to the same. If they \
+             are down, start them and try again. If this is an older copy, give it an empty `store`"
+        )))
+    }
+
+    fn sound_claim(&self) -> Result<Option<Claim>, HistoryError> {
+        match self.claim() {
+            Err(HistoryError::Damaged(..)) => Ok(None),
+            read => read,
+        }
+    }
+
+    fn next_claim(&self) -> Result<u64, HistoryError> {
+        Ok(self.wait(self.list(FOLDER, ".json"))?.last().map_or(1, |&(number, _)| number + 1))
     }
 
     pub(super) async fn last_claim(&self) -> Result<Option<Claim>, HistoryError> {

@@ -167,6 +167,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [127](bug-127-a-folders-stale-history.md): `replay`, `restore` and `prune` took a stale `DIR/history` for the cluster's store
 - [128](bug-128-a-cut-off-replica-says-who-is-in.md): a control replica that was cut off went on telling gates who was in
 - [130](bug-130-a-stale-hello.md): a gate that woke from a long pause took the body from a session that was playing
+- [131](bug-131-an-outbox-writes-to-a-claimed-store.md): an archive emptied its outbox into another cluster's store
 - [132](bug-132-a-stale-venue.md): an overtaken part left a client with the old venue for good
 - [133](bug-133-csharp-takes-a-moved-cue-for-the-end.md): C# said that the session was over when a cue had moved
 - [134](bug-134-the-importer-loses-in-silence.md): the importer dropped colliders and zones, and reshaped zones, and listed no problem

@@ -97,7 +97,7 @@ impl ArchiveWorker {
         let mut ship = move |upload: &Upload| {
             uploader.check_has_own_name(upload)?;
             let history = reached.take().map_or_else(|| reach_store(uploader.may_begin(upload)), Ok)?;
-            outbox.deliver(&history)?;
+            uploader.deliver(&outbox, &history, &upload.lineage)?;
             let head = uploader.ship(&history, upload)?;
             // A bucket dates its files by a clock of its own.
             if let Some(uptime) = Uptime::now().filter(|_| history.is_folder) {

@@ -25,6 +25,8 @@ const MOST_RECENT_BYTES: usize = 128 << 20;
 /// The store is listed after so many uploads, and one more for each hundred files, so the cost does not grow.
 const UPLOADS_TO_A_SURVEY: usize = 4;
 const OUTBOX: &str = "outbox";
+/// An empty file in an outbox: `upgrade` has checked that the shared store is this cluster's to go on in.
+const TAKES_OVER: &str = "takes-over";
 
 /// How a store relates to the cluster's own folders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +114,33 @@ impl Uploader {
     /// Whether the store is, as far as is known, that of the cluster from which this one was copied.
     pub fn has_originals_store(&self) -> bool {
         self.sharing == Sharing::Shared && self.copy_of.is_some()
+    }
+
+    /// Empties the outbox into the store, unless that is somebody else's. Its opening would become the one that every reader
+    /// goes by, and would let this cluster claim the store.
+    pub fn deliver(&self, outbox: &Outbox, history: &History, ours: &Lineage) -> Result<(), HistoryError> {
+        if !outbox.0.exists() {
+            return Ok(());
+        }
+        let files = outbox.files().map_err(|error| outbox.failed(error))?;
+        let opens = files.iter().filter_map(|file| Kind::Opening.tick_of(&file.name)).max();
+        let claim = history.claim()?;
+        if let Some(opens) = opens.filter(|_| !claim.as_ref().is_some_and(|claim| claim.is_of(ours))) {
+            let may_follow = |claim: &Claim| match self.sharing {
+                Sharing::Shared => claim.generation < ours.generation && outbox.0.join(TAKES_OVER).exists(),
+                Sharing::Private | Sharing::Scattered => claim.generation <= ours.generation,
+            };
+            match claim {
+                Some(claim) if claim.world != ours.world || !may_follow(&claim) => {
+                    return Err(claim.refuse(ours));
+                }
+                // A copy of this cluster has been here, and may have gone on.
+                Some(claim)
+                    if claim.generation == ours.generation && history.not_yet_stored(&files)?.is_empty() => {}
+                _ => must_end_before(history, ours, opens)?,
+            }
+        }
+        outbox.deliver(history)
     }
 
     /// Whether a folder that is not there is one that has yet to be made, and not one that has vanished.
@@ -277,6 +306,25 @@ fn must_end_by(history: &History, last: Tick) -> Result<(), HistoryError> {
     }
 }
 
+/// A store that nobody has claimed yet may still be another's, as `restore` leaves one.
+fn must_end_before(history: &History, ours: &Lineage, opens: Tick) -> Result<(), HistoryError> {
+    for kind in [Kind::Segment, Kind::Opening] {
+        let Some(&(tick, _)) = history.ticks(kind)?.last() else { continue };
+        let is_foreign = match history.read(kind, tick, |file| Ok(file.header.clone())) {
+            Ok(Header { world, generation, .. }) => {
+                world != ours.world || (generation >= ours.generation && tick != opens)
+            }
+            Err(error) if error.is_in_the_history() => false,
+            Err(error) => return Err(error),
+        };
+        // Another of our archives may have claimed it and begun, since we looked.
+        if (is_foreign || tick > opens) && !history.claim()?.is_some_and(|claim| claim.is_of(ours)) {
+            return Err(another_course(kind, tick));
+        }
+    }
+    Ok(())
+}
+
 fn must_be_empty(history: &History, ours: &Lineage) -> Result<(), HistoryError> {
     for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening] {
         // Another of our archives may have claimed it and begun, since we looked.
@@ -309,6 +357,10 @@ impl Outbox {
         })
     }
 
+    pub fn let_take_over(&self) -> io::Result<()> {
+        Files::real().write_new(&self.0.join(TAKES_OVER), &[])
+    }
+
     /// Openings come last: a generation is in the history only once all that it follows is.
     pub fn files(&self) -> io::Result<Vec<StoredFile>> {
         let read = |path: PathBuf| {
@@ -316,7 +368,11 @@ impl Outbox {
             Ok(StoredFile { name, bytes: fs::read(path)? })
         };
         let paths = if self.0.exists() { Files::real().list(&self.0)? } else { Vec::new() };
-        let mut files = paths.into_iter().map(read).collect::<io::Result<Vec<_>>>()?;
+        let mut files = paths
+            .into_iter()
+            .filter(|path| !path.ends_with(TAKES_OVER))
+            .map(read)
+            .collect::<io::Result<Vec<_>>>()?;
         files.sort_by_key(|file| file.name.starts_with(Kind::Opening.folder()));
         Ok(files)
     }
@@ -325,8 +381,12 @@ impl Outbox {
         if !self.0.exists() {
             return Ok(());
         }
-        let failed = |error| HistoryError::Open(self.0.display().to_string(), error);
+        let failed = |error| self.failed(error);
         self.files().map_err(failed)?.chunks(1).try_for_each(|file| history.put(file))?;
         fs::remove_dir_all(&self.0).map_err(failed)
+    }
+
+    fn failed(&self, error: io::Error) -> HistoryError {
+        HistoryError::Open(self.0.display().to_string(), error)
     }
 }

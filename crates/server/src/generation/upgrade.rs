@@ -118,7 +118,12 @@ impl Upgrade<'_> {
         }
         generation.prepare_disks(&config, &new.disks())?;
         config.layout.archives().try_for_each(|archive| Outbox::of(&new.disk(archive)).fill(&files))?;
-        if Sharing::of(&config, &place) == Sharing::Private {
+        if is_shared {
+            config
+                .layout
+                .archives()
+                .try_for_each(|archive| Outbox::of(&new.disk(archive)).let_take_over())?;
+        } else if Sharing::of(&config, &place) == Sharing::Private {
             deliver(&store, &config, new)?;
             tell_of_holes(&store);
         }

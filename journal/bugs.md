@@ -32,6 +32,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |
 | | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |
 | | A mistaken `claim` for a backup that is seconds old holds up production's archives for 15 s | 126 |
+| | In a folder, `prune` counts no stop across a reboot without `--trust-clocks` | 6 |
 | | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
 | Formats | Rules 5, inner protocol 7, folders 4 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95 |

@@ -20,6 +20,10 @@ pub struct Options {
     /// Such as 90s, 20m, 12h or 30d
     #[arg(long, value_name = "AGE", value_parser = age)]
     older_than: Duration,
+    /// The clocks were right when the history was written. Without this, a stop counts towards its age only if the
+    /// archive's machine has not booted since
+    #[arg(long)]
+    trust_clocks: bool,
 }
 
 fn age(text: &str) -> Result<Duration, String> {
@@ -44,7 +48,15 @@ impl Options {
         let (kept, now) = (self.kept_by_its_cluster(), wall_time());
         let leap = kept.map(|kept| generation::clocks_leapt_by(&history, kept, now)).transpose()?;
         let before = now - self.older_than - leap.unwrap_or_default();
-        let pruned = generation::prune(&history, before, Uptime::now().as_ref())?;
+        let nameless = Uptime { boot: String::new(), up_for: Duration::ZERO, at: now };
+        let uptime = (!self.trust_clocks).then(|| Uptime::now().unwrap_or(nameless));
+        let pruned = generation::prune(&history, before, uptime.as_ref())?;
+        if pruned.is_in_doubt {
+            println!(
+                "Some history is kept, though its dates are old enough. The cluster has been stopped since, and clocks \
+                 that were put right meanwhile would look the same. If they were right, add --trust-clocks."
+            );
+        }
         let (files, megabytes) = (pruned.files, pruned.bytes as f64 / 1e6);
         println!(
             "Deleted {files} files, of {megabytes:.1} MB. History begins after tick {}.",

@@ -62,7 +62,7 @@ impl HistoryError {
 pub struct History {
     store: Arc<dyn ObjectStore>,
     runtime: Runtime,
-    pub(super) is_folder: bool,
+    is_folder: bool,
 }
 
 impl History {
@@ -112,6 +112,10 @@ impl History {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| HistoryError::Open(store.to_string(), error))?;
         Ok(History { store, runtime, is_folder: false })
+    }
+
+    pub fn is_folder(&self) -> bool {
+        self.is_folder
     }
 
     /// Adds those that are not there. If any name is taken by something else, none is written.

@@ -100,7 +100,7 @@ impl ArchiveWorker {
             uploader.deliver(&outbox, &history, &upload.lineage)?;
             let head = uploader.ship(&history, upload)?;
             // A bucket dates its files by a clock of its own.
-            if let Some(uptime) = Uptime::now().filter(|_| history.is_folder) {
+            if let Some(uptime) = Uptime::now().filter(|_| history.is_folder()) {
                 uptime_notes.keep(&history, (upload.tick_logs[0].tick_events.tick, upload.last()), uptime);
             }
             Ok::<_, HistoryError>((head, uploader.survey(reached.insert(history))))

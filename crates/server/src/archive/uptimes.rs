@@ -84,6 +84,11 @@ impl History {
         Ok(notes.iter().map(behind).collect())
     }
 
+    /// Each note's first tick, its own date in the store, and its reading, in the order of their ticks.
+    pub(crate) fn noted_uptimes(&self) -> Result<Vec<(Tick, Time, Uptime)>, HistoryError> {
+        Ok(self.uptime_notes()?.into_iter().map(|(_, date, note)| (note.from, date, note.uptime)).collect())
+    }
+
     /// Deletes the notes that are about no segment after this tick.
     pub(crate) fn forget_uptimes_through(&self, tick: Tick) -> Result<(), HistoryError> {
         let notes = self.uptime_notes()?;

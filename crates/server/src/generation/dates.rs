@@ -1,6 +1,7 @@
 //! How young stored history may be, by the store's own dates. The venue's clock does not tell: it is set at a cold
 //! start, and stays wrong when the wall clocks are put right.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_wire::{TICK, Time};
@@ -14,6 +15,8 @@ const SMALL_STEP: Duration = Duration::from_secs(5);
 const RESTART_IS_STORED_WITHIN: Duration = Duration::from_secs(60);
 /// The checkpoint that a running cluster keeps is seldom older than this.
 const KEPT_WITHIN: Duration = Duration::from_secs(60);
+/// So much of an age is taken from the clocks alone.
+const BELIEVED: Duration = Duration::from_secs(60);
 
 /// How far the clocks have leapt since the last segment was stored, if a cluster that is running `now` keeps the
 /// checkpoint of tick `kept`. An idle venue stores nothing for an hour, so the files may not show it yet.
@@ -54,6 +57,40 @@ pub(super) fn first_young(
         }
     }
     Ok(young)
+}
+
+/// The same by what no clock can get wrong: the ticks that have been played since, and the uptime of machines that have
+/// not booted since. Clocks that were put right during a stop which no machine sat through look like a long stop.
+pub(super) fn first_unproven(
+    history: &History,
+    before: Time,
+    now: &Uptime,
+) -> Result<Option<Tick>, HistoryError> {
+    // A bucket dates its files by a clock of its own.
+    if !history.is_folder() {
+        return Ok(None);
+    }
+    let (dated, openings) = (history.segment_dates()?, history.ticks(Kind::Opening)?);
+    let (mut notes, wanted) = (history.noted_uptimes()?, now.at.since(before).saturating_sub(BELIEVED));
+    // At least so long ago each machine booted.
+    let mut booted = BTreeMap::from([(now.boot.clone(), now.up_for)]);
+    let (mut unproven, mut age, mut later) = (None, Duration::ZERO, None::<Tick>);
+    for &(tick, date) in dated.iter().rev() {
+        while let Some((.., uptime)) = notes.pop_if(|(from, ..)| *from > tick) {
+            let ago = booted.entry(uptime.boot).or_default();
+            *ago = (*ago).max(age + uptime.up_for);
+        }
+        let is_same_generation = |next: &Tick| !openings.iter().any(|(it, _)| (tick..*next).contains(it));
+        let played = later.replace(tick).filter(is_same_generation).map_or(0, |next| next.since(tick));
+        let by_uptime = notes.last().and_then(|(_, noted, uptime)| {
+            booted.get(&uptime.boot)?.checked_sub(uptime.up_for + date.since(*noted))
+        });
+        age = (age + TICK.mul_f64(played as f64)).max(by_uptime.unwrap_or_default());
+        if age < wanted {
+            unproven = Some(tick);
+        }
+    }
+    Ok(unproven)
 }
 
 /// Whether the schedule starts afresh in the first of these segments, or in those that were stored soon after it.

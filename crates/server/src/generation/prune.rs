@@ -5,7 +5,7 @@ use quayside_cluster::protocol::history::Link;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-use super::dates::first_young;
+use super::dates::{first_unproven, first_young};
 use super::register::Register;
 use crate::archive::{Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch, Uptime};
 
@@ -13,11 +13,17 @@ pub struct Pruned {
     pub begins_after: Tick,
     pub files: usize,
     pub bytes: u64,
+    /// More would have gone, by the clocks alone.
+    pub is_in_doubt: bool,
 }
 
 /// Keeps every tick that started after `before`, by the venue's clock or by the store's dates, and the checkpoint that they follow.
+/// With this machine's uptime it also keeps whatever only those clocks say is older.
 pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pruned, HistoryError> {
     let (stretches, young) = (history.stretches()?, first_young(history, before, now)?);
+    let unproven = now.map(|now| first_unproven(history, before, now)).transpose()?.flatten();
+    let is_in_doubt = unproven.is_some_and(|unproven| young.is_none_or(|young| unproven < young));
+    let young = if is_in_doubt { unproven } else { young };
     let mut begins_after = stretches[0].start.0;
     for stretch in stretches.iter().rev().filter(|stretch| stretch.is_replayable()) {
         let Some(tick) = choose_cut(history, stretch, before, young)? else { continue };
@@ -26,7 +32,7 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
         begins_after = tick;
         break;
     }
-    let mut pruned = Pruned { begins_after, files: 0, bytes: 0 };
+    let mut pruned = Pruned { begins_after, files: 0, bytes: 0, is_in_doubt };
     for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening] {
         let is_old =
             |&(tick, _): &(Tick, u64)| tick < begins_after || (tick == begins_after && kind == Kind::Segment);

@@ -158,6 +158,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [116](bug-116-two-brimful-control-disks.md): two control disks that were full to the last byte stopped the venue at once, if the third replica led
 - [117](bug-117-a-spectator-loses-cues.md): a spectator who resumed was never told the cues that they had missed
 - [118](bug-118-upgrade-on-a-faulty-machine.md): `upgrade` on a machine that computes wrongly opened a wrong world, and `replay` passed it
+- [119](bug-119-a-refusal-that-was-not-logged.md): a call that was refused with 409 or 412 was not recorded, and its retry took effect
 - [120](bug-120-restore-and-a-bad-sector.md): one bad sector, and `restore` refused the whole store
 - [121](bug-121-a-change-of-role.md): a player who showed a ticket for another role lost their body, and was then turned away
 - [122](bug-122-shown-out-before-90-s.md): a player who was back after 87 to 90 s had lost their body

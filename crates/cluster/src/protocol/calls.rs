@@ -58,11 +58,29 @@ pub struct Call {
     /// The leader dates a change to the venue anew as it logs it.
     #[serde(with = "crate::protocol::added")]
     pub made: Option<Time>,
+    /// Why its director or the leader has refused it. It is logged all the same, so that a retry gets that answer.
+    #[serde(with = "crate::protocol::added")]
+    pub refused: Option<CallError>,
 }
 
 impl Call {
     pub fn by_operator(id: u64, action: Action) -> Call {
-        Call { id: CallId(id), caller: Caller::Operator, request: Request::Act(action), made: None }
+        Call {
+            id: CallId(id),
+            caller: Caller::Operator,
+            request: Request::Act(action),
+            made: None,
+            refused: None,
+        }
+    }
+
+    /// Only what the record needs.
+    pub fn refused_for(&self, why: CallError) -> Call {
+        let request = match &self.request {
+            Request::Act(action) => Request::Act(action.abridged()),
+            ask => ask.clone(),
+        };
+        Call { request, made: None, refused: Some(why), ..*self }
     }
 }
 
@@ -426,6 +444,8 @@ pub enum CallError {
         "this call was held up for too long to tell what it would undo; see `operate calls`, and make it again"
     )]
     HeldUp,
+    #[error("that change would pile up too many blocks or zones in one place")]
+    Cluttered,
 }
 
 /// What gates must know of one action against a player. It ends the sessions whose bodies joined before its tick.

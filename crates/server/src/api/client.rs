@@ -82,13 +82,7 @@ impl ApiClient {
             }
         }
         drop(answer);
-        // Such a refusal goes by the time, so another director's copy of the call may yet be logged.
-        let goes_by_time =
-            |it: &Refused| it.status == 409 || (it.status == 412 && !path.contains("version="));
         match first.or_else(|| answers.iter().find_map(is_final)) {
-            Some(Err(error)) if error.downcast_ref().is_some_and(goes_by_time) => {
-                answers.iter().find(Result::is_ok).unwrap_or(Err(error))
-            }
             Some(outcome) => outcome,
             None => Err(failure.context("no director took the call; is the cluster running?")),
         }

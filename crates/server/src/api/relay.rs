@@ -117,7 +117,24 @@ impl Visit<'_> {
         request: calls::Request,
         venue: Option<u64>,
     ) -> Result<Result<Reply, CallError>, Silence> {
-        let call = Call { id, caller: self.caller, request, made: Some(self.made()) };
+        self.send(self.draft(id, request), venue)
+    }
+
+    /// Has the log record that it is refused, unless its key has an answer already.
+    pub fn refuse(
+        &mut self,
+        id: CallId,
+        request: calls::Request,
+        why: CallError,
+    ) -> Result<Result<Reply, CallError>, Silence> {
+        self.send(self.draft(id, request).refused_for(why), None)
+    }
+
+    fn draft(&self, id: CallId, request: calls::Request) -> Call {
+        Call { id, caller: self.caller, request, made: Some(self.made()), refused: None }
+    }
+
+    fn send(&mut self, call: Call, venue: Option<u64>) -> Result<Result<Reply, CallError>, Silence> {
         let answered = self.relay.wait_for(&call)?;
         let mut result = Err(Silence);
         while result.is_err() && self.request.is_wanted() && Instant::now() < self.gives_up {
@@ -133,7 +150,7 @@ impl Visit<'_> {
                 }
             }
         }
-        lock(&self.relay.waiting).remove(&id);
+        lock(&self.relay.waiting).remove(&call.id);
         self.relay.has_room.notify_all();
         result
     }

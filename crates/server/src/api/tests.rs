@@ -29,7 +29,7 @@ fn make(token: &str, method: &str, path: &str, body: &[u8]) -> (u16, Option<Call
                 calls::Request::Act(Action::TicketKeys(ref keys)) => {
                     Ok(calls::Reply::TicketKeys(keys.clone()))
                 }
-                _ => Err(CallError::NotAllowed),
+                _ => Err(attempt.call.refused.unwrap_or(CallError::NotAllowed)),
             };
             if attempt.call.request.to_log().is_some() {
                 *sent.lock().unwrap() = Some(attempt);
@@ -69,8 +69,10 @@ fn pile(count: usize) -> String {
 fn a_pile_of_blocks_that_would_make_ticks_late_never_reaches_the_log_but_a_world_may_keep_its_own() {
     let is_logged = |count| {
         let (status, sent) = make(OPERATOR, "PUT", "venue", pile(count).as_bytes());
-        assert_eq!(status == 400, sent.is_none());
-        sent.is_some()
+        let call = sent.expect("a refusal is recorded too").call;
+        let has_the_pile = matches!(call.request, calls::Request::Act(Action::Venue(_)));
+        assert_eq!([status == 400, call.refused.is_some()], [!has_the_pile; 2]);
+        has_the_pile
     };
     assert_eq!([16, 20, 21, 500].map(is_logged), [true, true, false, false]);
 }

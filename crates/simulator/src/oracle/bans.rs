@@ -87,7 +87,10 @@ impl Bans {
         let (mut logged, mut banned) = (BTreeMap::new(), BTreeSet::new());
         let (mut expelled, mut inside) = (BTreeSet::new(), BTreeMap::new());
         for tick_events in tick_events {
-            let late = tick_events.calls.iter().find(|call| self.overtaken.contains(&call.id));
+            let late = tick_events
+                .calls
+                .iter()
+                .find(|call| self.overtaken.contains(&call.id) && call.refused.is_none());
             promise!(10, late.is_none(), "{late:?} was held up, and has undone a confirmed call");
             for call in tick_events.calls.iter().filter(|call| self.called.contains_key(&call.id)) {
                 promise!(10, logged.insert(call.id, call).is_none(), "{call:?} was logged twice");

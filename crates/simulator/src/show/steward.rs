@@ -76,8 +76,13 @@ impl Show {
         {
             self.steward.calls += 1;
             let caller = if action.is_open_to_stewards() { Caller::Steward(TOKEN) } else { Caller::Operator };
-            let call =
-                Call { id: CallId(self.steward.calls), caller, request: Request::Act(action), made: None };
+            let call = Call {
+                id: CallId(self.steward.calls),
+                caller,
+                request: Request::Act(action),
+                made: None,
+                refused: None,
+            };
             self.narrate(format_args!("CALL {:?}", call.request));
             self.oracle.called(self.queue.now, &call);
             self.steward.waiting = Some(call);

@@ -51,7 +51,7 @@ impl ControlState {
             refused: None,
         };
         record.refused = match call.caller == Caller::Operator || action.is_open_to_stewards() {
-            true => self.act(&action, &mut record).err(),
+            true => call.refused.or_else(|| self.act(&action, &mut record).err()),
             false => Some(CallError::NotAllowed),
         };
         self.pending.calls.push(record.clone());

@@ -43,7 +43,7 @@ pub fn with_a_steward(venue: Venue) -> ControlState {
 }
 
 fn call(id: u64, request: Request) -> Call {
-    Call { id: CallId(id), caller: Caller::Steward(TOKEN), request, made: None }
+    Call { id: CallId(id), caller: Caller::Steward(TOKEN), request, made: None, refused: None }
 }
 
 fn commit(state: &mut ControlState, call: &Call) -> Result<Reply, CallError> {

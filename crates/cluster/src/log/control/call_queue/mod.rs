@@ -35,8 +35,8 @@ struct Waiter {
     director: Address,
     call: Call,
     conditions: Conditions,
-    /// Why it was left out of the entry on its way.
-    refusal: Option<CallError>,
+    /// Its deadline had passed when the entry on its way was made.
+    has_expired: bool,
     is_in_the_entry: bool,
 }
 
@@ -84,7 +84,13 @@ impl CallQueue {
             || state.staff.has_room_for(call.caller)
             || state.reply_to(&call).is_some();
         if is_paid && has_room && self.waiting.len() < MOST_WAITING {
-            self.waiting.push(Waiter { director, call, conditions, refusal: None, is_in_the_entry: false });
+            self.waiting.push(Waiter {
+                director,
+                call,
+                conditions,
+                has_expired: false,
+                is_in_the_entry: false,
+            });
         }
     }
 
@@ -123,10 +129,15 @@ impl CallQueue {
                     self.waiting.push(waiter);
                     continue;
                 }
-                waiter.refusal = waiter.check(now, state, &self.rebuilds).err();
-                waiter.is_in_the_entry = waiter.refusal.is_none();
+                waiter.has_expired = waiter.conditions.deadline.is_some_and(|it| !now.is_before(it));
+                waiter.is_in_the_entry = !waiter.has_expired;
                 let made = if is_rebuilding(call) { Some(now.time) } else { call.made };
-                calls.extend(waiter.is_in_the_entry.then(|| Call { made, ..call.clone() }));
+                let logged = || match call.refused.or_else(|| waiter.check(now, state, &self.rebuilds).err())
+                {
+                    Some(why) => call.refused_for(why),
+                    None => Call { made, ..call.clone() },
+                };
+                calls.extend(waiter.is_in_the_entry.then(logged));
             }
             self.in_flight.push(waiter);
         }
@@ -136,12 +147,12 @@ impl CallQueue {
     /// `state` has applied the entry that was on its way.
     pub fn committed(&mut self, state: &ControlState, out: &mut Outbox<Job>) {
         self.confirmed = self.proposed.time;
-        for Waiter { director, call, refusal, is_in_the_entry, .. } in self.in_flight.drain(..) {
+        for Waiter { director, call, has_expired, is_in_the_entry, .. } in self.in_flight.drain(..) {
             if is_in_the_entry {
                 self.rebuilds.note_commit(&call, state);
             }
-            // A copy through another director may have been logged, though this one was refused.
-            if let Some(result) = state.reply_to(&call).or(refusal.map(Err)) {
+            // A copy through another director may have been logged, though this one has expired.
+            if let Some(result) = state.reply_to(&call).or(has_expired.then_some(Err(CallError::Expired))) {
                 out.send(director, CallReply { id: call.id, result, at: self.proposed });
             }
         }
@@ -150,10 +161,8 @@ impl CallQueue {
 
 impl Waiter {
     fn check(&self, now: LeaderTime, state: &ControlState, rebuilds: &Rebuilds) -> Result<(), CallError> {
-        let (Conditions { deadline, venue }, cluster_state) = (self.conditions, state.open_cluster_state());
-        if deadline.is_some_and(|deadline| !now.is_before(deadline)) {
-            return Err(CallError::Expired);
-        } else if self.call.made.is_some_and(|made| now.time.since(made) > OLDEST_CALL) {
+        let (venue, cluster_state) = (self.conditions.venue, state.open_cluster_state());
+        if self.call.made.is_some_and(|made| now.time.since(made) > OLDEST_CALL) {
             return Err(CallError::HeldUp);
         }
         let Request::Act(action) = &self.call.request else { return Ok(()) };

@@ -48,7 +48,7 @@ impl Leader {
     fn hear(&mut self, caller: Caller, request: Request, conditions: Conditions) {
         self.calls += 1;
         self.take(CallAttempt {
-            call: Call { id: CallId(self.calls), caller, request, made: None },
+            call: Call { id: CallId(self.calls), caller, request, made: None, refused: None },
             conditions,
         });
     }
@@ -248,7 +248,7 @@ fn a_change_that_is_made_after_the_last_was_confirmed_is_no_rival_through_a_retr
 }
 
 #[test]
-fn a_call_that_is_too_old_is_not_logged_but_gets_its_first_answer_if_it_has_been() {
+fn a_call_that_is_too_old_is_refused_but_gets_its_first_answer_if_it_has_been() {
     let mut leader = Leader::new();
     let made = leader.now.time;
     let first = leader.act_as_of(made, BAN);
@@ -256,6 +256,40 @@ fn a_call_that_is_too_old_is_not_logged_but_gets_its_first_answer_if_it_has_been
     leader.calls = 0;
     assert_eq!(leader.act_as_of(made, BAN), first);
     assert_eq!(leader.act_as_of(made, Action::Note(String::new())), [Err(CallError::HeldUp)]);
+}
+
+#[test]
+fn a_call_that_the_leader_refuses_is_recorded_and_its_retry_gets_that_answer_from_any_leader() {
+    for (ticks_held, newer, older, why) in [
+        (10, BAN, UNBAN, CallError::Overtaken),
+        (26 * 30, BAN, UNBAN, CallError::HeldUp),
+        (0, with_a_block_at(10.0), with_a_block_at(20.0), CallError::VenueChanged),
+    ] {
+        let mut leader = Leader::new();
+        let made = leader.now.time;
+        leader.seal(ticks_held);
+        assert!(leader.act_as_of(leader.now.time, newer)[0].is_ok());
+        assert_eq!(leader.act_as_of(made, older.clone()), [Err(why)]);
+
+        leader.seal(30);
+        (leader.queue, leader.calls) = (CallQueue::default(), 1);
+        assert_eq!(leader.act_as_of(leader.now.time, older), [Err(why)]);
+        let record = Vec::from_iter(leader.state.staff.latest().take(2).map(|call| call.refused));
+        assert_eq!(record, [Some(why), None]);
+    }
+}
+
+#[test]
+fn a_change_that_its_director_now_finds_cluttered_still_gets_its_first_answer() {
+    let mut leader = Leader::new();
+    let first = leader.act(with_a_block_at(10.0), Conditions::default());
+    for (id, answer) in [(1, first), (2, vec![Err(CallError::Cluttered)])] {
+        leader.take(CallAttempt {
+            call: Call::by_operator(id, with_a_block_at(10.0)).refused_for(CallError::Cluttered),
+            conditions: Conditions::default(),
+        });
+        assert_eq!(leader.commit(), answer);
+    }
 }
 
 #[test]

@@ -165,9 +165,10 @@ impl Sessions {
         context: &Context,
         connections: &mut Connections,
     ) {
+        let is_overloaded = context.config.as_ref().is_some_and(|it| it.cluster_state.overloaded);
         for (session, end) in session_reply.ended {
             self.pending.note_ended(session);
-            if end == SessionEnd::Unrecorded && self.pending.join_as_spectator(session) {
+            if end == SessionEnd::Unrecorded && self.pending.join_as_spectator(session, is_overloaded) {
                 continue;
             }
             let body = end.body().map_or(NO_BODY, |(body, _)| body);

@@ -100,6 +100,8 @@ pub struct PendingSessions {
     leader: ReplicaId,
     next_check: Time,
     next_session_request: Time,
+    /// This gate was overloaded when it last asked.
+    is_crowded: bool,
 }
 
 impl PendingSessions {
@@ -115,6 +117,7 @@ impl PendingSessions {
             leader: ReplicaId(0),
             next_check: Time::default(),
             next_session_request: Time::default(),
+            is_crowded: false,
         }
     }
 
@@ -248,13 +251,17 @@ impl PendingSessions {
         connections.is_waiting(caller).then_some((caller, purpose, role))
     }
 
-    /// Returns false unless a spectator is waiting to resume this session.
-    pub fn join_as_spectator(&mut self, session: SessionKey) -> bool {
+    /// Returns false unless a spectator is waiting to resume this session. In an overload the log would turn their join
+    /// away, and that would show them out. So they go on asking to resume until it is over.
+    pub fn join_as_spectator(&mut self, session: SessionKey, is_overloaded: bool) -> bool {
         let joining = self.joining.get_mut(&session.player);
         let joining = joining.filter(|it| {
             it.session == session && it.role == PlayerRole::Spectator && it.purpose != Purpose::Join
         });
-        joining.map(|it| (it.is_unrecorded, it.asked) = (true, None)).is_some()
+        let Some(joining) = joining else { return false };
+        joining.is_unrecorded = !is_overloaded;
+        joining.asked.take_if(|_| !is_overloaded && !self.is_crowded);
+        true
     }
 
     pub fn queue_leave(&mut self, session: SessionKey) {
@@ -336,7 +343,7 @@ impl PendingSessions {
         if now < self.next_session_request || self.is_idle() {
             return;
         }
-        self.next_session_request = now + SESSION_REQUEST_EVERY;
+        (self.next_session_request, self.is_crowded) = (now + SESSION_REQUEST_EVERY, crowded);
         let mut again = false;
         let mut is_due = |asked: &mut Option<Time>| {
             let due = asked.is_none_or(|asked| now >= asked + ASK_AGAIN_AFTER);
@@ -354,7 +361,7 @@ impl PendingSessions {
                 continue;
             }
             let Some(greeted) = connections.waiting_since(*caller) else { continue };
-            match if *is_unrecorded { Purpose::Join } else { *purpose } {
+            match if *is_unrecorded && !crowded { Purpose::Join } else { *purpose } {
                 _ if *is_awaited => {
                     session_request.awaited.extend((now <= greeted + RESUME_WANTED_FOR).then_some(*session))
                 }

@@ -403,7 +403,11 @@ impl Rig {
             ended: session_request.leaves.into_iter().map(left).collect(),
             ..SessionReply::default()
         };
-        for join in session_request.joins.iter().filter(|_| !self.cluster_state.closed) {
+        for join in session_request
+            .joins
+            .iter()
+            .filter(|_| !self.cluster_state.closed && !self.cluster_state.overloaded)
+        {
             self.spectators.entry(join.session).or_insert(SCHEDULE.tick_at(self.now));
         }
         for session in session_request.joins.iter().map(|join| join.session).chain(session_request.resumes) {

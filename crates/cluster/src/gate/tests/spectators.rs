@@ -194,6 +194,21 @@ fn a_spectator_from_before_the_log_recorded_them_stays_in_unless_the_doors_are_c
     }
 }
 
+#[test]
+fn a_spectator_from_before_the_log_recorded_them_waits_out_an_overload() {
+    let mut rig = small_venue();
+    (rig.lacks_spectators, rig.cluster_state.overloaded) = (true, true);
+    rig.cluster_state.version += 1;
+    rig.run(ms(300));
+    resume(&mut rig, 0, 1, 1);
+    assert!(!is_served(&rig, 1) && !rig.heard(1).any(|(_, it)| matches!(it, Down::Close(_))));
+    rig.cluster_state.overloaded = false;
+    rig.cluster_state.version += 1;
+    rig.run(ms(300));
+    resume(&mut rig, 0, 1, 2);
+    assert!(is_served(&rig, 1));
+}
+
 /// Bug 54's cost. Nothing tells them from a newcomer who claims to resume.
 #[test]
 #[should_panic(expected = "they are shown out")]

@@ -170,7 +170,10 @@ impl RunFolder {
 
     pub fn manifest(&self) -> anyhow::Result<Manifest> {
         let path = self.manifest_file();
-        if !path.exists() && self.machines().exists() {
+        // `init` puts only folders there, which are bundles.
+        let is_of_a_fleet =
+            fs::read_dir(self.machines()).is_ok_and(|it| it.flatten().any(|it| it.path().is_file()));
+        if !path.exists() && is_of_a_fleet {
             self.save(&fleet::joined_manifest(self)?)?;
         } else if !path.exists() && self.bots().exists() {
             self.save(&self.infer_manifest()?)?;

@@ -11,7 +11,8 @@ use crate::manifest::RunFolder;
 /// Removes what an earlier rehearsal left, and puts a copy of the script there.
 pub fn make_ready(folder: &RunFolder, script: &[u8]) -> anyhow::Result<()> {
     let home = folder.home();
-    if folder.sabotage().exists() || folder.manifest_file().exists() {
+    // A manifest is no mark, as `check` writes one for a real cluster too.
+    if folder.sabotage().exists() {
         let reports = ["report.json", "report.html"].map(|name| folder.0.join(name));
         let traces = [folder.manifest_file(), home.logs(), folder.sabotage()];
         for path in world(folder).iter().chain(&reports).chain(&traces) {
@@ -81,7 +82,12 @@ mod tests {
 
     #[test]
     fn a_world_or_keys_that_are_no_rehearsals_are_never_touched() {
-        let operators = [&["cluster.toml", "scenario.toml"][..], &["keys/mine"], &["parts/control-0/owner"]];
+        let operators = [
+            &["cluster.toml", "scenario.toml"][..],
+            &["keys/mine"],
+            &["parts/control-0/owner"],
+            &["keys/mine", "manifest.json"],
+        ];
         for names in operators {
             let folder = tempfile::tempdir().unwrap();
             names.iter().for_each(|name| write(folder.path(), name));

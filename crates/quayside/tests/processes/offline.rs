@@ -333,3 +333,28 @@ fn a_clusters_folder_stands_for_its_store_and_not_for_a_copy_that_was_left_in_it
     assert!(succeed(folder, "restore --store show --data new").contains("generation 3"));
     assert!(refused(folder, "prune show --older-than 0s").contains("to prune that, name it"));
 }
+
+#[test]
+fn a_later_generation_replays_and_is_pruned_though_an_earlier_opening_has_rotted() {
+    let (_turn, top) = (take_turn(), old_world());
+    let folder = top.path();
+    succeed(folder, "upgrade --data show");
+    succeed(folder, "upgrade --data show --anew");
+    let history = History::in_folder(&folder.join("show/history")).unwrap();
+    let [rotten, latest] = [0, 1].map(|nth| history.ticks(Kind::Opening).unwrap()[nth].0);
+    fs::write(folder.join("show/history").join(Kind::Opening.name(rotten)), "rot").unwrap();
+    for line in ["replay show", "prune show --older-than 0s"] {
+        let output = quayside(folder, line);
+        assert!(
+            !output.status.success()
+                && String::from_utf8_lossy(&output.stderr).contains("cannot read openings")
+        );
+    }
+
+    let up = Up::start(folder, 3);
+    wait_until("it has a checkpoint to cut at", || archived(&up.config) > latest + 420);
+    up.stop(Signal::INT);
+    succeed(folder, &format!("replay show --from {latest}"));
+    succeed(folder, "prune show --older-than 0s");
+    succeed(folder, "replay show");
+}

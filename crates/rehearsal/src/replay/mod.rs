@@ -131,7 +131,9 @@ fn each_stretch(
 ) -> Result<Outcome, ReplayError> {
     let began = Instant::now();
     let history_checkpoints = Vec::from_iter(history.checkpoints()?.into_iter().map(|(tick, _)| tick));
-    let (mut outcome, mut stepped, stretches) = (Outcome::default(), 0, history.stretches()?);
+    let (mut outcome, mut stepped, (stretches, damage)) =
+        (Outcome::default(), 0, history.readable_stretches()?);
+    damage.filter(|_| options.from < stretches[0].start.0).map_or(Ok(()), Err)?;
     let first = stretches.iter().rposition(|stretch| stretch.start.0 <= options.from).unwrap_or_default();
     let mut ended = None;
     for (nth, stretch) in stretches.iter().enumerate().skip(first) {

@@ -57,6 +57,12 @@ impl Stretch {
 impl History {
     /// Oldest first. There is always one.
     pub fn stretches(&self) -> Result<Vec<Stretch>, HistoryError> {
+        let (stretches, damage) = self.readable_stretches()?;
+        damage.map_or(Ok(stretches), Err)
+    }
+
+    /// The same, but only those after an opening that has rotted, with what is wrong with that.
+    pub fn readable_stretches(&self) -> Result<(Vec<Stretch>, Option<HistoryError>), HistoryError> {
         let (openings, mut stretches) = (self.ticks(Kind::Opening)?, vec![self.last_stretch()?]);
         while let Some(Opening { after: (last, end), earlier, pruned: None, .. }) =
             stretches[0].opening.clone()
@@ -65,12 +71,15 @@ impl History {
             let stored = stretches[0].stored.clone();
             let stretch =
                 match openings.iter().rfind(|&&(tick, _)| tick <= last && tick < stretches[0].start.0) {
-                    Some(&(tick, _)) => self.stretch_from(tick, last, stored)?,
+                    Some(&(tick, _)) => match self.stretch_from(tick, last, stored) {
+                        Err(damage @ HistoryError::Damaged(..)) => return Ok((stretches, Some(damage))),
+                        read => read?,
+                    },
                     None => Stretch::first(earlier, last, stored),
                 };
             stretches.insert(0, Stretch { end: Some(end), ..stretch });
         }
-        Ok(stretches)
+        Ok((stretches, None))
     }
 
     /// That of the latest generation. It needs no file of an earlier one.

@@ -20,7 +20,8 @@ pub struct Pruned {
 /// Keeps every tick that started after `before`, by the venue's clock or by the store's dates, and the checkpoint that they follow.
 /// With this machine's uptime it also keeps whatever only those clocks say is older.
 pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pruned, HistoryError> {
-    let (stretches, young) = (history.stretches()?, first_young(history, before, now)?);
+    let ((stretches, mut damage), young) =
+        (history.readable_stretches()?, first_young(history, before, now)?);
     let unproven = now.map(|now| first_unproven(history, before, now)).transpose()?.flatten();
     let is_in_doubt = unproven.is_some_and(|unproven| young.is_none_or(|young| unproven < young));
     let young = if is_in_doubt { unproven } else { young };
@@ -29,9 +30,11 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
         let Some(tick) = choose_cut(history, stretch, before, young)? else { continue };
         let opening = opening_at(history, stretch, tick)?;
         history.put(&[StoredFile::opening(&stretch.header, &opening).0])?;
-        begins_after = tick;
+        (begins_after, damage) = (tick, None);
         break;
     }
+    // Nothing has shown that what lies before a rotten opening is old enough.
+    damage.map_or(Ok(()), Err)?;
     let mut pruned = Pruned { begins_after, files: 0, bytes: 0, is_in_doubt };
     for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening] {
         let is_old =

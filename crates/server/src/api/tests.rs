@@ -37,8 +37,9 @@ fn make(token: &str, method: &str, path: &str, body: &[u8]) -> (u16, Option<Call
             relay.upgrade().unwrap().hear(&CallReply { id, result, at });
         })
     });
+    let (path, query) = path.split_once('?').unwrap_or((path, ""));
     let (method, path) = (method.parse().unwrap(), format!("{PREFIX}{path}"));
-    let mut request = Request { method, path, body: body.into(), ..Request::default() };
+    let mut request = Request { method, path, query: query.into(), body: body.into(), ..Request::default() };
     request.headers.insert("authorization", format!("Bearer {token}").parse().unwrap());
     request.headers.insert("idempotency-key", "1".parse().unwrap());
     let status = Api { verifier: Verifier::of(OPERATOR), relay }.answer(&request).unwrap().status;
@@ -122,4 +123,10 @@ fn new_ticket_keys_are_confirmed_only_when_no_gate_can_have_a_lease_on_the_old()
     let began = Instant::now();
     assert_eq!(make(OPERATOR, "PUT", "ticket-keys", keys.to_string().as_bytes()).0, 200);
     assert!(began.elapsed() >= OLD_LEASES_END_WITHIN);
+}
+
+#[test]
+fn a_search_under_a_key_that_has_been_used_is_recorded_again() {
+    let [first, second] = [(); 2].map(|()| make("ada", "GET", "players?name=eve", &[]).1.unwrap().call.id);
+    assert_ne!(first, second);
 }

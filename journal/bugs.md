@@ -177,6 +177,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [136](bug-136-rehearse-deletes-a-real-world.md): after `check`, `rehearse --out` deleted a real cluster's keys, disks and history
 - [137](bug-137-a-rotten-opening.md): one rotten opening ended `prune` and `replay` for good
 - [138](bug-138-a-repeated-search.md): a search under a used key had fresh results, and was not recorded
+- [139](bug-139-the-console-removes-another-block.md): the console removed another block than the one that was picked
 - [140](bug-140-late-inputs-are-held-through-a-wait.md): while the venue waited, a late input got no answer
 - [141](bug-141-a-part-of-a-copy-stops-the-show.md): a part that was moved from a copy of the cluster stopped the live control group
 - [142](bug-142-a-held-key-stands-still.md): a held key stood still for good, if the way down got quicker during an outage

@@ -118,8 +118,10 @@ impl Options {
             Call::Stewarding(call) => call.make(&operator.api),
             Call::Barriers => list_blocks(&operator),
             Call::AddBarrier { rect, height } => rebuild(Rebuild::Add { rect: rect.corners, height }),
-            Call::MoveBarrier { block, rect } => rebuild(Rebuild::Move { block, rect: rect.corners }),
-            Call::RemoveBarrier { block } => rebuild(Rebuild::Remove { block }),
+            Call::MoveBarrier { block, rect } => {
+                rebuild(Rebuild::Move { block, was: None, rect: rect.corners })
+            }
+            Call::RemoveBarrier { block } => rebuild(Rebuild::Remove { block, was: None }),
         };
         println!("{}", report?);
         Ok(ExitCode::SUCCESS)

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
-use quayside_cluster::protocol::calls::venue_version;
+use quayside_cluster::protocol::calls::{CallError, venue_version};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::message::{CheckpointPart, Survey};
 use quayside_wire::Time;
@@ -41,13 +41,14 @@ pub struct Operator {
     pub api: ApiClient,
 }
 
-/// A change to the venue's blocks, in metres. They are numbered from 0.
+/// A change to the venue's blocks, in metres. They are numbered from 0. `was` is where the caller saw that block, as its
+/// number may have gone to another since.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Rebuild {
     Add { rect: Vec<f64>, height: Option<f64> },
-    Move { block: usize, rect: Vec<f64> },
-    Remove { block: usize },
+    Move { block: usize, was: Option<Vec<f64>>, rect: Vec<f64> },
+    Remove { block: usize, was: Option<Vec<f64>> },
 }
 
 impl Operator {
@@ -301,17 +302,22 @@ fn settle(otherwise: &str, mut is_done: impl FnMut() -> anyhow::Result<bool>) ->
 impl Rebuild {
     fn applied_to(&self, old: &Venue) -> Result<Venue, String> {
         let mut venue = old.clone();
-        let known = |block: usize| match old.blocks.len() {
-            count if block < count => Ok(block),
-            count => Err(format!("there is no block {block}: the venue has {count}, numbered from 0")),
+        let known = |block: usize, was: &Option<Vec<f64>>| match (old.blocks.get(block), was) {
+            (None, _) => {
+                Err(format!("there is no block {block}: the venue has {}, numbered from 0", old.blocks.len()))
+            }
+            (Some(there), Some(was)) if there.rect != old.rect(was)? => {
+                Err(CallError::VenueChanged.to_string())
+            }
+            _ => Ok(block),
         };
         match self {
             Rebuild::Add { rect, height } => {
                 let height = units(height.unwrap_or(USUAL_HEIGHT_M));
                 venue.blocks.push(Block { rect: old.rect(rect)?, height });
             }
-            Rebuild::Move { block, rect } => venue.blocks[known(*block)?].rect = old.rect(rect)?,
-            Rebuild::Remove { block } => _ = venue.blocks.remove(known(*block)?),
+            Rebuild::Move { block, was, rect } => venue.blocks[known(*block, was)?].rect = old.rect(rect)?,
+            Rebuild::Remove { block, was } => _ = venue.blocks.remove(known(*block, was)?),
         }
         Venue::from_toml("", &venue.to_toml()).map_err(|error| error.problem)
     }
@@ -330,6 +336,18 @@ mod tests {
             (name.parse().unwrap(), machine, &statuses[usize::from(going.contains(name))])
         }));
         Deed::Restart.can_spare(part.parse().unwrap(), &peers, |status| !status.going, 3)
+    }
+
+    #[test]
+    fn a_block_that_has_taken_the_number_of_the_one_that_was_picked_is_neither_moved_nor_removed() {
+        let (venue, rect) = (Venue::plaza(), vec![1.0, 1.0, 2.0, 2.0]);
+        let there = venue.blocks[0].rect;
+        let there = [there.min.x, there.min.y, there.max.x, there.max.y].map(quayside_world::metres);
+        for (was, is_done) in [(Some(there.to_vec()), true), (Some(rect.clone()), false)] {
+            let moving = Rebuild::Move { block: 0, was: was.clone(), rect: rect.clone() };
+            let done = [moving, Rebuild::Remove { block: 0, was }].map(|it| it.applied_to(&venue).is_ok());
+            assert_eq!(done, [is_done; 2]);
+        }
     }
 
     #[test]

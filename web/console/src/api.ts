@@ -22,13 +22,17 @@ function askForToken(): Promise<unknown> {
   return new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
 }
 
+/** There was no answer, so whatever was asked for may have been done. */
+class Unanswered extends Error {}
+
 async function request(path: string, init: RequestInit = {}): Promise<Response> {
   for (;;) {
     const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN) ?? ""}` };
     const response = await fetch(`../api/${path}`, { ...init, headers }).catch(() => {
-      throw new Error("The console's program does not answer. Start it again.");
+      throw new Unanswered("The console's program does not answer. Start it again.");
     });
     if (response.ok) return response;
+    if (response.status >= 500) throw new Unanswered(await response.text());
     if (response.status !== 401) throw new Error(await response.text());
     await askForToken();
   }
@@ -76,7 +80,8 @@ async function send(method: string, path: string, body: object | string, done: s
     toast(done);
     return true;
   } catch (error) {
-    toast(`Not done: ${(error as Error).message}`);
+    const outcome = error instanceof Unanswered ? "Not confirmed, so look before you try again" : "Not done";
+    toast(`${outcome}: ${(error as Error).message}`);
     return false;
   }
 }

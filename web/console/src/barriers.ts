@@ -1,5 +1,5 @@
 import { call } from "./api";
-import type { FloorPlan, Rebuild, Rect } from "./board";
+import type { FloorPlan, Picked, Rebuild, Rect } from "./board";
 import type { Point } from "./camera";
 import { byId, write } from "./dom";
 
@@ -10,16 +10,16 @@ const clamp = (value: number, least: number, most: number) => Math.max(least, Ma
 
 /** Dragging only makes a draft. Nothing reaches the venue until it is applied. */
 export class Barriers {
-  draft: { rect: Rect; block?: number } | undefined;
+  draft: { rect: Rect; picked?: Picked } | undefined;
   private drawing = false;
 
   constructor(private readonly changed: () => void) {
     byId("draw").onclick = () => this.arm(!this.drawing);
     byId("draft-cancel").onclick = () => this.propose(undefined);
-    byId("draft-remove").onclick = () => this.apply({ remove: { block: this.draft!.block! } });
+    byId("draft-remove").onclick = () => this.apply({ remove: this.draft!.picked! });
     byId("draft-apply").onclick = () => {
-      const { rect, block } = this.draft!;
-      return this.apply(block === undefined ? { add: { rect } } : { move: { block, rect } });
+      const { rect, picked } = this.draft!;
+      return this.apply(picked ? { move: { ...picked, rect } } : { add: { rect } });
     };
   }
 
@@ -41,7 +41,7 @@ export class Barriers {
 
   private at([x, y]: Point, slack: number, venue: FloorPlan) {
     const all = [
-      ...venue.blocks.map((rect, block) => ({ rect, block })),
+      ...venue.blocks.map((rect, block) => ({ rect, picked: { block, was: rect } })),
       ...(this.draft ? [this.draft] : []),
     ];
     return all.findLast(({ rect: [west, south, east, north] }) => {
@@ -57,10 +57,10 @@ export class Barriers {
   private propose(draft: Barriers["draft"]) {
     this.draft = draft;
     byId("draft").hidden = !draft;
-    byId("draft-remove").hidden = draft?.block === undefined;
+    byId("draft-remove").hidden = !draft?.picked;
     if (draft) {
       const [west, south, east, north] = draft.rect;
-      const name = draft.block === undefined ? "New barrier" : `Block ${draft.block}`;
+      const name = draft.picked ? `Block ${draft.picked.block}` : "New barrier";
       const size = `${snap(east - west)} × ${snap(north - south)} m`;
       write("draft-words", `${name}: ${size} at ${snap(west)}, ${snap(south)}`);
     }

@@ -48,8 +48,13 @@ export interface Past {
   news: [number, string][];
 }
 
-export type Rebuild =
-  { add: { rect: Rect } } | { move: { block: number; rect: Rect } } | { remove: { block: number } };
+/** A block, with where it was when it was picked. By now its number may be another's. */
+export interface Picked {
+  block: number;
+  was: Rect;
+}
+
+export type Rebuild = { add: { rect: Rect } } | { move: Picked & { rect: Rect } } | { remove: Picked };
 
 export type Call =
   { drain: string } | { restart: string } | { kill: string } | { closed: boolean } | { rebuild: Rebuild };

@@ -21,5 +21,11 @@ a far player's asking is still on its way when their gate wakes. One that stood 
 **Still open.** Whoever has no partner, as a spectator has not, has nobody to stand in. From 300 ms away, among 40,000, they were up to 171 cm out with as few as 39% shown, and whole again 7 s after the death.
 `so_does_a_far_player_who_has_no_partner` is expected to fail. After a stall of over half a second both gates send for 2 s more, and the whole crowd yields then, as the guard allows.
 
-**Review.** A gate that had made no showing 30 ticks before could leave a leaver out of its notes, so gates disagreed. Leavers now follow from final state alone: `a_gate_that_starts_late_and_misses_ticks_notes_the_same_sizes_and_all_who_came_and_went_or_none`.
-One that lacks that tick still notes only sizes, which the audit now allows of it and of no other. Leaving its showing out instead cost too much: `damaged_pieces_and_missing_ticks_cost_only_freshness` failed. Standing in brought [bug 114](bug-114-standing-in-passes-the-ceiling.md).
+**Review.** A gate that had made no showing 30 ticks before could leave a leaver out of its notes, so gates disagreed. Leavers now follow from final state alone: `a_gate_that_starts_late_and_misses_ticks_writes_the_same_notes`.
+Standing in brought [bug 114](bug-114-standing-in-passes-the-ceiling.md).
+
+**Notes that differed.** The same reviewer found that a gate which lacked that tick noted only sizes, against W15, and for a while the audit allowed it. Such a gate now leaves the showing out, unless the slice had the same members 40 and 20 ticks before.
+Nobody can then have come or gone but a speck, and no gate lists those. Leaving it out always had cost too much: `damaged_pieces_and_missing_ticks_cost_only_freshness` failed. The audit's check is strict again.
+The tests are `a_gate_that_has_just_started_writes_the_same_notes_as_the_others` and the two after it.
+
+That costs a third of a second more before a gate that has started, or has skipped ticks, shows the whole crowd. A tick that never comes costs a fourth showing while people come and go. But one that only comes late now costs its own alone, where it cost three.

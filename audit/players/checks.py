@@ -385,31 +385,16 @@ def the_whole_crowd_is_the_same_for_everyone(record):
             yield f"{near(record, record.start(tick))}: tick {tick} has one piece in different bytes: {dict(codes)}"
 
 
-def gates_that_showed(record, tick):
-    return {gate for whose in record.pieces.get(tick, {}).values() for _, gate in whose}
-
-
-def steady_gates(record, tick):
-    """Those that are known to have had the tick 30 before. One that lacks it shows neither it nor the tick 20 after it."""
-    return gates_that_showed(record, tick - 30) & gates_that_showed(record, tick - 10)
-
-
 def notes_differ(record):
-    tick = middle(tick for tick in sorted(record.pieces) if steady_gates(record, tick))
-    record.crowd_notes |= {(tick, 40, notes, min(steady_gates(record, tick))) for notes in (b"one", b"other")}
+    record.crowd_notes |= {(middle(record.pieces), 40, notes) for notes in (b"one", b"other")}
 
 
 @check("P5a W15", notes_differ)
 def notes_are_the_same_for_everyone(record):
-    """Notes of one tick and level have the same bytes. A gate that lacks the tick 30 before has one other form, with only sizes."""
-    forms, whole = defaultdict(set), defaultdict(set)
-    for tick, level, notes, gate in record.crowd_notes:
-        forms[tick, level].add(notes)
-        if gate in steady_gates(record, tick):
-            whole[tick, level].add(notes)
-    for (tick, level), notes in forms.items():
-        if len(notes) > 2 or len(whole[tick, level]) > 1:
-            yield f"{near(record, record.start(tick))}: tick {tick} has {len(notes)} different notes at level {level}"
+    """Notes of one tick and level have the same bytes."""
+    for (tick, level), count in Counter(notes[:2] for notes in record.crowd_notes).items():
+        if count > 1:
+            yield f"{near(record, record.start(tick))}: tick {tick} has {count} different notes at level {level}"
 
 
 def a_body_is_missing_from_a_showing(record):

@@ -98,12 +98,14 @@ impl Sample {
         Sample { tick: Some(tick), views: records.iter().map(Record::view).collect(), small: small.collect() }
     }
 
+    fn size_of(&self, view: &View) -> Size {
+        let found = self.small.binary_search_by_key(&view.body, |&(body, _)| body);
+        found.map_or(Size::GROWN, |nth| self.small[nth].1.coarse())
+    }
+
     /// None if all of these are grown.
     fn sizes_of(&self, views: &[View]) -> Vec<Size> {
-        let size_of = |view: &View| {
-            let found = self.small.binary_search_by_key(&view.body, |&(body, _)| body);
-            found.map_or(Size::GROWN, |nth| self.small[nth].1.coarse())
-        };
+        let size_of = |view| self.size_of(view);
         let has_small = views.iter().any(|view| size_of(view) < Size::GROWN);
         if has_small { views.iter().map(size_of).collect() } else { Vec::new() }
     }
@@ -119,6 +121,8 @@ struct SliceEncoder {
     chains: Vec<Chain>,
     /// 20 and 10 ticks before its next showing.
     earlier: [Sample; 2],
+    /// 10 ticks before its last turn to be shown.
+    before_last_turn: Sample,
     /// At its last two turns to be shown, newest first.
     turns: [Sample; 2],
 }
@@ -136,14 +140,29 @@ impl CrowdEncoder {
         CrowdEncoder { limits, ..CrowdEncoder::default() }
     }
 
-    /// Takes every body of a final tick, in any order. Ticks must rise. One that is left out costs three slices a showing,
-    /// and in a crowd that is large and lively it costs one of them two more.
+    /// Takes every body of a final tick, in any order. Ticks must rise. One that is left out costs three slices a showing.
+    /// It costs one of them another if its members have changed, and two more in a crowd that is large and lively.
     pub fn encode<'a>(
         &mut self,
         tick: Tick,
         everyone: impl Iterator<Item = &'a Record>,
     ) -> Option<CodedTick> {
-        let [own, next, last] = [0, 1, 2].map(|nth| FarView::slice_of_tick(tick + nth * SAMPLE_EVERY));
+        let shown = self.take_samples(tick, everyone);
+        let slice = &mut self.slices[FarView::slice_of_tick(tick)];
+        let coded = slice.show(tick, &shown, self.limits);
+        slice.note_turn(shown);
+        coded
+    }
+
+    /// Takes a tick that was left out, and has come since. It is not shown, but later showings that need it can be made.
+    pub fn mend<'a>(&mut self, tick: Tick, everyone: impl Iterator<Item = &'a Record>) {
+        let own = self.take_samples(tick, everyone);
+        self.slices[FarView::slice_of_tick(tick)].note_turn(own);
+    }
+
+    /// Keeps those of the two slices that are shown 10 and 20 ticks later, and returns that of the tick's own.
+    fn take_samples<'a>(&mut self, tick: Tick, everyone: impl Iterator<Item = &'a Record>) -> Sample {
+        let [next, last] = [1, 2].map(|nth| FarView::slice_of_tick(tick + nth * SAMPLE_EVERY));
         let mut records = [Vec::new(), Vec::new(), Vec::new()];
         for record in
             everyone.filter(|record| record.body().0 % SAMPLE_EVERY as u32 == (tick.0 % SAMPLE_EVERY) as u32)
@@ -151,22 +170,42 @@ impl CrowdEncoder {
             let slice = FarView::slice_of_body(record.body());
             records[usize::from(slice == next) + 2 * usize::from(slice == last)].push(*record);
         }
-        let [shown, ten_before, twenty_before] = records.map(|records| Sample::of(tick, records));
-        (self.slices[last].earlier[0], self.slices[next].earlier[1]) = (twenty_before, ten_before);
-        let slice = &mut self.slices[own];
-        let coded = slice.show(tick, &shown, self.limits);
-        slice.turns[1] = std::mem::replace(&mut slice.turns[0], shown);
-        coded
+        let [own, ten_before, twenty_before] = records.map(|records| Sample::of(tick, records));
+        if self.slices[last].earlier[0].tick < Some(tick) {
+            self.slices[last].earlier[0] = twenty_before;
+        }
+        let next = &mut self.slices[next];
+        if next.earlier[1].tick < Some(tick) {
+            next.before_last_turn = std::mem::replace(&mut next.earlier[1], ten_before);
+        }
+        own
     }
 }
 
 impl SliceEncoder {
+    fn note_turn(&mut self, sample: Sample) {
+        if self.turns[0].tick < sample.tick {
+            self.turns[1] = std::mem::replace(&mut self.turns[0], sample);
+        }
+    }
+
+    /// Whether there are no newcomers or leavers to note, as far as can be told without the last turn. A body's number is never
+    /// used again, so whoever was there before that turn and after it was there in it, and anyone else was still a speck.
+    fn has_kept_its_members(&self, tick: Tick, views: &[View]) -> bool {
+        let are_the_same = |then: &[View]| then.iter().map(|it| it.body).eq(views.iter().map(|it| it.body));
+        self.before_last_turn.taken(SLICES + SAMPLE_EVERY, tick).is_some_and(are_the_same)
+            && self.earlier[0].taken(2 * SAMPLE_EVERY, tick).is_some_and(are_the_same)
+    }
+
     fn show(&mut self, tick: Tick, shown: &Sample, limits: CrowdLimits) -> Option<CodedTick> {
         let views = &shown.views[..];
         let earlier =
             [self.earlier[0].taken(2 * SAMPLE_EVERY, tick)?, self.earlier[1].taken(SAMPLE_EVERY, tick)?];
-        // Without it the notes have only sizes. With it they are whole, and the same from every gate.
         let before = self.turns[0].taken(SLICES, tick);
+        // Its notes might not be those of other gates.
+        if before.is_none() && !self.has_kept_its_members(tick, views) {
+            return None;
+        }
         let poses_of = |view: &View| earlier.map(|views| among(views, view).map_or(0, |it| it.pose));
         let poses = Vec::from_iter(views.iter().map(poses_of));
         // Districts begin as copies of the whole crowd and end once they are that again, so nobody needs a key for it.
@@ -190,6 +229,7 @@ impl SliceEncoder {
             Some(level.max(level::needed(tick, views, past, limits.delta_bytes)?))
         })?;
         self.chains.resize(count, first);
+        let was_seen = |view| self.turns[0].size_of(view) > Size::SPECK || among(earlier[0], view).is_some();
         let mut leavers = leavers_by_district(before.unwrap_or_default(), views, limits).into_iter();
         let chains = self.chains.iter_mut().zip(centres).zip(&members);
         let districts = chains.map(|((chain, centre), (views, poses))| {
@@ -199,7 +239,13 @@ impl SliceEncoder {
             let notes = Notes {
                 sizes: shown.sizes_of(views),
                 newcomers: views.iter().filter(is_new).map(newcomer).collect(),
-                leavers: leavers.next().into_iter().flatten().map(leaver).collect(),
+                leavers: leavers
+                    .next()
+                    .into_iter()
+                    .flatten()
+                    .filter(|view| was_seen(view))
+                    .map(leaver)
+                    .collect(),
             };
             (centre, chain.show(tick, level, views, poses, &notes))
         });

@@ -22,7 +22,7 @@ pub struct Notes {
     pub(super) sizes: Vec<Size>,
     /// Members who were not in the venue a period before, by number.
     pub newcomers: Vec<Passage>,
-    /// Members of the showing a period before who have left the venue, by number.
+    /// Members of the showing a period before who have left the venue, by number, but for specks that were gone 10 ticks later.
     pub leavers: Vec<Passage>,
 }
 

@@ -66,7 +66,7 @@ fn comers_and_goers(tick: Tick) -> Vec<Record> {
 }
 
 #[test]
-fn a_gate_that_starts_late_and_misses_ticks_notes_the_same_sizes_and_all_who_came_and_went_or_none() {
+fn a_gate_that_starts_late_and_misses_ticks_writes_the_same_notes() {
     for members in [CrowdLimits::default().members, 3] {
         let limits = CrowdLimits { members, ..CrowdLimits::default() };
         let ([mut steady, mut late], mut leavers) = ([(); 2].map(|()| CrowdEncoder::within(limits)), 0);
@@ -82,12 +82,7 @@ fn a_gate_that_starts_late_and_misses_ticks_notes_the_same_sizes_and_all_who_cam
                     let key = coded.district(district).bytes_for(Code::Key, Knows::ALL);
                     Slice::decode(tick, key, None).unwrap()
                 });
-                let lists_none = other.notes.newcomers.is_empty() && other.notes.leavers.is_empty();
-                assert!(
-                    if is_heard(tick.0 - 30) { one.notes == other.notes } else { lists_none },
-                    "{tick:?}"
-                );
-                assert!((0..one.members.len()).all(|nth| one.notes.size_of(nth) == other.notes.size_of(nth)));
+                assert!(one.notes == other.notes, "{tick:?}");
                 leavers += other.notes.leavers.len();
             }
         }
@@ -95,9 +90,8 @@ fn a_gate_that_starts_late_and_misses_ticks_notes_the_same_sizes_and_all_who_cam
     }
 }
 
-/// What is left of bug 85 (W15). Who came and went follows from the tick a second before, which this gate never had.
+/// W15. Who came and went follows from the tick a second before, which this gate never had.
 #[test]
-#[should_panic(expected = "two gates wrote different notes")]
 fn a_gate_that_has_just_started_writes_the_same_notes_as_the_others() {
     let [mut steady, mut late] = [(); 2].map(|()| CrowdEncoder::within(CrowdLimits::default()));
     for tick in (1..=400).map(Tick) {
@@ -109,5 +103,43 @@ fn a_gate_that_has_just_started_writes_the_same_notes_as_the_others() {
             Slice::decode(tick, coded.district(0).bytes_for(Code::Key, Knows::ALL), None).unwrap().notes
         });
         assert!(one == other, "two gates wrote different notes");
+    }
+}
+
+fn key_of(coded: CodedTick) -> Vec<u8> {
+    coded.district(0).bytes_for(Code::Key, Knows::ALL).to_vec()
+}
+
+/// Sixty stay. Each of the others is there for three ticks, around a turn of their slice that the second gate misses.
+#[test]
+fn a_gate_that_lacks_a_slices_last_turn_shows_it_all_the_same_if_only_specks_came_and_went() {
+    let ([mut steady, mut other], mut shown) = ([(); 2].map(|()| CrowdEncoder::default()), 0);
+    for tick in 1..=600u32 {
+        let place = |id: u32| Place::from_metres(f64::from(id % 90), 5.0);
+        let stayers = (1..=60).map(|id| Body::grown(BodyId(id), place(id)));
+        let specks = (tick - 1..=tick + 1).filter(|&id| id > 60 && id % 97 == 0);
+        let bodies = stayers.chain(specks.map(|id| Body::arrive(BodyId(id), place(id))));
+        let everyone = Vec::from_iter(bodies.map(|body| Record::of(&body)));
+        let one = steady.encode(Tick(tick.into()), everyone.iter()).map(key_of);
+        let other = (tick % 97 != 0).then(|| other.encode(Tick(tick.into()), everyone.iter())).flatten();
+        if tick > 97 && tick % 97 == 30 {
+            assert!(one.is_some() && one == other.map(key_of), "{tick}");
+            shown += 1;
+        }
+    }
+    assert_eq!(shown, 5);
+}
+
+#[test]
+fn a_tick_that_comes_late_costs_no_showing_but_its_own() {
+    let [mut steady, mut other] = [(); 2].map(|()| CrowdEncoder::default());
+    for tick in (1..=600).map(Tick) {
+        let one = steady.encode(tick, comers_and_goers(tick).iter()).map(key_of);
+        if tick.0 % 47 == 5 && tick.0 > 47 {
+            other.mend(tick - 5, comers_and_goers(tick - 5).iter());
+        }
+        if tick.0 % 47 != 0 {
+            assert!(one == other.encode(tick, comers_and_goers(tick).iter()).map(key_of), "{tick:?}");
+        }
     }
 }

@@ -171,11 +171,10 @@ impl CrowdView {
             pieces.into_iter().for_each(|pieces| publish(Snapshot::Pieces(Arc::new(pieces))));
         }
         // One that later ticks have overtaken is late already, so a wake has time for only one.
-        self.finals
-            .index_mended(Tick::OPENING, self.row_steps)
-            .map(Snapshot::Final)
-            .into_iter()
-            .for_each(publish);
+        if let Some(view) = self.finals.index_mended(Tick::OPENING, self.row_steps) {
+            self.encoder.mend(view.tick, view.everyone.index.records().iter());
+            publish(Snapshot::Final(view));
+        }
         passed_over
     }
 

@@ -45,7 +45,7 @@ fn everyone(tick: u64) -> Vec<Record> {
 /// Slice 0, whose fourth showing is never made, and whose cells grow and shrink.
 fn showings() -> Vec<CodedTick> {
     let mut encoder = CrowdEncoder::within(CrowdLimits { delta_bytes: 11, ..CrowdLimits::default() });
-    let ticks = (FIRST - 20..=FIRST + 300).filter(|&tick| tick != FIRST + 80);
+    let ticks = (FIRST - 30..=FIRST + 300).filter(|&tick| tick != FIRST + 80);
     let pieces = ticks.filter_map(|tick| encoder.encode(Tick(tick), everyone(tick).iter()));
     let showings = Vec::from_iter(pieces.filter(|pieces| pieces.tick().0 % 30 == 0));
     assert!(showings.iter().any(|coded| coded.district(0).fine.level() > Level::USUAL));

@@ -90,7 +90,7 @@ impl Sessions {
                 SeatState::In(body) => connections.welcome(context, body),
                 SeatState::Ended(_) => connections.repeat_ending(connection, seat),
             }
-        } else if !self.promote(caller, hello, context, connections) {
+        } else if !self.promote(caller, hello, ticket, context, connections) {
             self.knock(arrived, caller, Some(hello), ticket, context, connections);
         }
     }
@@ -278,6 +278,7 @@ impl Sessions {
         &mut self,
         caller: SeatAttempt,
         hello: Hello,
+        ticket: &str,
         context: &Context,
         connections: &mut Connections,
     ) -> bool {
@@ -289,6 +290,9 @@ impl Sessions {
             return false;
         };
         let Duty::Cover(former) = player.duty else { return false };
+        if !self.pending.vouches_for(context.now, ticket, player.session.player) {
+            return false;
+        }
         // It goes on where the former gate says that it has got to, which is not believed of ticks that are yet to be final.
         // The last of those may still be on their way when the player hangs up on that gate, so they are sent again.
         let again = if player.traffic.is_low() { 1 } else { 2 };

@@ -29,6 +29,8 @@ use crate::{Address, Layout};
 /// A signature takes about 50 microseconds to check. A rush of joins must not keep inputs waiting.
 /// They go by time and not by turn, or a busy gate, whose turns are long, would let hardly anyone back in.
 type Checks = TokenBucket<6_000, 48>;
+/// Those of players who make their partner their gate wait in no queue. They come in a rush when a gate dies.
+type ChecksAtOnce = TokenBucket<6_000, 256>;
 const CHECK_EVERY: Duration = Duration::from_millis(1);
 /// Hellos beyond these are dropped, and their senders repeat them.
 const MOST_JOINING: usize = 16_384;
@@ -92,6 +94,7 @@ pub struct PendingSessions {
     /// Tickets that wait to be checked. One that came with no hello is for a standby connection.
     unchecked: FairQueue<Shown>,
     checks: Checks,
+    checks_at_once: ChecksAtOnce,
     pub doubts: Doubts,
     /// One for each player, or a ticket would be good for any amount of memory (P11).
     joining: BTreeMap<PlayerId, Joining>,
@@ -111,6 +114,7 @@ impl PendingSessions {
             tickets,
             unchecked: FairQueue::new(),
             checks: Checks::default(),
+            checks_at_once: ChecksAtOnce::default(),
             doubts: Doubts::default(),
             joining: BTreeMap::new(),
             leaving: BTreeMap::new(),
@@ -146,6 +150,15 @@ impl PendingSessions {
         // One that is too long stays so, and is refused when its turn comes.
         let ticket = &ticket[..ticket.ceil_char_boundary(MAX_TICKET_BYTES + 1)];
         self.unchecked.push(caller.outlet.connection, (caller, hello, ticket.into()));
+    }
+
+    /// Whether it is a good ticket of this player's. Beyond the allowance none is, and they go the way of any other hello.
+    pub fn vouches_for(&mut self, now: Time, token: &str, player: PlayerId) -> bool {
+        self.checks_at_once.take(now)
+            && self
+                .tickets
+                .check(token, now)
+                .is_ok_and(|it| it.player == player && it.profile.role != PlayerRole::Spectator)
     }
 
     /// Whoever has yet to be told what the old keys made of their ticket has it checked again.

@@ -99,3 +99,43 @@ fn a_player_whom_the_log_admits_while_the_gate_has_no_lease_is_welcomed_as_soon_
     rig.run(ms(80));
     assert!(is_let_in(&rig, 2)[0]);
 }
+
+/// W17. The seat was taken with a good ticket.
+#[test]
+fn a_partner_becomes_the_players_gate_only_for_a_ticket_that_is_still_good() {
+    let issue = |key, expires| {
+        TicketIssuer::from_secret([key; 32]).issue(&Ticket::new(PlayerId(2), Area::Anywhere, expires))
+    };
+    let good = issue(OLD, Time::NEVER);
+    let resume = Purpose::Resume { last_input: InputNumber(0) };
+    for (ticket, rotates, is_good) in [
+        (&*good, false, true),
+        (&issue(NEW, Time::NEVER), true, true),
+        (&good, true, false),
+        (&issue(OLD, Time(1)), false, false),
+        ("garbage", false, false),
+    ] {
+        let mut rig = small_venue();
+        let hello = |attempt, purpose, ticket| Up::Hello {
+            version: VERSION,
+            attempt,
+            session: SessionId(0),
+            purpose,
+            ticket,
+        };
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+        rig.say(2, Seat(0), hello(1, Purpose::Partner { gate: 1 }, &good));
+        rig.run(ms(300));
+        assert!(is_let_in(&rig, 2)[0]);
+        if rotates {
+            cut_off_and_rotate(&mut rig);
+            rig.lose = Box::new(|_, _| false);
+        }
+        rig.run(ms(1000));
+        rig.packets.clear();
+        rig.say(2, Seat(0), hello(2, resume, ticket));
+        rig.run(ms(500));
+        assert_eq!(is_let_in(&rig, 2)[0], is_good, "{ticket}");
+        assert_eq!(rig.closes.contains(&(ConnectionId(2), Reason::BadTicket)), !is_good, "{ticket}");
+    }
+}

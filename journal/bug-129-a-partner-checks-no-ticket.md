@@ -1,0 +1,13 @@
+# Bug 129: a partner became a player's gate whatever their ticket
+
+**How it showed.** Found by a tester of the promises. A player who was seated at a partner resumed there with a ticket that had expired, one of a dropped key, or the word "garbage", and was welcomed (W17, S7).
+
+**Cause.** A partner knows the session already, and looked at nothing else.
+
+**Fix.** It checks the ticket there and then, in no queue. A hello that fails goes the way of any other, and is refused with its reason. So do those beyond 256 at once and six a millisecond, so that a rush cannot hold up inputs: they are welcomed once the log has been asked.
+
+**Test.** `a_partner_becomes_the_players_gate_only_for_a_ticket_that_is_still_good`.
+
+**Cost.** 50 microseconds for each change of gate. A client that has let its ticket expire loses its seat when its gate fails, as it would with no partner.
+
+**Not done.** A partner that has no lease just then judges by the keys that it has, and does not check again if they turn out to have changed.

@@ -18,4 +18,7 @@ that their hello took, or longer if it was lost. A newcomer did the same if thei
 **Not seen.** `far-side.toml` has not been played since. The simulator's grid is small, and never took over 1.3 s on such lines.
 
 **Review.** Read only. The grid's gap ran from 20.6 to 29 s. A gate dies at 22 s, and a tenth of the players are stalled until 28 s. A stalled bot does not change gate, but goes on timing grids at its socket for as long as frames come, and a partner's frames hold no grid.
-That fits both ends, but no run has confirmed it. Either a partner that stands in should send the grid, or the bots should not time it for a stalled player whose gate is dead. The rehearsal is an expected failure in `audit/quick.txt`.
+That fits both ends, but no run has confirmed it.
+
+**The grid.** A partner now adds the grid to its frames once the player's gate has been silent for 500 ms, for as long as that lasts: `a_partner_sends_the_coarse_grid_for_as_long_as_the_players_gate_is_silent`.
+That costs 5 kbit/s, which a gate bills whenever it bills a partner. Under 200 kbit there is no room for it, and the grid waits for the change of gate.

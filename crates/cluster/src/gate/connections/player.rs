@@ -183,6 +183,7 @@ impl Player {
     pub fn take_over(&mut self, now: Time) {
         self.traffic.take_over(now);
         self.cues.take_over();
+        self.sight.cells_due = None;
         self.replies = TokenBucket::default();
     }
 

@@ -59,9 +59,20 @@ impl CoverPass {
     }
 }
 
-/// Whether the player's own gate seems to be sending nothing at all.
-pub fn is_alone(player: &Player, peers: &PeerTable) -> bool {
-    matches!(player.duty, Duty::Cover(gate) if peers.get(gate).is_some_and(|peer| peer.stands_still))
+/// What a partner adds to its frames while the player's own gate seems to be sending nothing at all.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Extras {
+    pub whole_crowd: bool,
+    /// A player whose program has stalled does not change gate.
+    pub grid: bool,
+}
+
+pub fn extras(player: &Player, peers: &PeerTable) -> Extras {
+    let Duty::Cover(gate) = player.duty else { return Extras::default() };
+    peers.get(gate).map_or(Extras::default(), |peer| Extras {
+        whole_crowd: peer.stands_still,
+        grid: peer.is_silent && !player.traffic.is_low(),
+    })
 }
 
 /// Points the player at the first tick that they are to be covered for, and returns the last.

@@ -87,9 +87,13 @@ impl FrameBuilder {
         player.sight.cells_due = Some(due.min(MOST_CELLS_DUE) as u8);
     }
 
-    /// For a frame of nothing but final ticks.
-    pub fn hold_only_finals(&mut self) {
-        (self.cells, self.is_only_finals) = (0, true);
+    /// For a frame of nothing but final ticks, and perhaps the coarse grid.
+    pub fn hold_only_finals(&mut self, with_grid: bool) {
+        (self.cells, self.is_only_finals) = (if with_grid { CELLS_PER_FRAME } else { 0 }, true);
+    }
+
+    pub fn grid_bytes_a_tick() -> usize {
+        (FrameWriter::grid_bytes(CELLS_IN_A_RUN) * CELLS_PER_FRAME).div_ceil(CELLS_IN_A_RUN)
     }
 
     /// About what each tick costs in such frames, with a few answers. Under a low budget a frame holds two or three.
@@ -276,7 +280,9 @@ impl FrameBuilder {
     /// The player's next run of the coarse grid, if it is due and there is room for it.
     fn add_grid(&mut self, now: Time, player: &mut Player, coarse: &CoarseGrid) {
         let (all, next) = (coarse.cells.len(), usize::from(player.sight.next_cell));
-        let due = MOST_CELLS_DUE.min(cells_due(player) + self.cells);
+        // A partner is billed for an even pace.
+        let most = if player.is_covered_only() { CELLS_IN_A_RUN + self.cells } else { MOST_CELLS_DUE };
+        let due = most.min(cells_due(player) + self.cells);
         player.sight.cells_due = Some(due as u8);
         let first = if next < all { next } else { 0 };
         let cells = &coarse.cells[first..all.min(first + CELLS_IN_A_RUN)];

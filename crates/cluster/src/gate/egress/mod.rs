@@ -23,7 +23,7 @@ use quayside_wire::{Schedule, TICK, Time, Watch};
 use quayside_world::Tick;
 
 pub use self::bandwidth::{BandwidthBudget, MAY_BUNCH_BY};
-use self::cover::CoverPass;
+use self::cover::{CoverPass, Extras};
 pub use self::followed::Friends;
 use self::frame::FrameBuilder;
 use self::overload::OverloadDetector;
@@ -226,7 +226,7 @@ impl Egress {
         let mut sender = Sender {
             show,
             may_serve,
-            may_stand_in: false,
+            extras: Extras::default(),
             frame: &mut self.frame,
             found: &mut self.found,
             outgoing,
@@ -234,9 +234,9 @@ impl Egress {
         self.cover.advance(now, players.slots(), slice, |slot| {
             let player = players.at(Slot(slot as u32))?;
             let last = cover::aim(player, &partners.peers)?;
-            sender.may_stand_in = cover::is_alone(player, &partners.peers);
+            sender.extras = cover::extras(player, &partners.peers);
             sender.send_finals(player, last);
-            sender.may_stand_in = false;
+            sender.extras = Extras::default();
             Some(if player.traffic.is_low() { player.next_pair } else { now })
         });
         if let Some(round) = &mut self.under_way {
@@ -342,8 +342,8 @@ struct Sender<'a> {
     show: Visible<'a>,
     /// If not, rounds go on and send nothing, so partners hear that no final tick was sent.
     may_serve: bool,
-    /// The player who is being covered may be sent the whole crowd too.
-    may_stand_in: bool,
+    /// For the player who is being covered.
+    extras: Extras,
     frame: &'a mut FrameBuilder,
     found: &'a mut Neighbours,
     outgoing: &'a mut Outgoing,
@@ -360,7 +360,8 @@ impl Sender<'_> {
             let band =
                 FrameBuilder::performers_bytes(snapshots.provisional(self.show.round).performers.len());
             let band = band >> u8::from(player.traffic.is_low());
-            let (bytes, recent) = (FrameBuilder::cover_bytes(player) + band + cues, ticks.min(usual));
+            let grid = if player.traffic.is_low() { 0 } else { FrameBuilder::grid_bytes_a_tick() };
+            let (bytes, recent) = (FrameBuilder::cover_bytes(player) + band + cues + grid, ticks.min(usual));
             // Ticks are billed as halves of pairs, but a partner that steps in now and then sends them singly.
             let singles = if player.traffic.is_low() { told * bytes / 3 } else { 0 };
             player.traffic.spend_for_a_partner(now, (ticks - recent) * bytes + singles, recent * bytes);
@@ -420,7 +421,7 @@ impl Sender<'_> {
         player.sight.next_final == chosen
     }
 
-    /// Sends the final ticks up to `last`, and nothing else that can wait, but for a partner that stands in with the whole crowd. Returns whether any were sent.
+    /// Sends the final ticks up to `last`, and nothing else that can wait, but for a partner's extras. Returns whether any were sent.
     fn send_finals(&mut self, player: &mut Player, last: Tick) -> bool {
         if !self.may_serve {
             return false;
@@ -460,13 +461,13 @@ impl Sender<'_> {
     fn send_some_finals(&mut self, player: &mut Player, last: Tick, with_own: bool) -> bool {
         let before = (player.sight.next_final, player.sight.shown);
         self.frame.begin(self.show.now, player, self.show.pace);
-        self.frame.hold_only_finals();
+        self.frame.hold_only_finals(self.extras.grid);
         if with_own {
             self.show.choose_own(player, self.frame, self.found);
         }
         self.show.choose_only_finals(player, last, self.frame, self.found);
         let sent = self.finish(player, before);
-        if let Some(in_packet) = sent.filter(|_| self.may_stand_in) {
+        if let Some(in_packet) = sent.filter(|_| self.extras.whole_crowd) {
             viewer::fill_packet(
                 player,
                 self.show.now,

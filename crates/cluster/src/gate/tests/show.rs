@@ -2,7 +2,7 @@
 
 use quayside_wire::{
     CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, Knows, PartnerState, PlayerId, Purpose, Seat,
-    SessionId, Up, VERSION, View, Watch, WhoDown, WhoUp,
+    Section, SessionId, Up, VERSION, View, Watch, WhoDown, WhoUp,
 };
 use quayside_world::{BodyId, InputNumber};
 
@@ -196,4 +196,26 @@ fn a_stray_cue_of_a_seats_earlier_body_is_ignored() {
     rig.say(2, Seat(0), Up::Cue(CueUp::Give { body: BodyId(1), key: 7, draft }));
     rig.run(ms(50));
     assert!(rig.cue_messages(2).is_empty() && rig.closes.is_empty());
+}
+
+/// G4: all of it in every 2 s. The player's program has stalled, so they stay with a gate that is dead.
+#[test]
+fn a_partner_sends_the_coarse_grid_for_as_long_as_the_players_gate_is_silent() {
+    let (mut rig, ticket, purpose) = (small_venue(), &ticket(1), Purpose::Partner { gate: 1 });
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
+    rig.say(1, Seat(0), Up::Hello { version: VERSION, attempt: 1, session: SessionId(0), purpose, ticket });
+    rig.run(ms(300));
+    rig.tell(Address::Gate(GateId(1)), GateHeartbeat::default().into());
+    for _ in 0..3 {
+        rig.packets.clear();
+        rig.run(ms(2000));
+        let frames =
+            rig.heard(1).filter_map(|(_, it)| if let Down::Frame(it) = it { Some(it) } else { None });
+        let runs = frames.flat_map(|frame| frame.sections()).filter_map(|section| match section {
+            Section::Grid(run) => Some((run.cells().len(), run.shape.cells())),
+            Section::Scene(_) => None,
+        });
+        let (sent, all) = runs.fold((0, usize::MAX), |(sent, _), (cells, all)| (sent + cells, all));
+        assert!(sent >= all, "{sent} cells were sent");
+    }
 }

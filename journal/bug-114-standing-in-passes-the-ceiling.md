@@ -11,5 +11,12 @@ the partner's frame may be the first to come. The player's own gate keeps the ac
 
 **Cost.** Standing in begins up to two ticks later.
 
-**Still open.** In the first 2 s of a cut, a player who loses what their own gate sends, and not what their partner does, can still be sent too much. To both of them that gate seems to have just died.
-`even_in_the_first_two_seconds_of_the_cut` is expected to fail.
+**The first 2 s.** That left a player who lost what their own gate sent, and not what their partner did, early in a cut: 362 kbit. Two more rules see to it.
+
+- A player's asking names the newest tick that they have heard of. If that is later than any that the gate has told its partner of, the gate outlived the cut, and the partner does not stand in.
+- If both lost the gate at the same moment, neither can tell it from a death, but the gate can. A client that asks its partner sends its own gate a receipt too. If that shows that the gate's messages are overdue or lost,
+  and the gate has not heard that its partner is quiet, it bills whole packets for the partner for 250 ms.
+
+The tests are `even_in_the_first_two_seconds_of_the_cut`, `or_from_its_very_first_moment` and `however_long_the_burst_is_and_though_it_begins_before_the_cut`. They showed 362, 349 and 316 kbit, and the last 319 with the first rule alone.
+It costs a player whose gate is silent ten more packets a second to that gate. One who loses three frames in a row while their partner covers, or has just died, gets less of the crowd for 250 ms.
+If the way up is lost too, the receipts come later by as long as the gate's own packets are being lost. No test has that.

@@ -137,7 +137,8 @@ impl Viewing {
         let is_silent = now >= (heard + STAND_IN_AFTER).max(self.covered_since + HEARD_ALONE_FOR);
         let is_due = wants && is_silent && now >= self.asks_partner_until;
         if is_due {
-            self.asks_partner_until = now + STAND_IN_AFTER;
+            // The player's gate may still be sending, and keeps the account.
+            (self.asks_partner_until, self.tellings) = (now + STAND_IN_AFTER, TELLINGS);
         }
         is_due
     }

@@ -60,6 +60,8 @@ pub struct PeerState {
     pub is_regular: bool,
     /// It changes when the gate starts again, and so forgets whose partner it was.
     pub life: Option<Tick>,
+    /// The last final tick that it has said it heard of.
+    pub heard: Tick,
     /// Its own players have been sent every final tick up to this one.
     pub sent: Tick,
     /// The ticks that we are to send to its players, and those that it has sent to ours.
@@ -100,6 +102,8 @@ struct Peer {
     /// The last tick that it said it had sent, and when we first covered for it after that.
     claimed: Tick,
     stuck_since: Option<Time>,
+    /// The last that it said it had heard of, whether or not that counts.
+    claimed_heard: Tick,
     /// When it last said that it had sent more.
     went_on: Time,
     /// Until then, what it says that it has heard and sent does not count.
@@ -151,6 +155,7 @@ impl Peers {
         let is_in_touch = heartbeat.heard.min(heartbeat.sent) + MOST_TICKS_BEHIND >= self.heard();
         let peer = self.peers.entry(from).or_default();
         let has_gone_on = heartbeat.sent > std::mem::replace(&mut peer.claimed, heartbeat.sent);
+        peer.claimed_heard = peer.claimed_heard.max(heartbeat.heard);
         peer.went_on = if has_gone_on { now } else { peer.went_on };
         let was_stuck =
             peer.stuck_since.take_if(|_| has_gone_on).is_some_and(|it| now >= it + PLAYERS_WAIT_FOR);
@@ -307,6 +312,7 @@ impl Peer {
             address: self.address.clone().filter(|_| now < self.fit_until.min(self.wanted_until)),
             is_regular,
             life: self.last.first_heard,
+            heard: self.claimed_heard,
             sent: self.last.sent,
             we_cover: self.we_cover.clone(),
             it_covered: self.last.covered.clone(),

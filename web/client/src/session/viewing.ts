@@ -84,7 +84,8 @@ export class Viewing {
     if (this.#coveredSince <= heard) this.#coveredSince = now;
     const isSilent = now >= Math.max(heard + STAND_IN_AFTER, this.#coveredSince + HEARD_ALONE_FOR);
     const isDue = wants && isSilent && now >= this.#asksPartnerUntil;
-    if (isDue) this.#asksPartnerUntil = now + STAND_IN_AFTER;
+    // The player's gate may still be sending, and keeps the account.
+    if (isDue) [this.#asksPartnerUntil, this.#tellings] = [now + STAND_IN_AFTER, TELLINGS];
     return isDue;
   }
 

@@ -80,6 +80,14 @@ impl Congestion {
         self.limit
     }
 
+    /// Whether a receipt that has `arrived` should have told of a later message than it did.
+    pub fn has_overdue(&self, arrived: Time) -> bool {
+        let trip_ms = self.bases_ms.iter().flatten().min().unwrap_or(&0);
+        self.sent
+            .front()
+            .is_some_and(|sent| millis(arrived).wrapping_sub(sent.at_ms) as i32 > (trip_ms + EMPTY_MS) as i32)
+    }
+
     pub fn note_sent(&mut self, now: Time, serial: u16, bytes: usize) {
         if self.sent.len() == MOST_UNRECEIPTED {
             self.sent.pop_front();

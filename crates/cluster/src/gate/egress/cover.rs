@@ -70,7 +70,8 @@ pub struct Extras {
 pub fn extras(player: &Player, peers: &PeerTable) -> Extras {
     let Duty::Cover(gate) = player.duty else { return Extras::default() };
     peers.get(gate).map_or(Extras::default(), |peer| Extras {
-        whole_crowd: peer.stands_still,
+        whole_crowd: peer.stands_still
+            && player.viewer.as_ref().is_some_and(|it| it.lost_touch_by(peer.heard)),
         grid: peer.is_silent && !player.traffic.is_low(),
     })
 }

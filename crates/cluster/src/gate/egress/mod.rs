@@ -362,9 +362,16 @@ impl Sender<'_> {
             let band = band >> u8::from(player.traffic.is_low());
             let grid = if player.traffic.is_low() { 0 } else { FrameBuilder::grid_bytes_a_tick() };
             let (bytes, recent) = (FrameBuilder::cover_bytes(player) + band + cues + grid, ticks.min(usual));
+            let may_stand_in = player.viewer.as_ref().is_some_and(|it| it.may_be_asking_their_partner(now));
+            let whole_packet = viewer::STANDING_IN_BYTES + player.outlet.carrier.overhead() + cues;
+            let for_the_crowd = if may_stand_in { whole_packet.saturating_sub(bytes) } else { 0 };
             // Ticks are billed as halves of pairs, but a partner that steps in now and then sends them singly.
             let singles = if player.traffic.is_low() { told * bytes / 3 } else { 0 };
-            player.traffic.spend_for_a_partner(now, (ticks - recent) * bytes + singles, recent * bytes);
+            player.traffic.spend_for_a_partner(
+                now,
+                (ticks - recent) * bytes + singles,
+                recent * (bytes + for_the_crowd),
+            );
             // The performers go with this gate's final ticks too.
             partners =
                 if may_be_covered { bytes + if player.traffic.is_low() { 0 } else { band } } else { 0 };

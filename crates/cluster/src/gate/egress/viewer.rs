@@ -2,10 +2,14 @@
 //!
 //! A partner *stands in* with the whole crowd in the frames with which it covers, but only while their own gate is silent both to it
 //! and to the player, who shows that by asking again and again. So it uses room that their own gate has left unused.
+//!
+//! That gate may only be cut off from both, and still be sending. So the partner refuses a player who has heard it since the partner last did. And
+//! if both lost it at the same moment, the player's receipts tell it so, and it bills them for what the partner may be sending.
 
 use std::time::Duration;
 
-use quayside_wire::{CrowdWriter, MAX_DATAGRAM, Time, Watch};
+use quayside_wire::{CrowdWriter, MAX_DATAGRAM, Receipt, Time, Watch};
+use quayside_world::Tick;
 
 use super::bandwidth;
 use super::congestion::Congestion;
@@ -20,7 +24,12 @@ const STANDS_IN_FOR: Duration = Duration::from_millis(250);
 /// What it has sent is remembered for this much longer, in case it becomes their own gate.
 const REMEMBERED_FOR: Duration = Duration::from_millis(500);
 /// Its packets are no longer than this. The rest is for their own gate, which may wake with a burst.
-const STANDING_IN_BYTES: usize = 950;
+pub const STANDING_IN_BYTES: usize = 950;
+/// A player asks once they have heard nothing of their own gate for so many ms, and has left it well before the end.
+const ASKS_AFTER_MS: std::ops::Range<u16> = 100..1_000;
+/// Three messages in a row are as long. A receipt tells of those for as long as an asking holds.
+const LOST_IN_A_ROW: u64 = 0b111;
+const LOSSES_TOLD_FOR: u32 = 4;
 
 #[derive(Debug, Default)]
 pub struct Viewer {
@@ -32,9 +41,28 @@ pub struct Viewer {
     crowd: Option<CrowdSender>,
     congestion: Congestion,
     stands_in_until: Option<Time>,
+    /// The newest tick that the player had heard of when they began to ask.
+    asked_from: Tick,
+    /// At the player's own gate: until then they may be asking their partner.
+    may_be_asking_until: Time,
 }
 
 impl Viewer {
+    /// Whether the player last heard of their own gate when it had got no further than this tick. A heartbeat may have been lost.
+    pub fn lost_touch_by(&self, tick: Tick) -> bool {
+        self.asked_from <= tick.next()
+    }
+
+    pub fn may_be_asking_their_partner(&self, now: Time) -> bool {
+        now < self.may_be_asking_until
+    }
+
+    /// Whether what this gate has sent has failed to reach the player, for long enough that they would ask their partner.
+    fn has_gone_unheard(&self, arrived: Time, receipt: Receipt) -> bool {
+        (ASKS_AFTER_MS.contains(&receipt.waited_ms) && self.congestion.has_overdue(arrived))
+            || (0..=LOSSES_TOLD_FOR).any(|nth| receipt.heard >> nth & LOST_IN_A_ROW == 0)
+    }
+
     /// Whether the player has just told their partner that their own gate is silent.
     fn asks_to_stand_in(&self, now: Time) -> bool {
         self.stands_in_until.is_some_and(|until| now < until)
@@ -61,6 +89,9 @@ pub fn hear_watch(player: &mut Player, arrived: Time, watch: Watch, pieces: &Pie
     if ![0, watch.budget_kbit].contains(&std::mem::replace(&mut viewer.budget_kbit, watch.budget_kbit)) {
         viewer.crowd.iter_mut().for_each(CrowdSender::note_new_budget);
     }
+    if !viewer.asks_to_stand_in(arrived) {
+        viewer.asked_from = watch.holdings.map_or(Tick::OPENING, |holdings| holdings.newest);
+    }
     viewer.stands_in_until = (is_partner && watch.wants_crowd).then(|| arrived + STANDS_IN_FOR);
     viewer.camera = watch.camera.map(|at| at.map(|steps| steps.min(FURTHEST)));
     match (&mut viewer.crowd, watch.wants_crowd) {
@@ -74,6 +105,10 @@ pub fn hear_watch(player: &mut Player, arrived: Time, watch: Watch, pieces: &Pie
     let budget = bandwidth::bytes_a_second(watch.budget_kbit);
     watch.receipt.into_iter().for_each(|receipt| viewer.congestion.hear(arrived, receipt, budget));
     player.traffic.set_limits(watch.budget_kbit, viewer.congestion.limit());
+    let may_ask = watch.holdings.is_some() && player.traffic.is_full();
+    if may_ask && watch.receipt.is_some_and(|receipt| viewer.has_gone_unheard(arrived, receipt)) {
+        viewer.may_be_asking_until = arrived + STANDS_IN_FOR;
+    }
 }
 
 /// Fills the rest of the packet that a frame of so many `ticks` has ended, and that holds `in_packet` bytes. Even when there

@@ -224,9 +224,28 @@ fn nor_when_only_the_path_from_the_players_own_gate_does() {
     assert_a_cut_passes_no_ceiling(ms(2_000), 0..1);
 }
 
-/// What is left of bug 114: to the partner and the player alike, the gate seems to have just died.
 #[test]
-#[should_panic(expected = "kbit were sent")]
 fn even_in_the_first_two_seconds_of_the_cut() {
     assert_a_cut_passes_no_ceiling(ms(300), 0..1);
+}
+
+/// To the partner and the player alike, the gate seems to have just died.
+#[test]
+fn or_from_its_very_first_moment() {
+    assert_a_cut_passes_no_ceiling(ms(0), 0..1);
+}
+
+#[test]
+fn however_long_the_burst_is_and_though_it_begins_before_the_cut() {
+    let mut show = Show::new(&[5, 30, 60, 150, 300], true);
+    for (burst_ms, cut_after_ms) in [(500, 0), (300, 100), (400, 200), (250, 40)] {
+        show.lose(0..1, ms(burst_ms));
+        show.run(ms(cut_after_ms), false);
+        show.is_cut = true;
+        show.run(ms(1_100), false);
+        show.is_cut = false;
+        show.run(ms(4_000), false);
+    }
+    assert!(show.guests.iter().all(|guest| guest.own == 0));
+    assert!((270..=300).contains(&show.most_kbit()), "{} kbit were sent", show.most_kbit());
 }

@@ -36,8 +36,6 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
 | | A gate that has started, or has skipped ticks, shows the whole crowd a third of a second later | 85 |
 | | For 1.4 s after final ticks have come in a rush, everyone is sent 40 kbit less of the farther crowd and of old ticks | 109 |
-| | Under 300 kbit a client sends its partner a packet for each new page of cues | 105 |
-| | A partner that covers is billed 5 kbit/s more, for the coarse grid | 86 |
 | Formats | Rules 5, inner protocol 7, folders 4 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95 |
 | | The players' protocol is still 2. `Missed` has a longer form. A client may ask for checked fine pieces, bodies' sizes, notes on who came and went, and cues' places | 35, 40, 83, 85, 91 |
@@ -152,7 +150,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [106](bug-106-another-venue-under-a-used-key.md): another venue under a used key was confirmed, and not made
 - [107](bug-107-rot-that-status-did-not-tell.md): `status` said that all was well though history had rotted
 - [108](bug-108-unread-cues.md): unread cues took memory without bound
-- [109](bug-109-a-budget-after-a-wait.md): a budget is passed as the venue comes back from a wait (open at the full 300 kbit)
+- [109](bug-109-a-budget-after-a-wait.md): a budget is passed as the venue comes back from a wait
 - [110](bug-110-ticks-that-were-never-sent.md): a gate without its lease said that it had sent ticks
 - [111](bug-111-frames-are-missed-before-overload.md): provisional frames are missed before overload is declared (open)
 - [112](bug-112-an-input-shows-late-at-closing-time.md): an input takes over 100 ms to show in `closing-time.toml` (open)

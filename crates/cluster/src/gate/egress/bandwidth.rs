@@ -56,7 +56,7 @@ const KEPT_FOR_GREETINGS: usize = 1_900;
 /// room, a slow gate's frames are less full than is reckoned, and a new partner's welcomes are not billed.
 const KEPT_FOR_TWO_GATES: usize = 400;
 const MOST_FOR_PONGS: u64 = 700;
-/// Under a lower budget this much is left for a backlog: all the ticks that a partner still has, one to a frame, and a page of cues.
+/// This much is left for a backlog: all the ticks that a partner still has, one to a frame, and a page of cues.
 const KEPT_FOR_A_BACKLOG: usize = 5_000;
 const NEWCOMER_GREETS_FOR: Duration = Duration::from_millis(1_500);
 /// What can be done without leaves this much more.
@@ -98,6 +98,8 @@ pub struct BandwidthBudget {
     covered_until: Time,
     /// Until then a partner may send a run of late ticks at once.
     backlog_until: Time,
+    /// And until then final ticks leave room for that too.
+    rush_until: Time,
     /// When the last pong went, and what they take in a second at that rate.
     last_pong: Time,
     for_pongs: usize,
@@ -120,6 +122,7 @@ impl BandwidthBudget {
             has_partner: false,
             covered_until: Time::default(),
             backlog_until: Time::default(),
+            rush_until: Time::default(),
             last_pong: Time::default(),
             for_pongs: 0,
             held_back: 0,
@@ -145,10 +148,10 @@ impl BandwidthBudget {
         self.fills_from = now + BOTH_GATES_SEND_FOR;
     }
 
-    /// The gate that the player comes from is sound, and has been sending all along. Under a lower budget the nearest and
-    /// its final ticks may be more than the pace, so only the ceiling holds them.
+    /// The gate that the player comes from is sound, and has been sending all along. The nearest and
+    /// final ticks that are behind may be more than the pace, so only the ceiling holds them.
     pub fn follow_a_sound_gate(&mut self) {
-        if self.ceiling < CEILING && !self.is_low() {
+        if !self.is_low() {
             self.assume_full_but_for(FOR_THE_NEW_GATE);
         }
     }
@@ -175,10 +178,11 @@ impl BandwidthBudget {
     }
 
     /// Ticks are becoming final faster than they start. A gate cannot keep up with that, so partners step in, and
-    /// a former one does so untold.
-    pub fn expect_a_backlog(&mut self, now: Time) {
-        if !self.is_full() && !self.is_low() {
+    /// a former one does so untold. If they are `long_overdue`, so many may follow that they would take all the room.
+    pub fn expect_a_backlog(&mut self, now: Time, long_overdue: bool) {
+        if !self.is_low() {
             self.backlog_until = now + PARTNER_MAY_BE_LATE_FOR;
+            self.rush_until = if long_overdue { self.backlog_until } else { self.rush_until };
         }
     }
 
@@ -336,8 +340,9 @@ impl BandwidthBudget {
     /// while another gate is believed to be sending, what has been counted for it just in case.
     pub fn room_for_finals(&mut self, now: Time) -> usize {
         self.slide(now);
+        let for_a_rush = if now < self.rush_until { KEPT_FOR_A_BACKLOG } else { 0 };
         match () {
-            _ if !self.is_low() => self.ceiling.saturating_sub(self.sum + self.reserved()),
+            _ if !self.is_low() => self.ceiling.saturating_sub(self.sum + self.reserved() + for_a_rush),
             _ if now < self.covered_until => LEAST_FOR_TWO_GATES.saturating_sub(self.sum),
             _ => self.ceiling.saturating_sub(self.sum),
         }

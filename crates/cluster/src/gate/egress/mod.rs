@@ -58,6 +58,8 @@ const OWN_STATE_WITHIN: Duration = Duration::from_millis(400);
 const HUSHED_SENDS_WITHIN: Duration = Duration::from_millis(500);
 /// So many final ticks more than usual may come in a round without being a backlog.
 const MOST_BUNCHED: u64 = 2;
+/// A backlog is long overdue if even its newest tick is this many behind the present.
+const LONG_OVERDUE: u64 = 30;
 const SORT_PLAYERS_EVERY: u64 = 30;
 /// Each new partner costs a handshake, so no more are named in a round than would give everyone one in this many.
 const NAMED_WITHIN_ROUNDS: usize = 30;
@@ -106,6 +108,7 @@ struct SendRound {
     ticks: u64,
     /// Whether more ticks than that have become final meanwhile, as when the venue comes back from a wait.
     has_backlog: bool,
+    is_long_overdue: bool,
     /// How many more players may be given a new partner.
     namings: usize,
 }
@@ -262,6 +265,7 @@ impl Egress {
             missed,
             ticks,
             has_backlog,
+            is_long_overdue: newest.is_some_and(|newest| newest + LONG_OVERDUE < tick),
             unsent: newest.unwrap_or(self.sent).next(),
             namings: players.served().div_ceil(NAMED_WITHIN_ROUNDS),
         });
@@ -296,7 +300,7 @@ impl SendRound {
             match &mut player.duty {
                 Duty::Serve(partnership) => {
                     if self.has_backlog {
-                        player.traffic.expect_a_backlog(now);
+                        player.traffic.expect_a_backlog(now, self.is_long_overdue);
                     }
                     self.namings -= usize::from(self.namings > 0 && partners.review(partnership));
                     sender.show.skip_covered(&mut player.sight, |tick| {

@@ -1,4 +1,4 @@
-# Bug 105: a late cue on a thin line, after a change of gate (open)
+# Bug 105: a late cue on a thin line, after a change of gate
 
 **How it showed.** In the audit's story `thin-lines`, a player with 100 kbit/s, whose gate was paused, was sent a cue 87 ms after its tick.
 
@@ -12,6 +12,17 @@
 
 **Review.** Read only, and nothing found.
 
-**Still open.** On 69455a5, which has that fix and those of bugs 84 and 101, the story had 23 late cues, to six players, by up to 1,145 ms. On 155725d it had 25. The cores had time to spare, and no tick was over 426 ms old.
-One player had 100 kbit/s. Their partner sent one page of two cues while it covered, and after it had become their gate it sent none for another second, though its final ticks came steadily. So it seems to be the budget that holds the page back.
-From then on it sent two cues each half second, and eight were late before that had made up for it. No fix has been tried. The story is an expected failure in `audit/quick.txt`.
+**More causes.** With that fix the story still had 23 late cues, by up to 1,145 ms. In the simulator, at 100 kbit and from 200 to 300 ms away, a gate's death or pause made 103 to 151 of 1,080 late.
+
+- A partner did not know what the player had. It spent its one page on the oldest cues that were still to come, which they had had for over a second.
+- A cue that had not fitted a page counted as a repeat, and waited twice as long. Each reply then sent the gate back to cues that were already on their way.
+- While two gates are billed there is seldom room for a full page, and a gate sent no shorter one. After a change of gate there is none for a second.
+
+**Fix.** Under 300 kbit both clients send `CuesHeard` to their partner too. What has never been sent goes first, and at the pace of news. A page is cut to the room that there is. Under 200 kbit a cue may use what is only reserved,
+if it is within a second of its tick or the gate has just taken over.
+
+**Test.** `long_cues_reach_far_players_on_thin_lines_in_time_though_their_gate_dies_pauses_or_drains`.
+
+**Cost.** A small packet to the partner for each page, from those with a lower budget. A client of e83258b sends none, and so keeps the first of the three causes.
+
+**What failed.** Letting a cue press from 1.5 s before its tick reached 100.3 kbit of 100 in one show. The same shows found [bug 148](bug-148-two-sound-gates-on-a-thin-line.md).

@@ -36,6 +36,8 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
 | | A gate that has started, or has skipped ticks, shows the whole crowd a third of a second later | 85 |
 | | For 1.4 s after final ticks have come in a rush, everyone is sent 40 kbit less of the farther crowd and of old ticks | 109 |
+| | Under 300 kbit a client sends its partner a packet for each new page of cues | 105 |
+| | A partner that covers is billed 5 kbit/s more, for the coarse grid | 86 |
 | Formats | Rules 5, inner protocol 7, folders 4 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95 |
 | | The players' protocol is still 2. `Missed` has a longer form. A client may ask for checked fine pieces, bodies' sizes, notes on who came and went, and cues' places | 35, 40, 83, 85, 91 |
@@ -146,7 +148,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [102](bug-102-a-copy-writes-to-the-store.md): a backup that was tried out wrote to production's store
 - [103](bug-103-old-clients-ignored-the-fine-layer.md): a client of e83258b ignored the whole fine layer
 - [104](bug-104-a-slow-gate-on-a-full-computer.md): a slow gate's players wait over 2 s when the other gates are short of cores (open)
-- [105](bug-105-a-late-cue-on-a-thin-line.md): a late cue on a thin line, after a change of gate (open)
+- [105](bug-105-a-late-cue-on-a-thin-line.md): a late cue on a thin line, after a change of gate
 - [106](bug-106-another-venue-under-a-used-key.md): another venue under a used key was confirmed, and not made
 - [107](bug-107-rot-that-status-did-not-tell.md): `status` said that all was well though history had rotted
 - [108](bug-108-unread-cues.md): unread cues took memory without bound
@@ -170,6 +172,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [126](bug-126-claim-refuses-a-moved-cluster.md): `claim` refused a moved cluster its own store for good
 - [127](bug-127-a-folders-stale-history.md): `replay`, `restore` and `prune` took a stale `DIR/history` for the cluster's store
 - [128](bug-128-a-cut-off-replica-says-who-is-in.md): a control replica that was cut off went on telling gates who was in
+- [129](bug-129-a-partner-checks-no-ticket.md): a partner became a player's gate whatever their ticket
 - [130](bug-130-a-stale-hello.md): a gate that woke from a long pause took the body from a session that was playing
 - [131](bug-131-an-outbox-writes-to-a-claimed-store.md): an archive emptied its outbox into another cluster's store
 - [132](bug-132-a-stale-venue.md): an overtaken part left a client with the old venue for good
@@ -187,4 +190,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [144](bug-144-cues-with-no-true-answer.md): a spectator's cue never settled, and one before a leave failed though it was given
 - [146](bug-146-a-dead-session-overtakes.md): after an outage, a dead session's old hello took the body from the newer one
 - [147](bug-147-one-cut-link.md): one cut link showed a gate's spectators out while they watched
+- [148](bug-148-two-sound-gates-on-a-thin-line.md): two sound gates that cannot hear each other pass a low budget (open)
 - [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s (partly open)

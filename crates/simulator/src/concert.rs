@@ -59,6 +59,15 @@ pub fn take_part(
     None
 }
 
+/// It is for two seconds after it is given.
+pub fn long_cue(nth: u64) -> Action {
+    Action::Cue(CueDraft {
+        topic: "lights".into(),
+        data: format!("{nth:.<390}").into(),
+        ..CueDraft::default()
+    })
+}
+
 /// Called ten times a second.
 pub fn operate(rng: &mut SimRng) -> Option<Action> {
     let item = |nth: u64| {

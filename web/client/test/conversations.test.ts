@@ -29,6 +29,8 @@ function call(session: Session, now: number, verb: string, [role = "", ...rest]:
       return stamp(session.actAgain(now));
     case "giveCue":
       return `${session.giveCue(now, { tick: 0, lasts: 0, elapsed: 0, topic: "song", data: "x".repeat(Number(role)) })}`;
+    case "setBudget":
+      return session.viewing.setBudget(Number(role));
     case "askWho":
       return void session.who.ask(Number(role));
     case "follow":

@@ -7,7 +7,7 @@ use quayside_wire::{Down, Malformed, PartnerState, Purpose, Seat, TICK, Up, VERS
 use super::inputs::Inputs;
 use super::standby::{Kind, open_line_kept_until};
 use super::watch::{Deadlines, WORD_WITHIN};
-use super::{Event, Line, NEVER, Session, Wish};
+use super::{AT_ONCE, Event, Line, NEVER, Session, Wish};
 
 /// The new gate's first frame follows the hello by two of these or more, so one `Hush` may be lost.
 const HUSH_EVERY: Duration = Duration::from_millis(20);
@@ -130,7 +130,11 @@ impl Session {
         if let Some(inputs) = self.inputs.as_mut().filter(|_| call.is_seated()) {
             inputs.write_copies(now, seat, out);
         }
-        if self.standby.ask(now, round_trip) {
+        let asks = self.standby.ask(now, round_trip);
+        if self.tells_partner_of_cues() {
+            self.cues.write_for_partner(asks, seat, out);
+        }
+        if asks {
             let (attempt, session, ticket) = (self.attempt, self.id, &*self.ticket);
             let purpose = Purpose::Partner { gate: self.standby.naming.gate };
             match call.kind {
@@ -157,7 +161,14 @@ impl Session {
         out.len() > start
     }
 
+    fn tells_partner_of_cues(&self) -> bool {
+        self.standby.takes_copies() && self.viewing.has_lower_budget()
+    }
+
     pub(super) fn next_to_standby(&self) -> Duration {
+        if self.tells_partner_of_cues() && self.cues.has_news_for_partner() {
+            return AT_ONCE;
+        }
         let inputs = self.inputs.as_ref().filter(|_| self.standby.takes_copies());
         self.standby.ask_due().min(inputs.map_or(NEVER, Inputs::copies_due))
     }

@@ -32,6 +32,8 @@ pub struct Cues {
     /// The last of a set list's cues, each with the number that it was first told under.
     placed: VecDeque<(ListPlace, CueNumber)>,
     reply_due: Option<Duration>,
+    /// What a partner was last told of `heard`.
+    told_partner: CueNumber,
     /// Each with its key.
     unjudged: VecDeque<(u64, CueDraft)>,
     last_key: u64,
@@ -108,6 +110,18 @@ impl Cues {
     /// A few bytes, which go with any packet.
     pub fn write_reply(&mut self, seat: Seat, out: &mut Vec<u8>) {
         if self.reply_due.take().is_some() {
+            Up::Cue(CueUp::Heard(self.heard)).encode(seat, out);
+        }
+    }
+
+    pub fn has_news_for_partner(&self) -> bool {
+        self.told_partner != self.heard
+    }
+
+    /// Under a lower budget a partner has no room for cues that the player has. It is told at each change, and `again` with each ping.
+    pub fn write_for_partner(&mut self, again: bool, seat: Seat, out: &mut Vec<u8>) {
+        if self.has_news_for_partner() || (again && self.heard > CueNumber(0)) {
+            self.told_partner = self.heard;
             Up::Cue(CueUp::Heard(self.heard)).encode(seat, out);
         }
     }

@@ -80,6 +80,10 @@ impl Viewing {
         (self.budget_kbit, self.has_asked, self.tellings) = (kbit, true, TELLINGS);
     }
 
+    pub fn has_lower_budget(&self) -> bool {
+        self.budget_kbit < *Watch::BUDGETS_KBIT.end()
+    }
+
     pub fn set_wish(&mut self, wish: CrowdWish) {
         self.crowd = (wish == CrowdWish::Decode).then(|| self.crowd.take().unwrap_or_default());
         (self.wish, self.has_asked, self.tellings) = (wish, true, TELLINGS);
@@ -130,7 +134,7 @@ impl Viewing {
 
     /// The partner has sent a frame, and the player's gate was last `heard` then. Returns whether to ask the partner for the whole crowd.
     pub fn on_covered(&mut self, now: Duration, heard: Duration) -> bool {
-        let wants = self.crowd.is_some() && self.budget_kbit >= *Watch::BUDGETS_KBIT.end();
+        let wants = self.crowd.is_some() && !self.has_lower_budget();
         if self.covered_since <= heard {
             self.covered_since = now;
         }
@@ -155,7 +159,7 @@ impl Viewing {
             let (wants_crowd, knows, receipt) = (true, Knows::ALL, None);
             Up::Watch(Watch { attempt, budget_kbit, wants_crowd, knows, camera, receipt, holdings })
                 .encode(seat, out);
-        } else if self.budget_kbit < *Watch::BUDGETS_KBIT.end() {
+        } else if self.has_lower_budget() {
             self.write_bare(attempt, seat, out);
         }
     }

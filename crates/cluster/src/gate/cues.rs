@@ -17,6 +17,11 @@ use crate::protocol::cue_sheet::{CueSheet, PerformersCue, Posted};
 const REPEAT_EVERY: Duration = Duration::from_millis(200);
 const QUICK_REPEATS: u8 = 10;
 const REPEAT_SLOWLY_EVERY: Duration = Duration::from_secs(2);
+/// A cue that has not been sent so many ticks before its own presses.
+const PRESSES_WITHIN: u64 = TICKS_PER_SECOND;
+
+/// With the last cue that it stands for, and its bytes.
+type Page = (CueDown, CueNumber, usize);
 
 /// How far one player has got through the cues. The player knows, so another gate can learn it again.
 #[derive(Debug, Default)]
@@ -27,12 +32,16 @@ pub struct CueCursor {
     came: Tick,
     /// The sheet's last when they were last sent any.
     offered: CueNumber,
+    /// The last that any page has reached. Those after it are news.
+    reached: CueNumber,
     /// Where the last page ended, if it was full. Pages take turns, so that none waits for a reply to another.
     broke_off: CueNumber,
     repeats: u8,
     next_repeat: Time,
     /// Under a lower budget, when the last page has been paid for. A repeat waits as long again.
     may_send: [Time; 2],
+    /// This gate was their partner, and has sent no page since.
+    has_taken_over: bool,
     /// The latest of their own cues that was passed on.
     given: u64,
 }
@@ -55,7 +64,7 @@ impl CueCursor {
     /// The player's partner has become their gate. What it has sent was paid for at a partner's slow pace, and news waits no longer for that.
     pub fn take_over(&mut self) {
         (self.may_send, self.next_repeat) = Default::default();
-        self.broke_off = self.broke_off.max(self.offered);
+        self.has_taken_over = true;
     }
 
     fn hear(&mut self, number: CueNumber) {
@@ -70,7 +79,7 @@ impl CueCursor {
             return false;
         }
         let is_news = self.offered < sheet.last();
-        if now < self.may_send[usize::from(!is_news)] {
+        if now < self.may_send[usize::from(self.reached >= sheet.last())] {
             return false;
         } else if !has_two_gates {
             return is_news || now >= self.next_repeat;
@@ -84,17 +93,40 @@ impl CueCursor {
         }
     }
 
+    /// Whether there is a cue that they have neither been sent nor heard, and that cannot wait for spare room. After a change
+    /// of gate there will be none for a second.
+    fn is_pressed(&self, present: Tick, sheet: &CueSheet) -> bool {
+        let had = self.heard.map_or(sheet.last(), |heard| heard.max(self.reached));
+        let presses = |tick: Tick| self.has_taken_over || tick < present + PRESSES_WITHIN;
+        sheet.posted().iter().any(|it| it.cue.number > had && presses(it.cue.says.tick))
+    }
+
     /// Until the player has said what they have, they are taken to lack only what is still to come. If they lack
-    /// more, their reply says so. Returns the page with the last cue that it stands for, and its bytes.
-    fn next_page(&self, present: Tick, sheet: &CueSheet, knows: Knows) -> (CueDown, CueNumber, usize) {
+    /// more, their reply says so. That is all that a partner sends, whatever they have said.
+    fn next_page(
+        &self,
+        present: Tick,
+        sheet: &CueSheet,
+        knows: Knows,
+        is_partner: bool,
+        most: usize,
+    ) -> Page {
         let to_come = sheet.posted().iter().find(|it| it.cue.says.tick >= present);
-        let after = self.heard.unwrap_or(to_come.map_or(sheet.last(), |it| CueNumber(it.cue.number.0 - 1)));
-        let after = after.max(self.broke_off);
+        let past = to_come.map_or(sheet.last(), |it| CueNumber(it.cue.number.0 - 1));
+        let after = self.heard.map_or(past, |heard| if is_partner { heard.max(past) } else { heard });
+        let page @ (_, through, _) = self.page_after(after.max(self.broke_off), sheet, knows, most);
+        // What has been sent is probably on its way, and must not take the place of what has not.
+        let leaves_news = through < sheet.last() && (after..sheet.last()).contains(&self.reached);
+        if leaves_news { self.page_after(self.reached, sheet, knows, most) } else { page }
+    }
+
+    /// It has at `most` so many bytes, or one cue.
+    fn page_after(&self, after: CueNumber, sheet: &CueSheet, knows: Knows, most: usize) -> Page {
         let (mut bytes, mut through, mut cues) = (CueDown::EMPTY_BYTES, sheet.last(), Vec::new());
         let owed = sheet.posted().iter().filter(|it| it.cue.number > after && it.ends >= self.came);
         let (place_bytes, mut places) = (place_bytes(knows, owed.clone()), Vec::new());
         for posted in owed {
-            if bytes + posted.cue.bytes() + place_bytes > MAX_DATAGRAM {
+            if bytes + posted.cue.bytes() + place_bytes > most && !cues.is_empty() {
                 through = CueNumber(posted.cue.number.0 - 1);
                 break;
             }
@@ -108,6 +140,7 @@ impl CueCursor {
     /// A page has gone, which takes so long to pay for.
     fn note_sent(&mut self, now: Time, through: CueNumber, costs: Duration, sheet: &CueSheet) {
         let is_news = std::mem::replace(&mut self.offered, sheet.last()) < sheet.last();
+        (self.reached, self.has_taken_over) = (self.reached.max(through), false);
         self.repeats = if is_news { 0 } else { self.repeats.saturating_add(1) };
         self.broke_off = if through < sheet.last() { through } else { CueNumber::default() };
         self.next_repeat =
@@ -122,7 +155,7 @@ fn place_bytes<'a>(knows: Knows, mut page: impl Iterator<Item = &'a Posted>) -> 
     if is_placed { ListPlace::BYTES } else { 0 }
 }
 
-/// What a partner that has stepped in spends on cues in a tick. It hears no reply, so it repeats all that are to come.
+/// What a partner that has stepped in spends on cues in a tick. It may hear no reply, and then repeats all that are to come.
 pub fn partners_bytes(present: Tick, sheet: &CueSheet, player: &Player) -> usize {
     let page = sheet.posted().iter().skip_while(|it| it.cue.says.tick < present);
     let place_bytes = place_bytes(player.knows, page.clone());
@@ -145,13 +178,20 @@ pub fn offer(
     if !player.cues.is_due(now, sheet, player.traffic.is_shared(now)) {
         return false;
     }
-    let (page, through, bytes) = player.cues.next_page(present(), sheet, player.knows);
-    // A partner hears no reply, so it has no use for a page that only asks for one.
+    let (present, overhead) = (present(), player.outlet.carrier.overhead());
+    let room = match player.traffic.is_low() && player.cues.is_pressed(present, sheet) {
+        true => player.traffic.room_for_pressing_cues(now),
+        false => player.traffic.room_for_cues(now),
+    };
+    let most = room.saturating_sub(overhead).min(MAX_DATAGRAM);
+    let (page, through, bytes) =
+        player.cues.next_page(present, sheet, player.knows, player.is_covered_only(), most);
+    // A partner may hear no reply, so it has no use for a page that only asks for one.
     let is_needless = player.is_covered_only() && bytes == CueDown::EMPTY_BYTES;
-    if !is_needless && !player.try_send(now, Down::Cue(page), outgoing) {
+    if !is_needless && !player.send_within(now, room, Down::Cue(page), outgoing) {
         return true;
     }
-    let micros = 1_000_000 * (bytes + player.outlet.carrier.overhead());
+    let micros = 1_000_000 * (bytes + overhead);
     let costs = player.traffic.for_cues(player.is_covered_only()).map_or(0, |pace| micros / pace);
     player.cues.note_sent(now, through, Duration::from_micros(costs as u64), sheet);
     false

@@ -20,6 +20,9 @@ use crate::event_queue::SimEvent;
 const TURN: Duration = Duration::from_millis(100);
 const BAN_LASTS: Duration = Duration::from_millis(2500);
 const HELD_UP_FOR: Duration = Duration::from_secs(2);
+const LONG_CUE_EVERY: Duration = Duration::from_millis(500);
+/// In those. By then every player is in.
+const LONG_CUES_FROM: u32 = 10;
 const TOKEN: TokenHash = TokenHash([7; 32]);
 
 #[derive(Default)]
@@ -98,6 +101,10 @@ impl Show {
         let (now, Steward { calls, banned, is_finishing, .. }) = (self.queue.now, &mut self.steward);
         if let Some((player, _)) = banned.pop_front_if(|(_, until)| *is_finishing || now >= *until) {
             return Some(Action::Unban { player });
+        }
+        if self.script.habits.long_cues {
+            let is_due = now >= LONG_CUE_EVERY * (*calls as u32 + LONG_CUES_FROM) && !*is_finishing;
+            return is_due.then(|| concert::long_cue(*calls));
         }
         if self.script.concert && (!self.script.steward || (*calls > 0 && self.rng.random())) {
             return concert::operate(&mut self.rng).filter(|_| !*is_finishing);

@@ -36,6 +36,8 @@ export class Cues {
   /** The last of a set list's cues, by their places, each with the number that it was first told under. */
   #placed = new Map<number, number>();
   #replyDue = NEVER;
+  /** What a partner was last told of `#heard`. */
+  #toldPartner = 0;
   #unjudged: (CueDraft & { key: number })[] = [];
   #lastKey = 0;
   #giveDue = 0;
@@ -91,6 +93,17 @@ export class Cues {
   /** The body has gone, and its verdicts with it. */
   abandon(): void {
     this.#unjudged = [];
+  }
+
+  get hasNewsForPartner(): boolean {
+    return this.#toldPartner !== this.#heard;
+  }
+
+  /** Under a lower budget a partner has no room for cues that the player has. It is told at each change, and `again` with each ping. */
+  takeForPartner(again: boolean): Up[] {
+    if (!this.hasNewsForPartner && !(again && this.#heard > 0)) return [];
+    this.#toldPartner = this.#heard;
+    return [{ kind: "CuesHeard", through: this.#heard }];
   }
 
   takeDue(now: number, body: number): Up[] {

@@ -122,7 +122,9 @@ export class Session {
   /** When there will next be something to transmit, or a connection action. */
   get nextWake(): number {
     const copies = this.standby.takesCopies ? (this.#inputs?.copiesDue ?? NEVER) : NEVER;
-    const packets = [this.#nextPacket, this.standby.call?.askDue ?? NEVER, copies, this.#nextToOldGate];
+    const ask =
+      this.#tellsPartnerOfCues && this.#cues.hasNewsForPartner ? AT_ONCE : this.standby.call?.askDue;
+    const packets = [this.#nextPacket, ask ?? NEVER, copies, this.#nextToOldGate];
     return Math.min(...packets, ...connectionActions(this.#standing).map(([due]) => due));
   }
 
@@ -225,10 +227,12 @@ export class Session {
   transmitToStandby(now: number): Up[] {
     const { call, naming } = this.standby;
     const copies = (call?.isSeated && this.#inputs?.takeCopies(now)) || [];
-    if (!this.standby.ask(now, this.roundTrip)) return copies;
+    const asks = this.standby.ask(now, this.roundTrip);
+    const first = [...copies, ...(this.#tellsPartnerOfCues ? this.#cues.takeForPartner(asks) : [])];
+    if (!asks) return first;
     // With the true time: by when its pong comes, the partner may be the player's own gate.
     if (call!.isSeated)
-      return [...copies, { kind: "Ping", echo: BigInt(now) }, ...this.viewing.forPartner(now, this.#attempt)];
+      return [...first, { kind: "Ping", echo: BigInt(now) }, ...this.viewing.forPartner(now, this.#attempt)];
     if (call!.kind === "partner")
       return this.viewing.introduced([
         this.#hello({ purpose: "Partner", gate: naming.gate }),
@@ -341,6 +345,10 @@ export class Session {
       this.#reportDue,
     ];
     return Math.min(this.#pingDue, inputs, this.#cues.due, this.who.due, this.viewing.due, ...others);
+  }
+
+  get #tellsPartnerOfCues(): boolean {
+    return this.standby.takesCopies && this.viewing.hasLowerBudget;
   }
 
   get #nextToOldGate(): number {

@@ -41,6 +41,10 @@ export class Viewing {
     return this.#tellings === TELLINGS ? 0 : this.#told + (this.#tellings > 0 ? NEWS_GOES_AFTER : GOES_AFTER);
   }
 
+  get hasLowerBudget(): boolean {
+    return this.#budgetKbit < 300;
+  }
+
   setBudget(kbit: number): void {
     [this.#budgetKbit, this.#hasAsked, this.#tellings] = [kbit, true, TELLINGS];
   }
@@ -80,7 +84,7 @@ export class Viewing {
 
   /** The partner has sent a frame, and the player's gate was last `heard` then. Says whether to ask the partner for the whole crowd. */
   onCovered(now: number, heard: number): boolean {
-    const wants = this.#decoder !== undefined && this.#budgetKbit >= 300;
+    const wants = this.#decoder !== undefined && !this.hasLowerBudget;
     if (this.#coveredSince <= heard) this.#coveredSince = now;
     const isSilent = now >= Math.max(heard + STAND_IN_AFTER, this.#coveredSince + HEARD_ALONE_FOR);
     const isDue = wants && isSilent && now >= this.#asksPartnerUntil;
@@ -100,7 +104,7 @@ export class Viewing {
       const wish = { budgetKbit: this.#budgetKbit, wantsCrowd: true, knows: KNOWS, camera: this.#camera };
       return [{ kind: "Watch", attempt, ...wish, receipt: null, holdings: this.#decoder.holdings }];
     }
-    return this.#budgetKbit < 300 ? [this.#bare(attempt)] : [];
+    return this.hasLowerBudget ? [this.#bare(attempt)] : [];
   }
 
   /** Says what this client knows, in the packet of a hello that no other `Watch` goes with. */

@@ -99,6 +99,9 @@ fn converse(seed: u64) -> String {
     stage.session.record = Some(format!("session {seed}\n"));
     (stage.handshake, stage.names_partners) = (rng.u32(1..=3), !seed.is_multiple_of(4));
     (stage.pairs_newcomers, stage.referrals) = (seed % 2 == 1, u32::from(seed % 6 == 1));
+    if seed >= CONVERSATIONS && seed.is_multiple_of(3) {
+        stage.session.set_budget(stage.now, 120);
+    }
     let mut keys = Vec::new();
     for _ in 0..TROUBLES {
         for _ in (0..8).filter(|_| seed >= CONVERSATIONS) {

@@ -52,6 +52,11 @@ impl Recorder {
         given.ok()
     }
 
+    pub fn set_budget(&mut self, now: Duration, kbit: u16) {
+        self.session.set_budget(kbit);
+        self.note(now, format_args!("setBudget {kbit} =>"));
+    }
+
     pub fn ask_who(&mut self, now: Duration, body: u32) {
         self.session.ask_who(BodyId(body));
         self.note(now, format_args!("askWho {body} =>"));

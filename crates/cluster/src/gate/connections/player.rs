@@ -113,18 +113,12 @@ impl Player {
 
     /// A message that the player's traffic has no room for is lost, as any may be.
     pub fn send(&mut self, now: Time, message: Down, outgoing: &mut Outgoing) {
-        self.try_send(now, message, outgoing);
-    }
-
-    /// Returns whether there was room.
-    pub fn try_send(&mut self, now: Time, message: Down, outgoing: &mut Outgoing) -> bool {
         let is_reply = matches!(message, Down::Welcome(_) | Down::Pong(_));
         let is_rationed =
             self.is_covered_only() || (self.traffic.is_low() && matches!(message, Down::Welcome(_)));
         if is_reply && is_rationed && !self.replies.take(now) {
-            return false;
+            return;
         }
-        let overhead = self.outlet.carrier.overhead();
         // These few bytes keep final ticks coming. A player who has no replies hangs up, and the bill for a partner ends
         // only once they have confirmed a name.
         let is_urgent = is_reply || matches!(message, Down::Partner(_) | Down::Move { .. });
@@ -133,6 +127,12 @@ impl Player {
             Down::Cue(_) => self.traffic.room_for_cues(now),
             _ => self.traffic.room(now),
         };
+        self.send_within(now, room, message, outgoing);
+    }
+
+    /// Returns whether it fitted the `room`.
+    pub fn send_within(&mut self, now: Time, room: usize, message: Down, outgoing: &mut Outgoing) -> bool {
+        let overhead = self.outlet.carrier.overhead();
         let room = room.saturating_sub(overhead);
         let bytes = outgoing.write(self.outlet, |out| {
             message.encode(self.seat, out);

@@ -336,6 +336,12 @@ impl BandwidthBudget {
         self.ceiling.saturating_sub(self.sum + self.reserved() + self.held_back + kept)
     }
 
+    /// Under a low budget, a cue that would soon be late may use what is only reserved.
+    pub fn room_for_pressing_cues(&mut self, now: Time) -> usize {
+        self.slide(now);
+        self.ceiling.saturating_sub(self.sum + self.held_back)
+    }
+
     /// The same for final ticks, which are owed in time (P4). Under a low budget they may use what is only reserved, and
     /// while another gate is believed to be sending, what has been counted for it just in case.
     pub fn room_for_finals(&mut self, now: Time) -> usize {

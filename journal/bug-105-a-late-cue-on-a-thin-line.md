@@ -19,7 +19,7 @@
 - While two gates are billed there is seldom room for a full page, and a gate sent no shorter one. After a change of gate there is none for a second.
 
 **Fix.** Under 300 kbit both clients send `CuesHeard` to their partner too. What has never been sent goes first, and at the pace of news. A page is cut to the room that there is. Under 200 kbit a cue may use what is only reserved,
-if it is within a second of its tick or the gate has just taken over.
+if it is within a second of its tick. A gate that takes over from a silent one sends one cue at once.
 
 **Test.** `long_cues_reach_far_players_on_thin_lines_in_time_though_their_gate_dies_pauses_or_drains`.
 

@@ -7,6 +7,7 @@ use quayside_world::{PlayerRole, TICKS_PER_SECOND, Tick};
 
 use super::Out;
 use super::connections::{Outgoing, Player};
+use super::egress::BandwidthBudget;
 use crate::Layout;
 use crate::protocol::address::Group;
 use crate::protocol::control::Proposal;
@@ -19,6 +20,9 @@ const QUICK_REPEATS: u8 = 10;
 const REPEAT_SLOWLY_EVERY: Duration = Duration::from_secs(2);
 /// A cue that has not been sent so many ticks before its own presses.
 const PRESSES_WITHIN: u64 = TICKS_PER_SECOND;
+/// A packet with the longest. A gate that takes over has no room for a second, as it takes the last to have been full. But a
+/// silent gate has left this much unused.
+const ONE_CUE_BYTES: usize = 600;
 
 /// With the last cue that it stands for, and its bytes.
 type Page = (CueDown, CueNumber, usize);
@@ -40,8 +44,8 @@ pub struct CueCursor {
     next_repeat: Time,
     /// Under a lower budget, when the last page has been paid for. A repeat waits as long again.
     may_send: [Time; 2],
-    /// This gate was their partner, and has sent no page since.
-    has_taken_over: bool,
+    /// This gate has taken over from a silent one, and has sent no page since.
+    follows_silence: bool,
     /// The latest of their own cues that was passed on.
     given: u64,
 }
@@ -62,9 +66,9 @@ impl CueCursor {
     }
 
     /// The player's partner has become their gate. What it has sent was paid for at a partner's slow pace, and news waits no longer for that.
-    pub fn take_over(&mut self) {
+    pub fn take_over(&mut self, from_a_silent_gate: bool) {
         (self.may_send, self.next_repeat) = Default::default();
-        self.has_taken_over = true;
+        self.follows_silence = from_a_silent_gate;
     }
 
     fn hear(&mut self, number: CueNumber) {
@@ -93,12 +97,18 @@ impl CueCursor {
         }
     }
 
-    /// Whether there is a cue that they have neither been sent nor heard, and that cannot wait for spare room. After a change
-    /// of gate there will be none for a second.
-    fn is_pressed(&self, present: Tick, sheet: &CueSheet) -> bool {
-        let had = self.heard.map_or(sheet.last(), |heard| heard.max(self.reached));
-        let presses = |tick: Tick| self.has_taken_over || tick < present + PRESSES_WITHIN;
-        sheet.posted().iter().any(|it| it.cue.number > had && presses(it.cue.says.tick))
+    /// The earliest tick of the cues that they have neither been sent nor heard.
+    fn earliest_news(&self, sheet: &CueSheet) -> Option<Tick> {
+        let had = self.heard?.max(self.reached);
+        sheet.posted().iter().filter(|it| it.cue.number > had).map(|it| it.cue.says.tick).min()
+    }
+
+    fn room(&self, now: Time, present: Tick, sheet: &CueSheet, traffic: &mut BandwidthBudget) -> usize {
+        match traffic.is_low().then(|| self.earliest_news(sheet)).flatten() {
+            Some(_) if self.follows_silence => traffic.room_for_pressing_cues(now).max(ONE_CUE_BYTES),
+            Some(tick) if tick < present + PRESSES_WITHIN => traffic.room_for_pressing_cues(now),
+            _ => traffic.room_for_cues(now),
+        }
     }
 
     /// Until the player has said what they have, they are taken to lack only what is still to come. If they lack
@@ -140,7 +150,7 @@ impl CueCursor {
     /// A page has gone, which takes so long to pay for.
     fn note_sent(&mut self, now: Time, through: CueNumber, costs: Duration, sheet: &CueSheet) {
         let is_news = std::mem::replace(&mut self.offered, sheet.last()) < sheet.last();
-        (self.reached, self.has_taken_over) = (self.reached.max(through), false);
+        (self.reached, self.follows_silence) = (self.reached.max(through), false);
         self.repeats = if is_news { 0 } else { self.repeats.saturating_add(1) };
         self.broke_off = if through < sheet.last() { through } else { CueNumber::default() };
         self.next_repeat =
@@ -179,10 +189,7 @@ pub fn offer(
         return false;
     }
     let (present, overhead) = (present(), player.outlet.carrier.overhead());
-    let room = match player.traffic.is_low() && player.cues.is_pressed(present, sheet) {
-        true => player.traffic.room_for_pressing_cues(now),
-        false => player.traffic.room_for_cues(now),
-    };
+    let room = player.cues.room(now, present, sheet, &mut player.traffic);
     let most = room.saturating_sub(overhead).min(MAX_DATAGRAM);
     let (page, through, bytes) =
         player.cues.next_page(present, sheet, player.knows, player.is_covered_only(), most);

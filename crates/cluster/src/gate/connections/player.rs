@@ -180,9 +180,9 @@ impl Player {
     }
 
     /// The gate was only their partner, and has become their own. What it has sent as a partner holds up nothing now.
-    pub fn take_over(&mut self, now: Time) {
+    pub fn take_over(&mut self, now: Time, from_a_silent_gate: bool) {
         self.traffic.take_over(now);
-        self.cues.take_over();
+        self.cues.take_over(from_a_silent_gate);
         self.sight.cells_due = None;
         self.replies = TokenBucket::default();
     }

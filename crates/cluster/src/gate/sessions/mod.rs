@@ -302,7 +302,7 @@ impl Sessions {
         if player.sight.next_final > Some(player.cover_through) {
             player.sight.next_final = player.sight.next_final.max(unsent.or(first_timely_tick(context)));
         }
-        player.take_over(context.now);
+        player.take_over(context.now, self.partners.peers.get(former).is_some_and(|peer| peer.is_silent));
         // One that is behind may be sending all that it can.
         let is_sending = self.partners.peers.get(former).is_some_and(|peer| !peer.stands_still);
         if is_sending

@@ -21,8 +21,8 @@
 **Fix.** Under 300 kbit both clients send `CuesHeard` to their partner too. What has never been sent goes first, and at the pace of news. A page is cut to the room that there is. Under 200 kbit a cue may use what is only reserved,
 if it is within a second of its tick. A gate that takes over from a silent one sends one cue at once.
 
-**Test.** `long_cues_reach_far_players_on_thin_lines_in_time_though_their_gate_dies_pauses_or_drains`.
+**Test.** `long_cues_reach_far_players_on_thin_lines_in_time_though_their_gate_dies_pauses_or_drains`. In 36 such shows at 100 kbit, one cue of 38,880 was still late. That is kept with bug 148.
 
 **Cost.** A small packet to the partner for each page, from those with a lower budget. A client of e83258b sends none, and so keeps the first of the three causes.
 
-**What failed.** Letting a cue press from 1.5 s before its tick reached 100.3 kbit of 100 in one show. The same shows found [bug 148](bug-148-two-sound-gates-on-a-thin-line.md).
+**What failed.** Letting a cue press from 1.5 s before its tick reached 100.3 kbit of 100 in one show. Keeping 400 bytes from such cues did not lower the fullest second, and made five late. The same shows found [bug 148](bug-148-two-sound-gates-on-a-thin-line.md).

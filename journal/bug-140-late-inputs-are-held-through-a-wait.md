@@ -9,3 +9,5 @@
 **Test.** `a_late_input_is_refused_though_the_venue_waits_and_its_tick_is_not_sealed`.
 
 **Cost.** While the venue waits, a copy that was in time, and is held up for over half a second between its gate and the log, can lose to a late one. When ticks are sealed it always did.
+
+**Review.** On real processes, with the directors down for 125 s, all 60 late inputs were refused, none after over 5 s. With one shard of two paused, all 24 of the other's were refused within 2 s, where without the fix 16 had no answer. Nothing was found.

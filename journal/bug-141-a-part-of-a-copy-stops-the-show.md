@@ -9,6 +9,8 @@ For any other that goes beyond its chain the leader logs a new start. The two ch
 
 Had the group's disks gone back, it would have logged a start on going on, and the part could not have reached it. Until it has gone on it cannot tell, and stops, and says what to do in either case.
 
-**Test.** `a_gate_or_an_archives_folder_from_a_copy_does_not_stop_a_show_and_is_refused_from_then_on`. It was not tried on real processes.
+**Test.** `a_gate_or_an_archives_folder_from_a_copy_does_not_stop_a_show_and_is_refused_from_then_on`.
 
 **Cost.** 10 bytes in each pull and update. Between an election and the new leader's first entry, updates have no receipt.
+
+**Review.** On real processes, once: a snapshot of a running cluster was run, and its archive's folder was put in the live one. The leader logged a new start, that archive ended with exit code 2, and the show went on, also after a power cut. A gate of a copy was not tried.

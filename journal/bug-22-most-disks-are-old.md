@@ -40,3 +40,9 @@ Nor does an archive or a store that is out of reach: the venue must start withou
 director's last final tick, and `upgrade` and `restore` begin without marks.
 
 **Review** of the receipts, by reading only. A sound leader holds every entry that has one, a deposed leader is freed when it catches up, and `upgrade` and `restore` draw a new secret, so an old receipt stops nothing.
+
+**Review** of the third fix, on real processes. With every log put back, the venue stopped and named the store, or the one archive's folder that knew better. Without the fix it went on, and a confirmed ban was gone.
+A sound cluster went on, with every ban, after a restart of everything with one machine missing, wiped or old; with every archive wiped or old; with only one archive; with the store gone, failing or silent; and after `prune` and `upgrade`.
+A missing archive cost 1 s, a silent store 2 s, and both 3 s. Fourteen of the operators' stories passed, among them those of `restore`, `claim` and a world of e83258b.
+But it waited for good where it had not before: with two archives of three down, and with one of two. And a backup that was put back into new folders still went on without the ban, as it takes itself for a trial.
+One older test, of `upgrade`, now hides the store while its rewound disks run. It asserts what it did.

@@ -188,6 +188,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [142](bug-142-a-held-key-stands-still.md): a held key stood still for good, if the way down got quicker during an outage
 - [143](bug-143-a-leave-at-the-door.md): TypeScript's `leave` resolved, and the body stayed in
 - [144](bug-144-cues-with-no-true-answer.md): a spectator's cue never settled, and one before a leave failed though it was given
+- [145](bug-145-a-take-over-that-is-run-again.md): `restore --take-over`, run again, said that lost ticks were whole, and revived a ticket key
 - [146](bug-146-a-dead-session-overtakes.md): after an outage, a dead session's old hello took the body from the newer one
 - [147](bug-147-one-cut-link.md): one cut link showed a gate's spectators out while they watched
 - [148](bug-148-two-sound-gates-on-a-thin-line.md): two sound gates that cannot hear each other pass a low budget (open)

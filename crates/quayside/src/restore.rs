@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use quayside_rehearsal::replay;
 use quayside_server::archive::{History, Sharing, StorePlace};
 use quayside_server::config::{Ports, Size};
-use quayside_server::generation::{self, Restored, RestoredKeys};
+use quayside_server::generation::{self, Findings, Restored, RestoredKeys};
 use quayside_server::launcher::Home;
 use quayside_server::{Config, keys, misuse};
 
@@ -57,9 +57,15 @@ impl Options {
             keys::make_missing(&config)?;
         }
 
-        let Restored { lineage, whole_through, flaw, last_stored, opens_after, bodies, .. } = restored;
-        let gaps = Vec::from_iter(restored.gaps.iter().map(|it| [it.after.next(), it.through]));
-        match &restored.passed_over {
+        let Restored { lineage, findings, opens_after, bodies, .. } = restored;
+        let Findings { whole_through, flaw, last_stored, passed_over, gaps, .. } = findings;
+        if restored.is_repeated {
+            println!(
+                "The store has been restored before, and has no later history. This is what was found then."
+            );
+        }
+        let gaps = Vec::from_iter(gaps.iter().map(|it| [it.after.next(), it.through]));
+        match &passed_over {
             Some(damage) if !gaps.is_empty() => print!(
                 "Older history cannot be replayed: {damage}. The build that wrote it kept only bodies in its \
                  checkpoints, so the world has gaps. It goes up to tick {whole_through}."
@@ -116,7 +122,7 @@ impl Options {
         let world = lineage.world.to_string();
         let summary = serde_json::json!({
             "world": world, "whole_through": whole_through, "opens_after": opens_after, "bodies": bodies, "flaw": flaw,
-            "passed_over": restored.passed_over, "gaps": gaps,
+            "passed_over": passed_over, "gaps": gaps,
         });
         println!("{summary}");
         Ok(ExitCode::SUCCESS)

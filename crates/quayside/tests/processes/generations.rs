@@ -473,6 +473,40 @@ fn a_restore_keeps_the_later_players_and_bans_of_e83258b_past_damage_and_names_t
     assert_eq!(opening.stewards, whole.stewards);
 }
 
+#[test]
+fn a_take_over_that_is_run_again_tells_the_same_losses_and_revives_no_ticket_key() {
+    let top = tempfile::tempdir().unwrap();
+    let (folder, store) = (top.path(), top.path().join("show/history"));
+    unpack(PIT, folder);
+    for tick in [60, 2640] {
+        fs::write(store.join(Kind::Segment.name(Tick(tick))), "rot").unwrap();
+    }
+    fs::remove_file(store.join(Kind::Checkpoint.name(Tick(2700)))).unwrap();
+    let take_over = |name: &str| format!("restore --store show/history --data {name} --take-over");
+    let losses = |name: &str| {
+        let said: serde_json::Value =
+            serde_json::from_str(succeed(folder, &take_over(name)).lines().last().unwrap()).unwrap();
+        ["whole_through", "flaw", "passed_over", "gaps"].map(|it| said[it].clone())
+    };
+    let first = losses("first");
+    assert!(first[0] == 2580 && first.iter().all(|it| !it.is_null()), "{first:?}");
+    assert_eq!([losses("second"), losses("third")], [first.clone(), first]);
+
+    // For all that this history can tell, this key has been put away.
+    fs::create_dir_all(folder.join("stale/keys")).unwrap();
+    fs::write(folder.join("stale/keys/tickets.pub"), TicketIssuer::from_secret([1; 32]).checker().to_pem())
+        .unwrap();
+    assert_eq!(quayside(folder, &take_over("stale")).status.code(), Some(2));
+    let set = TicketIssuer::from_secret([9; 32]).checker();
+    fs::write(folder.join("stale/keys/tickets.pub"), set.to_pem()).unwrap();
+    succeed(folder, &take_over("stale"));
+    let opening = History::in_folder(&store).unwrap().last_stretch().unwrap().opening.unwrap();
+    assert!(
+        opening.ticket_keys.len() == 2 && opening.ticket_keys.contains(&set.key_in_file()),
+        "history has two"
+    );
+}
+
 /// What is left of bug 4: e83258b stored a ban nowhere but in its segment.
 #[test]
 #[should_panic(expected = "a ban is lost")]

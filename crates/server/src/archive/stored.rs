@@ -236,6 +236,11 @@ impl Unpacked {
         self.content(Kind::Checkpoint).map(|(_, register): (FullCheckpoint, _)| register)
     }
 
+    /// What follows the register, in a generation's first checkpoint.
+    pub(crate) fn after_register<T: DeserializeOwned>(&self) -> Result<T, Damaged> {
+        self.content(Kind::Checkpoint).map(|(.., rest): (FullCheckpoint, Residents, Schedule, _)| rest)
+    }
+
     /// It reads the same under any rules.
     pub fn opening(&self) -> Result<Opening, Damaged> {
         self.content(Kind::Opening)

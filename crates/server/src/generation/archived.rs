@@ -9,8 +9,8 @@ use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
 use quayside_wire::{Schedule, Time};
 use quayside_world::{BodyId, InputNumber, TICKS_PER_SECOND, Tick};
 
-use super::Ending;
 use super::register::Register;
+use super::{Ending, Findings};
 use crate::archive::{Entry, Header, History, HistoryError, Hole, Kind, Stretch};
 
 /// The inputs of so many of the last ticks keep their answers (P2).
@@ -40,11 +40,11 @@ pub struct Archived {
     /// The latest, oldest first.
     entries: VecDeque<Entry>,
     /// What is wrong with the history just after `last`, unless it simply ends.
-    pub flaw: Option<String>,
+    flaw: Option<String>,
     /// The first thing that is wrong with it before a checkpoint, from which it was read on.
-    pub passed_over: Option<String>,
+    passed_over: Option<String>,
     /// Where no checkpoint had a register to make up for what was passed over. The events of these ticks are lost.
-    pub gaps: Vec<Hole>,
+    gaps: Vec<Hole>,
 }
 
 /// A sound checkpoint of history that has its register.
@@ -184,6 +184,27 @@ impl Archived {
             wanted = wanted.saturating_sub(stretch.last.since(stretch.start.0));
         }
         entries
+    }
+
+    /// Also tells whether they are an earlier restore's.
+    pub fn findings(&self, history: &History) -> Result<(Findings, bool), HistoryError> {
+        let own = Findings {
+            whole_through: self.last,
+            flaw: self.flaw.clone(),
+            last_stored: self.stretch.last,
+            passed_over: self.passed_over.clone(),
+            gaps: self.gaps.clone(),
+            dropped_keys: Vec::new(),
+        };
+        match history.read(Kind::Checkpoint, self.last, |file| file.after_register()) {
+            Ok(Some(earlier)) => Ok((own.after(earlier), true)),
+            Err(error) if !error.is_in_the_history() => Err(error),
+            // The ticks that an opening skips never happened.
+            _ => {
+                let opening = self.stretch.opening.as_ref().filter(|it| it.tick == self.last);
+                Ok((Findings { whole_through: opening.map_or(self.last, |it| it.after.0), ..own }, false))
+            }
+        }
     }
 
     pub fn replay(&self, history: &History) -> Result<Replayer, HistoryError> {

@@ -4,6 +4,7 @@
 mod archived;
 mod arithmetic;
 mod dates;
+mod findings;
 mod first_format;
 mod prune;
 mod register;
@@ -22,6 +23,7 @@ use quayside_wire::Schedule;
 use quayside_world::{Body, Tick};
 
 pub use self::dates::clocks_leapt_by;
+pub use self::findings::Findings;
 pub use self::prune::{Pruned, prune};
 pub use self::restore::{Restored, RestoredKeys, restore};
 pub use self::upgrade::{Upgrade, Upgraded, check_is_current};
@@ -56,7 +58,7 @@ struct Generation {
 
 impl Generation {
     /// Everyone stands still where they were, until their player is back. A body without a player is left out.
-    fn after(ending: Ending, build: &str) -> anyhow::Result<Generation> {
+    fn after(ending: Ending, findings: Option<&Findings>, build: &str) -> anyhow::Result<Generation> {
         let Ending { replayer, mut residents, legacy, header: earlier, link, horizon, account } = ending;
         let (world, tick) =
             (replayer.world(), Tick(horizon.next().0.next_multiple_of(HISTORY_CHECKPOINT_EVERY)));
@@ -93,7 +95,7 @@ impl Generation {
             pruned: None,
         };
         let (opening, link) = StoredFile::opening(&header, &opening);
-        let register = encode(&(&residents, Schedule { tick: tick.next(), starts: wall_time() }));
+        let register = encode(&(&residents, Schedule { tick: tick.next(), starts: wall_time() }, findings));
         let files = [StoredFile::checkpoint(&header, &full_checkpoint, &register), opening];
         Ok(Generation { genesis: Genesis { lineage, full_checkpoint, link, residents, legacy }, files })
     }

@@ -11,8 +11,8 @@ use quayside_wire::TicketKey;
 use quayside_world::Tick;
 
 use super::archived::Archived;
-use super::{Generation, arithmetic};
-use crate::archive::{Damaged, History, HistoryError, Hole, Kind, Outbox, Sharing, StorePlace, Unpacked};
+use super::{Findings, Generation, arithmetic};
+use crate::archive::{Damaged, History, HistoryError, Kind, Outbox, Sharing, StorePlace, Unpacked};
 use crate::files::Files;
 use crate::launcher::Home;
 use crate::recorder::wall_time;
@@ -20,14 +20,9 @@ use crate::{Config, keys, misuse};
 
 pub struct Restored {
     pub lineage: Lineage,
-    /// Every tick up to this one is in the new world, but for `gaps`, and nothing after it.
-    pub whole_through: Tick,
-    /// What is wrong with the history just after that, unless it simply ends.
-    pub flaw: Option<String>,
-    /// What is wrong with it further back. It has cost the new world nothing but the events in `gaps`.
-    pub passed_over: Option<String>,
-    pub gaps: Vec<Hole>,
-    pub last_stored: Tick,
+    pub findings: Findings,
+    /// An earlier restore had opened the store's last generation, and the findings are that one's.
+    pub is_repeated: bool,
     pub opens_after: Tick,
     pub bodies: usize,
     pub doors_closed: bool,
@@ -69,13 +64,14 @@ pub fn restore(
     let replayer = arithmetic::checked(|| Ok(archived.replay(&source).map_err(unusable)?))?;
     let mut ending = archived.ending(&source, replayer, wall_time());
     let doors_closed = ending.residents.doors_closed;
-    let ticket_keys = choose_ticket_keys(&mut ending.residents, config, home)?;
-    let whole_through = ending.replayer.world().tick();
-    let generation = Generation::after(ending, build)?;
+    let (mut findings, is_repeated) = archived.findings(&source).map_err(unusable)?;
+    let ticket_keys = choose_ticket_keys(&mut ending.residents, &mut findings.dropped_keys, config, home)?;
+    let last = ending.replayer.world().tick();
+    let generation = Generation::after(ending, Some(&findings), build)?;
     let lineage = generation.genesis.lineage;
 
     let (draft, target) = (home.0.join("parts.draft"), History::of(config)?);
-    let strays = if take_over { Vec::new() } else { strays(&source, &target, whole_through)? };
+    let strays = if take_over { Vec::new() } else { strays(&source, &target, last)? };
     if draft.exists() {
         // A restore that was cut short has left them, and nothing has run from it.
         target.delete(strays)?;
@@ -95,39 +91,31 @@ pub fn restore(
         config.layout.archives().try_for_each(fill)?;
     }
     if take_over {
-        target.add_claim(&lineage, whole_through)?;
-    } else if let Some(unread) = copy(&source, &target, whole_through)? {
-        archived.passed_over.get_or_insert(unread.to_string());
+        target.add_claim(&lineage, last)?;
+    } else if let Some(unread) = copy(&source, &target, last)? {
+        findings.passed_over.get_or_insert(unread.to_string());
     }
     generation.files.chunks(1).try_for_each(|file| target.put(file))?;
     config.save()?;
     Files::real().rename(&draft, &home.disks())?;
     // A claim accepts the holes that have been passed over. A copy gets it last, so that one which is cut short can be made again.
-    if !take_over && archived.passed_over.is_some() {
-        target.add_claim(&lineage, whole_through)?;
+    if !take_over && findings.passed_over.is_some() {
+        target.add_claim(&lineage, last)?;
     }
 
     let (opens_after, bodies) = (generation.tick(), generation.genesis.residents.players.len());
-    Ok(Restored {
-        lineage,
-        whole_through,
-        flaw: archived.flaw,
-        passed_over: archived.passed_over,
-        gaps: archived.gaps,
-        last_stored: stretch.last,
-        opens_after,
-        bodies,
-        doors_closed,
-        ticket_keys,
-    })
+    Ok(Restored { lineage, findings, is_repeated, opens_after, bodies, doors_closed, ticket_keys })
 }
 
 /// A key that has been put away must not come back, whether it is history or `tickets.pub` that still has it.
 fn choose_ticket_keys(
     residents: &mut Residents,
+    dropped: &mut Vec<TicketKey>,
     config: &Config,
     home: &Home,
 ) -> anyhow::Result<RestoredKeys> {
+    // What an earlier restore dropped for its own folder's keys may have to hold in this one.
+    residents.ticket_keys.append(dropped);
     let (own, named) = (home.0.join("keys"), config.keys_folder());
     let file =
         [&named, &own].map(|folder| folder.join(keys::TICKET_CHECKER)).into_iter().find(|it| it.exists());
@@ -135,7 +123,7 @@ fn choose_ticket_keys(
         _ if residents.ticket_keys.is_empty() => return Ok(RestoredKeys::NoneWereSet),
         Some(file) => file,
         None if named == own && !own.exists() => {
-            residents.ticket_keys.clear();
+            dropped.append(&mut residents.ticket_keys);
             return Ok(RestoredKeys::Dropped);
         }
         // The cluster's machines have a file that is not here.

@@ -94,7 +94,7 @@ impl Upgrade<'_> {
         fs::remove_dir_all(scratch)?;
         let account = ending.account.clone();
         let earlier_build = Rules::of(ending.header.rules).is_none().then(|| ending.header.build.clone());
-        let generation = Generation::after(ending, self.build)?;
+        let generation = Generation::after(ending, None, self.build)?;
         files.extend(generation.files.iter().cloned());
         // An earlier upgrade's may not have been delivered yet.
         for archive in config.layout.archives() {

@@ -1,0 +1,34 @@
+//! What a restore has found. It is stored with the new generation's first checkpoint: until that generation has history
+//! of its own, another restore starts from there, and must come to the same.
+
+use quayside_wire::TicketKey;
+use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
+
+use crate::archive::Hole;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Findings {
+    /// Every tick up to this one is in the new world, but for `gaps`, and nothing after it.
+    pub whole_through: Tick,
+    /// What is wrong with the history just after that, unless it simply ends.
+    pub flaw: Option<String>,
+    pub last_stored: Tick,
+    /// What is wrong with it further back. It has cost the new world nothing but the events in `gaps`.
+    pub passed_over: Option<String>,
+    pub gaps: Vec<Hole>,
+    /// Ticket keys that a call had set, and that gave way to a folder's new keys.
+    pub(super) dropped_keys: Vec<TicketKey>,
+}
+
+impl Findings {
+    /// These are of a generation that has no tick to go on from, and `earlier` of the restore that opened it.
+    pub(super) fn after(self, earlier: Findings) -> Findings {
+        let (flaw, last_stored) = if self.flaw.is_some() {
+            (self.flaw, self.last_stored)
+        } else {
+            (earlier.flaw, earlier.last_stored)
+        };
+        Findings { flaw, last_stored, passed_over: earlier.passed_over.or(self.passed_over), ..earlier }
+    }
+}

@@ -1,0 +1,14 @@
+# Bug 145: `restore --take-over`, run again, said that lost ticks were whole, and revived a ticket key
+
+**How it showed.** Found by a tester of the operators' commands. They forgot `keys/`, and so restored again. The second run said "whole up to tick 900" of a history that ended at 120, and let a ticket key hold that a call had put away.
+
+**Cause.** The second run starts from the first one's opening, which says nothing of what that run had found, nor of the keys that it had dropped for its folder's new ones.
+
+**Fix.** `restore` stores its findings with the generation's first checkpoint. A restore that ends at that checkpoint tells them again, and chooses among the keys as if it were the first.
+Where there are none, as after `upgrade` or a restore by e83258b, history is whole up to the tick that the opening follows.
+
+**Test.** `a_take_over_that_is_run_again_tells_the_same_losses_and_revives_no_ticket_key`.
+
+**Cost.** A few bytes more in a generation's first checkpoint, which other readers pass over.
+
+**Not chosen.** Reading the earlier generation again would also use a file that has been put back since. But it would not know the body ids or the newer key of the generation in between.

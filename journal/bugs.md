@@ -192,4 +192,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [146](bug-146-a-dead-session-overtakes.md): after an outage, a dead session's old hello took the body from the newer one
 - [147](bug-147-one-cut-link.md): one cut link showed a gate's spectators out while they watched
 - [148](bug-148-two-sound-gates-on-a-thin-line.md): two sound gates that cannot hear each other pass a low budget (open)
+- [149](bug-149-status-and-a-store-that-is-away.md): `status` said that all was well though the bucket had gone
 - [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s (partly open)

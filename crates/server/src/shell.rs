@@ -408,6 +408,9 @@ fn log(event: &Event) {
         }
         Event::Lineage(lineage) => tracing::info!("this is {lineage}"),
         Event::StoreRefused(Some(why)) => tracing::error!("history stays in the live log: {why}"),
+        Event::StoreIsAway(true) => {
+            tracing::error!("history stays in the live log: the object store is away")
+        }
         Event::StoreHasHole(Some(hole)) => tracing::error!("{hole}; see `quayside status`"),
         Event::StoreRefused(None) => tracing::info!("history reaches the object store again"),
         Event::Trusted => tracing::info!("this replica lacks nothing, and is trusted"),

@@ -32,6 +32,8 @@ const RANK_GAP: Duration = Duration::from_millis(500);
 pub const MOST_SEGMENTS: u64 = 16;
 const TRACK_EVERY: Duration = Duration::from_millis(20);
 const SHIP_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A store that has neither taken nor refused an upload in this long is reported.
+const AWAY_AFTER: Duration = Duration::from_secs(10);
 const PROPOSE_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
@@ -46,6 +48,7 @@ pub(super) struct HistoryWriter {
     kept: Tick,
     /// Why the store was last refused, if it was.
     refusal: Option<String>,
+    is_away: bool,
     hole: Option<String>,
     propose_at: Time,
     state: WriterState,
@@ -62,6 +65,7 @@ enum WriterState {
     /// `next` is the job to begin and its time. There is none while the worker has one.
     Shipping {
         upload: Arc<Upload>,
+        since: Time,
         next: Option<(Time, Job)>,
     },
 }
@@ -75,6 +79,7 @@ impl HistoryWriter {
             shipped: Default::default(),
             kept: Tick::OPENING,
             refusal: None,
+            is_away: false,
             hole: None,
             propose_at: Time::default(),
             state: WriterState::Standby,
@@ -95,7 +100,7 @@ impl HistoryWriter {
     }
 
     pub fn tracked(&mut self, now: Time, shipping: Shipping, out: &mut Outbox<Job>) {
-        let WriterState::Shipping { upload, next } = &mut self.state else {
+        let WriterState::Shipping { upload, next, .. } = &mut self.state else {
             panic!("no upload was on its way")
         };
         match shipping {
@@ -135,7 +140,11 @@ impl HistoryWriter {
                 let (after, history_checkpoint) = (gathering.after, self.history_checkpoint.take());
                 let (lineage, receipt) = (cluster_state.lineage, control.receipt());
                 let upload = Arc::new(Upload { lineage, after, tick_logs, history_checkpoint, receipt });
-                self.state = WriterState::Shipping { next: Some((now, Job::Ship(upload.clone()))), upload };
+                self.state = WriterState::Shipping {
+                    next: Some((now, Job::Ship(upload.clone()))),
+                    upload,
+                    since: now,
+                };
             }
         }
         if let WriterState::Shipping { next, .. } = &mut self.state {
@@ -149,6 +158,7 @@ impl HistoryWriter {
             }
             self.next_wake = next.as_ref().map_or(Time::NEVER, |(at, _)| *at);
         }
+        self.note_absence(now, out);
         if !matches!(self.state, WriterState::Standby) {
             self.next_wake = self.next_wake.min(self.history_checkpoint.ask(now, self.layout, out));
         }
@@ -188,6 +198,16 @@ impl HistoryWriter {
         }
     }
 
+    /// An upload that another archive has overtaken holds nothing up.
+    fn note_absence(&mut self, now: Time, out: &mut Outbox<Job>) {
+        let is_away = self.refusal.is_none()
+            && matches!(&self.state, WriterState::Shipping { upload, since, .. }
+                if upload.last() > self.shipped.0 && now >= *since + AWAY_AFTER);
+        if std::mem::replace(&mut self.is_away, is_away) != is_away {
+            out.note(Event::StoreIsAway(is_away));
+        }
+    }
+
     fn update_state(&mut self, now: Time, archived: Tick) {
         let first_look = self.archived.is_none();
         let since = self.archived.filter(|&(known, _)| known == archived).map_or(now, |(_, since)| since);
@@ -202,7 +222,7 @@ impl HistoryWriter {
                 self.state = WriterState::Standby
             }
             // An upload that is with the store has to be waited for. One that has failed can be dropped.
-            WriterState::Shipping { upload, next: Some((_, Job::Ship(_))) }
+            WriterState::Shipping { upload, next: Some((_, Job::Ship(_))), .. }
                 if upload.tick_logs[0].tick_events.tick <= archived =>
             {
                 self.state = WriterState::Standby;

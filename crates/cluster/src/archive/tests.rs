@@ -30,6 +30,7 @@ struct Machine {
     full: bool,
     upload: Option<Arc<Upload>>,
     pulls: usize,
+    says_store_is_away: bool,
 }
 
 struct Rig {
@@ -161,6 +162,11 @@ impl Rig {
             archive.wake(self.now, &mut out);
         }
         assert!(archive.next_wake() > self.now, "an archive would spin");
+        for event in out.events {
+            if let crate::Event::StoreIsAway(is_away) = event {
+                self.machines[at].says_store_is_away = is_away;
+            }
+        }
         out.messages.into_iter().for_each(|(to, message)| self.deliver(at, to, message));
         self.machines[at].archive = Some(archive);
     }
@@ -376,6 +382,21 @@ fn a_store_that_is_away_delays_no_checkpoint_and_loses_no_history() {
         rig.run(4_000);
         let on_duty = rig.machines.iter().zip(before).filter(|(machine, before)| machine.pulls > *before);
         assert_eq!(on_duty.count(), 1);
+    }
+}
+
+#[test]
+fn a_store_that_fails_or_hangs_is_reported_until_it_takes_history_again() {
+    for away in [Shipping::UnderWay, Shipping::Failed] {
+        let mut rig = Rig::new();
+        let mut is_reported_after = |shipping, ms| {
+            rig.shipping = shipping;
+            rig.run(ms);
+            rig.machines.iter().any(|machine| machine.says_store_is_away)
+        };
+        assert!(!is_reported_after(arrived(), 15_000) && !is_reported_after(away.clone(), 5_000));
+        assert!(is_reported_after(away, 10_000));
+        assert!(!is_reported_after(arrived(), 2_000));
     }
 }
 

@@ -68,6 +68,8 @@ pub enum Event {
     Lineage(Box<Lineage>),
     /// An archive will not write to the object store, and says why; or history goes on again.
     StoreRefused(Option<String>),
+    /// The object store fails or does not answer, and an archive's upload has waited long; or no longer.
+    StoreIsAway(bool),
     /// The archive on duty has found that the object store has lost older history; or no longer finds that.
     StoreHasHole(Option<String>),
     /// A part's disk is full or failing, or takes writes again.

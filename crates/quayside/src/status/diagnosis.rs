@@ -63,7 +63,17 @@ impl Diagnosis<'_> {
     fn store(&self) -> Vec<String> {
         let refusals =
             self.running(|_| true).filter_map(|(part, it)| Some((it.store_refused.as_ref()?, part)));
-        by_words(refusals).map(|(why, parts)| format!("{parts} will not write to the store: {why}")).collect()
+        let waiting = self.running(|_| true).filter(|(_, it)| it.store_is_away).map(|(part, _)| ((), part));
+        let away = by_words(waiting).map(|((), parts)| {
+            format!(
+                "the store takes no history from {parts}, so that stays in the live log; it is away or full, or refuses \
+                 their credentials. See their logs"
+            )
+        });
+        by_words(refusals)
+            .map(|(why, parts)| format!("{parts} will not write to the store: {why}"))
+            .chain(away)
+            .collect()
     }
 
     fn hole(&self) -> Option<String> {
@@ -307,6 +317,7 @@ mod tests {
             ),
             (&[("gate", |it| it.strained = true)], "is strained"),
             (&[("archive-1", |it| it.store_hole = Some("a hole".into()))], "`replay` would stop there"),
+            (&[("archive-1", |it| it.store_is_away = true)], "takes no history from archive-1"),
             (&[("director", |it| it.overloaded = true)], "overloaded"),
         ];
         for (changes, cause) in cases {

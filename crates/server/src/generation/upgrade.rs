@@ -206,7 +206,8 @@ fn put_in_place(new: &Home, old: &Home, config: &Config) -> anyhow::Result<()> {
         Ok(()) => tell_of_holes(&store),
         Err(error) => tracing::warn!(
             "the archives will take the end of the old history to the store when they start. Keep their folders \
-             until `status` says that all is well: {error}"
+             until the store has {}: {error}",
+            files.last().map_or("the opening", |file| &file.name)
         ),
     }
     Ok(())

@@ -65,6 +65,8 @@ pub struct Status {
     pub alarm: Option<String>,
     /// For an archive: why it will not write to the object store.
     pub store_refused: Option<String>,
+    /// The object store has not taken this archive's upload for a long while.
+    pub store_is_away: bool,
     /// For the archive on duty: what older history the object store has lost.
     pub store_hole: Option<String>,
     /// For a log replica or an archive: its disk is full or failing.
@@ -99,6 +101,7 @@ impl Vitals {
         match *event {
             Event::Leads(leads) => self.status.leads = leads,
             Event::StoreRefused(ref why) => self.status.store_refused.clone_from(why),
+            Event::StoreIsAway(is_away) => self.status.store_is_away = is_away,
             Event::StoreHasHole(ref hole) => self.status.store_hole.clone_from(hole),
             Event::DiskRefuses(refuses) => self.status.disk_refuses = refuses,
             Event::Trusted => (self.status.unproven, self.status.waits) = (false, None),

@@ -193,4 +193,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [147](bug-147-one-cut-link.md): one cut link showed a gate's spectators out while they watched
 - [148](bug-148-two-sound-gates-on-a-thin-line.md): two sound gates that cannot hear each other pass a low budget (open)
 - [149](bug-149-status-and-a-store-that-is-away.md): `status` said that all was well though the bucket had gone
+- [150](bug-150-restore-drops-one-of-two-keys.md): `restore` dropped one of two ticket keys that the world had gone on accepting
 - [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s (partly open)

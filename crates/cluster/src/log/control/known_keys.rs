@@ -14,13 +14,19 @@ pub struct KnownKeys {
     keys: Vec<TicketKey>,
     /// Whether this record began with the first such call. One that began at an upgrade lacks the keys put away before.
     is_complete: bool,
+    /// Those in force that `tickets.pub` has been seen with since they came into force.
+    seen_in_file: Vec<TicketKey>,
 }
 
 impl KnownKeys {
     /// Has a tick in which a call sets the keys also record which key the file had. So does the first tick of a generation
-    /// that opens with keys which have no such record.
+    /// that opens with keys which have no such record, and the first after the file has been given another key in force.
     pub(super) fn record_in(&self, tick_events: &mut TickEvents, in_force: &[TicketKey], in_file: TicketKey) {
-        if set_in(tick_events).next().is_some() || in_force.iter().any(|key| !self.keys.contains(key)) {
+        let is_news = in_force.contains(&in_file) && !self.seen_in_file.contains(&in_file);
+        if is_news
+            || set_in(tick_events).next().is_some()
+            || in_force.iter().any(|key| !self.keys.contains(key))
+        {
             let (tick, by, action) = (tick_events.tick, OPERATOR.into(), Action::KeyInFile(in_file));
             let record = CallRecord { id: CallId(0), tick, by, action, body: None, cue: None, refused: None };
             tick_events.calls.push(record);
@@ -35,6 +41,9 @@ impl KnownKeys {
             return;
         };
         self.is_complete |= self.keys.is_empty() && set_in(tick_events).next().is_some();
+        self.seen_in_file.retain(|&key| key != in_file);
+        self.seen_in_file.push(in_file);
+        self.seen_in_file.retain(|key| in_force.contains(key));
         self.keys.retain(|&key| key != in_file);
         self.keys.insert(0, in_file);
         for key in set_in(tick_events).chain(in_force) {
@@ -50,7 +59,7 @@ impl KnownKeys {
     pub fn are_behind(&self, in_force: &[TicketKey], in_file: TicketKey) -> Option<bool> {
         let rank = |key| self.keys.iter().position(|&known| known == key);
         match rank(in_file) {
-            _ if in_force.is_empty() => Some(false),
+            _ if in_force.is_empty() || self.seen_in_file.contains(&in_file) => Some(false),
             _ if in_force.contains(&in_file) => Some(in_force.iter().any(|&key| rank(key) < rank(in_file))),
             Some(_) => Some(false),
             None => self.is_complete.then_some(true),
@@ -100,6 +109,25 @@ mod tests {
         assert_eq!(by_file(2), [false, false, true]);
         assert_eq!(by_file(3), [false, false, true]);
         assert_eq!(by_file(4), [false, false, false]);
+    }
+
+    #[test]
+    fn two_keys_that_have_held_with_either_in_the_file_both_hold_until_the_next_rotation() {
+        let mut known = KnownKeys::default();
+        let mut tick = |in_force: [u8; 2], is_set: bool, in_file| {
+            let (in_force, tick, by) = (in_force.map(key), Default::default(), OPERATOR.into());
+            let action = Action::TicketKeys(in_force.into());
+            let call = CallRecord { id: CallId(1), tick, by, action, body: None, cue: None, refused: None };
+            let mut tick_events =
+                TickEvents { calls: Vec::from_iter(is_set.then_some(call)), ..TickEvents::default() };
+            known.record_in(&mut tick_events, &in_force, key(in_file));
+            known.follow(&tick_events, &in_force);
+            (tick_events.calls.len(), in_force.map(|in_file| known.are_behind(&in_force, in_file).unwrap()))
+        };
+        assert_eq!(tick([0, 1], true, 0), (2, [false, true]));
+        assert_eq!(tick([0, 1], false, 1), (1, [false, false]));
+        assert_eq!([0, 1].map(|in_file| tick([0, 1], false, in_file)), [(0, [false, false]); 2]);
+        assert_eq!(tick([1, 2], true, 1), (2, [false, true]));
     }
 
     #[test]

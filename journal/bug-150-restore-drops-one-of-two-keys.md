@@ -1,0 +1,14 @@
+# Bug 150: `restore` dropped one of two ticket keys that the world had gone on accepting
+
+**How it showed.** A tester of the operators' commands read it, and real processes showed it. Two keys were accepted, `tickets.pub` was given the newer, and the cluster was restarted and ran on with both. After a `restore` the older one's tickets were refused.
+
+**Cause.** The newer key in the file is taken to mean that the rotation was finished after history ended ([bug 53](bug-53-a-restore-revives-a-key.md)). History noted the file's key only when a call set keys, so it could not show that the file had changed earlier.
+
+**Fix.** A leader whose file has a key in force that has not been seen there records that, once. A key that has been seen there is no sign of a lost call.
+
+**Test.** `two_keys_that_have_held_with_either_in_the_file_both_hold_until_the_next_rotation`.
+
+**Cost.** One more field in the control group's state and in a checkpoint's register.
+
+**What cannot be mended.** Parts read the file when they start. If no leader has started with it, the store and the file are byte for byte what a lost last call leaves, and the older key may be a stolen one.
+Then only the newer holds, and `restore` says so.

@@ -33,6 +33,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |
 | | A mistaken `claim` for a backup that is seconds old holds up production's archives for 15 s | 126 |
 | | In a folder, `prune` counts no stop across a reboot without `--trust-clocks` | 6 |
+| | `restore`, `upgrade` and `prune` refuse while a file that they ask for is out of reach | 151 |
 | | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
 | | A gate that has started, or has skipped ticks, shows the whole crowd a third of a second later | 85 |
 | | For 1.4 s after final ticks have come in a rush, everyone is sent 40 kbit less of the farther crowd and of old ticks | 109 |
@@ -194,4 +195,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [148](bug-148-two-sound-gates-on-a-thin-line.md): two sound gates that cannot hear each other pass a low budget (open)
 - [149](bug-149-status-and-a-store-that-is-away.md): `status` said that all was well though the bucket had gone
 - [150](bug-150-restore-drops-one-of-two-keys.md): `restore` dropped one of two ticket keys that the world had gone on accepting
+- [151](bug-151-out-of-reach-is-not-absent.md): what could not be read just then was taken for absent
 - [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s (partly open)

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use quayside_rehearsal::replay;
-use quayside_server::archive::{Checkpoints, History, Kind, Opening, StoredFile};
+use quayside_server::archive::{Checkpoints, History, Kind, Opening, StorePlace, StoredFile};
 use quayside_server::files::Files;
 use quayside_server::keys;
 use quayside_server::launcher::Signal;
@@ -231,6 +231,76 @@ fn a_restore_goes_on_past_a_bad_sector_but_not_past_a_file_that_it_may_not_read(
         assert_eq!(said.contains("with 208 bodies"), succeeds, "{said}");
         assert_eq!(said.contains("000000001200.bin"), kind == Kind::Segment, "{said}");
     }
+}
+
+/// While it lasts, whatever is asked about `path` fails, even for root: it is a link to itself.
+fn out_of_reach<T>(path: &Path, meanwhile: impl FnOnce() -> T) -> T {
+    let aside = path.with_extension("aside");
+    fs::rename(path, &aside).unwrap();
+    std::os::unix::fs::symlink(path, path).unwrap();
+    let result = meanwhile();
+    fs::remove_file(path).unwrap();
+    fs::rename(aside, path).unwrap();
+    result
+}
+
+#[test]
+fn what_is_out_of_reach_is_not_taken_for_absent() {
+    let top = tempfile::tempdir().unwrap();
+    let folder = top.path();
+    unpack(PIT, folder);
+    let mut wrong = Vec::new();
+    let mut attempt = |path: &str, line: &str| {
+        if out_of_reach(&folder.join(path), || quayside(folder, line)).status.success() {
+            wrong.push(format!("{line}, without {path}"));
+        }
+    };
+    attempt("show/parts", "upgrade --data show");
+    fs::create_dir_all(folder.join("locked/keys")).unwrap();
+    File::create(folder.join("locked/keys/tickets.pub")).unwrap();
+    attempt("locked/keys/tickets.pub", "restore --store show/history --data locked");
+
+    let (last, line) = (Kind::Segment.name(Tick(2700)), "restore --store show/history --data short");
+    let (_, said) = with_fault(folder, "tests/fixtures/no_stat.c", &[("BAD_FILE", &last)], line);
+    wrong.extend((!said.contains("whole up to tick 2700")).then_some(said));
+
+    // This segment has answers that the new generation inherits.
+    succeed(folder, "upgrade --data show");
+    let (file, line) =
+        (Kind::Segment.name(Tick(2580)), "restore --store show/history --data forgetful --take-over");
+    let settings = [("BAD_FILE", &*file), ("BAD_ERROR", "13")];
+    wrong.extend(with_fault(folder, "tests/fixtures/bad_sector.c", &settings, line).0.then(|| line.into()));
+    assert_eq!(wrong, [""; 0]);
+
+    // An archive would let a new world open.
+    let store = folder.join("show/history");
+    let opened = out_of_reach(&store, || History::open(&StorePlace::Folder(store.clone())));
+    assert!(opened.is_err_and(|error| !error.is_in_the_history()));
+}
+
+#[test]
+fn a_passing_failure_of_the_store_leaves_no_opening_that_names_the_wrong_file() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (folder, store) = (top.path(), top.path().join("show/history"));
+    let up = Up::start(folder, 2);
+    let history = History::in_folder(&store).unwrap();
+    wait_until("a checkpoint is stored", || !history.checkpoints().unwrap().is_empty());
+    let last = history.checkpoints().unwrap()[0].0;
+    wait_until("its segment is stored", || archived(&up.config) >= last);
+    up.stop(Signal::KILL);
+    for (tick, _) in history.segments().unwrap().into_iter().filter(|&(tick, _)| tick > last) {
+        fs::remove_file(store.join(Kind::Segment.name(tick))).unwrap();
+    }
+    let lost = store.join(Kind::Segment.name(last - 120));
+    fs::rename(&lost, folder.join("aside")).unwrap();
+
+    let (file, line) = (Kind::Segment.name(last), "restore --store show/history --data new --take-over");
+    if !with_fault(folder, "tests/fixtures/bad_sector.c", &[("BAD_FILE", &file), ("BAD_ERROR", "13")], line).0
+    {
+        succeed(folder, line);
+    }
+    fs::rename(folder.join("aside"), lost).unwrap();
+    succeed(folder, "replay show");
 }
 
 #[test]

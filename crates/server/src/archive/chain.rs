@@ -146,7 +146,9 @@ impl History {
             Ok(file) if file.idle.is_some_and(|idle| idle.after < last) => Ok(file),
             // A listing may lack a file that was being written.
             Ok(_) => self.segment_file(stretch, last),
-            Err(error) => self.segment_file(stretch, last).map_err(|_| error),
+            Err(error) => self
+                .segment_file(stretch, last)
+                .map_err(|own| if own.is_in_the_history() { error } else { own }),
         }
     }
 

@@ -1,6 +1,7 @@
-//! An object store in a folder. `object_store` reads it, and [`Files`] writes it.
+//! An object store in a folder. `object_store` reads it, and [`Files`] lists and writes it.
 
 use std::path::PathBuf;
+use std::time::SystemTime;
 use std::{fmt, io};
 
 use futures_core::stream::BoxStream;
@@ -13,7 +14,7 @@ use object_store::{
 
 use crate::files::Files;
 
-/// Its writes block the calling task.
+/// Its writes and listings block the calling task.
 #[derive(Debug)]
 pub struct FolderStore {
     files: Files,
@@ -79,7 +80,32 @@ impl ObjectStore for FolderStore {
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.reader.list_with_delimiter(prefix).await
+        let prefix = prefix.cloned().unwrap_or_default();
+        let folder = self.root.join(prefix.as_ref());
+        let paths = match self.files.list(&folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound || folder.is_file() => Vec::new(),
+            listed => listed.map_err(|error| {
+                let source = format!("cannot list {}: {error}", folder.display()).into();
+                Error::Generic { store: "folder", source }
+            })?,
+        };
+        let (mut objects, mut common_prefixes) = (Vec::new(), Vec::new());
+        for path in paths.iter().filter(|path| !Files::is_draft(path)) {
+            let location = prefix.clone().join(&*path.file_name().unwrap_or_default().to_string_lossy());
+            let (size, written) = match path.metadata() {
+                Ok(found) if found.is_dir() => {
+                    common_prefixes.push(location);
+                    continue;
+                }
+                Ok(found) => (found.len(), found.modified().ok()),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                // It is there all the same, and whoever reads it is told what is wrong. `object_store` would leave it out.
+                Err(_) => (0, None),
+            };
+            let last_modified = written.unwrap_or_else(SystemTime::now).into();
+            objects.push(ObjectMeta { location, last_modified, size, e_tag: None, version: None });
+        }
+        Ok(ListResult { objects, common_prefixes, extensions: Default::default() })
     }
 }
 

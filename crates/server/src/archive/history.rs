@@ -1,5 +1,6 @@
 //! An object store that holds a venue's history. It reads files, and adds them; it never replaces one.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,6 +59,14 @@ impl HistoryError {
     }
 }
 
+/// None if the store lacks it, or has it damaged. A failure to reach it is no sign of that, and stays an error.
+pub(crate) fn unless_lost<T>(read: Result<T, HistoryError>) -> Result<Option<T>, HistoryError> {
+    match read {
+        Err(error) if error.is_in_the_history() => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 /// Its calls block, so they must not be made from an async task.
 pub struct History {
     store: Arc<dyn ObjectStore>,
@@ -80,11 +89,13 @@ impl History {
 
     /// A folder must be there.
     pub fn open(place: &StorePlace) -> Result<History, HistoryError> {
-        match place {
-            StorePlace::Folder(folder) if !folder.is_dir() => {
-                Err(HistoryError::Hole(format!("the folder {place}")))
+        let StorePlace::Folder(folder) = place else { return History::create(place) };
+        match folder.metadata() {
+            Ok(found) if found.is_dir() => History::create(place),
+            Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                Err(HistoryError::Open(place.to_string(), error))
             }
-            _ => History::create(place),
+            _ => Err(HistoryError::Hole(format!("the folder {place}"))),
         }
     }
 

@@ -38,6 +38,7 @@ pub use checkpoints::Checkpoints;
 pub use claim::Claim;
 pub use folder::FolderStore;
 pub use format::{Entry, Segment, decode_full_checkpoint};
+pub(crate) use history::unless_lost;
 pub use history::{History, HistoryError};
 pub use holes::Hole;
 pub use place::StorePlace;

@@ -119,7 +119,7 @@ impl Uploader {
     /// Empties the outbox into the store, unless that is somebody else's. Its opening would become the one that every reader
     /// goes by, and would let this cluster claim the store.
     pub fn deliver(&self, outbox: &Outbox, history: &History, ours: &Lineage) -> Result<(), HistoryError> {
-        if !outbox.0.exists() {
+        if !outbox.0.try_exists().map_err(|error| outbox.failed(error))? {
             return Ok(());
         }
         let files = outbox.files().map_err(|error| outbox.failed(error))?;
@@ -367,7 +367,7 @@ impl Outbox {
             let name = path.file_name().unwrap_or_default().to_string_lossy().replacen('-', "/", 1);
             Ok(StoredFile { name, bytes: fs::read(path)? })
         };
-        let paths = if self.0.exists() { Files::real().list(&self.0)? } else { Vec::new() };
+        let paths = if self.0.try_exists()? { Files::real().list(&self.0)? } else { Vec::new() };
         let mut files = paths
             .into_iter()
             .filter(|path| !path.ends_with(TAKES_OVER))
@@ -378,7 +378,7 @@ impl Outbox {
     }
 
     pub fn deliver(&self, history: &History) -> Result<(), HistoryError> {
-        if !self.0.exists() {
+        if !self.0.try_exists().map_err(|error| self.failed(error))? {
             return Ok(());
         }
         let failed = |error| self.failed(error);

@@ -11,7 +11,7 @@ use quayside_world::{BodyId, InputNumber, TICKS_PER_SECOND, Tick};
 
 use super::register::Register;
 use super::{Ending, Findings};
-use crate::archive::{Entry, Header, History, HistoryError, Hole, Kind, Stretch};
+use crate::archive::{Entry, Header, History, HistoryError, Hole, Kind, Stretch, unless_lost};
 
 /// The inputs of so many of the last ticks keep their answers (P2).
 const ANSWERED_TICKS: usize = 65 * TICKS_PER_SECOND as usize;
@@ -75,7 +75,7 @@ impl Archived {
         let stretch = history.stretch_without_opening(newest.header.clone(), last)?;
         let first = foothold(history, checkpoints(history, opened, last)?, Some(&stretch.header))?;
         let mut archived = Archived { passed_over: Some(why.to_string()), ..Archived::at_start_of(stretch) };
-        archived.step_to(history, first.unwrap_or(newest));
+        archived.step_to(history, first.unwrap_or(newest))?;
         Ok(archived)
     }
 
@@ -101,7 +101,7 @@ impl Archived {
         // An opening lacks the record of calls. The checkpoint beside it has that.
         if let Some(first) = stretch.opening.as_ref().map(|it| next_foothold(it.tick)).transpose()?.flatten()
         {
-            self.step_to(history, first);
+            self.step_to(history, first)?;
         }
         while let Err(error) = self.follow(history, &stretch) {
             let goes_on = match error {
@@ -110,7 +110,7 @@ impl Archived {
                 HistoryError::Fork(_) => false,
                 _ => match next_foothold(self.last.next())? {
                     Some(next) => {
-                        self.step_to(history, next);
+                        self.step_to(history, next)?;
                         true
                     }
                     None => self.leave_a_gap(history)?,
@@ -141,7 +141,7 @@ impl Archived {
                         self.gaps.pop_if(|it| it.through == self.last).map_or(self.last, |it| it.after);
                     self.gaps.push(Hole { after, through });
                     self.register.residents.programme.skip_to(through);
-                    (self.last, self.link) = (through, link_of(history, through));
+                    (self.last, self.link) = (through, link_of(history, through)?);
                     return Ok(true);
                 }
                 Err(error) if !error.is_in_the_history() => return Err(error),
@@ -165,25 +165,32 @@ impl Archived {
         Ok(())
     }
 
-    fn step_to(&mut self, history: &History, Foothold { tick, residents, schedule, .. }: Foothold) {
+    fn step_to(
+        &mut self,
+        history: &History,
+        Foothold { tick, residents, schedule, .. }: Foothold,
+    ) -> Result<(), HistoryError> {
         if tick > self.last {
-            self.link = link_of(history, tick);
+            self.link = link_of(history, tick)?;
         }
         (self.last, self.register.residents, self.register.schedule) = (tick, residents, Some(schedule));
+        Ok(())
     }
 
     /// If this generation is young: the last ticks of those before, as far as they can be read. It had inherited their answers.
-    fn earlier_entries(&self, history: &History) -> Vec<Entry> {
+    fn earlier_entries(&self, history: &History) -> Result<Vec<Entry>, HistoryError> {
         let mut entries = Vec::new();
         let mut wanted = (ANSWERED_TICKS as u64).saturating_sub(self.last.since(self.stretch.start.0));
-        let stretches = if wanted > 0 { history.stretches().unwrap_or_default() } else { Vec::new() };
+        let stretches =
+            if wanted > 0 { unless_lost(history.stretches())?.unwrap_or_default() } else { Vec::new() };
         for stretch in stretches.iter().rev().skip(1) {
             let after = Tick((stretch.last - wanted).0.next_multiple_of(SEGMENT_TICKS)).max(stretch.start.0);
-            let segments = history.follow(stretch, after).map_while(Result::ok);
-            entries.splice(..0, segments.flat_map(|(segment, _)| segment.entries));
+            let segments = history.follow(stretch, after).map_while(|read| unless_lost(read).transpose());
+            let segments = segments.collect::<Result<Vec<_>, _>>()?;
+            entries.splice(..0, segments.into_iter().flat_map(|(segment, _)| segment.entries));
             wanted = wanted.saturating_sub(stretch.last.since(stretch.start.0));
         }
-        entries
+        Ok(entries)
     }
 
     /// Also tells whether they are an earlier restore's.
@@ -212,13 +219,13 @@ impl Archived {
     }
 
     /// `replayer` is at its last tick.
-    pub fn ending(&self, history: &History, replayer: Replayer, now: Time) -> Ending {
+    pub fn ending(&self, history: &History, replayer: Replayer, now: Time) -> Result<Ending, HistoryError> {
         let (last, mut residents) = (self.last, self.register.residents.clone());
         // Only an opening that a prune by build e83258b stored can still have such players.
         residents.players.retain(|_, player| !residents.banned.contains_key(player));
 
         let mut legacy = Legacy::default();
-        for Entry { tick_events, inputs } in self.earlier_entries(history).iter().chain(&self.entries) {
+        for Entry { tick_events, inputs } in self.earlier_entries(history)?.iter().chain(&self.entries) {
             let of_residents = inputs.iter().filter(|input| residents.players.contains_key(&input.body));
             of_residents.for_each(|&input| legacy.answered.accept(tick_events.tick, input));
         }
@@ -232,7 +239,7 @@ impl Archived {
             replayer.world().bodies().iter().map(|body| body.id).fold(residents.last_body, Ord::max);
         let (ticks, ids) = skipped(self.register.schedule.map(|it| it.start_of(last)), now, last_body);
         residents.last_body = BodyId(last_body.0.saturating_add(ids));
-        Ending {
+        Ok(Ending {
             replayer,
             residents,
             legacy,
@@ -240,7 +247,7 @@ impl Archived {
             link: self.link,
             horizon: self.stretch.last + ticks,
             account: format!("restored from a history that went up to tick {last}; what came after is lost."),
-        }
+        })
     }
 }
 
@@ -261,8 +268,8 @@ fn skipped(ended: Option<Time>, now: Time, last_body: BodyId) -> (u64, u32) {
     (SKIPPED_TICKS + (seconds * SKIPPED_TICKS_A_SECOND as f64) as u64, ids as u32)
 }
 
-fn link_of(history: &History, segment: Tick) -> Link {
-    history.read(Kind::Segment, segment, |file| Ok(file.link())).unwrap_or_default()
+fn link_of(history: &History, segment: Tick) -> Result<Link, HistoryError> {
+    Ok(unless_lost(history.read(Kind::Segment, segment, |file| Ok(file.link())))?.unwrap_or_default())
 }
 
 fn checkpoints(

@@ -7,7 +7,7 @@ use quayside_world::Tick;
 
 use super::dates::{first_unproven, first_young};
 use super::register::Register;
-use crate::archive::{Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch, Uptime};
+use crate::archive::{Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch, Uptime, unless_lost};
 
 pub struct Pruned {
     pub begins_after: Tick,
@@ -75,8 +75,9 @@ fn choose_cut(
         }
     }
     let candidates = history.checkpoints()?.into_iter().rev().map(|(tick, _)| tick);
-    let mut candidates = candidates.filter(|&tick| stretch.start.0 < tick && tick <= old.min(kept));
-    Ok(candidates.find(|&tick| history.state(stretch, tick).is_ok()))
+    let candidates = candidates.filter(|&tick| stretch.start.0 < tick && tick <= old.min(kept));
+    let mut read = candidates.map(|tick| unless_lost(history.state(stretch, tick).map(|_| tick)));
+    read.find_map(Result::transpose).transpose()
 }
 
 fn opening_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<Opening, HistoryError> {

@@ -62,7 +62,7 @@ pub fn restore(
     }
     archived.read(&source).map_err(unusable)?;
     let replayer = arithmetic::checked(|| Ok(archived.replay(&source).map_err(unusable)?))?;
-    let mut ending = archived.ending(&source, replayer, wall_time());
+    let mut ending = archived.ending(&source, replayer, wall_time()).map_err(unusable)?;
     let doors_closed = ending.residents.doors_closed;
     let (mut findings, is_repeated) = archived.findings(&source).map_err(unusable)?;
     let ticket_keys = choose_ticket_keys(&mut ending.residents, &mut findings.dropped_keys, config, home)?;
@@ -117,8 +117,11 @@ fn choose_ticket_keys(
     // What an earlier restore dropped for its own folder's keys may have to hold in this one.
     residents.ticket_keys.append(dropped);
     let (own, named) = (home.0.join("keys"), config.keys_folder());
-    let file =
-        [&named, &own].map(|folder| folder.join(keys::TICKET_CHECKER)).into_iter().find(|it| it.exists());
+    // One that cannot be looked at may be there, and fails below.
+    let file = [&named, &own]
+        .map(|folder| folder.join(keys::TICKET_CHECKER))
+        .into_iter()
+        .find(|it| it.try_exists().unwrap_or(true));
     let file = match file {
         _ if residents.ticket_keys.is_empty() => return Ok(RestoredKeys::NoneWereSet),
         Some(file) => file,

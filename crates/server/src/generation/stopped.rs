@@ -21,7 +21,7 @@ use quayside_world::{Input, RULES_VERSION, Rules, Tick};
 
 use super::{Ending, arithmetic, first_format};
 use crate::archive::stored::FIRST_FORMATS_BUILD;
-use crate::archive::{self, Header, History, Kind, Segment, StoredFile, decode_full_checkpoint};
+use crate::archive::{self, Header, History, Kind, Segment, StoredFile, decode_full_checkpoint, unless_lost};
 use crate::files::Files;
 use crate::log::{EngineDisk, owner};
 use crate::membership::{Found, Stamp};
@@ -177,7 +177,7 @@ impl Stopped {
             let world = WorldId(getrandom::u64()?);
             return Ok(Header { world, generation: 1, rules, build: FIRST_FORMATS_BUILD.into() });
         };
-        let build = store.read(Kind::Segment, stored, |file| Ok(file.header.build.clone()));
+        let build = unless_lost(store.read(Kind::Segment, stored, |file| Ok(file.header.build.clone())))?;
         Ok(Header { world, generation, rules, build: build.unwrap_or("unknown".into()) })
     }
 

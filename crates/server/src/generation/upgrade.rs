@@ -46,7 +46,12 @@ pub struct Upgraded {
 
 /// Fails if any part's folder needs an upgrade.
 pub fn check_is_current(home: &Home) -> anyhow::Result<()> {
-    for folder in Files::real().list(&home.disks()).unwrap_or_default().iter().filter(|it| it.is_dir()) {
+    let disks = home.disks();
+    let folders = match Files::real().list(&disks) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        listed => listed.with_context(|| misuse!("cannot read {}", disks.display()))?,
+    };
+    for folder in folders.iter().filter(|it| it.metadata().map_or(true, |it| it.is_dir())) {
         if let Found::Outdated(why) = Stamp::read(folder)? {
             return Err(outdated(&folder.display(), &why).into());
         }

@@ -196,4 +196,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [149](bug-149-status-and-a-store-that-is-away.md): `status` said that all was well though the bucket had gone
 - [150](bug-150-restore-drops-one-of-two-keys.md): `restore` dropped one of two ticket keys that the world had gone on accepting
 - [151](bug-151-out-of-reach-is-not-absent.md): what could not be read just then was taken for absent
+- [152](bug-152-rot-in-a-checkpoints-mark.md): rot in a checkpoint's format byte stopped `replay`
 - [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s (partly open)

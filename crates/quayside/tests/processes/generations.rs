@@ -304,6 +304,23 @@ fn a_passing_failure_of_the_store_leaves_no_opening_that_names_the_wrong_file() 
 }
 
 #[test]
+fn replay_and_restore_pass_over_a_checkpoint_whose_mark_has_rotted() {
+    let top = tempfile::tempdir().unwrap();
+    let (folder, store) = (top.path(), top.path().join("show/history"));
+    unpack(PIT, folder);
+    for (tick, at, byte) in [(300, 3, 3), (600, 2, b'Q'), (900, 3, 1)] {
+        let file = store.join(Kind::Checkpoint.name(Tick(tick)));
+        let mut bytes = fs::read(&file).unwrap();
+        bytes[at] = byte;
+        fs::write(file, bytes).unwrap();
+    }
+    let said = succeed(folder, "replay show");
+    assert_eq!(said.matches("is damaged, and was not used").count(), 3, "{said}");
+    succeed(folder, "restore --store show/history --data new");
+    assert_eq!(History::in_folder(&folder.join("new/history")).unwrap().flawed_files().unwrap(), [""; 0]);
+}
+
+#[test]
 fn replay_takes_no_generations_first_checkpoint_on_trust() {
     let top = tempfile::tempdir().unwrap();
     let folder = top.path();

@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_server::Config;
-use quayside_server::archive::{Damaged, Entry, History, HistoryError, StorePlace, Stretch};
+use quayside_server::archive::{Entry, History, HistoryError, StorePlace, Stretch};
 use quayside_server::launcher::Home;
 use quayside_world::{
     BodyId, Digest, Events, Piece, RULES_VERSION, Solver, StateSum, TICKS_PER_SECOND, Tick, Touch, World,
@@ -182,8 +182,7 @@ fn sound_history_checkpoints(
     from: Tick,
     notes: &mut Vec<String>,
 ) -> (Tick, Vec<Tick>) {
-    let is_sound =
-        |tick: &Tick| !matches!(history.checkpoint(*tick), Err(HistoryError::Damaged(_, Damaged::Bytes(_))));
+    let is_sound = |tick: &Tick| !matches!(history.checkpoint(*tick), Err(HistoryError::Damaged(..)));
     let ours =
         Vec::from_iter(all.iter().copied().filter(|tick| (stretch.start.0..=stretch.last).contains(tick)));
     let start = ours.iter().copied().filter(|&tick| tick <= from.max(stretch.start.0)).rfind(is_sound);

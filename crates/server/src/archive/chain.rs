@@ -92,7 +92,7 @@ impl History {
         let header = |tick| self.read(Kind::Segment, tick, |file| Ok(file.header.clone()));
         let mut headers = stored.iter().copied().map(header);
         let is_rotten =
-            |read: &Result<_, _>| matches!(read, Err(HistoryError::Damaged(_, Damaged::Bytes(_))));
+            |read: &Result<_, _>| matches!(read, Err(HistoryError::Damaged(_, damage)) if damage.is_rot());
         let first = headers.find(|read| !is_rotten(read)).unwrap_or_else(|| header(Tick(SEGMENT_TICKS)));
         Ok(Stretch::first(first?, last, stored))
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use quayside_world::Tick;
 
-use super::{Damaged, History, HistoryError, Kind};
+use super::{History, HistoryError, Kind};
 
 /// In one turn, between two uploads.
 const MOST_FILES: usize = 16;
@@ -84,7 +84,7 @@ impl History {
         };
         let Err(error) = read() else { return Ok(None) };
         match error {
-            HistoryError::Damaged(_, Damaged::Bytes(_) | Damaged::Format(_)) => Ok(Some(error.to_string())),
+            HistoryError::Damaged(_, ref damage) if damage.is_rot() => Ok(Some(error.to_string())),
             // A prune may have deleted it since. Segments that are missing show in a listing.
             HistoryError::Hole(_) if kind == Kind::Checkpoint && self.beginnings()?.contains(&tick) => {
                 Ok(Some(error.to_string()))

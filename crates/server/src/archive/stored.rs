@@ -40,6 +40,13 @@ pub enum Damaged {
     Rules(Header),
 }
 
+impl Damaged {
+    /// No checksum covers the mark, so a format that no build has written is rot too.
+    pub fn is_rot(&self) -> bool {
+        matches!(self, Damaged::Bytes(_) | Damaged::Format(_))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Segment,

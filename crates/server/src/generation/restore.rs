@@ -12,7 +12,7 @@ use quayside_world::Tick;
 
 use super::archived::Archived;
 use super::{Findings, Generation, arithmetic};
-use crate::archive::{Damaged, History, HistoryError, Kind, Outbox, Sharing, StorePlace, Unpacked};
+use crate::archive::{History, HistoryError, Kind, Outbox, Sharing, StorePlace, Unpacked};
 use crate::files::Files;
 use crate::launcher::Home;
 use crate::recorder::wall_time;
@@ -175,7 +175,8 @@ fn copy(source: &History, target: &History, through: Tick) -> Result<Option<Hist
                 }
                 read => read?,
             };
-            if kind != Kind::Checkpoint || !matches!(Unpacked::of(&file.bytes), Err(Damaged::Bytes(_))) {
+            let decode = || Unpacked::of(&file.bytes)?.full_checkpoint();
+            if kind != Kind::Checkpoint || !decode().is_err_and(|damage| damage.is_rot()) {
                 target.put(&[file])?;
             }
         }

@@ -197,4 +197,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [150](bug-150-restore-drops-one-of-two-keys.md): `restore` dropped one of two ticket keys that the world had gone on accepting
 - [151](bug-151-out-of-reach-is-not-absent.md): what could not be read just then was taken for absent
 - [152](bug-152-rot-in-a-checkpoints-mark.md): rot in a checkpoint's format byte stopped `replay`
+- [153](bug-153-claim-says-restore-cannot.md): `claim` said that `restore` cannot go past a hole
 - [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s (partly open)

@@ -458,6 +458,25 @@ fn a_world_whose_disks_are_gone_goes_on_from_its_store_and_can_then_be_upgraded(
 }
 
 #[test]
+fn restore_goes_past_a_hole_that_has_been_claimed_as_claim_says() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (folder, store) = (top.path(), top.path().join("show/history"));
+    let up = Up::start(folder, 2);
+    wait_until("it is archived", || archived(&up.config) >= Tick(120));
+    up.stop(Signal::INT);
+    fs::remove_dir_all(store.join(Kind::Segment.folder())).unwrap();
+
+    let up = Up::start(folder, 2);
+    let (said, claimed) = (succeed(folder, "claim --config show/cluster.toml"), archived(&up.config));
+    assert!(said.contains("until the next checkpoint"), "{said}");
+    let (_, history) = (visit(&up, 7), History::in_folder(&store).unwrap());
+    let is_past = |&(tick, _): &(Tick, u64)| claimed < tick && tick <= archived(&up.config);
+    wait_until("a checkpoint is stored", || history.checkpoints().unwrap().iter().any(is_past));
+    up.stop(Signal::INT);
+    assert!(restored(folder, "new").after.0 > claimed);
+}
+
+#[test]
 fn upgrade_refuses_a_group_whose_folders_are_all_older_than_the_rest() {
     let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
     let (folder, show, backup) = (top.path(), top.path().join("show"), top.path().join("backup"));

@@ -9,4 +9,6 @@ An input that had waited for over 3 s was given up before the log could answer i
 
 **Test.** `what_has_waited_through_a_long_pause_is_old_unless_the_clock_was_set_meanwhile`, and `an_input_that_has_waited_through_a_long_pause_…`.
 
+**Second fix.** A tester of the fix found that the kernel dates unread bytes by a close that follows them, so a frozen client that was shut later still took the body. A gate now learns of that end in the same turn as of the bytes: `the_last_message_of_a_websocket_that_was_dropped_comes_in_one_turn_with_its_end`.
+
 **Cost.** None.

@@ -224,7 +224,7 @@ impl Hub {
                 WAKER => {}
                 UDP => self.webtransports.on_readable(),
                 TCP_LISTENER => self.websockets.on_knock(),
-                Token(id) => self.websockets.on_ready(ConnectionId(id as u64).key()),
+                Token(id) => self.websockets.on_event(ConnectionId(id as u64).key(), event.is_read_closed()),
             }
         }
         Ok(())

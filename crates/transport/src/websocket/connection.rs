@@ -48,6 +48,8 @@ pub struct Connection {
     should_speak_by: Option<Instant>,
     began: Instant,
     pub deaf: bool,
+    /// Nothing follows what waits to be read.
+    pub has_hung_up: bool,
     /// Whether it is on the list of those to be read, and of those to be flushed.
     pub ready: bool,
     pub listed: bool,
@@ -86,6 +88,7 @@ impl Connection {
             should_speak_by: Some(now),
             began: now,
             deaf: false,
+            has_hung_up: false,
             ready: false,
             listed: false,
             pipe: Pipe::plain(socket),
@@ -205,7 +208,13 @@ impl Connection {
         } else if let Err(ending) = self.digest(now, arrived, host, &scratch[..count], &mut tell) {
             self.fail(now, &ending, tell);
         }
-        Ok(count == scratch.len() && record.is_none_or(|(_, more)| more))
+        let has_more = count == scratch.len() && record.is_none_or(|(_, more)| more);
+        // The kernel dates the last bytes by the hanging up, so they must not pass for a living player's.
+        if self.has_hung_up && !has_more && self.role == Role::Server && matches!(self.phase, Phase::Open(_))
+        {
+            return Err(Ending::because("the peer hung up"));
+        }
+        Ok(has_more)
     }
 
     /// A read is stamped with the arrival of its last byte. Records follow each other closely on a shared

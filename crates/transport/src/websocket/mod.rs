@@ -177,7 +177,12 @@ impl WebSockets {
         self.knocked = true;
     }
 
-    pub fn on_ready(&mut self, key: DefaultKey) {
+    pub fn on_event(&mut self, key: DefaultKey, has_hung_up: bool) {
+        self.connections.get_mut(key).into_iter().for_each(|it| it.has_hung_up |= has_hung_up);
+        self.on_ready(key);
+    }
+
+    fn on_ready(&mut self, key: DefaultKey) {
         if let Some(connection) = self.connections.get_mut(key)
             && !mem::replace(&mut connection.ready, true)
         {

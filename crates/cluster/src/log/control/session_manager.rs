@@ -10,6 +10,7 @@ use quayside_world::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::hellos::DecidedHellos;
 use super::joins::{JoinQueue, Joiner};
 use super::presence::Presence;
 use super::seats::Seats;
@@ -40,6 +41,7 @@ type Asker = (SessionKey, Address);
 pub struct SessionManager {
     pub landings: Landings,
     joins: JoinQueue,
+    hellos: DecidedHellos,
     presence: Presence,
     seats: Seats,
     /// All that have spoken to this leader. Any of them may hold a session that is replaced.
@@ -75,12 +77,13 @@ impl SessionManager {
         state: &ControlState,
     ) {
         self.gates.insert(gate);
+        self.hellos.note_time(now);
         self.presence.hear_a_gate();
         session_request.joins.retain(|request| self.seats.may_ask(now, request.session.player));
         session_request.resumes.retain(|session| self.seats.may_ask(now, session.player));
         for request in session_request.joins {
             if !self.answer((request.session, gate), state)
-                && !is_overtaken(request.session, request.asked, state)
+                && !self.hellos.have_overtaken(request.session.player, request.asked, state)
             {
                 self.joins.push(now, gate, request, session_request.crowded);
             }
@@ -226,7 +229,7 @@ impl SessionManager {
                 _ if !state.past.has_room_for(session.player) => return false,
                 _ if !state.past.may_begin_session(session.player) => Some(Turnaway::TooOften),
                 _ if profile.role == PlayerRole::Spectator => match () {
-                    _ if is_overtaken(session, joiner.asked, state) => return true,
+                    _ if self.hellos.have_overtaken(session.player, joiner.asked, state) => return true,
                     _ if cluster_state.closed => Some(Turnaway::Closed),
                     _ if state.spectators.is_full() => Some(Turnaway::Full),
                     _ if waits => return false,
@@ -245,7 +248,7 @@ impl SessionManager {
                     return false;
                 }
                 // Its successor may have begun while it was queued.
-                Some(_) if is_overtaken(session, joiner.asked, state) => return true,
+                Some(_) if self.hellos.have_overtaken(session.player, joiner.asked, state) => return true,
                 Some(&body) if state.role_of(body) == profile.role => {
                     let older = state.members[&body].session;
                     self.in_flight.extend(self.gates.iter().map(|&gate| (older, gate)));
@@ -289,6 +292,7 @@ impl SessionManager {
                     Err(turnaway) => Some(turnaway),
                 },
             };
+            self.hellos.note(session.player, joiner.asked);
             control_entry.turned_away.extend(turnaway.map(|why| (session, why)));
             self.in_flight.extend(gates.iter().map(|&gate| (session, gate)));
             true
@@ -386,14 +390,6 @@ impl SessionManager {
             }
         }
     }
-}
-
-/// Whether another session of this player's has begun or ended since the request's latest hello. Such a request is
-/// dropped. A client that still wants a body says hello again, and one that has gone must neither replace its
-/// successor nor be given a body.
-fn is_overtaken(session: SessionKey, asked: Time, state: &ControlState) -> bool {
-    let changed = state.last_change(session.player);
-    changed.is_some_and(|tick| asked < state.open_cluster_state().schedule.start_of(tick))
 }
 
 /// Chooses where each of one tick's joiners lands.

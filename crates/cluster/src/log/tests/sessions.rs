@@ -301,6 +301,24 @@ fn a_dead_sessions_hello_that_reaches_the_leader_just_after_its_successors_does_
     }
 }
 
+/// The ticks that are sealed as the log catches up began before either hello.
+#[test]
+fn nor_does_it_while_the_log_is_behind_the_clock_or_under_the_next_leader() {
+    for changes_leader in [false, true] {
+        let (mut rig, _) = quiet_venue(9);
+        let [living, dead] = [1, 2].map(|id| SessionKey { player: PlayerId(70), id: SessionId(id) });
+        let (ticket, hello) = (ticket(&issuer(), living.player), rig.now);
+        assert_eq!(rig.join_again(living, &ticket, hello), None);
+        if changes_leader {
+            rig.kill(rig.leader(Group::Control).unwrap());
+            rig.run_for(seconds(1));
+        }
+        // Even now a tick is sealed 100 ms after it begins.
+        rig.join_again(dead, &ticket, hello - ms(1));
+        assert_eq!(rig.resume(living), Ok(()), "{changes_leader}");
+    }
+}
+
 /// Only the leader reads a gate's roll, and tells it of sessions that have ended.
 #[test]
 fn a_leader_that_cannot_hear_a_gate_hands_over_though_nobody_comes_or_goes_there() {

@@ -8,4 +8,6 @@
 
 **Test.** `a_set_list_ends_no_topic_that_another_has_taken_from_it` and `a_performer_who_is_lent_a_place_…`.
 
+**Second fix.** A tester of the fix found two more ways. A cue that was given just after the stop had a tick before the list's ending, and so held for one tick: it now takes that ending's tick (`a_cue_that_is_given_just_after_a_set_list_has_stopped_holds`). And a cue with the list's own data was taken for the list's: it must now have a place in the list, or end in the same tick too.
+
 **Cost.** None. `upgrade` reads the last entries of an older log by the new rule, so house lights that were put out in the last seconds before it come on again.

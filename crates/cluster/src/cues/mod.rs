@@ -54,7 +54,14 @@ impl CueBook {
     /// Takes a cue from the operator, or `by` a performer, or changes nothing.
     pub fn give(&mut self, sealed: Tick, by: Option<BodyId>, draft: &CueDraft) -> CueVerdict {
         draft.check_size()?;
-        let tick = if draft.tick == Tick(0) { sealed + USUAL_LEAD } else { draft.tick };
+        // A command to the set list takes effect a tick later, and must not undo a cue that is given after it.
+        let is_commanded = self.set_change.is_some()
+            && self
+                .unrecorded
+                .iter()
+                .any(|it| it.says.topic == draft.topic && it.says.tick == sealed.next() + USUAL_LEAD);
+        let tick =
+            if draft.tick == Tick(0) { sealed + USUAL_LEAD + u64::from(is_commanded) } else { draft.tick };
         let (most_lately, lately) = PERFORMERS_RATE;
         let count =
             |counts: &dyn Fn(&Posted) -> bool| self.sheet.posted().iter().filter(|it| counts(it)).count();
@@ -89,7 +96,11 @@ impl CueBook {
         let tick = sealed.next() + USUAL_LEAD;
         let latest = self.sheet.latest_by_topic(tick);
         let is_its_own = |draft: &CueDraft| {
-            latest.get(&*draft.topic).is_some_and(|it| it.cue.by.is_none() && it.cue.says.data == draft.data)
+            latest.get(&*draft.topic).is_some_and(|it| {
+                // What it gave on resuming has no place.
+                let is_the_same = it.cue.says.data == draft.data && it.cue.says.until() == draft.until();
+                it.place != ListPlace::NONE || (it.cue.by.is_none() && is_the_same)
+            })
         };
         let drafts = Runner::obey(&mut self.runner, command, tick, is_its_own)?;
         drafts.into_iter().for_each(|draft| _ = self.post(sealed, None, draft, ListPlace::NONE));

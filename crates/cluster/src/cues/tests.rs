@@ -113,13 +113,24 @@ fn a_performer_who_is_lent_a_place_to_replace_a_cue_takes_none_of_the_operators(
 #[test]
 fn a_set_list_ends_no_topic_that_another_has_taken_from_it() {
     for command in [SetCommand::Stop, SetCommand::Pause, SetCommand::Skip] {
-        let mut log = Log::default();
-        log.command_then_run(SetCommand::Run(two_songs().into()), 100);
-        let house = CueDraft { data: "house".into(), ..draft("song", 0, u32::MAX) };
-        let number = log.give(None, house).unwrap();
-        log.book.command(log.sealed, &command).unwrap();
-        assert_eq!(log.book.sheet().last(), number, "{command:?}");
+        for data in ["house", "one"] {
+            let mut log = Log::default();
+            log.command_then_run(SetCommand::Run(two_songs().into()), 100);
+            let number =
+                log.give(None, CueDraft { data: data.into(), ..draft("song", 0, u32::MAX) }).unwrap();
+            log.book.command(log.sealed, &command).unwrap();
+            assert_eq!(log.book.sheet().last(), number, "{command:?}");
+        }
     }
+}
+
+#[test]
+fn a_cue_that_is_given_just_after_a_set_list_has_stopped_holds() {
+    let mut log = Log::default();
+    log.command_then_run(SetCommand::Run(two_songs().into()), 100);
+    log.book.command(log.sealed, &SetCommand::Stop).unwrap();
+    log.give(None, draft("song", 0, u32::MAX)).unwrap();
+    assert!(log.book.sheet().posted().last().unwrap().ends > log.sealed + 9_000);
 }
 
 #[test]

@@ -8,4 +8,6 @@
 
 **Test.** `a_collider_and_a_zone_count_under_decor` and `a_zone_that_is_not_convex_and_a_mesh_that_is_morphed_are_named`.
 
+**Second fix.** A tester of the fix found that meshes which overlap counted twice. The hull is now sampled on a grid of 64 by 64, and over a square metre that is bare is named. So is a collider that moves with its decor: `so_is_a_ring_whose_meshes_overlap_…`.
+
 **Cost.** None.

@@ -73,7 +73,7 @@ impl Scene {
         };
         let mut scene = Scene { names: nodes.iter().enumerate().map(name).collect(), ..Scene::default() };
         let channels = list(&file.json["animations"]).iter().flat_map(|it| list(&it["channels"]));
-        let animated = BTreeSet::from_iter(channels.filter_map(|it| it["target"]["node"].as_u64()));
+        let mut animated = BTreeSet::from_iter(channels.filter_map(|it| it["target"]["node"].as_u64()));
 
         // glTF has y up and z toward the viewer.
         let axes = DMat4::from_cols_array(&[1., 0., 0., 0., 0., 0., 1., 0., 0., -1., 0., 0., 0., 0., 0., 1.]);
@@ -96,6 +96,9 @@ impl Scene {
             }
             todo.extend(node.children.iter().map(|&child| (child, pose, purpose)));
             if purpose == Purpose::Decor {
+                // Nothing is said of decor that moves, so it is said of what moves with it.
+                let moves = animated.contains(&(index as u64));
+                animated.extend(node.children.iter().filter(|_| moves).map(|&child| child as u64));
                 continue;
             }
             let (at, name) = (pose.w_axis.truncate().truncate(), scene.names[index].clone());

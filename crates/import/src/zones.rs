@@ -30,12 +30,31 @@ impl ZoneNode {
         self.points.iter_mut().chain(&mut self.square).for_each(|point| *point += by);
     }
 
-    /// Whether its meshes leave much of their hull bare, seen from above or from below.
+    /// Whether its meshes leave over a square metre of their hull bare, or are too many to tell.
     fn is_hollow(&self, hull: &Polygon) -> bool {
-        let areas = self.points.as_chunks().0.iter().map(|&[a, b, c]| (b - a).perp_dot(c - a) / 2.0);
-        let [up, down] =
-            [1.0, -1.0].map(|side| areas.clone().map(|area| (side * area).max(0.0)).sum::<f64>());
-        !self.points.is_empty() && up.max(down) < 0.95 * hull.area()
+        const SIDE: usize = 64;
+        let (least, most) = hull.extent();
+        let cell = (most - least) / SIDE as f64;
+        let middle = |x: usize, y: usize| least + cell * Vector2::new(x as f64 + 0.5, y as f64 + 0.5);
+        let is_left = |a: Vector2, b: Vector2, at: Vector2| (b - a).perp_dot(at - a) >= -1e-9;
+        let (mut is_covered, mut tests) = ([[false; SIDE]; SIDE], 0);
+        for &[a, b, c] in self.points.as_chunks().0 {
+            let [b, c] = if is_left(a, b, c) { [b, c] } else { [c, b] };
+            let [from, to] = [a.min(b).min(c), a.max(b).max(c)].map(|at| (at - least) / cell);
+            let span = |from: f64, to: f64| (from - 0.5).ceil() as usize..((to + 0.5) as usize).min(SIDE);
+            for (x, y) in span(from.x, to.x).flat_map(|x| span(from.y, to.y).map(move |y| (x, y))) {
+                is_covered[x][y] |=
+                    [(a, b), (b, c), (c, a)].iter().all(|&(a, b)| is_left(a, b, middle(x, y)));
+                tests += 1;
+            }
+            if tests > SIDE * (self.points.len() + SIDE * SIDE) {
+                break;
+            }
+        }
+        let cells = (0..SIDE * SIDE).map(|nth| (nth / SIDE, nth % SIDE)).filter(|&(x, y)| !is_covered[x][y]);
+        let mut bare =
+            cells.filter(|&(x, y)| hull.edges().all(|edge| !is_left(edge.1, edge.0, middle(x, y))));
+        !self.points.is_empty() && bare.nth((1.0 / (cell.x * cell.y)) as usize).is_some()
     }
 
     fn zone(&self, outline: &Polygon, venue: Bounds) -> Result<Zone, String> {

@@ -277,6 +277,22 @@ fn a_zone_that_is_not_convex_and_a_mesh_that_is_morphed_are_named() {
 }
 
 #[test]
+fn so_is_a_ring_whose_meshes_overlap_and_a_collider_that_moves_with_its_decor() {
+    let mut model = yard([]);
+    let sides =
+        [[0.0, 0.0, 30.0, 9.0], [0.0, 21.0, 30.0, 30.0], [0.0, 0.0, 9.0, 30.0], [21.0, 0.0, 30.0, 30.0]];
+    model.solid("zone_ring", &Shape(sides.map(|rect| Shape::cuboid(rect, 0.0, 2.0).0).concat()));
+    let collider = model.solid("collider", &Shape::cuboid([1.0, 1.0, 5.0, 5.0], 0.0, 1.0));
+    let lift = model.node(json!({ "name": "decor_lift", "children": [collider] }));
+    let glb = model.edited_glb(|json| {
+        json["scenes"][0]["nodes"] = json!([0, 1, lift]);
+        json["animations"] = json!([{ "channels": [{ "sampler": 0, "target": { "node": lift, "path": "translation" } }], "samplers": [] }]);
+    });
+    let told = format!("{:?}", bake(&glb, "".as_ref()).unwrap().problems);
+    assert!(told.contains("not convex") && told.contains("moves"), "{told}");
+}
+
+#[test]
 fn extensions_and_broken_parts_are_named() {
     let model = yard([Shape::cuboid([1.0, 1.0, 5.0, 5.0], 0.0, 1.0)]);
     let tells = |word: &str, edit: fn(&mut Value)| {

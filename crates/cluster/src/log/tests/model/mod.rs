@@ -329,10 +329,11 @@ fn a_copys_tail_that_passes_for_a_doomed_one_changes_nothing_that_is_committed()
     assert_eq!(breach::<Recovery>(with_an_overtaken_copy(&more, 9)), None);
 }
 
+/// With a second old disk, both voters of a term could forget it.
 #[test]
 #[ignore = "takes minutes"]
 fn wide_a_copys_tail_that_passes_for_a_doomed_one_changes_nothing_amid_an_election() {
-    let more = [Restart(ANYONE, ANYHOW, &[Lower]); 2];
+    let more = [Restart(ANYONE, &[Crash], &[Lower]); 2];
     assert_eq!(breach::<Recovery>(with_an_overtaken_copy(&more, 10)), None);
 }
 

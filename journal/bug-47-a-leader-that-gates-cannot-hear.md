@@ -17,3 +17,4 @@ Silence alone was not taken as proof. A leader that is slow, or has no space, or
 
 **Review.** A reviewer had a gate claim for 100 s that it could not hear whichever replica led. A leader that has given way is not chosen again for a minute, so the lead moves at most three times a minute
 (`a_gate_that_claims_to_hear_no_leader_moves_the_lead_only_a_few_times_a_minute`). By reading, a stolen key could do as much before, by calling only the followers, and a gate that hears no replica moves nothing.
+Since [bug 155](bug-155-a-third-cut-and-the-leader-stays.md) one that pauses between its claims can move it more often.

@@ -26,6 +26,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | Whoever's only way out of a new block or zone is a full nook waits inside it | 16 |
 | | A replica that was silent for over 10 s needs both others to come back, and to write | 45 |
 | | A follower whose disk has only the room for a cut left takes no entries | 61, 116 |
+| | A stolen gate's key can move a group's lead every 3 s, just after a seal | 155 |
 | | A group stops if another knows that it has lost entries. So does a backup whose groups were copied at different times | 22 |
 | | After a restart of every part the venue waits for most archives: a second longer if one is missing, and two if the store hangs. One archive's folder from a snapshot that has run keeps it waiting until that is emptied | 22 |
 | | A gate that lacks a lot's scene sends that tick to nobody until it has it. One without a lease seats nobody | 1, 19 |
@@ -199,3 +200,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [152](bug-152-rot-in-a-checkpoints-mark.md): rot in a checkpoint's format byte stopped `replay`
 - [153](bug-153-claim-says-restore-cannot.md): `claim` said that `restore` cannot go past a hole
 - [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s (partly open)
+- [155](bug-155-a-third-cut-and-the-leader-stays.md): at the third cut of one link in a minute, a leader that could not hear a gate kept the lead

@@ -334,6 +334,24 @@ fn a_leader_that_cannot_hear_a_gate_hands_over_though_nobody_comes_or_goes_there
 }
 
 #[test]
+fn so_does_each_leader_in_turn_however_often_one_link_is_cut() {
+    let (mut rig, _) = quiet_venue(9);
+    for cut in 1..=5 {
+        rig.run_for(seconds(3));
+        let (leader, others) = (rig.leader(Group::Control), rig.followers(Group::Control));
+        for _ in 0..20 {
+            let pull = PullSanctions { heard: 0, asked: rig.now, pass_on: false };
+            rig.arrive(others.iter().map(|&to| (Address::Gate(GateId(7)), to, pull.into())).collect());
+            rig.run_for(RENEW_BAN_LEASE_EVERY);
+        }
+        assert!(
+            rig.leader(Group::Control).is_some_and(|it| Some(it) != leader),
+            "the leader stayed at cut {cut}"
+        );
+    }
+}
+
+#[test]
 fn a_few_tickets_that_begin_sessions_at_every_gate_keep_nobody_else_waiting() {
     let (mut rig, _) = quiet_venue(99);
     for player in (100..108).map(PlayerId) {

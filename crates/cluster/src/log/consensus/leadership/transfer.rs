@@ -30,6 +30,8 @@ const CALLERS_HOLD: Duration = Duration::from_millis(110);
 /// How long a leader may miss one of its followers' callers. It is well beyond the time for which one message keeps a
 /// caller on a list, so that one lost message is not taken for a broken link.
 const CALLERS_PATIENCE: Duration = Duration::from_millis(400);
+/// A leader that has missed nobody for this long has shown that it was worth giving it the lead.
+const SERVED_AFTER: Duration = Duration::from_secs(2);
 
 /// Since when a condition has been true at every heartbeat.
 #[derive(Debug, Default)]
@@ -48,6 +50,9 @@ impl Streak {
 pub struct LeaderTerm {
     out_of_touch: Streak,
     missing_callers: Streak,
+    hearing_callers: Streak,
+    /// It has at some time heard every caller for [`SERVED_AFTER`].
+    has_served: bool,
     outpaced: Streak,
     preferred_is_well: Streak,
     /// When it last proposed a seal that a tick was waiting for, and whether that was since the last heartbeat.
@@ -75,13 +80,15 @@ impl Consensus {
     /// The follower that should lead instead of this replica, if one should. Asked in every heartbeat.
     pub(super) fn successor(&mut self, now: Time) -> Option<ReplicaId> {
         let best_follower = self.best_follower(now, |_| true);
+        let better_called = self.follower_with_unheard_callers(now);
         let needed = [
             self.follower_with_later_news(now),
-            self.follower_with_unheard_callers(now),
+            better_called.filter(|&other| self.hears_all(other)),
             best_follower.filter(|_| self.raft.is_disk_failing()),
         ];
         let relief = best_follower.filter(|_| self.offered_lag(now).is_none());
-        let wanted = [relief, self.much_quicker_follower(now), self.proven_preferred_leader(now)];
+        let wanted =
+            [better_called, relief, self.much_quicker_follower(now), self.proven_preferred_leader(now)];
         // A transfer that can wait is made just after a seal. The successor then has most of a tick to take over, and
         // gates have as long to send again what was dropped.
         let has_time = std::mem::take(&mut self.leader_term.just_sealed)
@@ -102,17 +109,26 @@ impl Consensus {
         successor.filter(|_| is_sure)
     }
 
-    /// A follower that is being called by a gate or a director whom this replica does not hear.
+    /// A follower that is being called by a gate or a director whom this replica does not hear. One that has itself
+    /// lately missed a caller will do only if this cut is a new one. Otherwise the lead would go round and round.
     fn follower_with_unheard_callers(&mut self, now: Time) -> Option<ReplicaId> {
+        let misses_any = self.raft.others().any(|other| self.misses_callers_of(now, other));
+        self.leader_term.has_served |=
+            self.leader_term.hearing_callers.extend(now, !misses_any) > SERVED_AFTER;
         let successor = self.best_follower(now, |other| {
-            let (told, callers) = &self.election.peers[other.index()].callers;
-            now.since(*told) < CALLERS_HOLD && self.callers.misses_any(callers) && self.hears_all(other)
+            let may_try_again = self.leader_term.has_served && self.hears_other_groups(other);
+            self.misses_callers_of(now, other) && (self.hears_all(other) || may_try_again)
         });
         if self.leader_term.missing_callers.extend(now, successor.is_some()) <= CALLERS_PATIENCE {
             return None;
         }
         self.callers.note_cut_off(now);
         successor
+    }
+
+    fn misses_callers_of(&self, now: Time, other: ReplicaId) -> bool {
+        let (told, callers) = &self.election.peers[other.index()].callers;
+        now.since(*told) < CALLERS_HOLD && self.callers.misses_any(callers)
     }
 
     /// A follower with much less lag, unless there has been a recent election. If leading is itself what slows a
@@ -145,9 +161,14 @@ impl Consensus {
 
     /// Whether that replica's links to the other groups, the gates and the directors work, as far as is known.
     fn hears_all(&self, other: ReplicaId) -> bool {
-        self.election.peers[other.index()].fitness.is_some_and(|fitness| {
-            fitness.may_seal + NEWS_APART >= self.election.may_seal && !fitness.missed_callers
-        })
+        self.hears_other_groups(other)
+            && self.election.peers[other.index()].fitness.is_some_and(|it| !it.missed_callers)
+    }
+
+    fn hears_other_groups(&self, other: ReplicaId) -> bool {
+        self.election.peers[other.index()]
+            .fitness
+            .is_some_and(|it| it.may_seal + NEWS_APART >= self.election.may_seal)
     }
 
     fn could_take_over(&self, now: Time, other: ReplicaId) -> bool {

@@ -1,0 +1,11 @@
+# Bug 155: at the third cut of one link in a minute, a leader that could not hear a gate kept the lead
+
+**How it showed.** Found by a tester of the core, on real processes. The link between a gate and a shard's leader of the moment was cut three times, for 8 s each. The first two cost 0.7 s. In the third no input through that gate was answered.
+
+**Cause.** A leader that has given way was not given the lead again for a minute, so that the lead does not go round when each replica misses somebody, or a gate lies. After two cuts there was nobody left.
+
+**Fix.** A leader that has heard every caller for 2 s has shown that the last change helped, so its cut is a new one. It may hand over to such a replica, if there is no other, just after a seal.
+
+**Test.** `so_does_each_leader_in_turn_however_often_one_link_is_cut`.
+
+**Cost.** A gate that lies, and pauses for 2 s each time, looks just the same. So a stolen key can move the lead every 3 s, where it could three times a minute. A cut that follows the lead with no such pause is still borne for up to a minute.

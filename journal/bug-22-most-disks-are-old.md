@@ -17,20 +17,20 @@ The rule only refuses witnesses, so the old argument for safety stands. The mode
 
 **Third fix.** When every part had restarted, nobody asked the archives, though a checkpoint on one's disk or a segment in the store could be of ticks that the logs lacked. The venue went on, and made those ticks again.
 Now an archive keeps a receipt in each checkpoint's file, and at the end of each segment. The control replicas ask for them, and take them for marks, so the group stops before it writes, and names the folder or store. A stolen key can make no receipt.
-If no running part has one, the group waits for a majority of the archives, and a second more for the rest. An archive waits 2 s for a store that hangs, and tells of it later if need be.
+If no running part has one, the group waits up to 5 s for the archives, and only a second once half have answered. An archive waits 2 s for a store that hangs, and tells of it later if need be.
 
 One archive's folder from [a snapshot that has run](bug-24-a-disk-of-a-copy.md) is, to the byte, the one disk that has not gone back. A group that has not gone on yet stops for either, as a stall is better than a loss, and goes on by itself once that folder
 is emptied. One that is running [refuses it](bug-141-a-part-of-a-copy-stops-the-show.md). A backup that knows itself for a copy takes no notice of a shared store, which is its original's, and `status` says so as before.
 
 It costs about 40 bytes in each checkpoint and segment, 10 in each pull and update, a listing of the store when an archive starts, and three or four questions to each archive before a cold start.
-Tests: `a_world_whose_logs_all_go_back_stops_before_it_writes_if_an_archives_disk_or_its_store_knows_better` and the three after it, the last of `log::tests::copies`,
+Tests: `a_world_whose_logs_all_go_back_stops_before_it_writes_if_an_archives_disk_or_its_store_knows_better` and the four after it, the last of `log::tests::copies`,
 and on real processes `when_all_else_has_gone_back_one_archives_folder_or_the_store_stops_the_venue_and_says_so`.
 
 **What cannot be told.** Take a power cut at time T, after which some disks go back, and one at an earlier time S with no harm to any disk. If no surviving byte was written between S and T, the two leave the same disks, and no process
 runs to remember. After the second the venue must go on (P10), so it does after the first. That is so if all disks go back together, or if the loss is shorter than the gap between two writes of the other group, about 40 ms.
 To close that gap every answer would have to wait for a sync in a second group. That is a larger group, and its disks could go back too.
 A mark of a clean stop does not help: a backup that was taken after a clean stop has it too.
-Nor does an archive or a store that is out of reach: the venue must start without one archive, or the store. When it is back it stops the group, unless the lost time had a start of its own. Then it is just what a copy would have left, and is refused as that.
+Nor does an archive or a store that is out of reach: the venue must start without them. When it is back it stops the group, unless the lost time had a start of its own. Then it is just what a copy would have left, and is refused as that.
 
 **Tests.** In `log::tests::lost_logs`: `a_group_with_two_rewound_disks_of_three_stops_and_loses_nothing_once_they_are_put_right`, and the three after it, of which one is expected to fail.
 
@@ -46,3 +46,5 @@ A sound cluster went on, with every ban, after a restart of everything with one 
 A missing archive cost 1 s, a silent store 2 s, and both 3 s. Fourteen of the operators' stories passed, among them those of `restore`, `claim` and a world of e83258b.
 But it waited for good where it had not before: with two archives of three down, and with one of two. And a backup that was put back into new folders still went on without the ban, as it takes itself for a trial.
 One older test, of `upgrade`, now hides the store while its rewound disks run. It asserts what it did.
+Now the wait has an end, however many archives answer:
+`a_sound_world_goes_on_after_a_power_cut_though_no_archive_comes_back`.

@@ -28,7 +28,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A follower whose disk has only the room for a cut left takes no entries | 61, 116 |
 | | A stolen gate's key can move a group's lead every 3 s, just after a seal | 155 |
 | | A group stops if another knows that it has lost entries. So does a backup whose groups were copied at different times | 22 |
-| | After a restart of every part the venue waits for most archives: a second longer if one is missing, and two if the store hangs. One archive's folder from a snapshot that has run keeps it waiting until that is emptied | 22 |
+| | After a restart of every part the venue waits for the archives: a second if some are missing, two if the store hangs, and five if most are missing. One archive's folder from a snapshot that has run keeps it waiting until that is emptied | 22 |
 | | A gate that lacks a lot's scene sends that tick to nobody until it has it. One without a lease seats nobody | 1, 19 |
 | | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |
 | | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |

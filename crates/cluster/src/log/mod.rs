@@ -111,8 +111,8 @@ trait Machine: Send {
     /// Whether other parts have acted on ticks that it has not sealed. For a leader that means lost entries.
     fn is_behind_the_world(&self) -> bool;
 
-    /// Whether it has heard all those, apart from the other groups, who may know that its group's disks are old.
-    fn has_heard_enough(&self, _now: Time) -> bool {
+    /// Whether it has waited long enough for those, apart from the other groups, who may know that its group's disks are old.
+    fn has_heard_enough(&mut self, _now: Time) -> bool {
         true
     }
 

@@ -330,7 +330,7 @@ impl Consensus {
                 "another group knows of a committed entry that none of its replicas has, so most of its disks are old",
             ),
             _ if recovery.unheard().next().is_none() => {
-                let others = if self.group == Group::Control { "a shard, and of the archives" } else { "the control group" };
+                let others = if self.group == Group::Control { "a shard" } else { "the control group" };
                 format!(
                     "this replica cannot know that its group's disks are not old; see that they can all talk, and \
                      start a majority of {others}"

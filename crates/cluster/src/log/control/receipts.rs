@@ -24,7 +24,9 @@ const PASS_ON_EVERY: Duration = Duration::from_millis(100);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// While this replica may need the answers to be trusted.
 const ASK_HASTILY_EVERY: Duration = Duration::from_millis(20);
-/// Once most archives have answered. One alone may know better, but it may also be gone for good.
+/// From when a shard has told its marks. Any one archive may know better, but all may be gone for good.
+const WAIT_FOR_ARCHIVES: Duration = Duration::from_secs(5);
+/// Once half of them have answered.
 const WAIT_FOR_THE_REST: Duration = Duration::from_secs(1);
 
 pub type Secret = [u8; 16];
@@ -83,8 +85,8 @@ pub struct Receipts {
     /// By each archive's latest answer, so that an operator can take away a folder or a store of a copy.
     archived: BTreeMap<Holder, Receipt>,
     archives_heard: Vec<Address>,
-    /// When they became a majority.
-    most_heard_at: Option<Time>,
+    /// It waits for the others no longer.
+    waits_until: Option<Time>,
     /// Some part has been served since it started. So not everything has restarted, or another replica has heard enough.
     is_outlived: bool,
     /// It has seen a living leader commit a proposal, and with that its own start.
@@ -126,11 +128,13 @@ impl Receipts {
         self.is_under_way = true;
     }
 
-    /// Whether a group that has restarted may go on, if nothing that it has heard says otherwise.
-    pub fn has_heard_enough(&self, now: Time, layout: Layout) -> bool {
-        self.is_outlived
-            || self.archives_heard.len() == usize::from(layout.archives)
-            || self.most_heard_at.is_some_and(|then| now >= then + WAIT_FOR_THE_REST)
+    /// Whether a group that has restarted may go on, if nothing that it has heard says otherwise. The first call begins the wait.
+    pub fn has_heard_enough(&mut self, now: Time, layout: Layout) -> bool {
+        let (heard, all) = (self.archives_heard.len(), usize::from(layout.archives));
+        let until = now + if 2 * heard >= all { WAIT_FOR_THE_REST } else { WAIT_FOR_ARCHIVES };
+        let waits_until = self.waits_until.get_or_insert(until);
+        *waits_until = until.min(*waits_until);
+        self.is_outlived || heard == all || now >= *waits_until
     }
 
     /// The furthest entry that the group has committed, or may have. A receipt from after a start that the log lacks is of
@@ -153,9 +157,6 @@ impl Receipts {
     }
 
     pub fn wake(&mut self, now: Time, layout: Layout, log: &Consensus, out: &mut Outbox<Job>) {
-        if 2 * self.archives_heard.len() > layout.archives.into() {
-            self.most_heard_at.get_or_insert(now);
-        }
         if now >= self.asked_at + if log.is_trusted() { ASK_EVERY } else { ASK_HASTILY_EVERY } {
             self.asked_at = now;
             layout.archives().for_each(|archive| out.send(archive, AskReceipts));

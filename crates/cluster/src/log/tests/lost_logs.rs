@@ -198,7 +198,7 @@ impl Rig {
     }
 }
 
-/// However late the archive starts, and whether or not the world was restarted after the backups.
+/// The archive starts late. It holds whether or not the world was restarted after the backups.
 #[test]
 fn a_world_whose_logs_all_go_back_stops_before_it_writes_if_an_archives_disk_or_its_store_knows_better() {
     for (holder, restarts) in ["folder", "store"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
@@ -238,6 +238,16 @@ fn a_world_that_has_gone_on_from_old_logs_stops_when_the_store_that_knows_better
     rig.archived_receipts = Some(ArchivedReceipts { in_store: Some(receipt), ..Default::default() });
     rig.run_for(seconds(3));
     assert!(rig.says_that_it_has_stopped(Group::Control) && !rig.seals_within(seconds(2)));
+}
+
+#[test]
+fn a_sound_world_goes_on_after_a_power_cut_though_no_archive_comes_back() {
+    let (mut rig, _) = show::<3>();
+    rig.addresses().into_iter().for_each(|replica| rig.kill(replica));
+    (rig.archived_receipts, rig.witness.is_away) = (None, true);
+    rig.run_for(seconds(1));
+    rig.start_all();
+    assert!(rig.seals_within(seconds(6)), "{:?}", rig.complaints);
 }
 
 #[test]

@@ -60,6 +60,23 @@ fn an_intent_holds_while_any_gate_hears_its_player_and_ends_once_within_two_seco
     assert!((ms(1500)..ms(2000)).contains(&after), "{after:?}");
 }
 
+/// Bug 156.
+#[test]
+#[should_panic(expected = "it walked on")]
+fn so_it_does_if_its_shard_then_loses_its_majority() {
+    let (mut rig, body) = running_player();
+    let last = rig.hear_for(seconds(1), ms(200), 0, body);
+    let last = rig.witness.cluster_state().schedule.tick_at(last);
+    rig.run_for(ms(600));
+    let victims = [rig.leader(SHARD).unwrap(), rig.followers(SHARD)[0]];
+    victims.into_iter().for_each(|victim| rig.kill(victim));
+    rig.run_for(seconds(6));
+    victims.into_iter().for_each(|victim| rig.start(victim));
+    rig.run_for(seconds(10));
+    let [lapse] = rig.lapses()[..] else { panic!("it lapsed in {:?}", rig.lapses()) };
+    assert!(lapse <= last + 60, "it walked on for {} ticks", lapse.since(last));
+}
+
 #[test]
 fn an_intent_ends_though_no_gate_lived_to_tell_of_its_player_and_every_replica_restarts() {
     let (mut rig, _) = running_player();

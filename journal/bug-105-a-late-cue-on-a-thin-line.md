@@ -26,3 +26,5 @@ if it is within a second of its tick. A gate that takes over from a silent one s
 **Cost.** A small packet to the partner for each page, from those with a lower budget. A client of e83258b sends none, and so keeps the first of the three causes.
 
 **What failed.** Letting a cue press from 1.5 s before its tick reached 100.3 kbit of 100 in one show. Keeping 400 bytes from such cues did not lower the fullest second, and made five late. The same shows found [bug 148](bug-148-two-sound-gates-on-a-thin-line.md).
+
+**The story again.** `thin-lines` had no late cue and kept every budget. The computer was starved, and it failed for late ticks and refused inputs, also where there was no fault.

@@ -16,3 +16,5 @@ With those two rules one show of twelve still reached 305 of 300: the backlog's 
 **Cost.** 40 kbit less of the farther crowd and of old ticks for those 1.4 s. A player who moves from a sound gate is sent a little less of the whole crowd for a second.
 
 **Not a bug.** A former gate that has been silent for over 2 s counts as still sending. A player would have left a dead one by then, so it is probably only cut off from its partner, and a wrong guess costs a second's spare room.
+
+**The story again.** `long-wait` kept every budget. That says little: the computer was starved, and ticks were seconds late.

@@ -20,7 +20,7 @@ The director sees later what its referrals of newcomers have done. The inner pro
 **What failed.** At first a newcomer who was banned meanwhile was still told of their partner, as was anyone at a gate without its ban lease. The simulator's stewards found that. Holding back only the welcome would have hidden the late ticks from the check, and not mended them.
 
 **Still open.** A player who has changed gate has a body already, so nothing can be held. If the new gate fails before they have reached its partner, ticks are late as they were: `a_gates_death_costs_a_player_who_has_just_come_to_it_no_final_tick` is expected to fail.
-After a move the old gate could cover until then. That takes a third connection which lasts for seconds, in every client, and has not been built. After a player's own line has dropped there is no gate that could.
+After a move the old gate could cover until then. That takes a third connection which lasts for seconds, in every client, and has not been built. Simply keeping the hushed gate would double every final tick for 1.5 s more at each drain, at the whole crowd's expense: it would have to become the new gate's partner. After a player's own line has dropped there is no gate that could.
 
 **Review.** A reviewer found two new faults, and both are fixed.
 

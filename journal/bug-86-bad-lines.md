@@ -22,3 +22,4 @@ That fits both ends, but no run has confirmed it.
 
 **The grid.** A partner now adds the grid to its frames once the player's gate has been silent for 500 ms, for as long as that lasts: `a_partner_sends_the_coarse_grid_for_as_long_as_the_players_gate_is_silent`.
 That costs 5 kbit/s, which a gate bills whenever it bills a partner. Under 200 kbit there is no room for it, and the grid waits for the change of gate.
+The rehearsal has been played once since, on a starved computer, and was void. So it has yet to show that this was the only cause.

@@ -9,3 +9,6 @@
 **Test.** `so_does_each_leader_in_turn_however_often_one_link_is_cut`.
 
 **Cost.** A gate that lies, and pauses for 2 s each time, looks just the same. So a stolen key can move the lead every 3 s, where it could three times a minute. A cut that follows the lead with no such pause is still borne for up to a minute.
+
+**Review.** On real processes the first case passed. Five cuts 4 s apart, and three more with one replica down, cost 0.7 s each. Without the fix six of those eight lasted as long as the cut.
+With each replica cut from another gate the lead moved once and then stayed, so one gate had no answers, as before. The control group and a gate that lies were not tried.

@@ -48,3 +48,6 @@ But it waited for good where it had not before: with two archives of three down,
 One older test, of `upgrade`, now hides the store while its rewound disks run. It asserts what it did.
 Now the wait has an end, however many archives answer:
 `a_sound_world_goes_on_after_a_power_cut_though_no_archive_comes_back`.
+
+**Review** of the bounded wait, on real processes. There was a leader after 1.5 s with one archive of two down, and after 5.4 s with two of three. Old logs still stopped for the store, and for one folder.
+When every archive started 9 s late, over 30 ticks were made final a second time before the group stopped.

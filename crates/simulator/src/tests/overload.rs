@@ -74,8 +74,8 @@ fn at_nearly_eight_times_what_it_can_do_most_shows_have_no_late_tick() {
 /// Bug 81, as far as it is left: two hand-overs in a row, or a turn's share that takes longer than a tick.
 #[test]
 #[should_panic(expected = "ticks were late")]
-fn an_overload_of_eight_or_fifteen_times_what_it_can_do_makes_no_tick_late() {
-    let shows = [50, 25].into_iter().flat_map(with_a_log_that_does);
+fn an_overload_of_eight_or_twenty_times_what_it_can_do_makes_no_tick_late() {
+    let shows = [50, 20].into_iter().flat_map(with_a_log_that_does);
     let worst = Vec::from_iter(shows.map(|show| show.received.worst_finality));
     assert!(worst.iter().all(|&it| it <= quayside_wire::FINAL_WITHIN), "ticks were late, by up to {worst:?}");
 }

@@ -42,9 +42,6 @@ def read_list():
             case ["rehearse", scenario, *flags, "fails", guard, "bug", bug] if bug.isdigit():
                 yield Entry("rehearse", scenario, int(bug), guard, flags)
                 continue
-            case ["show", "fails", check, "bug", bug] if bug.isdigit():
-                yield Entry("show", "show", int(bug), check)
-                continue
             case ["operators" as whose, story]:
                 entry = Entry(whose, story, None, None)
             case [whose, story, "fails", check, "bug", bug] if bug.isdigit():
@@ -82,18 +79,10 @@ def rehearse(entry, program, out):
     return False, f"NOT SHOWN: {entry.story} should miss '{entry.check}', for bug {entry.bug}\n{said[-1000:]}"
 
 
-def show(entry, program, out):
-    run([Path(__file__).with_name("run"), "--program", program, "--seed", "1", "--out", out], 1200)
-    file = out / "audit.json"
-    if file.exists() and (breaches := json.loads(file.read_text())["breaches"].get(entry.check)):
-        return True, f"known  the show fails '{entry.check}', for bug {entry.bug}: {breaches[0][:200]}"
-    return False, f"NOT SHOWN: the show should fail '{entry.check}', for bug {entry.bug}"
-
-
 def play(entry, program, out):
     """Whether the story went as the list says, and what to say of it."""
-    if player := {"rehearse": rehearse, "show": show}.get(entry.whose):
-        return player(entry, program, out)
+    if entry.whose == "rehearse":
+        return rehearse(entry, program, out)
     command = [Path(__file__).with_name("run"), entry.whose, "--program", program, "--only", entry.story, "--out", out]
     if entry.whose == "players" and not PLAYERS_CHECKS[entry.check].timed:
         command.append("--safety")
@@ -119,7 +108,6 @@ def main():
     options = parser.parse_args()
     need_program(parser, options)
     entries = [entry for entry in read_list() if not options.only or entry.story in options.only]
-    entries = [entry for entry in entries if entry.whose != "show" or options.strict or options.only]
     if unlisted := set(options.only or ()) - {entry.story for entry in entries}:
         parser.error(f"not in quick.txt: {', '.join(unlisted)}")
 

@@ -19,4 +19,15 @@ Only ticks that come count, so a pause moves nobody. A gate is steady only after
 **Tests.** `a_gate_that_is_behind_sends_all_of_its_players_to_steady_partners_within_a_second` and `so_does_one_that_has_too_few_frames_to_make_up_a_delay`, and in the simulator
 `a_gate_that_stays_behind_is_left_by_its_players_without_a_late_tick`. Without the fix nobody is sent on in any of them. Two more beside the first say when nobody must be.
 
+**The case again.** The show's players and bots, with no fault but the slow gate, at three gates in turn. Release builds, one run each.
+
+| Cores | Build | Waits of over 2 s | Longest wait | Players with a partner |
+|---|---|---|---|---|
+| 10 | 749d659 | None | 680 ms | No tick late |
+| 10 | Fixed | None | 988 ms | No tick late |
+| 8 | 749d659 | 18 | 2,714 ms | Two ticks never sent, and one late |
+| 8 | Fixed | None | 645 ms | No tick late |
+
+The whole show has not been played since. On ten cores it had passed this check on 749d659 too. If every other gate is overloaded or late as well, nobody is sent on, as there is nowhere better.
+
 **Cost.** One more field in a gate's heartbeat, in inner protocol 7. A gate that is behind for half a second loses all of its players, and its partners get them whether or not they have room.

@@ -9,5 +9,6 @@ declared it only once nodes had been strained for three periods of half a second
 A passing stall still shuts no door, as a node is strained only after ten slow passes. One slow node among many is still given 1.5 s, in which it may be replaced.
 
 **Tests.** With passes of 40 ms, `a_venue_that_misses_frames_for_want_of_time_declares_overload_at_once` had 11 frames missed in the 2 s before overload, and has 3 or 4 in 0.7 s. Beside it is `a_quarter_of_a_second_of_slow_passes_closes_no_door`.
+`too-much.toml` was played again, once, on ten quiet cores. It passed, with the own body in 99.7% of the frames.
 
 **Cost.** A spell of slowness of over 0.4 s, on a quarter of the owners, now shuts the doors for 1.5 s or more. It took 1.5 s. One more field in a node's heartbeat, in inner protocol 7.

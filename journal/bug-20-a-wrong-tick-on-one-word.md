@@ -35,6 +35,9 @@ Verifiers in the directors would not do: the last director can be on the last si
 Three lanes showed two faults of the assigner, both mended: a new lot's owner changed by the order of heartbeats, which cost frames, and the last idle
 nodes could all be on one machine, so that another got two lanes. To wait for a second lane only until 330 ms narrows the hole, and leaves it open whenever that lane is late.
 
+**One node and P7.** A show with one sim node was said to have missed the 2 s, and its seed was not kept. 620 shows of single faults on one node, which was itself never harmed for over 1 s, all kept them.
+Of 100 on two nodes one did not: both nodes were dead for 1.99 s. No tick can be final without a sim node.
+
 **Spares.** As many spares stayed awake as there were lanes, so a third lane woke half as many nodes again, and the story of dormant spares no longer met one. Now one stays awake for each lot,
 which keeps as many nodes awake as before. If more die at once, dormant ones take over, within the 2 s that the story asks.
 

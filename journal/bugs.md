@@ -23,6 +23,9 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A large and lively crowd takes about twice the coding. Districts share one level, so a pit of 100,000 is 55 cm out, not 37 | 39 |
 | | The control group's state is encoded and stored with each of history's checkpoints | 4 |
 | Availability | No tick is final without a second machine. While archives verify, a stolen archive's key can raise an alarm | 20 |
+| | A gate that sends only stale final ticks for 500 ms gives its players to its partners, whether or not they have room | 104 |
+| | The doors shut after 0.4 s of slow passes that miss frames, not 1.5 s | 111 |
+| | A shard's leader whose share of a turn takes over 10 ms accepts about a twentieth fewer inputs, and its seals wait for none | 81 |
 | | Whoever's only way out of a new block or zone is a full nook waits inside it | 16 |
 | | A replica that was silent for over 10 s needs both others to come back, and to write | 45 |
 | | A follower whose disk has only the room for a cut left takes no entries | 61, 116 |
@@ -149,14 +152,14 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [101](bug-101-a-thin-line-plays-again-late.md): a far player on a thin line took over 2 s to play again
 - [102](bug-102-a-copy-writes-to-the-store.md): a backup that was tried out wrote to production's store
 - [103](bug-103-old-clients-ignored-the-fine-layer.md): a client of e83258b ignored the whole fine layer
-- [104](bug-104-a-slow-gate-on-a-full-computer.md): a slow gate's players wait over 2 s when the other gates are short of cores (open)
+- [104](bug-104-a-slow-gate-on-a-full-computer.md): a slow gate's players waited over 2 s when the other gates were short of cores
 - [105](bug-105-a-late-cue-on-a-thin-line.md): a late cue on a thin line, after a change of gate
 - [106](bug-106-another-venue-under-a-used-key.md): another venue under a used key was confirmed, and not made
 - [107](bug-107-rot-that-status-did-not-tell.md): `status` said that all was well though history had rotted
 - [108](bug-108-unread-cues.md): unread cues took memory without bound
 - [109](bug-109-a-budget-after-a-wait.md): a budget is passed as the venue comes back from a wait
 - [110](bug-110-ticks-that-were-never-sent.md): a gate without its lease said that it had sent ticks
-- [111](bug-111-frames-are-missed-before-overload.md): provisional frames are missed before overload is declared (open)
+- [111](bug-111-frames-are-missed-before-overload.md): provisional frames were missed before overload was declared
 - [112](bug-112-an-input-shows-late-at-closing-time.md): an input takes over 100 ms to show in `closing-time.toml` (open)
 - [113](bug-113-a-lost-last-answer.md): a far player left a sound gate when the answer to their last input was lost
 - [114](bug-114-standing-in-passes-the-ceiling.md): a partner that stands in passed the ceiling

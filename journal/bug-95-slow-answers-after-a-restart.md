@@ -20,4 +20,15 @@ To read, decide, log, apply and answer one input took a leader 200 ns, with 10,0
 
 Measured again on a busy computer, runs of 2, 8, 16 and 32 cost 1.1, 1.8, 2.3 and 4.3 singles. The simulator counts the weight only for answering, and so charges 1.6, 1.6, 2.1 and 3.3: a little too little.
 And the margin is thin. The test allows slow answers until 2 s after the return. In six shows the last came after 1.1 to 1.6 s, but in one after 4.4. With the whole weight charged they came after 1.5 to 2.2 s, and three were too late.
-After an outage of 3 s, all of four shows had slow answers 5 s after the return, when the log's slowness had ended. So the bug is narrowed, and not gone: `so_they_are_after_an_outage_of_three_seconds` is expected to fail. Its cause has not been traced.
+After an outage of 3 s, all of four shows had slow answers 5 s after the return, when the log's slowness had ended.
+
+**Second fix.** A trace of the shard showed why. After an outage of over 2 s the schedule restarts, so what players stamped meanwhile is not late but ahead. The first second of it was accepted, and steered bodies by what was 3 s old. The rest was early,
+and only late inputs made runs. And a gate that rationed its resends took the latest inputs one by one, which broke up what runs there were.
+
+Now early inputs make runs too, and a resend is rationed by the run. With only that, slow answers ended 4.4 to 4.6 s after the return. So a gate also takes an early stamp, in the first 5 s of a schedule and from a player who was inside before it, as a sign that
+the inputs before it in that packet are outdated too. They go in the same run. One show in six still missed the 2 s, by 25 ms. A trace showed that a body's second run was decided one by one
+while its first was on its way into the log. Now a body may have several, and a run is also cut where such an answer begins or ends.
+
+In eight shows the last slow answer then came 0.8 to 1.7 s after the return, and in eight with an outage of 1 s after 1.1 to 1.9 s. So the margin is still thin.
+
+`so_they_are_after_an_outage_of_three_seconds` passes. It costs a byte in each run, and those inputs, of which the client makes the latest again. It was not tried on real processes.

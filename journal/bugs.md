@@ -30,6 +30,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A replica that was silent for over 10 s needs both others to come back, and to write | 45 |
 | | A follower whose disk has only the room for a cut left takes no entries | 61, 116 |
 | | A stolen gate's key can move a group's lead every 3 s, just after a seal | 155 |
+| | For 5 s after the schedule has restarted, an input is refused as early if a later one in its packet is | 95 |
 | | A group stops if another knows that it has lost entries. So does a backup whose groups were copied at different times | 22 |
 | | After a restart of every part the venue waits for the archives: a second if some are missing, two if the store hangs, and five if most are missing. One archive's folder from a snapshot that has run keeps it waiting until that is emptied | 22 |
 | | A gate that lacks a lot's scene sends that tick to nobody until it has it. One without a lease seats nobody | 1, 19 |

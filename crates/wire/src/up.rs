@@ -201,7 +201,9 @@ impl<'a> Up<'a> {
 
     /// Reads a sound `Inputs` message, and no other, without gathering its inputs.
     #[inline]
-    pub fn inputs(envelope: Envelope<'a>) -> Option<(BodyId, impl Iterator<Item = Stamped> + use<'a>)> {
+    pub fn inputs(
+        envelope: Envelope<'a>,
+    ) -> Option<(BodyId, impl Iterator<Item = Stamped> + Clone + use<'a>)> {
         let mut from = envelope.contents();
         let body = from.get().ok().filter(|_| envelope.kind == INPUTS)?;
         let (inputs, []) = from.0.as_chunks::<STAMPED_BYTES>() else { return None };

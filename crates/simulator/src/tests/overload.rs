@@ -187,9 +187,8 @@ fn two_seconds_after_everything_is_back_answers_are_quick_again() {
     assert!(last.iter().all(|&last| last < recovered), "answers were still slow at {last:?}");
 }
 
-/// Bug 95, as far as it is left.
+/// The schedule then restarts.
 #[test]
-#[should_panic(expected = "answers were still slow")]
 fn so_they_are_after_an_outage_of_three_seconds() {
     let (at, away) = (Duration::from_secs(5), Duration::from_secs(3));
     let recovered = at + away + Duration::from_secs(2);

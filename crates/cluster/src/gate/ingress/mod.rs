@@ -37,6 +37,8 @@ const REPEAT_WITHIN: Duration = Duration::from_millis(120);
 const REPEATS_OVER_PACE: usize = 3;
 /// Of a player's allowance: a second's worth, which only inputs that are in their window may use.
 const KEPT_FOR_NEW_INPUTS: usize = 30;
+/// After the schedule has restarted, players are back within this long.
+const OUTDATED_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub struct Ingress {
@@ -101,7 +103,7 @@ impl Ingress {
         now: Time,
         arrived: Time,
         slot: Slot,
-        inputs: impl Iterator<Item = Stamped>,
+        inputs: impl Iterator<Item = Stamped> + Clone,
         schedule: Schedule,
         Connections { players, outgoing, .. }: &mut Connections,
     ) {
@@ -111,9 +113,13 @@ impl Ingress {
         if relay.backpressure.is_backlogged(now) {
             player.tell_of_backlog(now, outgoing);
         }
+        let last_outdated = last_outdated(schedule, player.answers.since, arrived, inputs.clone());
         for Stamped { number, tick, intent } in inputs {
             // After an outage a client has a backlog of inputs that can only be refused. New ones go first.
-            let objection = || objection(schedule, tick, arrived);
+            let objection = || {
+                objection(schedule, tick, arrived)
+                    .or((Some(number) <= last_outdated).then_some(Refusal::Early))
+            };
             let has_tokens = |player: &Player| {
                 objection().is_none() || player.meter.new_inputs.left(now) > KEPT_FOR_NEW_INPUTS
             };
@@ -267,6 +273,23 @@ fn objection(schedule: Schedule, tick: Tick, arrived: Time) -> Option<Refusal> {
     }
 }
 
+/// When the schedule has restarted, a player who was inside `since` before then sends what they stamped by the old one. Those
+/// ticks are now ahead, and the last of them too far. The others would be accepted, and steer the body by what is seconds old.
+fn last_outdated(
+    schedule: Schedule,
+    since: Tick,
+    arrived: Time,
+    inputs: impl Iterator<Item = Stamped>,
+) -> Option<InputNumber> {
+    if since >= schedule.tick || arrived > schedule.starts + OUTDATED_FOR {
+        return None;
+    }
+    inputs
+        .filter(|it| objection(schedule, it.tick, arrived) == Some(Refusal::Early))
+        .map(|it| it.number)
+        .max()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -276,5 +299,24 @@ mod tests {
         let restarted = Schedule { tick: Tick(100), starts: Time(1 << 50) };
         let objections = [99, 100].map(|tick| objection(restarted, Tick(tick), restarted.starts));
         assert_eq!(objections, [Some(Refusal::Late), None]);
+    }
+
+    #[test]
+    fn what_comes_before_a_stamp_of_the_old_schedule_is_outdated_too_but_only_just_after_a_restart() {
+        let restarted = Schedule { tick: Tick(100), starts: Time(1 << 50) };
+        let outdated = |since, after_s, ticks: &[u64]| {
+            let stamp = |(number, &tick)| Stamped {
+                number: InputNumber(number),
+                tick: Tick(tick),
+                intent: Default::default(),
+            };
+            let arrived = restarted.starts + Duration::from_secs(after_s);
+            last_outdated(restarted, Tick(since), arrived, (1..).zip(ticks).map(stamp))
+        };
+        assert_eq!(outdated(5, 0, &[101, 120, 190, 100]), Some(InputNumber(3)));
+        assert_eq!(
+            [outdated(5, 0, &[101, 120]), outdated(100, 0, &[101, 190]), outdated(5, 6, &[280, 900])],
+            [None; 3]
+        );
     }
 }

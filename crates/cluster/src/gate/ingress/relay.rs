@@ -114,7 +114,7 @@ impl Relay {
         self.batch.extend((!is_absorbed).then_some(submitted));
     }
 
-    /// Whether this input, if it is late, follows on from the last that was submitted, and so costs no retry of its own.
+    /// Whether this input, if it is as late or early, follows on from the last that was submitted, and so costs no retry of its own.
     pub fn is_next_in_run(&self, body: BodyId, number: InputNumber) -> bool {
         let next = |last: &Submitted| Submitted {
             input: Input { body, number, ..last.input },
@@ -188,18 +188,26 @@ impl Relay {
         batch.min(if self.is_idle() { Time::NEVER } else { self.next_check })
     }
 
-    /// If there are too many, the latest ticks go first: only they can still be accepted.
+    /// A run is one retry. If there are too many, the latest ticks go first: only they can still be accepted.
     fn resend(&mut self, now: Time, most: usize, is_due: impl Fn(&Unanswered) -> bool, out: &mut Out) {
-        let mut due: Vec<_> = self.unanswered.values_mut().filter(|input| is_due(input)).collect();
-        if due.len() > most {
-            due.select_nth_unstable_by_key(most, |input| std::cmp::Reverse(input.submitted.tick));
-            due.truncate(most);
+        if most == 0 {
+            return;
         }
-        due.iter_mut().for_each(|input| (input.sent, input.is_retry) = (now, true));
-        self.backpressure.spend(due.len());
-        let mut inputs: Vec<_> = due.iter().map(|input| input.submitted).collect();
+        let due = self.unanswered.values().filter(|input| is_due(input));
+        let mut inputs: Vec<_> = due.map(|input| input.submitted).collect();
         inputs.sort_unstable_by_key(|submitted| submitted.input);
         inputs.dedup_by(|next, last| last.absorb(next));
+        if inputs.len() > most {
+            inputs.select_nth_unstable_by_key(most, |submitted| std::cmp::Reverse(submitted.tick));
+            inputs.truncate(most);
+        }
+        for run in inputs.iter().map(Submitted::run) {
+            for number in run.numbers() {
+                let input = self.unanswered.get_mut(&(run.body, number)).expect("the run was made of these");
+                (input.sent, input.is_retry) = (now, number == run.first);
+            }
+        }
+        self.backpressure.spend(inputs.len());
         if !inputs.is_empty() {
             out.send(Address::Log(self.group, self.leader), Submit { inputs });
         }

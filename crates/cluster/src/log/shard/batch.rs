@@ -36,9 +36,9 @@ pub struct Batch {
     /// In a generation's first entries: the answers of the one before.
     #[serde(with = "crate::protocol::added")]
     pub inherited: Vec<(BodyId, AnswerWindow)>,
-    /// These are refused too, as late.
+    /// These are refused too.
     #[serde(with = "crate::protocol::added")]
-    pub late: Vec<Run>,
+    pub runs: Vec<Run>,
 }
 
 impl Batch {
@@ -48,8 +48,8 @@ impl Batch {
 
     #[cfg(test)]
     pub fn refusals(&self) -> impl Iterator<Item = (BodyId, InputNumber, Refusal)> {
-        let late = |&run: &Run| run.numbers().map(move |number| (run.body, number, Refusal::Late));
-        self.refused.iter().copied().chain(self.late.iter().flat_map(late))
+        let each = |&run: &Run| run.numbers().map(move |number| (run.body, number, run.refusal()));
+        self.refused.iter().copied().chain(self.runs.iter().flat_map(each))
     }
 }
 

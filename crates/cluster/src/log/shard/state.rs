@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use quayside_wire::{Answer, Refusal};
+use quayside_wire::Answer;
 use quayside_world::{BodyId, Input, InputNumber, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -198,11 +198,11 @@ impl ShardState {
             self.accounts[account_slot].answer_window.refuse(number, refusal, (self.sealed, self.age));
             self.accounts[account_slot].touched = self.age;
         }
-        for run in &batch.late {
+        for run in &batch.runs {
             let account_slot = self.open(run.body);
             let account = &mut self.accounts[account_slot];
             run.numbers()
-                .for_each(|it| account.answer_window.refuse(it, Refusal::Late, (self.sealed, self.age)));
+                .for_each(|it| account.answer_window.refuse(it, run.refusal(), (self.sealed, self.age)));
             account.touched = self.age;
         }
         for &body in &batch.closed {

@@ -24,8 +24,8 @@ const PAGES_OF_A_RUN: usize = 2;
 #[derive(Debug, Default)]
 struct Replies {
     answers: BTreeMap<Address, Answers>,
-    /// The bodies of which it refuses a run.
-    runs: Vec<BodyId>,
+    /// Those that it refuses.
+    runs: Vec<Run>,
     inquiries: Vec<(Address, Inquiry)>,
     lapses: Vec<BodyId>,
 }
@@ -42,8 +42,8 @@ pub struct Uncommitted {
     pub sealed: Tick,
     /// Each with the gate that sent it.
     decided: FxHashMap<(BodyId, InputNumber), (Address, Answer)>,
-    /// Likewise, those that are refused as late by the run. A body has one at a time.
-    runs: FxHashMap<BodyId, (Address, Run)>,
+    /// Likewise, those that are refused by the run.
+    runs: FxHashMap<BodyId, Vec<(Address, Run)>>,
     /// How many of those may each need a new page of their body's answer window.
     new_pages: FxHashMap<BodyId, usize>,
     /// Answers that wait for a commit. A resend through another gate counts again.
@@ -115,7 +115,7 @@ impl Uncommitted {
         }
     }
 
-    /// Does for a run of late inputs what [`Uncommitted::decide`] would do for each, and owes the answer. None of them may have a
+    /// Does for a run of inputs what [`Uncommitted::decide`] would do for each, and owes the answer. None of them may have a
     /// committed one. Returns false, having done nothing, if they must be decided one by one.
     pub fn decide_run(
         &mut self,
@@ -128,27 +128,30 @@ impl Uncommitted {
         if account.closed || self.closing.contains(&body) || self.fencing.contains_key(&body) {
             return false;
         }
-        if let Some(&(first, decided)) = self.runs.get(&body) {
-            let is_copy = decided.contains(run.first) && decided.contains(run.last());
+        if let Some((first, decided)) = self.run_with(body, run.first) {
+            let is_copy = decided.contains(run.last());
             if is_copy && first != gate {
-                self.owe(gate, Answers { late: vec![run], ..Answers::default() });
+                self.owe(
+                    gate,
+                    Answers { runs: vec![Run { is_early: decided.is_early, ..run }], ..Answers::default() },
+                );
             }
             return is_copy;
         }
         let new_pages = self.new_pages.get(&body).copied().unwrap_or(0) + PAGES_OF_A_RUN;
-        let is_undecided = |number| !self.decided.contains_key(&(body, number));
+        let is_undecided = |number| !self.has_decided(body, number);
         if new_pages > account.answer_window.pages_left() || !run.numbers().all(is_undecided) {
             return false;
         }
-        if self.may_come_in_time(submitted.tick) {
+        if !run.is_early && self.may_come_in_time(submitted.tick) {
             self.held.hold(gate, submitted);
         } else if has_quota() {
             self.new_pages.insert(body, new_pages);
-            self.runs.insert(body, (gate, run));
-            self.draft.late.push(run);
-            self.replies.runs.push(body);
+            self.runs.entry(body).or_default().push((gate, run));
+            self.draft.runs.push(run);
+            self.replies.runs.push(run);
             self.owed += run.weight();
-            self.replies.answers.entry(gate).or_default().late.push(run);
+            self.replies.answers.entry(gate).or_default().runs.push(run);
         }
         true
     }
@@ -159,10 +162,20 @@ impl Uncommitted {
 
     /// With the gate that sent the input.
     fn decision(&self, body: BodyId, number: InputNumber) -> Option<(Address, Answer)> {
-        self.decided.get(&(body, number)).copied().or_else(|| {
-            let &(gate, run) = self.runs.get(&body)?;
-            run.contains(number).then_some((gate, Answer::Refused(Refusal::Late)))
-        })
+        self.decided
+            .get(&(body, number))
+            .copied()
+            .or_else(|| self.run_with(body, number).map(|(gate, run)| (gate, Answer::Refused(run.refusal()))))
+    }
+
+    fn run_with(&self, body: BodyId, number: InputNumber) -> Option<(Address, Run)> {
+        self.runs.get(&body)?.iter().copied().find(|(_, run)| run.contains(number))
+    }
+
+    /// A bit for each input of a longer run, set if its answer is on its way into the log.
+    pub fn decided_in(&self, run: Run) -> u32 {
+        let numbers = run.numbers().zip(0..).filter(|_| run.and_next > 0);
+        numbers.filter(|&(number, _)| self.has_decided(run.body, number)).map(|(_, nth)| 1 << nth).sum()
     }
 
     fn may_come_in_time(&self, tick: Tick) -> bool {
@@ -176,7 +189,7 @@ impl Uncommitted {
             _ if answers.weight() == 0 => {}
             Some(earlier) => {
                 earlier.singles.append(&mut answers.singles);
-                earlier.late.append(&mut answers.late);
+                earlier.runs.append(&mut answers.runs);
             }
             None => _ = self.replies.answers.insert(gate, answers),
         }
@@ -272,7 +285,13 @@ impl Uncommitted {
         assert_eq!(index, state.applied.0, "a leader's entries are all its own");
         self.new_pages.clear();
         replies.lapses.iter().for_each(|body| _ = self.lapsing.remove(body));
-        replies.runs.iter().for_each(|body| _ = self.runs.remove(body));
+        for run in &replies.runs {
+            let runs = self.runs.entry(run.body).or_default();
+            runs.retain(|(_, other)| other != run);
+            if runs.is_empty() {
+                self.runs.remove(&run.body);
+            }
+        }
         for (gate, answers) in replies.answers {
             for &(body, number, _) in &answers.singles {
                 self.decided.remove(&(body, number));

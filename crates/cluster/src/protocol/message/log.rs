@@ -30,12 +30,12 @@ pub struct Submitted {
     /// What the gate saw wrong with it when it first arrived. Only the log can refuse, because only the
     /// log knows whether this is a resend of an input that was accepted.
     pub objection: Option<Refusal>,
-    /// It is late, and also stands for this many late inputs with the next numbers. `tick` is then the latest of theirs.
+    /// It is late or early, and also stands for this many such inputs with the next numbers. `tick` is then the latest of theirs.
     pub and_next: u8,
 }
 
 impl Submitted {
-    /// Takes in `next`, if that is late too and follows on. After an outage every player has such a run, and it costs the
+    /// Takes in `next`, if that is as late or early and follows on. After an outage every player has such a run, and it costs the
     /// log far less than its inputs would.
     pub fn absorb(&mut self, next: &Submitted) -> bool {
         let follows = self.is_followed_by(next);
@@ -47,7 +47,7 @@ impl Submitted {
 
     pub fn is_followed_by(&self, next: &Submitted) -> bool {
         let run = self.run();
-        [self.objection, next.objection] == [Some(Refusal::Late); 2]
+        [self.objection, next.objection] == [Some(run.refusal()); 2]
             && (run.body, self.epoch) == (next.input.body, next.epoch)
             && run.last().0.checked_add(1) == Some(next.input.number.0)
             && run.and_next < Run::MOST_NEXT
@@ -55,9 +55,10 @@ impl Submitted {
     }
 
     pub fn run(&self) -> Run {
-        let and_next =
-            if self.objection == Some(Refusal::Late) { self.and_next.min(Run::MOST_NEXT) } else { 0 };
-        Run { body: self.input.body, first: self.input.number, and_next }
+        let is_early = self.objection == Some(Refusal::Early);
+        let may_run = is_early || self.objection == Some(Refusal::Late);
+        let and_next = if may_run { self.and_next.min(Run::MOST_NEXT) } else { 0 };
+        Run { body: self.input.body, first: self.input.number, and_next, is_early }
     }
 
     /// For a part of its run.
@@ -78,11 +79,17 @@ pub struct Run {
     pub body: BodyId,
     pub first: InputNumber,
     pub and_next: u8,
+    /// Or else they are late. When the schedule restarts, what was stamped by the old one is early.
+    pub is_early: bool,
 }
 
 impl Run {
     /// So a run has no more numbers than a page of answers.
     pub const MOST_NEXT: u8 = 31;
+
+    pub fn refusal(self) -> Refusal {
+        if self.is_early { Refusal::Early } else { Refusal::Late }
+    }
 
     pub fn last(self) -> InputNumber {
         InputNumber(self.first.0.saturating_add(self.and_next.into()))
@@ -121,20 +128,20 @@ pub struct Tardy {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Answers {
     pub singles: Vec<(BodyId, InputNumber, Answer)>,
-    /// All of these were refused as late.
-    pub late: Vec<Run>,
+    /// All of these were refused.
+    pub runs: Vec<Run>,
 }
 
 impl Answers {
     pub fn each(&self) -> impl Iterator<Item = (BodyId, InputNumber, Answer)> {
-        let late =
-            |&run: &Run| run.numbers().map(move |number| (run.body, number, Answer::Refused(Refusal::Late)));
-        self.singles.iter().copied().chain(self.late.iter().flat_map(late))
+        let refused =
+            |&run: &Run| run.numbers().map(move |number| (run.body, number, Answer::Refused(run.refusal())));
+        self.singles.iter().copied().chain(self.runs.iter().flat_map(refused))
     }
 
     /// See [`Run::weight`].
     pub fn weight(&self) -> usize {
-        self.singles.len() + self.late.iter().map(|run| run.weight()).sum::<usize>()
+        self.singles.len() + self.runs.iter().map(|run| run.weight()).sum::<usize>()
     }
 }
 

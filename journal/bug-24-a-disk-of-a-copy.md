@@ -33,7 +33,8 @@ If both then started with the rest, the group stopped and blamed a copy, until o
 
 The model now checks, in every state of a group without a copy, that no log would be doubted. By the old rule it finds the false stop in 1,567 states, with one wipe and one restart: `a_doomed_tail_beside_a_replica_that_is_being_refilled_is_not_taken_for_a_copys`.
 A copy's tail that it does not know to be committed can pass for a doomed one, if the live group has reached a later term. It is then overwritten, as it always was when no replica lagged, and the model shows that nothing committed changes.
-Amid an election that was checked beside crashes only. With a wiped disk as well, which is one more than three survive, both voters of a term can forget it, and the model then finds two leaders in it.
+Those two searches have 297,993 and 508,862 states, and no further election. With one they were given up, with nothing found: the first, with any three restarts, after 15 minutes, and the second, with any two crashes, at 6 GB.
+With a wiped disk beside the copy's, which is one more than three survive, both voters of a term can forget it, and the model then finds two leaders in it.
 `a_tail_that_can_never_be_committed_is_not_taken_for_a_copys` passes. The fix costs nothing. No run of real processes has ever made such logs.
 
 **Review** of the third fix, by reading only. Nothing was found. In a group without a copy the model's replicas no longer take a log that lacks what they know to be committed. That narrows its older searches too, and is what `take_state` does.

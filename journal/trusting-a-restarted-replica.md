@@ -62,6 +62,28 @@ Those bounds were drawn round faults that we knew. These were not:
 The first runs with the tests, and the others with `--ignored`. One restart amid two elections, with two entries, was given up after 15 minutes, with nothing found.
 The model has no snapshots, no time and no roll call, and says nothing of a group that is merely stuck, as in L5.
 
+### With evictions and courses
+
+The wide searches were run again on rules 1 to 10, as they are after the third fixes of bugs 24 and 45. All were safe. The model has no receipts: to it they are marks.
+
+| Bounds | Distinct states | CPU time |
+|---|---|---|
+| Three, any two restarts amid an election | 42,029,597 | 407 s |
+| Three, any one restart and any one late message | 39,154,656 | 409 s |
+| Three, any one restart amid two elections | 2,706,658 | 30 s |
+| The same, comparing courses | 2,339,484 | 33 s |
+| A copy's log amid an election, in four orders | 5,684,791 in all | 131 s |
+| Any eviction and any restart amid an election | 22,571,789 | 202 s |
+| An eviction, a restart and any one late message | 14,820,474 | 158 s |
+| An eviction and two restarts amid an election, with any write lost | 12,704,230 | 152 s |
+| Two evictions and any three restarts | 36,281,024 | 499 s |
+| The same, from disks that have an eviction | 10,889,100 | 155 s |
+| Two evictions and two restarts, with statuses one at a time | 3,180,928 | 27 s |
+| Five, a wiped voter | 2,905,056 | 76 s |
+| Five, two rewinds while a follower counts | 1,532,886 | 50 s |
+| Anything, for three and for five | 20 million random steps each | 305 s |
+| Anything with evictions, and with evictions on old disks | 5 million random steps each | 56 s |
+
 ## Do the tests know?
 
 Each old fault was planted in today's code. The *adversary* schedules the real group one step at a time (5,000 seeds), or one scene at a time (10,000), for three and for five.

@@ -299,42 +299,28 @@ fn wide_a_log_of_a_copy_changes_nothing_amid_an_election() {
 
 /// The entry of term 1 was committed only in term 3, and replica 1 has one of term 2 in its place. A replica that is refilled
 /// can have the first and not the second.
-fn doomed_tail(restarts: Vec<Restart>, terms: u8) -> Bounds {
+fn doomed_tail(restarts: Vec<Restart>) -> Bounds {
     let logs = &[Log([1, 3, 0, 0]), Log([2, 0, 0, 0]), Log([1, 3, 0, 0])];
-    Bounds { logs, restarts, compares: true, meets: true, counting: &[], ..lively(3, terms, 0) }
+    Bounds { logs, restarts, compares: true, meets: true, counting: &[], ..lively(3, 3, 0) }
 }
 
 #[test]
 fn a_doomed_tail_beside_a_replica_that_is_being_refilled_is_not_taken_for_a_copys() {
     let restarts = vec![Restart(&[2], &[Wipe], &[Lower]), Restart(ANYONE, &[Crash], &[Lower])];
-    assert_safe(doomed_tail(restarts, 3));
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn wide_a_doomed_tail_is_not_taken_for_a_copys_in_any_three_restarts_amid_an_election() {
-    assert_safe(doomed_tail(vec![Restart(ANYONE, ANYHOW, &[Lower]); 3], 4));
+    assert_safe(doomed_tail(restarts));
 }
 
 /// The group has gone on in a later term than the copy, whose tail therefore passes for a doomed one.
-fn with_an_overtaken_copy(more: &[Restart], terms: u8) -> Bounds {
+fn with_an_overtaken_copy(more: &[Restart]) -> Bounds {
     let logs = &[Log([1, 9, 0, 0]), Log([1, 9, 0, 0]), Log([1, 0, 0, 0])];
     let restarts = [&[Restart(&[1], COPIES, &[Lower])], more].concat();
-    Bounds { logs, restarts, proposals: 0, ..with_a_copy(terms)[0].clone() }
+    Bounds { logs, restarts, proposals: 0, ..with_a_copy(9)[0].clone() }
 }
 
 #[test]
 fn a_copys_tail_that_passes_for_a_doomed_one_changes_nothing_that_is_committed() {
     let more = [Restart(&[2], &[Crash], &[Lower]), Restart(&[0], ANYHOW, &[Lower])];
-    assert_eq!(breach::<Recovery>(with_an_overtaken_copy(&more, 9)), None);
-}
-
-/// With a second old disk, both voters of a term could forget it.
-#[test]
-#[ignore = "takes minutes"]
-fn wide_a_copys_tail_that_passes_for_a_doomed_one_changes_nothing_amid_an_election() {
-    let more = [Restart(ANYONE, &[Crash], &[Lower]); 2];
-    assert_eq!(breach::<Recovery>(with_an_overtaken_copy(&more, 10)), None);
+    assert_eq!(breach::<Recovery>(with_an_overtaken_copy(&more)), None);
 }
 
 /// A sound log with a doomed tail can seem to contradict the others too.

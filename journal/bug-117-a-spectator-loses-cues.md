@@ -9,3 +9,5 @@
 **Test.** `a_spectator_who_resumes_is_sent_the_cues_that_ended_while_they_were_away`.
 
 **Cost.** None.
+
+**Review.** The script that showed it passes, with a cut line and with a change of gate while the venue waits. The change was read, and nothing was found.

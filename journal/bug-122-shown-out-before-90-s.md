@@ -9,3 +9,5 @@
 **Test.** `whoever_is_back_90_s_after_their_gate_lost_them_resumes`.
 
 **Cost.** The body of a player who has vanished stays 4 s longer.
+
+**Review.** The script that showed it passes: all of 140 fans and spectators who were away for 80 to 89.5 s were welcomed. The change was read, and nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `the_cue_that_ended_a_song_is_kept_for_whoever_missed_it_however_many_follow`, and `ever_new_topics_…` for the bound.
 
 **Cost.** A field for each cue in the control group's state. The sheet may have 384 cues, not 128.
+
+**Review.** The script that showed it passes. One gap was found in the first fix: an outage shows nobody out, so a session can be away for over ten minutes. With every gate down for 10.5 minutes, 3 fans of 3 resumed and were never told that the song had ended. The bound of 256 was only read.

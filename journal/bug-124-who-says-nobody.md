@@ -9,3 +9,5 @@
 **Test.** `a_question_that_is_lost_every_time_is_not_taken_for_the_answer_nobody`, and `a look-up that no gate answers fails` in TypeScript.
 
 **Cost.** A body that has never joined now gives that error too. A gate's word on it could come from a replica that is behind, so it has none to give.
+
+**Review.** The scripts that showed it were run in TypeScript, changed to catch the new error. With the way up cut `who` failed as `Unanswered`, and gave the person when asked again. Nobody was said to be nobody, also at 100 kbit. Rust was only read, and C and C# were not run.

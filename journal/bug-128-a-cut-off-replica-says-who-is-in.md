@@ -9,3 +9,5 @@
 **Test.** `a_replica_that_is_cut_off_from_its_group_tells_no_gate_that_a_friend_is_not_in`.
 
 **Cost.** While the venue waits, two questions in three about friends must be asked again.
+
+**Review.** In three plays of the script that showed it, none of 120 joiners landed far from their friend. The script still fails, as it asks about a friend once in 3 s and takes silence for a wrong answer: 3 to 10 of 40 first questions. In the play that told the two apart, every one was silence, and all 40 had the right body by their fourth question. The change was read, and nothing else was found.

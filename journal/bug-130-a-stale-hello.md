@@ -12,3 +12,5 @@ An input that had waited for over 3 s was given up before the log could answer i
 **Second fix.** A tester of the fix found that the kernel dates unread bytes by a close that follows them, so a frozen client that was shut later still took the body. A gate now learns of that end in the same turn as of the bytes: `the_last_message_of_a_websocket_that_was_dropped_comes_in_one_turn_with_its_end`.
 
 **Cost.** None.
+
+**Review.** The script that showed it passes. With a bare close after the new session had begun, the first fix failed 8 times of 8; the second passes that too. WebTransport, TLS and a clock that is set were not run.

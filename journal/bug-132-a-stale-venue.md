@@ -9,3 +9,5 @@
 **Test.** `a_part_that_newer_terms_have_overtaken_does_not_bring_the_old_venue_back`. The recorded conversations hold the TypeScript client to the Rust one.
 
 **Cost.** A part that overtakes its terms is asked for again.
+
+**Review.** The script that showed it was played twice, in TypeScript. The second play passed. In the first, on busy cores, one client of five kept the venue from before both changes, and not the one between them as in this bug. The script holds back every part for good if no further terms come, which would explain that, but it was not traced. Rust was only read.

@@ -9,3 +9,5 @@
 **Test.** The packaged test of the C# client lists the kinds that are last.
 
 **Cost.** None.
+
+**Review.** The script that showed it passes, on Mono with the real library and an `upgrade`.

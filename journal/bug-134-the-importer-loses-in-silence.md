@@ -11,3 +11,5 @@
 **Second fix.** A tester of the fix found that meshes which overlap counted twice. The hull is now sampled on a grid of 64 by 64, and over a square metre that is bare is named. So is a collider that moves with its decor: `so_is_a_ring_whose_meshes_overlap_…`.
 
 **Cost.** None.
+
+**Review.** The script that showed it passes. The first fix missed four hollow zones of six, with meshes that overlap or a small notch. The second names all six. What moves with its decor was only read.

@@ -11,3 +11,5 @@
 **Second fix.** A tester of the fix found two more ways. A cue that was given just after the stop had a tick before the list's ending, and so held for one tick: it now takes that ending's tick (`a_cue_that_is_given_just_after_a_set_list_has_stopped_holds`). And a cue with the list's own data was taken for the list's: it must now have a place in the list, or end in the same tick too.
 
 **Cost.** None. `upgrade` reads the last entries of an older log by the new rule, so house lights that were put out in the last seconds before it come on again.
+
+**Review.** The script that showed it passes. The first fix put out a cue given just after the stop 6 times of 8, and one with the list's data 2 of 2. With the second, none of those was put out.

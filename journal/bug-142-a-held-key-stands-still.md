@@ -9,3 +9,5 @@
 **Test.** `an_intent_that_lapsed_while_a_queue_on_the_way_down_emptied_is_made_again`.
 
 **Cost.** After three lost pongs in a row an intent may be made again needlessly.
+
+**Review.** The script that showed it passes, in TypeScript: all of 42 bodies walked on. Rust was only read.

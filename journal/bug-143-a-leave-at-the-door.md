@@ -9,3 +9,5 @@
 **Test.** `whenever a player leaves while they are joining, no body stays behind`, and the one after it.
 
 **Cost.** Such a leave takes as long as the join.
+
+**Review.** The script that showed it passes. A leave at the door also ended, with no body left, while the control group was paused for 4 s, with the doors closed, and with a body from an earlier session: six players each.

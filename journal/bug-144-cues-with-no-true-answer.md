@@ -9,3 +9,5 @@
 **Test.** `a_spectators_cue_is_refused` and `a_leave_waits_for_the_verdict_on_a_cue`.
 
 **Cost.** A leave waits for the cues before it.
+
+**Review.** The script that showed it passes, in TypeScript. Rust was only read.

@@ -11,3 +11,5 @@
 **Second fix.** A tester of the fix showed it again after outages of 1 to 2 s, for 19 players of 63: a log that catches up seals ticks that began before either hello. The leader now remembers the hellos that it has decided, and a new leader takes none from before its time for a player who has lately come or gone (`control/hellos.rs`, and the test after the one above).
 
 **Cost.** Of two living sessions that come at once, the second may need one more hello.
+
+**Review.** The script that showed it passes. Short outages broke the first fix; with the second, the same script replaced none of 63 players, in one play. Spectators were only read.

@@ -9,3 +9,5 @@
 **Test.** `a_leader_that_cannot_hear_a_gate_hands_over_though_nobody_comes_or_goes_there`.
 
 **Cost.** Such a cut now moves the lead.
+
+**Review.** The script that showed it passes: the lead moved, the replaced session was told in 0.9 s, and the spectator stayed. It was also told with the link cut one way only, in 0.5 and 4.8 s, and in 8.2 s at a third cut within about a minute.

@@ -12,3 +12,5 @@
 
 **Still open.** The second has had no fix. It would take an entry in the log for each hello of a banned player, who would so be given a way to write to it. The player who gets in is no longer banned.
 `a_session_that_was_refused_for_a_ban_stays_ended_once_the_ban_is_lifted` is expected to fail.
+
+**Review.** In the script that showed it, inputs that were sent again up to 20 s after the ending were answered. It still shows the part that is open.

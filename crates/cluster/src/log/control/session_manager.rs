@@ -227,7 +227,7 @@ impl SessionManager {
                 _ if state.bans.has(session.player) => None,
                 _ if !decided.insert(session.player) => return false,
                 _ if !state.past.has_room_for(session.player) => return false,
-                _ if !state.past.may_begin_session(session.player) => Some(Turnaway::TooOften),
+                _ if !has_place && !state.past.may_begin_session(session.player) => Some(Turnaway::TooOften),
                 _ if profile.role == PlayerRole::Spectator => match () {
                     _ if self.hellos.have_overtaken(session.player, joiner.asked, state) => return true,
                     _ if cluster_state.closed => Some(Turnaway::Closed),

@@ -231,6 +231,19 @@ fn a_place_that_is_held_for_a_change_of_role_is_given_up_if_its_player_stays_awa
 }
 
 #[test]
+fn so_they_do_if_the_old_session_is_their_hundredth_to_end() {
+    let (mut rig, _) = quiet_venue(9);
+    for _ in 0..99 {
+        rig.take_over();
+        rig.run_for(ms(700));
+    }
+    rig.witness.sessions.remove(&PLAYER);
+    rig.join_again(ON_STAGE, &performers_ticket(Area::Anywhere), rig.now);
+    rig.run_for(seconds(1));
+    assert_eq!(rig.resume(ON_STAGE), Ok(()));
+}
+
+#[test]
 fn a_change_of_role_that_is_turned_away_leaves_the_player_their_body() {
     for (area, why) in
         [(Area::Zone("stgae".into()), Turnaway::NoSuchArea), (Area::Anywhere, Turnaway::Overloaded)]

@@ -353,6 +353,14 @@ fn a_later_generation_replays_and_is_pruned_though_an_earlier_opening_has_rotted
 
     let up = Up::start(folder, 3);
     wait_until("it has a checkpoint to cut at", || archived(&up.config) > latest + 420);
+    // Digests are logged as checkpoints are kept, which is late on a busy computer.
+    let is_announced = |&(tick, _): &(Tick, u64)| {
+        let entries = history.segment(tick).unwrap().entries;
+        entries.iter().flat_map(|it| &it.tick_events.announced).any(|&(tick, _)| tick >= latest + 300)
+    };
+    wait_until("its digest is stored", || {
+        history.segments().unwrap().iter().filter(|it| it.0 > latest).any(is_announced)
+    });
     up.stop(Signal::INT);
     succeed(folder, &format!("replay show --from {latest}"));
     succeed(folder, "prune show --older-than 0s");

@@ -4,9 +4,11 @@
 
 **Cause.** The sheet forgot a cue that was over, even if it was all that told of another's end.
 
-**Fix.** Each cue notes until when those that it replaced would hold. While that matters, the last on its topic is kept for ten minutes, and no other cue pushes it out. At most 256 are kept so, which is more topics than performers can begin and end while a session is away.
+**Fix.** Each cue notes until when those that it replaced would hold. While that matters, the last on its topic is kept, and no other cue pushes it out. At most 256 are kept so, which is more topics than performers can begin and end while a session is away.
 
 **Test.** `the_cue_that_ended_a_song_is_kept_for_whoever_missed_it_however_many_follow`, and `ever_new_topics_…` for the bound.
+
+**What failed.** At first they were kept for ten minutes. A tester of the fix had every gate down for longer, which shows nobody out.
 
 **Cost.** A field for each cue in the control group's state. The sheet may have 384 cues, not 128.
 

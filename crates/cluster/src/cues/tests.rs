@@ -159,6 +159,8 @@ fn the_cue_that_ended_a_song_is_kept_for_whoever_missed_it_however_many_follow()
         log.give(None, draft("lights", 0, u32::MAX)).unwrap();
         log.run(6);
     }
+    // An outage of the gates shows nobody out, however long it is.
+    log.run(20_000);
     let restored = CueBook::opening(log.sealed + 90_000, log.followed.clone());
     for sheet in [log.book.sheet(), restored.sheet()] {
         let others = sheet.posted().iter().filter(|it| &*it.cue.says.topic != "lights");
@@ -168,7 +170,7 @@ fn the_cue_that_ended_a_song_is_kept_for_whoever_missed_it_however_many_follow()
 }
 
 #[test]
-fn ever_new_topics_that_are_begun_and_ended_take_only_so_much_room_and_none_for_good() {
+fn ever_new_topics_that_are_begun_and_ended_take_only_so_much_room() {
     let mut log = Log::default();
     for nth in 0..600 {
         for lasts in [u32::MAX, 0] {
@@ -177,8 +179,6 @@ fn ever_new_topics_that_are_begun_and_ended_take_only_so_much_room_and_none_for_
         }
     }
     assert!(log.book.sheet().posted().len() <= 128 + 256);
-    (1..20_000).for_each(|nth| log.book.seal(log.sealed + nth, &[], std::iter::empty()));
-    assert!(log.book.sheet().posted().is_empty());
 }
 
 #[test]

@@ -14,8 +14,7 @@ const KEPT_TICKS: u64 = 90 * TICKS_PER_SECOND;
 /// But beyond so many cues, the oldest that are over go sooner.
 const MOST_KEPT: usize = 128;
 /// Whoever misses the cue that ended another takes that one to hold for good. So such cues are kept apart from the rest,
-/// and far longer than a session can be away.
-const ENDINGS_KEPT_TICKS: u64 = 10 * 60 * TICKS_PER_SECOND;
+/// however old they are: a session outlasts any outage of the gates.
 const MOST_ENDINGS: usize = 256;
 /// For each performer.
 const MOST_VERDICTS: usize = 16;
@@ -163,8 +162,6 @@ impl CueSheet {
 
     fn staleness(&self, sealed: Tick) -> impl Fn(&Posted) -> bool + use<> {
         let endings = self.endings(sealed);
-        move |it| {
-            it.ends < sealed - if endings.contains(&it.cue.number) { ENDINGS_KEPT_TICKS } else { KEPT_TICKS }
-        }
+        move |it| it.ends < sealed - KEPT_TICKS && !endings.contains(&it.cue.number)
     }
 }

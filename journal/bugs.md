@@ -206,3 +206,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s (partly open)
 - [155](bug-155-a-third-cut-and-the-leader-stays.md): at the third cut of one link in a minute, a leader that could not hear a gate kept the lead
 - [156](bug-156-a-silent-player-walks-on.md): after a shard has lost its majority, a silent player walks on for too long (open)
+- [165](bug-165-restore-after-a-close-prune.md): after a close `prune`, `restore` forgets the answers from before the cut (open)

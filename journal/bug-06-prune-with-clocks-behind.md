@@ -21,3 +21,4 @@ It says when it has kept history for that reason, and `--trust-clocks` is the op
 **Review.** An idle venue stores nothing for an hour, so a folder's dates did not yet show clocks that had been put right, and `prune` deleted a show that was minutes old. It now asks the cluster in its DIR which tick that
 has reached (`prune_keeps_young_history_though_the_clocks_were_put_right_while_nothing_was_stored`). The uptimes came later, for a cluster that has stopped.
 The uptimes were read only, for changes of the archive on duty, a lost or damaged note, a copied store and a clock that leaps ahead. A note can only make a file count as younger, so none can make `prune` delete more than it did.
+With the files of a world of e83258b dated 40 days back, a later reviewer saw `prune --older-than 1h` keep them and say why, and delete them with `--trust-clocks`. The build before deleted them at once.

@@ -12,3 +12,5 @@
 **Cost.** Twice the memory for that step, and some milliseconds.
 
 **What one machine cannot show.** A fault that spares the riot, and strikes the world's own ticks in the same way twice, needs a second machine to be seen. `replay` on one now sees it, and the old disks are still there.
+
+**Review.** With the faulty processor, a reviewer saw both commands refuse the fixture of e83258b, which the build before took. `replay` found no false mismatch in a history that e83258b had itself upgraded and restored. A fault that strikes once was not tried.

@@ -12,3 +12,5 @@ and our client no longer waits to see whether another's was logged.
 The simulator's oracle took any record of a held-up call for one that had acted. It now passes a record that says it was refused. And the test that no pile of blocks reaches the log now expects its refusal to.
 
 **Cost.** A field in the control group's entries, and a kind of refusal.
+
+**Review.** On real processes, a 412 and a 409 stayed their key's answer through other directors, and the 409 after a restart of every part. Refused ticket keys did not hold after a `restore`, and four barriers that were added at once came once each. The cluttered venue was only read.

@@ -10,3 +10,5 @@ Any other failure, such as a lack of rights or a bucket's 500, can be put right,
 **Test.** `a_restore_goes_on_past_a_bad_sector_but_not_past_a_file_that_it_may_not_read`.
 
 **Cost.** None.
+
+**Review.** A reviewer made reads fail on a real store. `restore` went on past `EIO` in the first, an early and the last segment, and in a checkpoint. It refused for `ESTALE`, for `ETIMEDOUT`, and when every file failed.

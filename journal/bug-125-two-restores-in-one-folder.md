@@ -10,3 +10,5 @@ but `replay` saw none of it, and a later `restore` gave back the old copy's worl
 **Test.** `a_restore_is_not_mixed_with_an_earlier_one_into_the_same_folder`.
 
 **Cost.** None.
+
+**Review.** The case that showed it now passes. The deleting after a restore that was cut short was only read.

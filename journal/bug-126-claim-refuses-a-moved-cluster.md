@@ -10,3 +10,5 @@ Otherwise the store goes back to whoever had it, and `claim` fails.
 **Test.** `a_moved_cluster_gets_its_store_though_its_last_upload_was_never_logged_and_an_old_backup_does_not`.
 
 **Cost.** A mistaken `claim` for a backup that is under 32 s behind holds up production's archives for 15 s. If it is killed meanwhile, production needs a `claim` of its own, and `status` says so.
+
+**Review.** The case that showed it now passes. A mistaken `claim` for a backup a few seconds old was refused, and live production got its store back, with a history that replays. A `claim` that is killed meanwhile was not tried.

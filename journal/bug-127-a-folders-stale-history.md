@@ -9,3 +9,5 @@
 **Test.** `a_clusters_folder_stands_for_its_store_and_not_for_a_copy_that_was_left_in_it`.
 
 **Cost.** To read such a copy, name `DIR/history` itself.
+
+**Review.** The case that showed it now passes. But a reviewer found that the fix let `restore --store BACKUP --take-over` take over the store that the backup's file names, and so shut production out. And `prune DIR` refused a `history` that is a symbolic link to another disk.

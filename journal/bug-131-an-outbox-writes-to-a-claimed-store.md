@@ -11,3 +11,5 @@ if its last files are another world's, or lie beyond this generation's opening, 
 **Test.** `an_outbox_goes_to_no_store_that_is_anothers_unless_an_upgrade_has_taken_that_over`.
 
 **Cost.** None.
+
+**Review.** The cases that showed it now pass. A reviewer found a cost: a world with a store on each machine that is upgraded, and whose history is then copied to a shared store, was refused that store until `claim` was run, which `status` did not advise.

@@ -9,3 +9,5 @@
 **Test.** `a_world_or_keys_that_are_no_rehearsals_are_never_touched` has that folder too.
 
 **Cost.** None.
+
+**Review.** The case that showed it now passes, with and without bundles in `machines/`. A reviewer read the change, and found nothing.

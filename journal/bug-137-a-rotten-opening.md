@@ -9,3 +9,5 @@
 **Test.** `a_later_generation_replays_and_is_pruned_though_an_earlier_opening_has_rotted`.
 
 **Cost.** None.
+
+**Review.** The case that showed it now passes. A reviewer read the change, and found nothing.

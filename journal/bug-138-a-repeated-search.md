@@ -9,3 +9,5 @@
 **Test.** `a_search_under_a_key_that_has_been_used_is_recorded_again`.
 
 **Cost.** A search that our tools put to a second director, as the first is slow, may be recorded twice.
+
+**Review.** The case that showed it now passes. A reviewer read the change, and found nothing.

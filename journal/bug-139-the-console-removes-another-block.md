@@ -9,3 +9,5 @@
 **Test.** `a_block_that_has_taken_the_number_of_the_one_that_was_picked_is_neither_moved_nor_removed`.
 
 **Cost.** None.
+
+**Review.** Through a real console's API, a reviewer saw a removal refused after the numbers had moved, and a block at odd coordinates removed by what the board said of it. The page was only read, and not run in a browser.

@@ -10,3 +10,5 @@ archives' folders, with the only copy of some history, "until `status` says that
 **Tests.** `a_store_that_fails_or_hangs_is_reported_until_it_takes_history_again`, and a case in `the_cause_is_named_first`.
 
 **Cost.** One more field in an archive's status.
+
+**Review.** A reviewer made a folder's store hang, with a pipe in place of a claim, and `status` said so after 18 s. It no longer did once the pipe was gone and the cluster restarted.

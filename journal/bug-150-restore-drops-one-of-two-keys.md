@@ -12,3 +12,5 @@
 
 **What cannot be mended.** Parts read the file when they start. If no leader has started with it, the store and the file are byte for byte what a lost last call leaves, and the older key may be a stolen one.
 Then only the newer holds, and `restore` says so.
+
+**Review.** On real processes, two keys were accepted, `tickets.pub` was given the newer, and the cluster was restarted. After a `restore` both held.

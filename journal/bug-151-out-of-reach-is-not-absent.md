@@ -21,3 +21,5 @@
 **Cost.** These commands refuse where they went on. A file without a date counts as new, so `prune` keeps it and all after it until it is deleted by hand.
 
 **Left as it is.** `upgrade` passes over an archive's checkpoint that it cannot read, as it does over a lost archive's folder. The log says what the checkpoint that it uses must be.
+
+**Review.** A reviewer saw `restore` refuse when the reading of an early or of the last segment failed with `ESTALE` or `ETIMEDOUT`. The other rows were only read.

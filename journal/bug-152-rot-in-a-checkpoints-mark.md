@@ -9,3 +9,5 @@
 **Test.** `replay_and_restore_pass_over_a_checkpoint_whose_mark_has_rotted`.
 
 **Cost.** `restore` decodes each checkpoint that it copies.
+
+**Review.** With one bit of a checkpoint's fourth byte flipped, a reviewer saw `replay` and `restore` pass, and the new world's `status` tell of no rot.

@@ -9,3 +9,5 @@
 **Test.** `restore_goes_past_a_hole_that_has_been_claimed_as_claim_says`.
 
 **Cost.** None.
+
+**Review.** A reviewer saw the new words, and `restore` go on past that hole. They also found that `claim` took a store which held another course of the world for one with a hole (bug 166).

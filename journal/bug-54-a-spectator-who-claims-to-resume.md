@@ -21,3 +21,4 @@ its player has had another since, and the gate then asks to join for a spectator
 In an overload the gate holds that join back until it is over (`a_spectator_from_before_the_log_recorded_them_waits_out_an_overload`). If it outlasts the 90 s, or the doors are closed, they are still shown out: e83258b kept nothing that tells them from a newcomer who claims to resume, so letting them in would be this bug again.
 The tests are `only_just_after_an_upgrade_from_e83258b_...` and `a_spectator_from_before_the_log_recorded_them_...`.
 A third reviewer only read this, and found nothing.
+A fourth only read the change for an overload, and found nothing.

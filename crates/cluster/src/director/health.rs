@@ -98,7 +98,14 @@ struct Node {
 }
 
 impl Health {
-    pub fn hear(&mut self, now: Time, id: NodeId, heartbeat: &NodeHeartbeat, show: ShowProgress) {
+    pub fn hear(
+        &mut self,
+        now: Time,
+        id: NodeId,
+        heartbeat: &NodeHeartbeat,
+        is_unfed: bool,
+        show: ShowProgress,
+    ) {
         if self.progress.0 != show.last_final {
             self.progress = (show.last_final, now);
         }
@@ -118,7 +125,7 @@ impl Health {
             node.assigned_since.keys().filter(|lot| node.done.get(lot).copied().is_some_and(caught_up)),
         );
 
-        let deaf = heartbeat.tick_events.is_none() || is_deaf(heartbeat, show.last_tick_events);
+        let deaf = is_unfed || heartbeat.tick_events.is_none() || is_deaf(heartbeat, show.last_tick_events);
         node.stalls.add(now, heartbeat.stalled);
         if node.stalls.is_grave(now) {
             node.stalling_until = now + STALLING_FOR;

@@ -13,6 +13,7 @@ mod quorum;
 mod relief;
 mod succession;
 mod tally;
+mod unfed;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -29,6 +30,7 @@ use self::quorum::Quorum;
 use self::relief::Gates;
 use self::succession::Succession;
 use self::tally::{Alarm, Tally};
+use self::unfed::Unfed;
 use crate::control_client::ControlClient;
 use crate::hails::Hails;
 use crate::placement::{PlanInput, Planner, Sizing};
@@ -64,6 +66,7 @@ pub struct Director {
     health: Health,
     overload: Overload,
     quorum: Quorum,
+    unfed: Unfed,
     checkpointer: Checkpointer,
     placing: Placing,
     succession: Succession,
@@ -93,6 +96,7 @@ impl Director {
             health: Health::default(),
             overload: Overload::default(),
             quorum: Quorum::default(),
+            unfed: Unfed::default(),
             checkpointer: Checkpointer::default(),
             placing: Placing::default(),
             succession: Succession::default(),
@@ -315,9 +319,13 @@ impl Part for Director {
             }
             (Address::Sim(node), Message::NodeHeartbeat(heartbeat)) => {
                 let deaf = self.control.last_tick_events().is_some_and(|last| is_deaf(&heartbeat, last));
+                let is_unfed = self.unfed.hear(node, &heartbeat);
+                if is_unfed {
+                    self.quorum.doubt(now, heartbeat.machine);
+                }
                 self.quorum.hear(now, node, &heartbeat, !deaf);
                 let Some(show) = show_progress(&self.control, last_final) else { return };
-                self.health.hear(now, node, &heartbeat, show);
+                self.health.hear(now, node, &heartbeat, is_unfed, show);
                 self.overload.hear(node, &heartbeat);
             }
             (Address::Sim(node), Message::Busy(_)) => {

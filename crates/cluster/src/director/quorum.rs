@@ -4,6 +4,7 @@
 //! Silence only ever calls for more verifiers. So a director that is wrong about who is alive costs work, and no more.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use quayside_wire::Time;
 
@@ -12,6 +13,9 @@ use crate::Address;
 use crate::protocol::address::{MachineId, NodeId};
 use crate::protocol::message::NodeHeartbeat;
 use crate::timeouts::{CALL_VERIFIERS_AFTER, MACHINE_COUNTS_FOR};
+
+/// Long enough for the next node of a machine to be tried, and to show that it hears no shard either.
+const DOUBTED_FOR: Duration = Duration::from_secs(5);
 
 /// Those who have reported the same of one lot in one tick.
 #[derive(Default)]
@@ -33,6 +37,8 @@ pub struct Quorum {
     stepping: BTreeMap<MachineId, Time>,
     /// The same of any node. One that is draining keeps the lanes that no other can take.
     last_able: Option<Time>,
+    /// Until then a machine does not count.
+    doubted: BTreeMap<MachineId, Time>,
     short_since: Option<Time>,
     wants_verifiers: bool,
 }
@@ -42,8 +48,15 @@ impl Quorum {
         self.machines.insert(node, heartbeat.machine);
         if hears_the_log {
             self.last_able = Some(now);
-            self.stepping.extend((!heartbeat.draining).then_some((heartbeat.machine, now)));
+            let is_doubted = self.doubted.get(&heartbeat.machine).is_some_and(|&until| now < until);
+            self.stepping.extend((!heartbeat.draining && !is_doubted).then_some((heartbeat.machine, now)));
         }
+    }
+
+    /// A node there gets no inputs. Its spares seem able only because they ask for none.
+    pub fn doubt(&mut self, now: Time, machine: MachineId) {
+        self.doubted.insert(machine, now + DOUBTED_FOR);
+        self.stepping.remove(&machine);
     }
 
     /// Without a sim node, verifiers are of no use.

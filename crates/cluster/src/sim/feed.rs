@@ -144,6 +144,15 @@ impl Feed {
         Some(absorb(&mut Vec::new(), self.batches.get(&tick).map_or(&[], Vec::as_slice)))
     }
 
+    /// The last tick that every shard has told it is sealed.
+    pub fn had(&self) -> Tick {
+        self.by_shard.iter().map(|shard_inputs| shard_inputs.sealed).min().unwrap_or_default()
+    }
+
+    pub fn awaited(&self) -> Option<Tick> {
+        self.by_shard.iter().find_map(|shard_inputs| Some(shard_inputs.pull.as_ref()?.message.from))
+    }
+
     pub fn batches(&self) -> &Batches {
         &self.batches
     }

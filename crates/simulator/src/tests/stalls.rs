@@ -337,3 +337,16 @@ fn an_only_node_goes_on_though_no_archive_hears_the_leading_director() {
     let faults = Vec::from_iter(archives().map(deaf));
     stand_still_for_at_most(ms(200), &shows(2, |calm| Script { nodes: 1, faults: faults.clone(), ..calm }));
 }
+
+/// They hear the control group, so they seem well, and no tick becomes final that they could be behind.
+#[test]
+fn the_venue_goes_on_though_nodes_on_two_machines_hear_no_shard() {
+    for (nodes, deaf) in [(3, &[0, 1][..]), (4, &[0, 1]), (9, &[0, 1, 3, 4, 6, 7])] {
+        let shows = shows(2, |calm| {
+            let replicas = calm.layout.shards().flat_map(|it| calm.layout.replicas_of(Group::Shard(it)));
+            let cut = |replica| deaf.iter().map(move |&node| fault(Harm::DeafTo(replica), sim(node), 4, 5));
+            Script { nodes, faults: replicas.flat_map(cut).collect(), ..calm }
+        });
+        stand_still_for_at_most(seconds(2), &shows);
+    }
+}

@@ -76,6 +76,9 @@ pub struct NodeHeartbeat {
     pub lanes: Vec<(LotId, Tick)>,
     /// The last tick's events that it has, if it has any lane.
     pub tick_events: Option<Tick>,
+    /// The last tick whose inputs one of its lanes has had from every shard, and the first that one is waiting for.
+    pub inputs_had: Tick,
+    pub inputs_awaited: Option<Tick>,
     /// Provisional frames that it has owed, and how many of them it missed, or ran while it was strained.
     pub frames: u32,
     pub frames_strained: u32,

@@ -9,6 +9,7 @@ use super::small_venue;
 use crate::Address;
 use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::{Group, ReplicaId};
+use crate::protocol::calls::{Sanction, Sanctions};
 use crate::protocol::ids::SessionKey;
 use crate::protocol::message::{SessionEnd, SessionReply};
 
@@ -113,4 +114,18 @@ fn a_session_that_the_log_does_not_know_is_told_at_once_that_its_inputs_are_too_
         rig.run(ms(100));
         assert_eq!(rig.answers_on(9), [(7, Answer::TooOldToTell)], "{end:?}");
     }
+}
+
+/// The log has ended the session as `Left`, through another gate, and this one has not heard that.
+#[test]
+#[should_panic(expected = "the session has two endings")]
+fn a_gate_that_has_missed_a_leave_gives_the_session_no_other_ending() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let news =
+        Sanctions { after: Some(0), sanctions: vec![(PlayerId(1), Sanction::Removed(rig.tick()))], count: 1 };
+    rig.tell(Address::Log(Group::Control, ReplicaId(0)), news.into());
+    rig.run(ms(100));
+    let is_removed = |(_, it)| matches!(it, Down::Close(close) if close.reason == Reason::Removed);
+    assert!(!rig.heard(1).any(is_removed), "the session has two endings");
 }

@@ -53,6 +53,11 @@ impl Seats {
         place.is_some()
     }
 
+    /// Those whose rolls have lately named the player.
+    pub fn gates_of(&self, player: PlayerId) -> impl Iterator<Item = Address> + use<> {
+        self.seats.get(&player).copied().into_iter().flatten().filter_map(|(thread, _)| Some(thread?.0))
+    }
+
     /// Whether a player's hello is to be answered now. Its gate asks again.
     pub fn may_ask(&mut self, now: Time, player: PlayerId) -> bool {
         let Some(ration) = self.rations.get_mut(&player).filter(|it| now < it.ends) else { return true };

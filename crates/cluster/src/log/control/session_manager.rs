@@ -69,12 +69,14 @@ pub struct SessionManager {
 }
 
 impl SessionManager {
+    /// Unless `state` `is_current`, another leader may have ended a session or lifted a ban, and only a commit will show.
     pub fn hear_session_request(
         &mut self,
         now: Time,
         gate: Address,
         mut session_request: SessionRequest,
         state: &ControlState,
+        is_current: bool,
     ) {
         self.gates.insert(gate);
         self.hellos.note_time(now);
@@ -82,19 +84,21 @@ impl SessionManager {
         session_request.joins.retain(|request| self.seats.may_ask(now, request.session.player));
         session_request.resumes.retain(|session| self.seats.may_ask(now, session.player));
         for request in session_request.joins {
-            if !self.answer((request.session, gate), state)
-                && !self.hellos.have_overtaken(request.session.player, request.asked, state)
-            {
+            let is_known =
+                state.has_decided(request.session) || is_current && state.bans.has(request.session.player);
+            if is_known {
+                self.answer_soon((request.session, gate), state, is_current);
+            } else if !self.hellos.have_overtaken(request.session.player, request.asked, state) {
                 self.joins.push(now, gate, request, session_request.crowded);
             }
         }
         for session in session_request.resumes {
-            self.answer_soon((session, gate), state);
+            self.answer_soon((session, gate), state, is_current);
         }
         for session in session_request.awaited {
             if state.has_decided(session) {
                 if self.seats.may_ask(now, session.player) {
-                    self.answer((session, gate), state);
+                    self.answer_soon((session, gate), state, is_current);
                 }
             } else if !state.bodies.contains_key(&session.player)
                 && self.is_shut(session_request.crowded, state)
@@ -109,20 +113,20 @@ impl SessionManager {
                 }
                 Some(NO_BODY) => self.presence.name_spectator(session.player),
                 Some(body) => self.presence.name(body),
-                None => self.answer_soon((session, gate), state),
+                None => self.answer_soon((session, gate), state, is_current),
             }
         }
         for session in session_request.leaves {
             match state.body_of(session) {
                 Some(body) => {
                     self.leaves.insert(body, state.members[&body].epoch);
-                    self.answer_later((session, gate));
+                    self.answer_leave_later(session, gate);
                 }
                 None if state.spectators.has(session) => {
                     self.spectators_leaving.insert(session);
-                    self.answer_later((session, gate));
+                    self.answer_leave_later(session, gate);
                 }
-                None => self.answer_soon((session, gate), state),
+                None => self.answer_soon((session, gate), state, is_current),
             }
         }
     }
@@ -153,8 +157,8 @@ impl SessionManager {
         state.past.end_of(session).or(ban).map(|end| self.tell_end(asker, end)).is_some()
     }
 
-    fn answer_soon(&mut self, asker: Asker, state: &ControlState) {
-        if !self.answer(asker, state) {
+    fn answer_soon(&mut self, asker: Asker, state: &ControlState, is_current: bool) {
+        if !is_current || !self.answer(asker, state) {
             self.answer_later(asker);
         }
     }
@@ -163,6 +167,12 @@ impl SessionManager {
         if self.askers.len() < MOST_WAITING {
             self.askers.insert(asker);
         }
+    }
+
+    /// The player's other gates are told too, or they would give the session an ending of their own.
+    fn answer_leave_later(&mut self, session: SessionKey, gate: Address) {
+        self.answer_later((session, gate));
+        self.seats.gates_of(session.player).for_each(|other| self.answer_later((session, other)));
     }
 
     fn tell_end(&mut self, (session, gate): Asker, end: SessionEnd) {

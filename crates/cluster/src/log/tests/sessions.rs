@@ -1,6 +1,7 @@
 //! A session begins once, one ticket plays in one place, and a player has one body at a time (P2, P6, P11).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quayside_wire::{
     Answer, Area, NO_BODY, PlayerId, Profile, Refusal, SessionId, Ticket, TicketIssuer, TicketKey, Time,
@@ -8,7 +9,7 @@ use quayside_wire::{
 };
 use quayside_world::{BodyId, InputNumber, PlayerRole, Tick};
 
-use super::rig::{Fate, Rig};
+use super::rig::{BYSTANDER, Fate, Rig};
 use super::witness::{Player, issuer};
 use super::{SHARD, ms, seconds};
 use crate::log::MemoryDisk;
@@ -561,4 +562,53 @@ fn a_spectators_ticket_keeps_only_a_few_seats() {
     });
     rig.run_for(ms(100));
     assert_eq!(rig.witness.seats_taken, 14);
+}
+
+#[test]
+fn a_leader_that_wakes_from_a_pause_welcomes_no_session_that_has_ended_meanwhile() {
+    leave_while_the_leader_is_paused(seconds(1));
+}
+
+/// Its last tick is still so recent that it takes itself to be current.
+#[test]
+#[should_panic(expected = "an ended session was welcomed")]
+fn a_leader_that_has_only_just_been_deposed_welcomes_no_session_that_has_ended() {
+    leave_while_the_leader_is_paused(ms(150));
+}
+
+fn leave_while_the_leader_is_paused(after: Duration) {
+    let (mut rig, first) = quiet_venue(9);
+    let sleeper = rig.leader(Group::Control).unwrap();
+    rig.censor(move |_, to, _| if to == sleeper { Fate::Lost } else { Fate::Sent });
+    rig.node(sleeper).paused = true;
+    rig.node(sleeper).deaf = true;
+    rig.run_for(after);
+    rig.witness.players.insert(PLAYER, Player::Leaving(first.body));
+    rig.run_until("the player left", |rig| rig.witness.players[&PLAYER] == Player::Gone);
+
+    // The gate's word is the first that it reads.
+    let given = rig.witness.seats_given;
+    rig.node(sleeper).deaf = false;
+    let request = SessionRequest { resumes: vec![first.session], ..SessionRequest::default() };
+    rig.arrive(vec![(Address::Gate(GateId(0)), sleeper, request.into())]);
+    rig.run_for(ms(1));
+    rig.heal(sleeper);
+    rig.run_for(seconds(1));
+    assert_eq!(rig.witness.seats_given, given, "an ended session was welcomed");
+}
+
+#[test]
+fn a_leave_is_told_at_once_to_every_gate_that_seats_the_player() {
+    let (mut rig, first) = quiet_venue(9);
+    let leader = rig.leader(Group::Control).unwrap();
+    let roll = SessionRequest { present: vec![first.session], ..SessionRequest::default() };
+    rig.arrive(vec![(BYSTANDER, leader, roll.into())]);
+    rig.censor(|_, to, _| if to == BYSTANDER { Fate::Held } else { Fate::Sent });
+    rig.witness.players.insert(PLAYER, Player::Leaving(first.body));
+    rig.run_for(ms(200));
+    let told = rig.take_held().into_iter().flat_map(|(.., message)| match message {
+        Message::SessionReply(session_reply) => session_reply.ended,
+        _ => Vec::new(),
+    });
+    assert!(Vec::from_iter(told).contains(&(first.session, SessionEnd::Left(first.body, Epoch(0)))));
 }

@@ -133,7 +133,7 @@ impl CueCursor {
     /// It has at `most` so many bytes, or one cue.
     fn page_after(&self, after: CueNumber, sheet: &CueSheet, knows: Knows, most: usize) -> Page {
         let (mut bytes, mut through, mut cues) = (CueDown::EMPTY_BYTES, sheet.last(), Vec::new());
-        let owed = sheet.posted().iter().filter(|it| it.cue.number > after && it.ends >= self.came);
+        let owed = sheet.posted().iter().filter(|it| it.cue.number > after && !it.was_over_by(self.came));
         let (place_bytes, mut places) = (place_bytes(knows, owed.clone()), Vec::new());
         for posted in owed {
             if bytes + posted.cue.bytes() + place_bytes > most && !cues.is_empty() {

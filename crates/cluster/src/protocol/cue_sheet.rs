@@ -45,6 +45,16 @@ pub struct Posted {
     /// Until when the cues that it has replaced would hold.
     #[serde(with = "crate::protocol::added")]
     hides_until: Tick,
+    /// When it really ended, if it was over before a new generation moved it.
+    #[serde(with = "crate::protocol::added")]
+    ended: Option<Tick>,
+}
+
+impl Posted {
+    /// Whether it ended before a player came, in a tick that no new generation moves.
+    pub fn was_over_by(&self, came: Tick) -> bool {
+        self.ended.unwrap_or(self.ends) < came
+    }
 }
 
 /// A performer's cue, as their gate passes it on.
@@ -60,7 +70,8 @@ impl CueSheet {
     /// that nobody is told it twice. Clients know by the jump in the numbers that they should ask for the new ticks.
     pub(crate) fn move_to(&mut self, opening: Tick, skipped: u64) {
         self.last = self.last.max(CueNumber(opening.0 * NUMBERS_IN_A_TICK));
-        for Posted { cue, logged, ends, place: _, hides_until } in &mut self.posted {
+        for Posted { cue, logged, ends, place: _, hides_until, ended } in &mut self.posted {
+            *ended = ended.or((*ends + skipped < opening).then_some(*ends));
             for tick in [&mut cue.says.tick, logged, ends, hides_until] {
                 *tick = *tick + skipped;
             }
@@ -99,7 +110,7 @@ impl CueSheet {
         self.make_room(logged);
         self.last.0 += 1;
         let cue = Cue { number: self.last, by, says };
-        self.posted.push(Posted { cue: cue.clone(), logged, ends, place, hides_until });
+        self.posted.push(Posted { cue: cue.clone(), logged, ends, place, hides_until, ended: None });
         cue
     }
 

@@ -64,6 +64,8 @@ pub struct Rig {
     pub crowd: Crowd,
     pub cluster_state: ClusterState,
     pub leader: ReplicaId,
+    /// When every body is said to have joined.
+    pub since: Tick,
     /// Says which of the messages to the gate are lost.
     pub lose: Loss,
     /// How long the gate's shell takes over each packet.
@@ -135,6 +137,7 @@ impl Rig {
             crowd,
             cluster_state,
             leader: ReplicaId(0),
+            since: Tick(4),
             lose: Box::new(|_, _| false),
             packet_cost: Duration::ZERO,
             paused_until: Time::default(),
@@ -438,7 +441,7 @@ impl Rig {
                         session,
                         body,
                         epoch,
-                        since: Tick(4),
+                        since: self.since,
                         last_input,
                         role: self.crowd.role_of(body),
                     });

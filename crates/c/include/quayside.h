@@ -42,7 +42,8 @@ enum QuaysideEventKind
   QUAYSIDE_EVENT_KIND_RECONNECTING,
   // The input `request` is applied at `tick`, or the cue `request` is logged as `number`.
   QUAYSIDE_EVENT_KIND_ACCEPTED,
-  // `request` had no effect, and `text` says why.
+  // `request` was refused, and `text` says why. If it was the latest input, the library makes its intent again,
+  // without its jump, shove or emote. Otherwise it has no effect.
   QUAYSIDE_EVENT_KIND_REFUSED,
   // Whether `request` had any effect can no longer be told.
   QUAYSIDE_EVENT_KIND_UNKNOWN,

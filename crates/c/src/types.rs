@@ -174,7 +174,8 @@ pub enum EventKind {
     Reconnecting,
     /// The input `request` is applied at `tick`, or the cue `request` is logged as `number`.
     Accepted,
-    /// `request` had no effect, and `text` says why.
+    /// `request` was refused, and `text` says why. If it was the latest input, the library makes its intent again,
+    /// without its jump, shove or emote. Otherwise it has no effect.
     Refused,
     /// Whether `request` had any effect can no longer be told.
     Unknown,

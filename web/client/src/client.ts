@@ -78,6 +78,8 @@ export class Client {
   #rejoinsAt = Infinity;
   /** Cues come with the first packets, so they wait until the program has asked for updates of them. */
   #tellsCues = false;
+  /** The last to be told. It comes only once, unless it changes. */
+  #venue: UpdateOf<"venue"> | undefined;
   /** The session forgets that when its ticket is refused. */
   #isLeaving = false;
   #hasReachedGate = false;
@@ -171,8 +173,16 @@ export class Client {
     this.#session.viewing.setCamera(place ? [place.x, place.y].map(steps) : null);
   }
 
-  /** Returns the way to unsubscribe. The first to subscribe are also told the cues that hold, or are still to come. */
+  /**
+   * Returns the way to unsubscribe. Each is told the venue, however late. The first to subscribe are also told the cues
+   * that hold, or are still to come.
+   */
   subscribe(subscriber: (update: Update) => void): () => void {
+    const venue = this.#venue;
+    void Promise.resolve().then(() => {
+      if (venue && venue === this.#venue && this.#subscribers.has(subscriber))
+        this.#publish(venue, [subscriber]);
+    });
     this.#beginToTellCues();
     return this.#listen(subscriber);
   }
@@ -353,6 +363,7 @@ export class Client {
   #handle(event: Event): void {
     if (this.#closedBy || event.kind === "move") return;
     if (event.kind === "crowd") this.crowd.add(event.showing);
+    if (event.kind === "venue") this.#venue = event;
     if (event.kind === "seated") {
       this.#board.hangUp("old");
       this.#renewal.onSeated();
@@ -407,8 +418,8 @@ export class Client {
   }
 
   /** A subscriber that throws is reported, and costs the others nothing. */
-  #publish(update: Update): void {
-    for (const subscriber of [...this.#subscribers]) {
+  #publish(update: Update, subscribers = [...this.#subscribers]): void {
+    for (const subscriber of subscribers) {
       try {
         subscriber(update);
       } catch (error) {

@@ -51,6 +51,8 @@ pub struct Player {
     /// And the last tick that its partner has undertaken to send in those.
     pub cover_through: Tick,
     pub friends: Friends,
+    /// A look-up has found no room, and is to have it first.
+    pub venue_waits_until: Time,
     pub cues: CueCursor,
     pub viewer: Option<Box<Viewer>>,
     /// It came before they had a seat, and asks for the whole crowd. Their first frame takes it up.
@@ -93,6 +95,7 @@ impl Player {
             owed_by: Time::NEVER,
             sight: ShownBodies::default(),
             friends: Friends::default(),
+            venue_waits_until: Time::default(),
             cues: CueCursor::of_mover(admitted.since),
             role: admitted.role,
             viewer: None,

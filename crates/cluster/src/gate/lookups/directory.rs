@@ -20,6 +20,8 @@ const REPLY_WITHIN: Duration = Duration::from_millis(100);
 const BODY_BELIEVED_FOR: Duration = Duration::from_secs(1);
 /// Beyond this, those who came first are forgotten.
 const MOST_PEOPLE: usize = 1 << 17;
+/// A look-up is given up after a few tries, and the venue never. So that leaves room until the next try has come.
+const VENUE_GIVES_WAY_FOR: Duration = Duration::from_millis(900);
 const MOST_QUEUED: usize = 1024;
 
 #[derive(Debug, Default)]
@@ -88,9 +90,14 @@ impl Directory {
         match question {
             WhoUp::Ask(mut bodies) => {
                 let known = bodies.extract_if(.., |body| self.people.contains_key(body));
-                let people = Vec::from_iter(known.map(|body| (body, self.people[&body].clone())));
-                if !people.is_empty() {
-                    player.send(now, Down::Who(WhoDown::People(people)), outgoing);
+                let mut people = Vec::from_iter(known.map(|body| (body, self.people[&body].clone())));
+                let room = player.traffic.room(now);
+                // The player asks again for those that there is no room for.
+                while !people.is_empty()
+                    && !player.send_within(now, room, Down::Who(WhoDown::People(people.clone())), outgoing)
+                {
+                    people.truncate(people.len() / 2);
+                    player.venue_waits_until = now + VENUE_GIVES_WAY_FOR;
                 }
                 (!bodies.is_empty()).then_some(WhoUp::Ask(bodies))
             }

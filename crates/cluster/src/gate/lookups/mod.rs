@@ -24,7 +24,7 @@ impl Lookups {
 
 /// Sends one part of the venue's description, if the player's traffic has any room to spare.
 pub fn send_venue(now: Time, offset: u32, config: &Config, player: &mut Player, outgoing: &mut Outgoing) {
-    if player.traffic.spare(now) == 0 {
+    if player.traffic.spare(now) == 0 || now < player.venue_waits_until {
         return player.slow_down(now, outgoing);
     }
     let rest = config.venue.get(offset as usize..).unwrap_or_default();

@@ -1,10 +1,10 @@
 //! Performers, friends and cues.
 
 use quayside_wire::{
-    CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, Knows, PartnerState, PlayerId,
+    CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, Knows, PartnerState, Person, PlayerId, Profile,
     Purpose, Seat, Section, SessionId, Up, VERSION, View, Watch, WhoDown, WhoUp,
 };
-use quayside_world::{BodyId, InputNumber, Tick};
+use quayside_world::{Block, BodyId, Bounds, InputNumber, Tick};
 
 use super::crowd::Crowd;
 use super::rig::{Rig, ms, ticket};
@@ -13,7 +13,7 @@ use crate::Address;
 use crate::cues::CueBook;
 use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::{GateId, Group, ReplicaId};
-use crate::protocol::message::{ControlUpdate, GateHeartbeat};
+use crate::protocol::message::{ControlUpdate, GateHeartbeat, People};
 use crate::protocol::set_list::{Item, ItemCue, SetCommand, SetList};
 
 impl Rig {
@@ -248,4 +248,42 @@ fn resume_after_an_upgrade(since: Tick, session: SessionId) {
     rig.run(ms(500));
     let Some(CueDown::Cues { cues, .. }) = rig.cue_messages(1).pop() else { panic!("no cue was sent") };
     assert_eq!(Vec::from_iter(cues.iter().map(|cue| cue.number.0)), [2], "an ended cue was sent");
+}
+
+/// The player asks as the clients do: for eight at a time, five times a second, and for each at most eight times.
+#[test]
+fn long_names_are_told_to_a_player_at_100_kbit_who_is_fetching_a_large_venue() {
+    let mut crowd = Crowd::scattered(1, 1, &[(400, [2.0, 2.0, 20.0, 20.0])]);
+    crowd.venue.blocks = vec![Block { rect: Bounds::from_metres([0.0, 0.0, 1.0, 1.0]), height: 1 }; 60];
+    let mut rig = Rig::new(crowd, 2);
+    rig.admit([1]);
+    let (camera, receipt, holdings) = Default::default();
+    let (budget_kbit, knows) = (100, Knows::ALL);
+    let watch = Watch { attempt: 1, budget_kbit, wants_crowd: true, knows, camera, receipt, holdings };
+    let profile = Profile { name: "n".repeat(48).into(), look: "l".repeat(64).into(), ..Profile::default() };
+    let person = |body: u32| (BodyId(body), Some(Person { player: PlayerId(0), profile: profile.clone() }));
+    let people = People { people: (1..=100).map(person).collect(), bodies: Vec::new() };
+    rig.tell(Address::Log(Group::Control, ReplicaId(0)), people.into());
+
+    let (mut open, mut parts) = (Vec::from_iter((1..=100).map(|body| (BodyId(body), 0))), 0);
+    for _ in 0..150 {
+        rig.packets.clear();
+        rig.say(1, Seat(0), Up::Watch(watch));
+        for _ in 0..4 {
+            (0..2).for_each(|_| rig.say(1, Seat(0), Up::AskVenue { offset: 0 }));
+            rig.run(ms(45));
+        }
+        let asked = Vec::from_iter(open.iter_mut().take(8).map(|(body, tries)| (*body, *tries += 1).0));
+        if !asked.is_empty() {
+            rig.say(1, Seat(0), Up::Who(WhoUp::Ask(asked)));
+        }
+        rig.run(ms(20));
+        for (_, message) in rig.heard(1) {
+            parts += usize::from(matches!(message, Down::VenuePart(_)));
+            let Down::Who(WhoDown::People(people)) = message else { continue };
+            open.retain(|(body, _)| people.iter().all(|(told, _)| told != body));
+        }
+        assert!(open.iter().all(|&(_, tries)| tries < 8), "a look-up was given up: {open:?}");
+    }
+    assert!(open.is_empty() && parts > 0, "{} are not told, and {parts} parts came", open.len());
 }

@@ -83,9 +83,13 @@ impl Survey {
         let site = Site { soup, partition, stretches, ledges: Ledges::find(soup, partition, problems) };
         let mut floors = site.choose(problems);
         let regions = Regions::of(&site, |ledge| floors[site.ledges[ledge].cell] == Some(ledge));
-        floors
-            .iter_mut()
-            .for_each(|floor| _ = floor.take_if(|&mut it| regions[it].area < NARROWEST * regions[it].edge));
+        for (floor, cell) in floors.iter_mut().zip(&partition.cells) {
+            if let Some(ledge) = floor.take_if(|&mut it| regions[it].area < NARROWEST * regions[it].edge)
+                && cell.outline.area() >= NARROWEST * cell.outline.perimeter()
+            {
+                problems.sight(site.sighting(Fault::Narrow, ledge, regions.name(ledge)));
+            }
+        }
 
         let main =
             floors.iter().flatten().map(|&it| &regions[it]).max_by(|a, b| a.area.total_cmp(&b.area))?;

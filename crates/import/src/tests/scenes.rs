@@ -390,3 +390,10 @@ fn a_stadium_of_round_tiers_under_a_trussed_roof_is_baked_exactly() {
     site.assert_floors(&[([1.0, 1.0], Some(0.0)), ([70.02, 0.1], Some(0.25)), ([0.1, 109.5], Some(10.0))]);
     assert!(site.0.problems.iter().all(|it| !it.what.contains("tangle")), "{:#?}", site.0.problems);
 }
+
+#[test]
+fn a_platform_that_is_taken_for_a_wall_for_the_fence_that_is_flush_with_it_is_named() {
+    let [platform, fence] = [[10.0, 10.0, 12.0, 12.5], [12.0, 11.0, 32.0, 11.02]];
+    let site = Site::yard([platform, fence].map(|rect| Shape::cuboid(rect, 0.0, 1.2)));
+    site.assert_problems(&[("too narrow", [11.0, 11.0])]);
+}

@@ -44,6 +44,8 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | For 1.4 s after final ticks have come in a rush, everyone is sent 40 kbit less of the farther crowd and of old ticks | 109 |
 | | Under 300 kbit a client sends its partner a packet for each new page of cues | 105 |
 | | A partner that covers is billed 5 kbit/s more, for the coarse grid | 86 |
+| | While the control group is over 0.4 s behind, a resume waits for its next entry | 158 |
+| | On a low budget the venue waits while look-ups lack room | 163 |
 | Formats | Rules 5, inner protocol 7, folders 4 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95 |
 | | The players' protocol is still 2. `Missed` has a longer form. A client may ask for checked fine pieces, bodies' sizes, notes on who came and went, and cues' places | 35, 40, 83, 85, 91 |
@@ -206,4 +208,12 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s (partly open)
 - [155](bug-155-a-third-cut-and-the-leader-stays.md): at the third cut of one link in a minute, a leader that could not hear a gate kept the lead
 - [156](bug-156-a-silent-player-walks-on.md): after a shard has lost its majority, a silent player walks on for too long (open)
+- [157](bug-157-nodes-that-hear-no-shard.md): finality stood still while nodes on two machines heard no shard
+- [158](bug-158-a-deposed-leader-welcomes.md): a deposed control leader welcomed a session that had ended (partly open)
+- [159](bug-159-two-endings.md): a session that had left was told another ending at another gate (partly open)
+- [160](bug-160-a-cue-that-was-never-had-moves.md): after `upgrade`, clients were told `cueMoved` of ended cues that they never had (partly open)
+- [161](bug-161-c-says-no-effect.md): the C header said that a refused input has no effect, though its intent is made again
+- [162](bug-162-a-late-subscriber-has-no-venue.md): a TypeScript program that subscribed late never got the venue
+- [163](bug-163-look-ups-on-a-low-budget.md): at 100 kbit, look-ups went unanswered while a large venue was fetched
+- [164](bug-164-a-platform-beside-a-fence.md): the importer made a wall of a platform, and listed no problem
 - [165](bug-165-restore-after-a-close-prune.md): after a close `prune`, `restore` forgets the answers from before the cut (open)

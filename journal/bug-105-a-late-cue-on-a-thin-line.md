@@ -28,3 +28,6 @@ if it is within a second of its tick. A gate that takes over from a silent one s
 **What failed.** Letting a cue press from 1.5 s before its tick reached 100.3 kbit of 100 in one show. Keeping 400 bytes from such cues did not lower the fullest second, and made five late. The same shows found [bug 148](bug-148-two-sound-gates-on-a-thin-line.md).
 
 **The story again.** `thin-lines` had no late cue and kept every budget. The computer was starved, and it failed for late ticks and refused inputs, also where there was no fault.
+
+**A bug of that fix.** A tester of the fix lost one page among seven long cues a second. The gate then sent only the news, which the client must ignore, and 42 cues came up to 8.5 s late.
+Now a page that is not confirmed within 500 ms counts as lost, and all from there on is news again: `long_cues_that_keep_coming_do_not_keep_a_lost_page_from_being_sent_again`.

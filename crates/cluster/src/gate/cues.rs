@@ -18,6 +18,8 @@ use crate::protocol::cue_sheet::{CueSheet, PerformersCue, Posted};
 const REPEAT_EVERY: Duration = Duration::from_millis(200);
 const QUICK_REPEATS: u8 = 10;
 const REPEAT_SLOWLY_EVERY: Duration = Duration::from_secs(2);
+/// A page that the player has not confirmed for so long is lost, and they ignore all that follow it.
+const LOST_AFTER: Duration = Duration::from_millis(500);
 /// A cue that has not been sent so many ticks before its own presses.
 const PRESSES_WITHIN: u64 = TICKS_PER_SECOND;
 /// A packet with the longest. A gate that takes over has no room for a second, as it takes the last to have been full. But a
@@ -38,6 +40,8 @@ pub struct CueCursor {
     offered: CueNumber,
     /// The last that any page has reached. Those after it are news.
     reached: CueNumber,
+    /// Since when the player has confirmed nothing, though pages were on their way.
+    unconfirmed_since: Option<Time>,
     /// Where the last page ended, if it was full. Pages take turns, so that none waits for a reply to another.
     broke_off: CueNumber,
     repeats: u8,
@@ -67,13 +71,23 @@ impl CueCursor {
 
     /// The player's partner has become their gate. What it has sent was paid for at a partner's slow pace, and news waits no longer for that.
     pub fn take_over(&mut self, from_a_silent_gate: bool) {
-        (self.may_send, self.next_repeat) = Default::default();
+        (self.may_send, self.next_repeat, self.unconfirmed_since) = Default::default();
         self.follows_silence = from_a_silent_gate;
     }
 
-    fn hear(&mut self, number: CueNumber) {
+    fn hear(&mut self, now: Time, number: CueNumber) {
         if self.heard.replace(number) != Some(number) {
             (self.repeats, self.next_repeat, self.broke_off) = Default::default();
+            self.unconfirmed_since = (number < self.reached).then_some(now);
+        }
+    }
+
+    /// All from a lost page on is news again.
+    fn go_back_if_lost(&mut self, now: Time) {
+        if let Some(heard) = self.heard
+            && self.unconfirmed_since.take_if(|since| now >= *since + LOST_AFTER).is_some()
+        {
+            (self.reached, self.broke_off) = (self.reached.min(heard), CueNumber::default());
         }
     }
 
@@ -151,6 +165,7 @@ impl CueCursor {
     fn note_sent(&mut self, now: Time, through: CueNumber, costs: Duration, sheet: &CueSheet) {
         let is_news = std::mem::replace(&mut self.offered, sheet.last()) < sheet.last();
         (self.reached, self.follows_silence) = (self.reached.max(through), false);
+        self.unconfirmed_since.get_or_insert(now);
         self.repeats = if is_news { 0 } else { self.repeats.saturating_add(1) };
         self.broke_off = if through < sheet.last() { through } else { CueNumber::default() };
         self.next_repeat =
@@ -188,6 +203,9 @@ pub fn offer(
     if !player.cues.is_due(now, sheet, player.traffic.is_shared(now)) {
         return false;
     }
+    if !player.is_covered_only() {
+        player.cues.go_back_if_lost(now);
+    }
     let (present, overhead) = (present(), player.outlet.carrier.overhead());
     let room = player.cues.room(now, present, sheet, &mut player.traffic);
     let most = room.saturating_sub(overhead).min(MAX_DATAGRAM);
@@ -218,7 +236,7 @@ impl CueRelay {
         outgoing: &mut Outgoing,
     ) {
         let (key, draft) = match message {
-            CueUp::Heard(number) => return player.cues.hear(number),
+            CueUp::Heard(number) => return player.cues.hear(now, number),
             CueUp::Give { body, .. } if body != player.body && !player.is_spectator() => return,
             CueUp::Give { .. } if !player.meter.cues.take(now) => return,
             CueUp::Give { key, draft, .. } => (key, draft),

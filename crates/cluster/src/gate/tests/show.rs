@@ -1,5 +1,7 @@
 //! Performers, friends and cues.
 
+use std::collections::VecDeque;
+
 use quayside_wire::{
     CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, Knows, PartnerState, Person, PlayerId, Profile,
     Purpose, Seat, Section, SessionId, Up, VERSION, View, Watch, WhoDown, WhoUp,
@@ -144,6 +146,40 @@ fn a_latecomer_is_sent_the_cues_that_hold_in_pages_until_they_reply() {
     assert!(pages.contains(&vec![3, 4]) && pages.contains(&vec![5]), "{pages:?}");
     assert_eq!(pages_after(4), [[5], [5], [5]]);
     assert!(pages_after(5).is_empty());
+}
+
+/// The player is 300 ms away, and takes a page only if it goes on from what they have, as the clients do.
+#[test]
+fn long_cues_that_keep_coming_do_not_keep_a_lost_page_from_being_sent_again() {
+    let (mut rig, mut book) = (small_venue(), CueBook::default());
+    rig.admit([1]);
+    let (mut heard, mut replies, mut late) = (CueNumber(0), VecDeque::from([None; 9]), 0);
+    for nth in 0..300 {
+        if nth % 4 == 0 {
+            let draft =
+                CueDraft { topic: "lights".into(), data: "x".repeat(390).into(), ..CueDraft::default() };
+            book.give(rig.tick() - 3, None, &draft).unwrap();
+            rig.post_cues(&book);
+        }
+        rig.packets.clear();
+        rig.run(ms(33));
+        let pages = if (60..75).contains(&nth) { Vec::new() } else { rig.cue_messages(1) };
+        for page in &pages {
+            if let CueDown::Cues { after, through, cues, .. } = page
+                && *after <= heard
+            {
+                late += cues.iter().filter(|it| it.number > heard && it.says.tick < rig.tick() + 5).count();
+                heard = heard.max(*through);
+            }
+        }
+        replies.push_back((!pages.is_empty()).then_some(heard));
+        replies
+            .pop_front()
+            .flatten()
+            .into_iter()
+            .for_each(|it| rig.say(1, Seat(0), Up::Cue(CueUp::Heard(it))));
+    }
+    assert!(late == 0 && heard.0 + 4 > book.sheet().last().0, "{late} were late, and it has {heard:?}");
 }
 
 #[test]

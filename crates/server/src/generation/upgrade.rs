@@ -48,7 +48,9 @@ pub struct Upgraded {
 pub fn check_is_current(home: &Home) -> anyhow::Result<()> {
     let disks = home.disks();
     let folders = match Files::real().list(&disks) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+            Vec::new()
+        }
         listed => listed.with_context(|| misuse!("cannot read {}", disks.display()))?,
     };
     for folder in folders.iter().filter(|it| it.metadata().map_or(true, |it| it.is_dir())) {

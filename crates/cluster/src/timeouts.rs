@@ -125,8 +125,9 @@ const _: () = {
 
 /// How often a gate asks the simulation nodes to go on sending it scenes.
 pub const RENEW_SCENES_EVERY: Duration = Duration::from_millis(400);
-/// To a simulation node, a gate that has been silent for this long is gone.
-pub const SCENES_SENT_FOR: Duration = Duration::from_millis(1500);
+/// To a simulation node, a gate that has been silent for this long is gone. One whose links are failing changes its
+/// players' partners after 1.2 s, and a far player has none for a second or two. It must not lose its scenes just then.
+pub const SCENES_SENT_FOR: Duration = Duration::from_secs(4);
 /// How often a gate asks the directors to go on announcing ticks to it, and tells them its load.
 pub const RENEW_ANNOUNCEMENTS_EVERY: Duration = Duration::from_millis(200);
 /// To a director, a gate that has been silent for this long is gone.

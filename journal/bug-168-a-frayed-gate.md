@@ -1,0 +1,15 @@
+# Bug 168: a gate lost its scenes just as its players changed partners (partly open)
+
+**How it showed.** Found by the simulator, when other fixes had dealt its seeds anew. A gate could not reach the three nodes of one lot, nor hear a partner. Two final ticks reached a far player 1.9 s late.
+Of 60 such shows 4 had late ticks, up to 3 s.
+
+**Cause.** After 1.2 s the gate names another partner, and the player hangs up on the one that was covering. The nodes stopped sending scenes after 1.1 to 1.5 s, as the gate's renewals did not reach them. So it failed just when nobody covered.
+
+**Fix.** A node goes on sending for 4 s. Then 1 show of the 60 had late ticks, up to 716 ms.
+
+**Test.** `a_gate_that_loses_some_sim_nodes_and_some_gates_costs_no_final_tick`, which failed, and is unchanged.
+
+**Cost.** Scenes go to a dead gate for 2.5 s longer.
+
+**Still open.** If the gate cannot hear a lot's nodes either, its players have no final ticks between two partners. A client would have to keep the old partner until the new one is ready, as [bug 76](bug-76-newcomers.md) needs too.
+`nor_does_one_that_has_lost_every_node_of_a_lot` is expected to fail. That cause is inferred: the one show was not traced.

@@ -25,7 +25,7 @@ So a leader times its shares (`shard::pace`). After one of over 10 ms it seals f
 
 **What is left.** At nearly eight times what the log can do, each of ten shows had a late tick before shares were timed, the worst of each 416 to 512 ms. Now seven of eight have none, with 381 to 388 ms, and the other has 433. In six shows each, the worst ticks were 371 to 430 ms at four times, and are 338 to 362. At fifteen times they were 560 to 643, and are 432 to 565. At twenty, one show had over 1.6 s both before and after.
 What remains is two hand-overs in a row at the onset, as each new leader decides a share before it knows that it is slow, and a share that takes longer than a tick.
-`at_nearly_eight_times_what_it_can_do_most_shows_have_no_late_tick` holds the gain, and `an_overload_of_eight_or_twenty_times_what_it_can_do_makes_no_tick_late` is expected to fail.
+`at_nearly_eight_times_what_it_can_do_most_shows_have_no_late_tick` holds the gain, and `an_overload_of_eight_times_what_it_can_do_makes_no_tick_late` is expected to fail.
 
 **Review,** before shares were timed. It is narrowed, and not gone.
 At four times, six shows had 366 to 390 ms, but the simulator is kind there. It charges nothing for receiving and decrypting inputs that are not yet decoded, which the mesh bounds only at 512 kB from each gate in a turn.

@@ -71,7 +71,7 @@ on busy gates it lost more, in every seed. The shards did not notice it.
 had more overload, more players sent elsewhere, and more in-window inputs lost. Late and skipped ticks went both ways. With void runs that is weak evidence, but it agrees with the estimate that we began from:
 in pairs a gate must stay under 42% busy to have room to cover, and with four under 68%.
 
-The price of this round's gates as a whole is in [the measured runs](../benchmarks/README.md#players-for-each-core-and-the-whole-crowds-share): 0.72 times the players for each core, where the aim was 1.1.
+The price of these gates as a whole is in [the measured runs](../benchmarks/README.md#players-for-each-core-and-the-whole-crowds-share): 0.72 times the players for each core, where the aim was 1.1.
 
 ## What failed first
 

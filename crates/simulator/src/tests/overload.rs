@@ -68,14 +68,25 @@ fn at_nearly_eight_times_what_it_can_do_most_shows_have_no_late_tick() {
     let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_millis(20), flood: 0 };
     let shows = so_many_shows(8, |script| Script { steady: true, slow_log: slow_log.clone(), ..script });
     let worst = Vec::from_iter(shows.iter().map(|show| show.received.worst_finality));
-    assert!(worst.iter().filter(|&&it| it <= quayside_wire::FINAL_WITHIN).count() >= 4, "{worst:?}");
+    assert!(worst.iter().filter(|&&it| it <= quayside_wire::FINAL_WITHIN).count() >= 6, "{worst:?}");
+    assert!(worst.iter().all(|&it| it < Duration::from_millis(450)), "{worst:?}");
 }
 
-/// Bug 81, as far as it is left: two hand-overs in a row, or a turn's share that takes longer than a tick.
+/// Bug 81, as far as it is left: two hand-overs in a row.
 #[test]
 #[should_panic(expected = "ticks were late")]
-fn an_overload_of_eight_or_twenty_times_what_it_can_do_makes_no_tick_late() {
-    let shows = [50, 20].into_iter().flat_map(with_a_log_that_does);
+fn an_overload_of_eight_times_what_it_can_do_makes_no_tick_late() {
+    let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_millis(20), flood: 0 };
+    let shows = so_many_shows(16, |script| Script { steady: true, slow_log: slow_log.clone(), ..script });
+    let worst = Vec::from_iter(shows.iter().map(|show| show.received.worst_finality));
+    assert!(worst.iter().all(|&it| it <= quayside_wire::FINAL_WITHIN), "ticks were late, by up to {worst:?}");
+}
+
+/// And a turn's share that takes longer than a tick.
+#[test]
+#[should_panic(expected = "ticks were late")]
+fn nor_does_one_of_twenty_times() {
+    let shows = with_a_log_that_does(20).into_iter();
     let worst = Vec::from_iter(shows.map(|show| show.received.worst_finality));
     assert!(worst.iter().all(|&it| it <= quayside_wire::FINAL_WITHIN), "ticks were late, by up to {worst:?}");
 }

@@ -1,4 +1,4 @@
-# Bug 86: final ticks on a line that turns bad
+# Bug 86: final ticks on a line that turns bad (open)
 
 **How it showed.** In `far-side.toml`, while lines are 400 ms longer and lose three packets in ten, 37 ticks were late at a player, 153 were skipped, and a grid took 8.4 s. In the simulator one show in six had ticks up to 8.9 s late.
 
@@ -15,11 +15,15 @@ that their hello took, or longer if it was lost. A newcomer did the same if thei
 
 **Cost.** A gate that only its own player cannot hear is left 200 ms later. One that cannot reach the log is left up to 1.5 s later by a player whose line is losing many packets, and their partner takes copies of their inputs meanwhile.
 
-**Not seen.** `far-side.toml` has not been played since. The simulator's grid is small, and never took over 1.3 s on such lines.
+**Not seen.** The simulator's grid is small, and never took over 1.3 s on such lines.
 
 **Review.** Read only. The grid's gap ran from 20.6 to 29 s. A gate dies at 22 s, and a tenth of the players are stalled until 28 s. A stalled bot does not change gate, but goes on timing grids at its socket for as long as frames come, and a partner's frames hold no grid.
 That fits both ends, but no run has confirmed it.
 
 **The grid.** A partner now adds the grid to its frames once the player's gate has been silent for 500 ms, for as long as that lasts: `a_partner_sends_the_coarse_grid_for_as_long_as_the_players_gate_is_silent`.
 That costs 5 kbit/s, which a gate bills whenever it bills a partner. Under 200 kbit there is no room for it, and the grid waits for the change of gate.
-The rehearsal has been played once since, on a starved computer, and was void. So it has yet to show that this was the only cause.
+
+**Review, and what is still open.** The rehearsal was void on a starved computer, and was then played once on ten quiet cores, on b875fcfd. The grid is mended: the worst gap was 1.2 s. **The late ticks are not.**
+From 28.7 s, just after the lines turn bad and the stalled players wake, 39 ticks reached a player up to 4.6 s late. 83 were skipped in all, each by at most three players. On 3eedaac it was 40 and 63.
+Acknowledgements took 78 ms at p99, against 50, for the same seconds, and 99.895% of the inputs from 300 ms and more were accepted, against 99.9. No answer was wrong. The cause has not been traced.
+The rehearsal is an expected failure in `audit/quick.txt`, now for the skipped ticks.

@@ -1,7 +1,13 @@
-# Bug 165: after a close `prune`, `restore` forgets the answers from before the cut (open)
+# Bug 165: after a close `prune`, `restore` forgot the answers from before the cut
 
-**How it showed.** Found by a fixer, once, in the story `prune-killed` on a busy computer. `prune --older-than 1s` had cut after tick 1500 of 1560. After `restore`, an input of tick 1500 that had been accepted 17 s before was told `TooOldToTell`. It had no second effect.
+**How it showed.** Found by a fixer, in the story `prune-killed` on a busy computer. `prune --older-than 1s` had cut after tick 1500 of 1560. After `restore`, an input of tick 1500 that had been accepted 17 s before was told `TooOldToTell`. It had no second effect.
 
-**Cause.** `restore` takes the answers from the last 65 s of segments, and `prune` has deleted those.
+**Cause.** `restore` takes the answers from the last 65 s of segments, and `prune` had deleted those.
 
-**Not tried yet.** Store the accepted inputs of the 65 s before the cut behind the prune's opening, carry an earlier cut's over, and read them in `earlier_entries`. There is no expected failure for it either.
+**Fix.** Before it stores its opening, `prune` copies the inputs of those segments to `inputs/`, without their events. `restore` reads them, and copies them with the rest. A later `prune` deletes them once history has gone on for 65 s.
+
+**Test.** `a_restore_knows_the_last_minutes_inputs_however_close_and_however_often_history_was_pruned`.
+
+**Cost.** A new kind of file in the store, which older builds pass over. Up to 66 s of inputs outlive a close cut.
+
+**Not chosen.** Inside the opening they would be hundreds of megabytes at a full house, in a file that every reader unpacks.

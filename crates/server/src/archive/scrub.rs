@@ -57,7 +57,7 @@ impl History {
     /// In a whole store, also the checkpoints that should be there.
     fn every_file(&self, is_whole_store: bool) -> Result<Vec<(Kind, Tick)>, HistoryError> {
         let mut files = Vec::new();
-        for kind in [Kind::Checkpoint, Kind::Segment, Kind::Opening] {
+        for kind in [Kind::Checkpoint, Kind::Segment, Kind::Opening, Kind::Inputs] {
             files.extend(self.ticks(kind)?.into_iter().map(|(tick, _)| (kind, tick)));
         }
         for tick in if is_whole_store { self.beginnings()? } else { Vec::new() } {
@@ -80,6 +80,7 @@ impl History {
                 Kind::Segment => file.segment().map(drop),
                 Kind::Checkpoint => file.full_checkpoint().map(drop),
                 Kind::Opening => file.opening().map(drop),
+                Kind::Inputs => file.inputs().map(drop),
             })
         };
         let Err(error) = read() else { return Ok(None) };

@@ -12,12 +12,13 @@ use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_cluster::protocol::history::{Head, IdleSpan, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{Lineage, WorldId};
 use quayside_cluster::protocol::message::Receipt;
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{PlayerId, Profile, Schedule, TicketKey};
 use quayside_world::{BodyId, RULES_VERSION, Rules, Tick};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::format::Segment;
+use super::format::{Entry, Segment};
 
 /// The last byte of every mark.
 pub const FORMAT: u8 = 2;
@@ -52,6 +53,8 @@ pub enum Kind {
     Segment,
     Checkpoint,
     Opening,
+    /// The inputs of a segment that has been pruned, for as long as a restore would owe their answers.
+    Inputs,
 }
 
 impl Kind {
@@ -60,6 +63,7 @@ impl Kind {
             Kind::Segment => "segments",
             Kind::Checkpoint => "checkpoints",
             Kind::Opening => "openings",
+            Kind::Inputs => "inputs",
         }
     }
 
@@ -77,6 +81,7 @@ impl Kind {
             Kind::Segment => b"QSG",
             Kind::Checkpoint => b"QCP",
             Kind::Opening => b"QOP",
+            Kind::Inputs => b"QIN",
         }
     }
 }
@@ -180,6 +185,14 @@ impl StoredFile {
         StoredFile::new(Kind::Opening, opening.tick, header, &encode(opening))
     }
 
+    /// Of the segment that is named for `last`. Its events are left out.
+    pub fn inputs(header: &Header, last: Tick, mut segment: Segment) -> StoredFile {
+        for Entry { tick_events, .. } in &mut segment.entries {
+            *tick_events = TickEvents { tick: tick_events.tick, ..TickEvents::default() }.into();
+        }
+        StoredFile::new(Kind::Inputs, last, header, &encode(&segment.columns())).0
+    }
+
     fn new(kind: Kind, tick: Tick, header: &Header, content: &[u8]) -> (StoredFile, Link) {
         let bytes = [kind.mark(), &[FORMAT][..], &compress(&[&encode(header), content].concat())].concat();
         (StoredFile { name: kind.name(tick), bytes }, link(header, content))
@@ -232,6 +245,10 @@ impl Unpacked {
     pub fn segment(&self) -> Result<(Link, Option<IdleSpan>, Segment), Damaged> {
         let (previous, idle, columns) = self.content(Kind::Segment)?;
         Ok((previous, idle, Segment::from_columns(columns)?))
+    }
+
+    pub fn inputs(&self) -> Result<Segment, Damaged> {
+        Segment::from_columns(self.content(Kind::Inputs)?)
     }
 
     pub fn full_checkpoint(&self) -> Result<FullCheckpoint, Damaged> {

@@ -9,12 +9,11 @@ use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
 use quayside_wire::{Schedule, Time};
 use quayside_world::{BodyId, InputNumber, TICKS_PER_SECOND, Tick};
 
+use super::answers::{ANSWERED_TICKS, last_entries};
 use super::register::Register;
 use super::{Ending, Findings};
 use crate::archive::{Entry, Header, History, HistoryError, Hole, Kind, Stretch, unless_lost};
 
-/// The inputs of so many of the last ticks keep their answers (P2).
-const ANSWERED_TICKS: usize = 65 * TICKS_PER_SECOND as usize;
 /// A body may have had inputs that were never stored. This is three days' worth.
 const SKIPPED_INPUT_NUMBERS: u32 = 1 << 24;
 /// The lost cluster may have gone on beyond what it stored, and so may a world that was restored from this store before,
@@ -159,7 +158,7 @@ impl Archived {
                 self.last = entry.tick_events.tick;
                 self.entries.push_back(entry);
             }
-            self.entries.drain(..self.entries.len().saturating_sub(ANSWERED_TICKS));
+            self.entries.drain(..self.entries.len().saturating_sub(ANSWERED_TICKS as usize));
             self.link = link;
         }
         Ok(())
@@ -177,20 +176,13 @@ impl Archived {
         Ok(())
     }
 
-    /// If this generation is young: the last ticks of those before, as far as they can be read. It had inherited their answers.
+    /// If this stretch is short: the last ticks before it, as far as they can be read. It had inherited their answers.
     fn earlier_entries(&self, history: &History) -> Result<Vec<Entry>, HistoryError> {
-        let mut entries = Vec::new();
-        let mut wanted = (ANSWERED_TICKS as u64).saturating_sub(self.last.since(self.stretch.start.0));
+        let wanted = ANSWERED_TICKS.saturating_sub(self.last.since(self.stretch.start.0));
         let stretches =
             if wanted > 0 { unless_lost(history.stretches())?.unwrap_or_default() } else { Vec::new() };
-        for stretch in stretches.iter().rev().skip(1) {
-            let after = Tick((stretch.last - wanted).0.next_multiple_of(SEGMENT_TICKS)).max(stretch.start.0);
-            let segments = history.follow(stretch, after).map_while(|read| unless_lost(read).transpose());
-            let segments = segments.collect::<Result<Vec<_>, _>>()?;
-            entries.splice(..0, segments.into_iter().flat_map(|(segment, _)| segment.entries));
-            wanted = wanted.saturating_sub(stretch.last.since(stretch.start.0));
-        }
-        Ok(entries)
+        let Some((_, earlier)) = stretches.split_last() else { return Ok(Vec::new()) };
+        last_entries(history, &stretches[0], earlier, wanted)
     }
 
     /// Also tells whether they are an earlier restore's.
@@ -303,9 +295,14 @@ fn foothold(
 
 #[cfg(test)]
 mod tests {
-    use quayside_cluster::protocol::history::HISTORY_CHECKPOINT_EVERY;
+    use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
+    use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head};
+    use quayside_cluster::protocol::tick_events::TickEvents;
+    use quayside_world::{Digest, Input, Intent, RULES_VERSION, Venue};
 
     use super::*;
+    use crate::archive::{Segment, StoredFile};
+    use crate::generation::prune;
 
     const ENDED: Time = Time(1 << 51);
     const HOUSE: u32 = 40_000;
@@ -315,6 +312,56 @@ mod tests {
         let [first, second] =
             [0, later].map(|it| skipped(Some(ENDED), ENDED + DAY + Duration::from_secs(it), BodyId(HOUSE)).1);
         first.abs_diff(second)
+    }
+
+    /// Ten seconds more, with an input in each tick that is numbered as the tick is.
+    fn play(history: &History, head: &mut Head) {
+        let header = Header { rules: RULES_VERSION, ..Header::default() };
+        let entry = |tick: Tick| {
+            let schedule = Some(Schedule { tick: Tick(1), starts: Time(1) });
+            let announced = vec![(tick - 1, Digest::default())];
+            let input =
+                Input { body: BodyId(1), number: InputNumber(tick.0 as u32), intent: Intent::default() };
+            let tick_events = TickEvents { tick, schedule, announced, ..TickEvents::default() }.into();
+            Entry { tick_events, inputs: vec![input] }
+        };
+        for _ in 0..HISTORY_CHECKPOINT_EVERY / SEGMENT_TICKS {
+            let entries = head.stored().next().through(head.stored() + SEGMENT_TICKS).map(entry).collect();
+            let (file, next) = StoredFile::segment(&header, *head, &Segment { entries });
+            history.put(&[file]).unwrap();
+            *head = next;
+        }
+        let checkpoint = Checkpoint { tick: head.stored(), ..Checkpoint::opening(Venue::plaza()) }.into();
+        history
+            .put(&[StoredFile::checkpoint(&header, &FullCheckpoint { checkpoint, lots: Vec::new() }, &[])])
+            .unwrap();
+    }
+
+    #[test]
+    fn a_restore_knows_the_last_minutes_inputs_however_close_and_however_often_history_was_pruned() {
+        for pruned_every in [1, 3, 12] {
+            let folder = tempfile::tempdir().unwrap();
+            let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
+            play(&history, &mut head);
+            for _ in 0..12 / pruned_every {
+                (0..pruned_every).for_each(|_| play(&history, &mut head));
+                let (cut, last) = (prune(&history, Time::NEVER, None).unwrap().begins_after, head.stored());
+                assert_eq!(cut, last - HISTORY_CHECKPOINT_EVERY);
+
+                let mut archived = Archived::open(&history).unwrap();
+                archived.read(&history).unwrap();
+                let entries = [archived.earlier_entries(&history).unwrap(), archived.entries.into()].concat();
+                let known =
+                    Vec::from_iter(entries.iter().map(|it| (it.tick_events.tick, it.inputs[0].number)));
+                let owed = (last - 60 * TICKS_PER_SECOND).next().through(last);
+                assert!(known.ends_with(&Vec::from_iter(owed.map(|it| (it, InputNumber(it.0 as u32))))));
+                assert!(known.len() as u64 <= 80 * TICKS_PER_SECOND);
+            }
+
+            (0..7).for_each(|_| play(&history, &mut head));
+            prune(&history, Time::default(), None).unwrap();
+            assert_eq!(history.ticks(Kind::Inputs).unwrap(), []);
+        }
     }
 
     #[test]

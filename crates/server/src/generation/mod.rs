@@ -1,6 +1,7 @@
 //! Opens a live world from a checkpoint and the history before it, as a new generation. `restore` and `upgrade`
 //! differ only in where they find the end of the generation before. See `docs/worlds.md`.
 
+mod answers;
 mod archived;
 mod arithmetic;
 mod dates;

@@ -5,6 +5,7 @@ use quayside_cluster::protocol::history::Link;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
+use super::answers;
 use super::dates::{first_unproven, first_young};
 use super::register::Register;
 use crate::archive::{Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch, Uptime, unless_lost};
@@ -29,6 +30,7 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
     for stretch in stretches.iter().rev().filter(|stretch| stretch.is_replayable()) {
         let Some(tick) = choose_cut(history, stretch, before, young)? else { continue };
         let opening = opening_at(history, stretch, tick)?;
+        answers::set_aside(history, &stretches, tick)?;
         history.put(&[StoredFile::opening(&stretch.header, &opening).0])?;
         (begins_after, damage) = (tick, None);
         break;
@@ -36,10 +38,13 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
     // Nothing has shown that what lies before a rotten opening is old enough.
     damage.map_or(Ok(()), Err)?;
     let mut pruned = Pruned { begins_after, files: 0, bytes: 0, is_in_doubt };
-    for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening] {
+    for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening, Kind::Inputs] {
         let is_old =
             |&(tick, _): &(Tick, u64)| tick < begins_after || (tick == begins_after && kind == Kind::Segment);
-        let old = Vec::from_iter(history.ticks(kind)?.into_iter().filter(is_old));
+        let old = match kind {
+            Kind::Inputs => answers::spent(history, &stretches, begins_after)?,
+            _ => Vec::from_iter(history.ticks(kind)?.into_iter().filter(is_old)),
+        };
         history.delete(old.iter().map(|&(tick, _)| kind.name(tick)).collect())?;
         pruned.files += old.len();
         pruned.bytes += old.iter().map(|&(_, bytes)| bytes).sum::<u64>();

@@ -152,7 +152,7 @@ fn choose_ticket_keys(
 /// The names of the files in `target` that are no part of the copy. Readers would take such an opening for the live one.
 fn strays(source: &History, target: &History, through: Tick) -> Result<Vec<String>, HistoryError> {
     let mut strays = Vec::new();
-    for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening] {
+    for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening, Kind::Inputs] {
         let copied = BTreeSet::from_iter(source.ticks(kind)?.into_iter().map(|(tick, _)| tick));
         let there = target.ticks(kind)?.into_iter().map(|(tick, _)| tick);
         strays.extend(
@@ -166,11 +166,11 @@ fn strays(source: &History, target: &History, through: Tick) -> Result<Vec<Strin
 /// first such file that it cannot do without.
 fn copy(source: &History, target: &History, through: Tick) -> Result<Option<HistoryError>, HistoryError> {
     let mut unread = None;
-    for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening] {
+    for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening, Kind::Inputs] {
         for (tick, _) in source.ticks(kind)?.into_iter().filter(|&(tick, _)| tick <= through) {
             let file = match source.file(kind, tick) {
                 Err(error @ HistoryError::Damaged(..)) => {
-                    unread = unread.or((kind != Kind::Checkpoint).then_some(error));
+                    unread = unread.or(matches!(kind, Kind::Segment | Kind::Opening).then_some(error));
                     continue;
                 }
                 read => read?,

@@ -1,0 +1,86 @@
+//! The inputs whose answers a restored world owes: those of history's last minute (P2). `prune` may cut into that, so it
+//! sets those inputs aside first.
+
+use quayside_cluster::protocol::history::SEGMENT_TICKS;
+use quayside_world::{TICKS_PER_SECOND, Tick};
+
+use crate::archive::{
+    Entry, History, HistoryError, Kind, Segment, StoredFile, Stretch, Unpacked, unless_lost,
+};
+
+/// The inputs of so many of the last ticks keep their answers.
+pub(super) const ANSWERED_TICKS: u64 = 65 * TICKS_PER_SECOND;
+
+/// The last `wanted` ticks of these stretches, as far as they can be read, and then of what was pruned before `first`.
+pub(super) fn last_entries(
+    history: &History,
+    first: &Stretch,
+    stretches: &[Stretch],
+    wanted: u64,
+) -> Result<Vec<Entry>, HistoryError> {
+    let mut entries = Vec::new();
+    if wanted > stretches.iter().map(length).sum() {
+        for (tick, _) in history.ticks(Kind::Inputs)?.into_iter().filter(|it| it.0 <= first.start.0) {
+            let read = unless_lost(history.read(Kind::Inputs, tick, Unpacked::inputs))?;
+            entries.extend(read.into_iter().flat_map(|it| it.entries));
+        }
+    }
+    for read in last_segments(history, stretches, wanted) {
+        entries.extend(read?.1.entries);
+    }
+    Ok(entries)
+}
+
+/// Comes before the opening of a cut at this tick is stored.
+pub(super) fn set_aside(history: &History, stretches: &[Stretch], cut: Tick) -> Result<(), HistoryError> {
+    if !are_owed(stretches, cut) {
+        return Ok(());
+    }
+    let there = history.ticks(Kind::Inputs)?;
+    for read in last_segments(history, stretches, ANSWERED_TICKS) {
+        let (stretch, segment) = read?;
+        let Some(entry) = segment.entries.iter().find(|it| !it.inputs.is_empty()) else { continue };
+        let last = Tick(entry.tick_events.tick.0.next_multiple_of(SEGMENT_TICKS));
+        if last <= cut && there.iter().all(|it| it.0 != last) {
+            history.put(&[StoredFile::inputs(&stretch.header, last, segment)])?;
+        }
+    }
+    Ok(())
+}
+
+/// The ticks and sizes of the files of inputs that no restore needs any more.
+pub(super) fn spent(
+    history: &History,
+    stretches: &[Stretch],
+    cut: Tick,
+) -> Result<Vec<(Tick, u64)>, HistoryError> {
+    let mut files = history.ticks(Kind::Inputs)?;
+    // Any that are later are for a cut that another prune is making.
+    files.retain(|it| it.0 <= cut);
+    let needed = if are_owed(stretches, cut) { ANSWERED_TICKS.div_ceil(SEGMENT_TICKS) } else { 0 };
+    files.truncate(files.len().saturating_sub(needed as usize));
+    Ok(files)
+}
+
+/// Whether any answers from before the cut are.
+fn are_owed(stretches: &[Stretch], cut: Tick) -> bool {
+    stretches.iter().map(|it| it.last.max(cut).since(it.start.0.max(cut))).sum::<u64>() < ANSWERED_TICKS
+}
+
+fn length(stretch: &Stretch) -> u64 {
+    stretch.last.since(stretch.start.0)
+}
+
+/// Oldest first. Each stretch is read up to what it has lost.
+fn last_segments<'a>(
+    history: &'a History,
+    stretches: &'a [Stretch],
+    wanted: u64,
+) -> impl Iterator<Item = Result<(&'a Stretch, Segment), HistoryError>> {
+    stretches.iter().enumerate().flat_map(move |(nth, stretch)| {
+        let wanted = wanted.saturating_sub(stretches[nth + 1..].iter().map(length).sum());
+        let after = Tick((stretch.last - wanted).0.next_multiple_of(SEGMENT_TICKS)).max(stretch.start.0);
+        let segments = history.follow(stretch, after).map_while(|read| unless_lost(read).transpose());
+        segments.map(move |read| read.map(|(segment, _)| (stretch, segment)))
+    })
+}

@@ -41,6 +41,12 @@ impl Options {
             StorePlace::Folder(folder) => StorePlace::Folder(folder.canonicalize()?),
             place => place,
         };
+        // The folder may be a backup, whose file names production's store.
+        if Home(self.store.clone()).config().exists() && place.within(&self.store).is_none() {
+            let outside = format!("the store of {} is {place}, which is outside it", self.store.display());
+            anyhow::ensure!(!self.take_over, misuse!("{outside}; to take that over, name it"));
+            println!("Note that {outside}. That is the one which is read.");
+        }
         let (home, name) = (Home(self.data.clone()), self.data.display());
         if home.disks().read_dir().is_ok_and(|mut parts| parts.next().is_some()) {
             let parts = home.disks();

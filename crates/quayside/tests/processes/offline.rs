@@ -332,6 +332,14 @@ fn a_clusters_folder_stands_for_its_store_and_not_for_a_copy_that_was_left_in_it
     assert!(succeed(folder, "replay show").contains("upgraded from version 4"));
     assert!(succeed(folder, "restore --store show --data new").contains("generation 3"));
     assert!(refused(folder, "prune show --older-than 0s").contains("to prune that, name it"));
+    let claim = || History::in_folder(&folder.join("shared")).unwrap().claim().unwrap();
+    let before = claim();
+    assert!(
+        refused(folder, "restore --store show --data drill --take-over")
+            .contains("to take that over, name it")
+    );
+    assert_eq!(claim(), before);
+    assert!(succeed(folder, "restore --store show --data drill").contains("shared, which is outside it"));
 }
 
 #[test]

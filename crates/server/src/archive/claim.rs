@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::course::another_course;
 use super::stored::{Header, Kind, StoredFile, damaged};
-use super::{History, HistoryError, Hole};
+use super::{History, HistoryError, Hole, unless_lost};
 
 const FOLDER: &str = "claims";
 
@@ -114,8 +114,26 @@ impl History {
                      this is {ours}, whose history has reached {archived}; give this one an empty `store`"
                 )));
             }
+            self.check_ends_on_the_course_of(ours)?;
         }
         self.add_claim(ours, archived).map(|()| last)
+    }
+
+    /// A segment's receipt names the last start of the cluster that wrote it, which this one must have had too.
+    fn check_ends_on_the_course_of(&self, ours: &Lineage) -> Result<(), HistoryError> {
+        for (tick, _) in self.segments()?.into_iter().rev() {
+            let read = self.read(Kind::Segment, tick, |file| Ok((file.header.generation, file.receipt)));
+            match unless_lost(read)? {
+                Some((generation, Some(receipt)))
+                    if generation == ours.generation && !ours.has(receipt.start) =>
+                {
+                    return Err(another_course(Kind::Segment, tick));
+                }
+                Some(_) => break,
+                None => {}
+            }
+        }
+        Ok(())
     }
 
     /// Comes before [`History::hand_to`]. A cluster that stopped between an upload and its logging has files beyond

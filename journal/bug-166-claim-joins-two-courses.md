@@ -1,0 +1,15 @@
+# Bug 166: `claim` gave a copy a store that held another course (partly open)
+
+**How it showed.** Found by a tester of the fixes to history. A backup was tried out on an empty store until it had outrun production, was then started with production's store, and `claim` was run. It exited 0. `restore` then gave a world without production's last ban.
+
+**Cause.** Another cluster's store was refused only if it went further than this one's history. A shorter one was taken to have lost its tail.
+
+**Fix.** The receipt of the store's last sound segment names the last start of the cluster that wrote it. `claim` refuses unless this cluster has had that start too.
+
+**Test.** `a_copy_of_a_stopped_cluster_cannot_claim_the_store_in_which_that_has_gone_on`.
+
+**Cost.** A cluster remembers 32 starts. After more than those, it cannot claim a store that was last written under its earlier name.
+
+**Still open.** A copy of a running cluster shares that cluster's last start, until a control replica that has started since comes to lead there. Segments of e83258b have no receipt.
+The store then looks like one that has lost its tail, which must stay claimable. Only the link of this cluster's own segment of that tick could tell, and the log keeps only the last link.
+The expected failure is `a_copy_of_a_running_cluster_cannot_claim_the_store_in_which_that_has_gone_on`.

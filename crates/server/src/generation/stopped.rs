@@ -59,10 +59,10 @@ impl Stopped {
         let (is_of_second_format, newest) = (Stamp::is_of_second_format(newest), newest.display());
         for folder in &folders {
             let (name, theirs) = (folder.display(), Stamp::lineage_in(folder));
-            if Stamp::is_of_unreleased_format(folder) {
+            if let Some(format) = Stamp::unreleased_format_of(folder) {
                 return Err(misuse!(
-                    "{name} is in format 3, which no release had and this program cannot read; go on with the build \
-                     that wrote it"
+                    "{name} is in format {format}, which no release had and this program cannot read; go on with the \
+                     build that wrote it"
                 )
                 .into());
             } else if let Some((why, theirs)) =
@@ -406,16 +406,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_folder_of_the_unreleased_format_is_neither_run_nor_upgraded() {
-        let parts = tempfile::tempdir().unwrap();
-        let folder = parts.path().join("control-0");
-        let mut stamp = Stamp::new(Lineage::of_generation(WorldId(1), 1, StartId(1)));
-        stamp.format = 3;
-        fs::create_dir(&folder).unwrap();
-        stamp.write(&Files::real(), &folder).unwrap();
-        assert!(matches!(Stamp::read(&folder).unwrap(), Found::Outdated(_)));
-        let layout = Layout { shards: 1, replicas: 3, directors: 1, archives: 1 };
-        let refusal = Stopped::open(parts.path().into(), layout).err().unwrap();
-        assert!(refusal.to_string().contains("format 3"), "{refusal}");
+    fn a_folder_of_an_unreleased_format_is_neither_run_nor_upgraded() {
+        for format in [3, 4] {
+            let parts = tempfile::tempdir().unwrap();
+            let folder = parts.path().join("control-0");
+            let mut stamp = Stamp::new(Lineage::of_generation(WorldId(1), 1, StartId(1)));
+            stamp.format = format;
+            fs::create_dir(&folder).unwrap();
+            stamp.write(&Files::real(), &folder).unwrap();
+            assert!(matches!(Stamp::read(&folder).unwrap(), Found::Outdated(_)));
+            let layout = Layout { shards: 1, replicas: 3, directors: 1, archives: 1 };
+            let refusal = Stopped::open(parts.path().into(), layout).err().unwrap();
+            assert!(refusal.to_string().contains(&format!("format {format}")), "{refusal}");
+        }
     }
 }

@@ -19,9 +19,9 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// Of logs and checkpoints. Raise it when a released program could no longer read them, and teach `upgrade` the
 /// one before. The first had no stamp.
-pub const FOLDER_FORMAT: u32 = 4;
-/// No release had it. Its entries have only some of the added fields, and its version 5 of the rules was not finished.
-const UNRELEASED_FORMAT: u32 = 3;
+pub const FOLDER_FORMAT: u32 = 5;
+/// No release had them. Their entries have only some of the added fields.
+const UNRELEASED_FORMATS: [u32; 2] = [3, 4];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stamp {
@@ -82,8 +82,8 @@ impl Stamp {
         Stamp::under_any_rules(folder).is_some_and(|stamp| stamp.format == 2)
     }
 
-    pub fn is_of_unreleased_format(folder: &Path) -> bool {
-        Stamp::under_any_rules(folder).is_some_and(|stamp| stamp.format == UNRELEASED_FORMAT)
+    pub fn unreleased_format_of(folder: &Path) -> Option<u32> {
+        Stamp::under_any_rules(folder).map(|stamp| stamp.format).filter(|it| UNRELEASED_FORMATS.contains(it))
     }
 
     /// Whether a folder has been copied or moved since it was stamped.

@@ -1,0 +1,11 @@
+# Bug 167: `upgrade` called a world up to date that this program could not read
+
+**How it showed.** Found by a tester of the fixes to history. On a world made by 749d659, `upgrade` exited 0 with "is up to date", and the control replicas then ended at their first entry.
+
+**Cause.** The logs' entries had gained fields, and folders were still stamped with format 4.
+
+**Fix.** Folders have format 5. Format 4, which no release had, is refused by name, as 3 is.
+
+**Test.** `a_folder_of_an_unreleased_format_is_neither_run_nor_upgraded`.
+
+**Cost.** Such a world goes on only with the build that wrote it, or by `restore`. Worlds of e83258b upgrade as before.

@@ -10,4 +10,5 @@
 
 **Cost.** 50 microseconds for each change of gate. A client that has let its ticket expire loses its seat when its gate fails, as it would with no partner.
 
-**Not done.** A partner that has no lease just then judges by the keys that it has, and does not check again if they turn out to have changed.
+**A partner with no lease** judges by the keys that it has, and holds the welcome back. At first it did not check again if they turned out to have changed, and so welcomed a dropped key.
+It now keeps the ticket until it has a lease, and checks it against any new keys: `a_partner_that_missed_a_rotation_welcomes_nobody_on_the_old_key`.

@@ -211,7 +211,7 @@ impl Frontend {
                 self.sessions.partners.peers = peers;
             }
             Update::Sanctions(news) => self.sessions.impose(&news, &self.context, &mut self.connections),
-            Update::TicketKeys(keys) => self.sessions.pending.rotate_to(&keys),
+            Update::TicketKeys(keys) => self.sessions.rotate_to(&keys, &self.context, &mut self.connections),
             Update::BanLease(until) => {
                 self.context.ban_lease = until;
                 self.sessions.settle_doubts(now, &self.context, &mut self.connections);

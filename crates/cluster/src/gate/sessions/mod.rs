@@ -13,9 +13,11 @@ mod retired;
 mod spectators;
 mod standby;
 
+use std::collections::BTreeMap;
+
 use quayside_wire::{
-    NO_BODY, PartnerState, PlayerId, Purpose, Reason, Seat, TicketChecker, Time, Turnaway, TurnedAway,
-    VERSION,
+    NO_BODY, PartnerState, PlayerId, Purpose, Reason, Seat, TicketChecker, TicketKey, Time, Turnaway,
+    TurnedAway, VERSION,
 };
 use quayside_world::{BodyId, PlayerRole, Tick};
 
@@ -53,6 +55,8 @@ pub struct Sessions {
     pub retired: Retired,
     pub spectators: SpectatorSeats,
     bans: BanList,
+    /// Who has made this their gate while it had no lease, and so has yet to be welcomed: when, and with which ticket.
+    unproven: BTreeMap<BodyId, (SeatAttempt, Time, String)>,
     standbys: Standbys,
     referrals: Referrals,
     drain: Option<Drain>,
@@ -67,6 +71,7 @@ impl Sessions {
             retired: Retired::default(),
             spectators: SpectatorSeats::new(gate, thread),
             bans: BanList::default(),
+            unproven: BTreeMap::new(),
             standbys: Standbys::default(),
             referrals: Referrals::default(),
             drain: None,
@@ -92,6 +97,19 @@ impl Sessions {
             }
         } else if !self.promote(caller, hello, ticket, context, connections) {
             self.knock(arrived, caller, Some(hello), ticket, context, connections);
+        }
+    }
+
+    /// Whoever has yet to be told what the old keys made of their ticket is judged by these.
+    pub fn rotate_to(&mut self, keys: &[TicketKey], context: &Context, connections: &mut Connections) {
+        self.pending.rotate_to(keys);
+        for (&body, (SeatAttempt { outlet, seat, attempt }, shown, ticket)) in &self.unproven {
+            let entry = connections.entry(outlet.connection, *seat).filter(|it| it.attempt == *attempt);
+            if entry.is_some_and(|it| matches!(it.state, SeatState::In(seated) if seated == body))
+                && let Err(bad) = self.pending.tickets.check(ticket, *shown)
+            {
+                connections.expel(context.now, outlet.connection, *seat, Reason::BadTicket, &bad.to_string());
+            }
         }
     }
 
@@ -154,6 +172,9 @@ impl Sessions {
 
     /// The lease has been renewed, so the tickets that waited for that can be judged.
     pub fn settle_doubts(&mut self, now: Time, context: &Context, connections: &mut Connections) {
+        if context.may_serve() {
+            self.unproven.clear();
+        }
         for arrival in self.pending.doubts.settle(context, connections) {
             self.admit(now, arrival, context, connections);
         }
@@ -316,6 +337,9 @@ impl Sessions {
         player.attempt = attempt;
         let body = player.body;
         players.promote(body);
+        if !context.may_serve() {
+            self.unproven.insert(body, (caller, context.now, ticket.into()));
+        }
         connections.entry(outlet.connection, seat).expect("the player sits there").attempt = attempt;
         self.welcome(body, false, context, connections);
         true

@@ -139,3 +139,35 @@ fn a_partner_becomes_the_players_gate_only_for_a_ticket_that_is_still_good() {
         assert_eq!(rig.closes.contains(&(ConnectionId(2), Reason::BadTicket)), !is_good, "{ticket}");
     }
 }
+
+/// S7. The hello comes while the partner is cut off, and the keys are then changed, or stay.
+#[test]
+fn a_partner_that_missed_a_rotation_welcomes_nobody_on_the_old_key() {
+    let ticket = Ticket::new(PlayerId(2), Area::Anywhere, Time::NEVER);
+    let issuer = TicketIssuer::from_secret([OLD; 32]);
+    let ticket = &issuer.issue(&ticket);
+    for is_dropped in [true, false] {
+        let mut rig = small_venue();
+        let hello = |attempt, purpose| Up::Hello {
+            version: VERSION,
+            attempt,
+            session: SessionId(0),
+            purpose,
+            ticket,
+        };
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+        rig.say(2, Seat(0), hello(1, Purpose::Partner { gate: 1 }));
+        rig.run(ms(300));
+        assert!(is_let_in(&rig, 2)[0]);
+        cut_off_and_rotate(&mut rig);
+        rig.cluster_state.admission.ticket_keys.extend((!is_dropped).then(|| issuer.checker().key_in_file()));
+        rig.run(ms(1000));
+        rig.packets.clear();
+        rig.say(2, Seat(0), hello(2, Purpose::Resume { last_input: InputNumber(0) }));
+        rig.run(ms(300));
+        rig.lose = Box::new(|_, _| false);
+        rig.run(ms(500));
+        assert_eq!(is_let_in(&rig, 2)[0], !is_dropped);
+        assert_eq!(rig.closes.contains(&(ConnectionId(2), Reason::BadTicket)), is_dropped);
+    }
+}

@@ -1,4 +1,4 @@
-# Bug 118: `upgrade` on a machine that computes wrongly opened a wrong world, and `replay` passed it
+# Bug 118: `upgrade` on a machine that computes wrongly opened a wrong world, and `replay` passed it (partly open)
 
 **How it showed.** Found by a reviewer, from reading. With the audit's faulty processor, `upgrade` of the fixture of e83258b exited 0 and stored another first checkpoint than a sound machine does. `replay` then found no mismatch.
 
@@ -12,5 +12,6 @@
 **Cost.** Twice the memory for that step, and some milliseconds.
 
 **What one machine cannot show.** A fault that spares the riot, and strikes the world's own ticks in the same way twice, needs a second machine to be seen. `replay` on one now sees it, and the old disks are still there.
+The expected failure is `a_fault_that_spares_the_riot_and_strikes_alike_twice_opens_no_generation`.
 
 **Review.** With the faulty processor, a reviewer saw both commands refuse the fixture of e83258b, which the build before took. `replay` found no false mismatch in a history that e83258b had itself upgraded and restored. A fault that strikes once was not tried.

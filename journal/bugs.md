@@ -37,6 +37,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |
 | | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |
 | | A mistaken `claim` for a backup that is seconds old holds up production's archives for 15 s | 126 |
+| | `claim` refuses another cluster's store if its last segment is from before this one's last 32 starts | 166 |
 | | In a folder, `prune` counts no stop across a reboot without `--trust-clocks` | 6 |
 | | `restore`, `upgrade` and `prune` refuse while a file that they ask for is out of reach | 151 |
 | | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
@@ -46,8 +47,9 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A partner that covers is billed 5 kbit/s more, for the coarse grid | 86 |
 | | While the control group is over 0.4 s behind, a resume waits for its next entry | 158 |
 | | On a low budget the venue waits while look-ups lack room | 163 |
-| Formats | Rules 5, inner protocol 7, folders 4 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
-| | Worlds of the builds in between, with folders of format 3, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95 |
+| Formats | Rules 5, inner protocol 7, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
+| | Worlds of the builds in between, with folders of format 3 or 4, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95, 167 |
+| | A `prune` that cuts within 65 s of history's end keeps those seconds' inputs, in a new kind of file | 165 |
 | | The players' protocol is still 2. `Missed` has a longer form. A client may ask for checked fine pieces, bodies' sizes, notes on who came and went, and cues' places | 35, 40, 83, 85, 91 |
 
 ## The pages
@@ -169,7 +171,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [115](bug-115-catching-up-crawls.md): after a long outage, catching up crawled
 - [116](bug-116-two-brimful-control-disks.md): two control disks that were full to the last byte stopped the venue at once, if the third replica led
 - [117](bug-117-a-spectator-loses-cues.md): a spectator who resumed was never told the cues that they had missed
-- [118](bug-118-upgrade-on-a-faulty-machine.md): `upgrade` on a machine that computes wrongly opened a wrong world, and `replay` passed it
+- [118](bug-118-upgrade-on-a-faulty-machine.md): `upgrade` on a machine that computes wrongly opened a wrong world, and `replay` passed it (partly open)
 - [119](bug-119-a-refusal-that-was-not-logged.md): a call that was refused with 409 or 412 was not recorded, and its retry took effect
 - [120](bug-120-restore-and-a-bad-sector.md): one bad sector, and `restore` refused the whole store
 - [121](bug-121-a-change-of-role.md): a player who showed a ticket for another role lost their body, and was then turned away
@@ -201,7 +203,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [147](bug-147-one-cut-link.md): one cut link showed a gate's spectators out while they watched
 - [148](bug-148-two-sound-gates-on-a-thin-line.md): two sound gates that cannot hear each other pass a low budget (open)
 - [149](bug-149-status-and-a-store-that-is-away.md): `status` said that all was well though the bucket had gone
-- [150](bug-150-restore-drops-one-of-two-keys.md): `restore` dropped one of two ticket keys that the world had gone on accepting
+- [150](bug-150-restore-drops-one-of-two-keys.md): `restore` dropped one of two ticket keys that the world had gone on accepting (partly open)
 - [151](bug-151-out-of-reach-is-not-absent.md): what could not be read just then was taken for absent
 - [152](bug-152-rot-in-a-checkpoints-mark.md): rot in a checkpoint's format byte stopped `replay`
 - [153](bug-153-claim-says-restore-cannot.md): `claim` said that `restore` cannot go past a hole
@@ -216,4 +218,6 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [162](bug-162-a-late-subscriber-has-no-venue.md): a TypeScript program that subscribed late never got the venue
 - [163](bug-163-look-ups-on-a-low-budget.md): at 100 kbit, look-ups went unanswered while a large venue was fetched
 - [164](bug-164-a-platform-beside-a-fence.md): the importer made a wall of a platform, and listed no problem
-- [165](bug-165-restore-after-a-close-prune.md): after a close `prune`, `restore` forgets the answers from before the cut (open)
+- [165](bug-165-restore-after-a-close-prune.md): after a close `prune`, `restore` forgot the answers from before the cut
+- [166](bug-166-claim-joins-two-courses.md): `claim` gave a copy a store that held another course (partly open)
+- [167](bug-167-format-4-changed-under-its-number.md): `upgrade` called a world up to date that this program could not read

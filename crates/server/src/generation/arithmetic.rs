@@ -70,4 +70,17 @@ mod tests {
         };
         assert!(checked(slips).is_err_and(|error| error.to_string().contains("two states")));
     }
+
+    /// Bug 118. Nothing on this machine knows where the last ticks should end.
+    #[test]
+    #[should_panic(expected = "a wrong world opens")]
+    fn a_fault_that_spares_the_riot_and_strikes_alike_twice_opens_no_generation() {
+        let step = |fault: u64| {
+            let checkpoint =
+                Checkpoint { digest: Digest(fault), ..Checkpoint::opening(Venue::plaza()) }.into();
+            Replayer::new(&FullCheckpoint { checkpoint, lots: Vec::new() })
+        };
+        let opened = checked(|| Ok(step(1))).ok().map(|it| it.world().digest());
+        assert!(opened.is_none_or(|it| it == step(0).world().digest()), "a wrong world opens");
+    }
 }

@@ -130,6 +130,13 @@ mod tests {
         assert_eq!(tick([1, 2], true, 1), (2, [false, true]));
     }
 
+    /// Bug 150. No leader has started since the file was changed, so all is as a lost last call would have left it.
+    #[test]
+    #[should_panic(expected = "a key in force is dropped")]
+    fn two_keys_both_hold_though_the_file_was_given_the_newer_and_no_leader_has_read_it() {
+        assert_eq!(are_behind(&[&[0, 1]], 1), Some(false), "a key in force is dropped");
+    }
+
     #[test]
     fn a_key_that_may_have_been_put_away_before_an_upgrade_is_not_taken_for_a_newer_one() {
         let (mut known, in_force, mut first) = (KnownKeys::default(), [key(1)], TickEvents::default());

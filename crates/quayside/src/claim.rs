@@ -43,8 +43,8 @@ impl Options {
         println!("{place} is now claimed by {ours}.");
         if last < cluster_state.head.stored() {
             println!(
-                "It lacks ticks {} to {}, so `replay` stops there, and so does `restore` until the next checkpoint is stored, \
-                 which takes 10 s while anybody is in.",
+                "It lacks ticks {} to {}. Unless an archive is about to deliver them, as after an `upgrade` or a `restore`, \
+                 `replay` stops there, and so does `restore` until the next checkpoint is stored, which takes 10 s while anybody is in.",
                 last.next(),
                 cluster_state.head.stored()
             );

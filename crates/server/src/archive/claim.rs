@@ -58,6 +58,10 @@ impl Claim {
     pub fn refuse(&self, ours: &Lineage) -> HistoryError {
         let advice = match (self.world == ours.world, self.generation == ours.generation) {
             (false, _) => "give this world a `store` of its own",
+            (true, false) if self.generation < ours.generation => {
+                "an earlier generation has it. If this cluster is only a trial, give it a `store` of its own. If it has \
+                 taken that one's place for good, run `quayside claim`"
+            }
             (true, false) => "another generation has it: stop this cluster, or give it a `store` of its own",
             (true, true) => {
                 "one is a copy of the other: give the copy a `store` of its own, and run `quayside claim` for it. \

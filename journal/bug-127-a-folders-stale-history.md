@@ -11,4 +11,6 @@
 **Cost.** To read such a copy, name `DIR/history` itself.
 
 **Review.** The case that showed it now passes. But a reviewer found that the fix let `restore --store BACKUP --take-over` take over the store that the backup's file names, and so shut production out. And `prune DIR` refused a `history` that is a symbolic link to another disk.
-**A gap in the fix.** Found by a tester of it: `restore --store BACKUP --take-over` then followed the backup's `cluster.toml` to production's store, and shut production out. It now refuses a store outside the folder, as `prune` does. Without `--take-over` it says which store it reads. The same test holds both.
+
+**Since the review.** `restore --take-over` refuses a store outside the folder, as `prune` does. Without `--take-over` it says which store it reads. The same test holds both.
+A `history` that is a symbolic link must still be named, as a copy of the folder has the same link.

@@ -14,3 +14,5 @@ Where there are none, as after `upgrade` or a restore by e83258b, history is who
 **Not chosen.** Reading the earlier generation again would also use a file that has been put back since. But it would not know the body ids or the newer key of the generation in between.
 
 **Review.** The case that showed it now passes, and so does a restore of a store that e83258b had restored. A reviewer found that, if e83258b had set the ticket keys, the second run refused the new keys that the first had made.
+
+**Since the review.** `restore` draws the folder's new ticket key before it stores its findings, and notes the public half there. So a second run knows it for the newer: `a_take_over_that_is_run_again_accepts_the_keys_that_it_made_itself`.

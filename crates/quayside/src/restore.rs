@@ -60,6 +60,7 @@ impl Options {
         let had_keys = home.0.join("keys").exists() || config.keys_folder().exists();
         let restored = generation::restore(&place, self.take_over, &config, &home, crate::BUILD)?;
         if !had_keys {
+            restored.new_issuer.iter().try_for_each(|it| keys::keep_ticket_issuer(&config, it))?;
             keys::make_missing(&config)?;
         }
 

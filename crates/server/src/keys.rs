@@ -115,11 +115,22 @@ fn make_ticket_keys(folder: &Path) -> anyhow::Result<()> {
     }
     let secret = folder.join(TICKET_ISSUER);
     if !secret.exists() {
-        write_secret(&secret, TicketIssuer::from_secret(new_secret()?).to_pem().as_bytes())?;
+        write_secret(&secret, new_ticket_issuer()?.to_pem().as_bytes())?;
     }
     let read = || anyhow::Ok(TicketIssuer::from_pem(&fs::read_to_string(&secret)?)?);
     let issuer = read().with_context(|| misuse!("cannot make {TICKET_CHECKER} from {}", secret.display()))?;
     write_secret(&folder.join(TICKET_CHECKER), issuer.checker().to_pem().as_bytes())
+}
+
+pub(crate) fn new_ticket_issuer() -> anyhow::Result<TicketIssuer> {
+    Ok(TicketIssuer::from_secret(new_secret()?))
+}
+
+/// For a folder that has no keys yet, before [`make_missing`].
+pub fn keep_ticket_issuer(config: &Config, issuer: &TicketIssuer) -> anyhow::Result<()> {
+    let folder = config.keys_folder();
+    fs::create_dir_all(&folder).with_context(|| misuse!("cannot make the folder {}", folder.display()))?;
+    write_secret(&folder.join(TICKET_ISSUER), issuer.to_pem().as_bytes())
 }
 
 fn new_secret() -> anyhow::Result<[u8; 32]> {

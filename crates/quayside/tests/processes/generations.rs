@@ -613,6 +613,17 @@ fn a_take_over_that_is_run_again_tells_the_same_losses_and_revives_no_ticket_key
     );
 }
 
+#[test]
+fn a_take_over_that_is_run_again_accepts_the_keys_that_it_made_itself() {
+    let top = tempfile::tempdir().unwrap();
+    let folder = top.path();
+    unpack(PIT, folder);
+    let line = "restore --store show/history --data new --take-over";
+    assert!(succeed(folder, line).contains("Those no longer hold"));
+    fs::remove_dir_all(folder.join("new/parts")).unwrap();
+    assert!(succeed(folder, line).contains("so only that one holds"));
+}
+
 /// What is left of bug 4: e83258b stored a ban nowhere but in its segment.
 #[test]
 #[should_panic(expected = "a ban is lost")]

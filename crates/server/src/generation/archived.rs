@@ -193,7 +193,7 @@ impl Archived {
             last_stored: self.stretch.last,
             passed_over: self.passed_over.clone(),
             gaps: self.gaps.clone(),
-            dropped_keys: Vec::new(),
+            ..Findings::default()
         };
         match history.read(Kind::Checkpoint, self.last, |file| file.after_register()) {
             Ok(Some(earlier)) => Ok((own.after(earlier), true)),

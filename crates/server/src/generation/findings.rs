@@ -19,6 +19,8 @@ pub struct Findings {
     pub gaps: Vec<Hole>,
     /// Ticket keys that a call had set, and that gave way to a folder's new keys.
     pub(super) dropped_keys: Vec<TicketKey>,
+    /// Those new keys, one for each restore that made some.
+    pub(super) made_keys: Vec<TicketKey>,
 }
 
 impl Findings {

@@ -7,7 +7,7 @@ use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_cluster::log::Residents;
 use quayside_cluster::protocol::lineage::Lineage;
-use quayside_wire::TicketKey;
+use quayside_wire::{TicketIssuer, TicketKey};
 use quayside_world::Tick;
 
 use super::archived::Archived;
@@ -27,6 +27,8 @@ pub struct Restored {
     pub bodies: usize,
     pub doors_closed: bool,
     pub ticket_keys: RestoredKeys,
+    /// For the folder's new keys, if they take the place of some that were set. History knows it to be the newer.
+    pub new_issuer: Option<TicketIssuer>,
 }
 
 /// What has become of ticket keys that a call had set in place of `tickets.pub`.
@@ -65,7 +67,9 @@ pub fn restore(
     let mut ending = archived.ending(&source, replayer, wall_time()).map_err(unusable)?;
     let doors_closed = ending.residents.doors_closed;
     let (mut findings, is_repeated) = archived.findings(&source).map_err(unusable)?;
-    let ticket_keys = choose_ticket_keys(&mut ending.residents, &mut findings.dropped_keys, config, home)?;
+    let ticket_keys = choose_ticket_keys(&mut ending.residents, &mut findings, config, home)?;
+    let new_issuer = (ticket_keys == RestoredKeys::Dropped).then(keys::new_ticket_issuer).transpose()?;
+    findings.made_keys.extend(new_issuer.iter().map(|it| it.checker().key_in_file()));
     let last = ending.replayer.world().tick();
     let generation = Generation::after(ending, Some(&findings), build)?;
     let lineage = generation.genesis.lineage;
@@ -104,13 +108,22 @@ pub fn restore(
     }
 
     let (opens_after, bodies) = (generation.tick(), generation.genesis.residents.players.len());
-    Ok(Restored { lineage, findings, is_repeated, opens_after, bodies, doors_closed, ticket_keys })
+    Ok(Restored {
+        lineage,
+        findings,
+        is_repeated,
+        opens_after,
+        bodies,
+        doors_closed,
+        ticket_keys,
+        new_issuer,
+    })
 }
 
 /// A key that has been put away must not come back, whether it is history or `tickets.pub` that still has it.
 fn choose_ticket_keys(
     residents: &mut Residents,
-    dropped: &mut Vec<TicketKey>,
+    Findings { dropped_keys: dropped, made_keys: made, .. }: &mut Findings,
     config: &Config,
     home: &Home,
 ) -> anyhow::Result<RestoredKeys> {
@@ -134,7 +147,7 @@ fn choose_ticket_keys(
     };
     let read = || anyhow::Ok(TicketKey::from_pem(&fs::read_to_string(&file)?)?);
     let in_file = read().with_context(|| misuse!("cannot use {}", file.display()))?;
-    match residents.known_keys.are_behind(&residents.ticket_keys, in_file) {
+    match residents.known_keys.are_behind(&residents.ticket_keys, in_file).or(made.contains(&in_file).then_some(true)) {
         Some(false) => Ok(RestoredKeys::Hold),
         Some(true) => {
             residents.ticket_keys = vec![in_file];

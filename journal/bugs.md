@@ -1,6 +1,6 @@
 # The bugs of e83258b
 
-A review of that commit ranked 96 bugs, worst first. Later ones have the next numbers. Each has a page: how it showed, its cause, the fix, its test, and what a reviewer who attacked the fix found.
+A review of that commit ranked 96 bugs, worst first. Later ones have the next numbers. Each has a page: how it showed, who found it if that was not that review, its cause, the fix, its test, and what a reviewer who attacked the fix found.
 A page with no review has had none yet. [The README](../README.md#known-issues) lists those that are open, in whole or in part.
 
 ## What the fixes cost
@@ -47,6 +47,10 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A partner that covers is billed 5 kbit/s more, for the coarse grid | 86 |
 | | While the control group is over 0.4 s behind, a resume waits for its next entry | 158 |
 | | On a low budget the venue waits while look-ups lack room | 163 |
+| | A vanished player's body stays for 94 s, not 90. A place is held for 30 s for a change of role | 121, 122 |
+| | `who` fails for a body that has never joined, and a leave waits for the join or the cues before it | 124, 143, 144 |
+| | A cut between the control leader and any gate moves the lead | 147 |
+| | A sheet has up to 384 cues, not 128. An ended seat is kept for 41 s, not 10, and a dead gate is sent scenes for 4 s, not 1.5 | 123, 154, 168 |
 | Formats | Rules 5, inner protocol 7, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3 or 4, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95, 167 |
 | | A `prune` that cuts within 65 s of history's end keeps those seconds' inputs, in a new kind of file | 165 |

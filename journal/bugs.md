@@ -225,3 +225,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [165](bug-165-restore-after-a-close-prune.md): after a close `prune`, `restore` forgot the answers from before the cut
 - [166](bug-166-claim-joins-two-courses.md): `claim` gave a copy a store that held another course (partly open)
 - [167](bug-167-format-4-changed-under-its-number.md): `upgrade` called a world up to date that this program could not read
+- [168](bug-168-a-frayed-gate.md): a gate lost its scenes just as its players changed partners (partly open)

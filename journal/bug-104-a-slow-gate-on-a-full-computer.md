@@ -31,3 +31,6 @@ Only ticks that come count, so a pause moves nobody. A gate is steady only after
 The whole show has not been played since. On ten cores it had passed this check on 749d659 too. If every other gate is overloaded or late as well, nobody is sent on, as there is nowhere better.
 
 **Cost.** One more field in a gate's heartbeat, in inner protocol 7. A gate that is behind for half a second loses all of its players, and its partners get them whether or not they have room.
+
+**Review.** `slow-gate` and `crawling-gate` passed on ten quiet cores. With twelve players and no partners, all gates, shards, sim nodes or directors were paused for up to 1.2 s, and all but the sim nodes were made to crawl for 3 s. Nobody was sent on.
+The case on full cores was not played again, and no `Move` for stale ticks was looked for. The show's expected failure left `audit/quick.txt`, though the whole show has not been played since the fix.

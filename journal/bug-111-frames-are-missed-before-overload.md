@@ -12,3 +12,5 @@ A passing stall still shuts no door, as a node is strained only after ten slow p
 `too-much.toml` was played again, once, on ten quiet cores. It passed, with the own body in 99.7% of the frames.
 
 **Cost.** A spell of slowness of over 0.4 s, on a quarter of the owners, now shuts the doors for 1.5 s or more. It took 1.5 s. One more field in a node's heartbeat, in inner protocol 7.
+
+**Review.** With every sim node paused for 0.25 s and for 0.6 s, on real processes, none of 60 joins was refused. The rest was only read, and nothing found. `too-much.toml` was not played a second time.

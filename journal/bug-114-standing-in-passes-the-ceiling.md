@@ -20,3 +20,5 @@ the partner's frame may be the first to come. The player's own gate keeps the ac
 The tests are `even_in_the_first_two_seconds_of_the_cut`, `or_from_its_very_first_moment` and `however_long_the_burst_is_and_though_it_begins_before_the_cut`. They showed 362, 349 and 316 kbit, and the last 319 with the first rule alone.
 It costs a player whose gate is silent ten more packets a second to that gate. One who loses three frames in a row while their partner covers, or has just died, gets less of the crowd for 250 ms.
 If the way up is lost too, the receipts come later by as long as the gate's own packets are being lost. No test has that.
+
+**Review** of those two rules. Read only, and nothing found. The expected failure now passes with its limit unchanged. No cut between two gates was played on real processes.

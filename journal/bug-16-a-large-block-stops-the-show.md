@@ -35,3 +35,6 @@ all the others: 4,000 in 4 m² took 71 ms a step, against 1.2 before, and stay t
 
 A second reviewer found that the limit at opening did more harm than good (see above). And those whose only way out of a block was a full nook stayed in the block for good, 225 of 300, though its top was free: that is mended
 (`whoever_finds_a_nook_full_and_has_no_other_way_out_of_a_block_goes_by_its_top`). The test of piles was seen to fail without its check.
+
+**Review** of the index of piles. `terraces.toml` passed all 25 guards, and its 1,050 ticks replayed, whole and in four pieces. In 40 random piles of 60 blocks, 800,000 places had the same floor and landing with the index as without, and a crowd that pressed on twelve of them got into none.
+Making the index takes time as the square of a pile: 7 ms for 1,000 blocks in one place, and 108 ms for 4,000, on a busy computer. What that does to a change of such a venue was not tried.

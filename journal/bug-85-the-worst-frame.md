@@ -29,3 +29,5 @@ Nobody can then have come or gone but a speck, and no gate lists those. Leaving 
 The tests are `a_gate_that_has_just_started_writes_the_same_notes_as_the_others` and the two after it.
 
 That costs a third of a second more before a gate that has started, or has skipped ticks, shows the whole crowd. A tick that never comes costs a fourth showing while people come and go. But one that only comes late now costs its own alone, where it cost three.
+
+**Review** of the notes. Read, and nothing found. The audit's check allows one form of notes again, and held in the players' stories on b875fcfd. Those have 400 bodies, so no districts or coarser levels.

@@ -8,8 +8,11 @@
 
 **Test.** `a_copy_of_a_stopped_cluster_cannot_claim_the_store_in_which_that_has_gone_on`.
 
-**Cost.** A cluster remembers 32 starts. After more than those, it cannot claim a store that was last written under its earlier name.
+**What failed.** A cluster remembers 32 starts, and at first one that it had forgotten was refused too. A tester of the fix showed that a sound cluster which had been moved could then never get its store.
+Such a start is now not held against it: `a_moved_cluster_gets_its_store_however_often_…`.
 
-**Still open.** A copy of a running cluster shares that cluster's last start, until a control replica that has started since comes to lead there. Segments of e83258b have no receipt.
+**Cost.** One more read of the store.
+
+**Still open.** A copy of a running cluster shares that cluster's last start, until a control replica that has started since comes to lead there. Segments of e83258b have no receipt, and a copy that has started 32 times has forgotten.
 The store then looks like one that has lost its tail, which must stay claimable. Only the link of this cluster's own segment of that tick could tell, and the log keeps only the last link.
 The expected failure is `a_copy_of_a_running_cluster_cannot_claim_the_store_in_which_that_has_gone_on`.

@@ -81,6 +81,11 @@ impl Lineage {
         self.is_named() && self.latest.contains(&start)
     }
 
+    /// Whether its nth start was this one, or is too long ago to tell.
+    pub fn may_have_had(&self, nth: u64, start: StartId) -> bool {
+        nth <= self.starts && self.start(nth).is_none_or(|own| own == start)
+    }
+
     pub fn last_start(&self) -> StartId {
         self.latest[self.starts as usize % REMEMBERED]
     }

@@ -129,7 +129,7 @@ impl History {
             let read = self.read(Kind::Segment, tick, |file| Ok((file.header.generation, file.receipt)));
             match unless_lost(read)? {
                 Some((generation, Some(receipt)))
-                    if generation == ours.generation && !ours.has(receipt.start) =>
+                    if generation == ours.generation && !ours.may_have_had(receipt.starts, receipt.start) =>
                 {
                     return Err(another_course(Kind::Segment, tick));
                 }

@@ -18,3 +18,5 @@ With those two rules one show of twelve still reached 305 of 300: the backlog's 
 **Not a bug.** A former gate that has been silent for over 2 s counts as still sending. A player would have left a dead one by then, so it is probably only cut off from its partner, and a wrong guess costs a second's spare room.
 
 **The story again.** `long-wait` kept every budget. That says little: the computer was starved, and ticks were seconds late.
+
+**Review.** On ten quiet cores `long-wait` kept every budget, once, and failed only for bug 96. On 749d659 it had 309 of 300 and 204 of 200. The change was read, and nothing found. The older test's shows and limit are as they were.

@@ -15,3 +15,5 @@ The same holds for a body that has run out of input numbers.
 **Cost.** A field in the control group's state. In a full venue a newcomer may wait 30 s for a place that is held in vain.
 
 **Review.** The script that showed it passes. Twelve fans changed role behind closed doors while a control replica was killed, and all got in. A full venue and overload were only read. One gap was found in the first fix: a player with exactly 99 ended sessions lost the body and was then told `TooOften`, 2 times of 2.
+
+The script for that gap passes after the second fix. A player with 100 ended sessions is told `TooOften`, and keeps their body.

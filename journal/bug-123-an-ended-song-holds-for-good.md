@@ -13,3 +13,5 @@
 **Cost.** A field for each cue in the control group's state. The sheet may have 384 cues, not 128.
 
 **Review.** The script that showed it passes. One gap was found in the first fix: an outage shows nobody out, so a session can be away for over ten minutes. With every gate down for 10.5 minutes, 3 fans of 3 resumed and were never told that the song had ended. The bound of 256 was only read.
+
+After the second fix that script passes: all three fans were told of both endings. An ending now stays until 256 others push it out, so the test no longer asks that the sheet becomes empty.

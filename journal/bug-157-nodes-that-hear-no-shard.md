@@ -10,3 +10,6 @@ It is quarantined like one that hears no log, and its machine does not count for
 **Test.** `the_venue_goes_on_though_nodes_on_two_machines_hear_no_shard`: the same faults stood still for all their 5 s, and now do for under 2. `no_node_is_blamed_for_a_shard_that_answers_nobody`. It has not been tried on real processes.
 
 **Cost.** Two fields in a heartbeat, in inner protocol 7. On three machines, one unfed node sets a verifier to work.
+
+**Review.** On real processes, two nodes of three were cut from the shard alone, once on each program. Before the fix finality stood still for all 40 s. With it, 60 ticks became final in 2.0 s.
+By reading, a shard's outage can get a node blamed after all, if it was a tick behind another or has just started. So with nine nodes a shard was killed for 5 to 15 s, while all, six or none of them restarted. Finality was back within 1.1 s of the shard, against 0.7 s before.

@@ -13,3 +13,6 @@ By reading, it could also tell `Banned` to a session that began after the ban wa
 
 **Still open.** For 0.4 s after its last entry, or while it believes that the venue waits, a deposed leader still answers. To make every resume wait for a commit would add a tick to each change of gate, which far players cannot spare (bug 87), and would leave them unanswered in a wait.
 `a_leader_that_has_only_just_been_deposed_welcomes_no_session_that_has_ended` is expected to fail.
+
+**Review.** On real processes, resumes were answered within 0.2 s with no fault, and with the shard, the directors or the control leader dead, as before. 48 sessions left while the leader was paused, and resumed as it woke: all were told `Left`.
+So were 24 before the fix, so that run shows only that nothing is broken. The bug itself was not seen there.

@@ -12,3 +12,5 @@
 
 **Still open.** A seat that is under 3 s old may be in no roll, and a reply may be lost. A gate must end a removed player's seat within a second, and say why, even with no leader to ask. To tell every gate of every leave would cost the leader 60 answers for each, as a full house goes home.
 Both endings say that the session is over, and its inputs get the same answers. `a_gate_that_has_missed_a_leave_gives_the_session_no_other_ending` is expected to fail.
+
+**Review.** On real processes, ten spectators with seats at two gates left, and came again at once. Before the fix all ten old seats were told `Replaced`. With it they were told `Left`, in two runs, and no new session was ended. Fans were told `Left` both before and after.

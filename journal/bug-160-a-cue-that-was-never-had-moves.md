@@ -12,3 +12,5 @@
 
 **Still open.** A gate knows when a body came, and not when a session took it over. Such a session is still told of cues that ended in between. Their ticks are past, and what holds is right. The log would have to note when each session began.
 `a_cue_that_ended_before_a_takeover_is_not_sent_after_an_upgrade` is expected to fail.
+
+**Review.** The script that showed it was run again, with an upgrade and a restore on real processes. A fan, a performer and a spectator were told `cueMoved` of the four cues that they had, and not of the two that had ended before they came. The open part was only read.

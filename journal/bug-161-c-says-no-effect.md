@@ -9,3 +9,5 @@
 **Test.** None, as no behaviour has changed.
 
 **Cost.** None.
+
+**Review.** Only read.

@@ -9,3 +9,5 @@
 **Test.** `a program that subscribes late is still told the venue, once`.
 
 **Cost.** The client keeps the venue in memory.
+
+**Review.** On real processes, eleven programs that subscribed after the venue had come were each told it once. By reading, `next("venue")` still waits for a new one.

@@ -10,3 +10,6 @@ The many `SlowDown`s that `AskVenue` gets at that budget are the pacing at work,
 **Test.** `long_names_are_told_to_a_player_at_100_kbit_who_is_fetching_a_large_venue`.
 
 **Cost.** On a low budget the venue comes later by as long as the look-ups take.
+
+**Review.** On real processes in the amphitheatre, three players at 100 kbit looked up 220 long names at once. All were answered, within 8.2 s of joining, and the venue came after 22 to 24 s, against 16 s with no look-ups.
+Steady look-ups, four or eight a second, do not starve it: it came after 22 to 24 s, against 21 s before the fix.

@@ -9,3 +9,5 @@
 **Test.** `a_platform_that_is_taken_for_a_wall_for_the_fence_that_is_flush_with_it_is_named`.
 
 **Cost.** None.
+
+**Review.** The program names a box with a flush fence, which it did not before, and leaves it a floor if the fence is 0.7 m higher or lower. Six plain walls are not listed. The amphitheatre is baked to the same bytes, with the same report.

@@ -13,3 +13,6 @@ Of 60 such shows 4 had late ticks, up to 3 s.
 
 **Still open.** If the gate cannot hear a lot's nodes either, its players have no final ticks between two partners. A client would have to keep the old partner until the new one is ready, as [bug 76](bug-76-newcomers.md) needs too.
 `nor_does_one_that_has_lost_every_node_of_a_lot` is expected to fail. That cause is inferred: the one show was not traced.
+
+**Review of the longer sending.** The frayed gate was not tried on real processes. A gate that is paused now wakes to more scenes, so one was paused 26 times for 2 to 6 s, with up to about 200 players. It had the newest final tick within 1.1 s in all but one.
+That one took 6.3 s, while two clusters shared three busy cores. It did not come again in eight more pauses of the same length, and was not explained. Before the fix the longest of 23 took 1.0 s.

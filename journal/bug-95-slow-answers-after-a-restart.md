@@ -32,3 +32,7 @@ while its first was on its way into the log. Now a body may have several, and a 
 In eight shows the last slow answer then came 0.8 to 1.7 s after the return, and in eight with an outage of 1 s after 1.1 to 1.9 s. So the margin is still thin.
 
 `so_they_are_after_an_outage_of_three_seconds` passes. It costs a byte in each run, and those inputs, of which the client makes the latest again. It was not tried on real processes.
+
+**Review of the second fix.** On real processes, 12 players sent each input to two gates in random pieces, and asked again at a third. Everything, the shard or the control group was killed or paused for 1 to 5 s, and some new shard leaders were killed too.
+Of 33,793 inputs in two runs, each had one answer. None was refused as early unless a restarted schedule had overtaken its stamp. How quick the answers were under load was not measured.
+The rule for outdated inputs goes by the packet. Old stamps that come without an early one are still accepted, if their ticks are open.

@@ -14,3 +14,5 @@
 
 **Since the review.** `restore --take-over` refuses a store outside the folder, as `prune` does. Without `--take-over` it says which store it reads. The same test holds both.
 A `history` that is a symbolic link must still be named, as a copy of the folder has the same link.
+
+**Review of that.** The first case and the backup's both pass on real processes: production's store is untouched, and its history goes on. A take-over of an S3 store that is named itself still works. The test only gained assertions.

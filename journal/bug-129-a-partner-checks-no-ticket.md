@@ -14,3 +14,5 @@
 It now keeps the ticket until it has a lease, and checks it against any new keys: `a_partner_that_missed_a_rotation_welcomes_nobody_on_the_old_key`.
 
 **Review.** The script that found it now gets `BadTicket` for an expired ticket and for one of a dropped key, three times each. 600 players with good tickets made one thread their gate at once: all were welcomed within 0.1 s, with their own bodies. No test was eased.
+
+**Review of the partner with no lease.** That change was only read, and nothing was found. With it, the first script still gets `BadTicket` all six times.

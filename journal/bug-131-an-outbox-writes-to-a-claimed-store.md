@@ -15,3 +15,5 @@ if its last files are another world's, or lie beyond this generation's opening, 
 **Review.** The cases that showed it now pass. A reviewer found a cost: a world with a store on each machine that is upgraded, and whose history is then copied to a shared store, was refused that store until `claim` was run, which `status` did not advise.
 
 **Since the review.** Such a cluster is still refused, as it may be a trial. But `status` now says that `claim` is the cure, and `claim` no longer calls ticks lost that an outbox may hold: `only_a_later_generation_is_advised_to_claim_the_store`.
+
+**Review of that.** On real processes `status` gives that advice, and after `claim` history goes on and replays. The advice is also given where the earlier generation has gone on in that store, whose later ticks are then passed over: see [bug 166](bug-166-claim-joins-two-courses.md).

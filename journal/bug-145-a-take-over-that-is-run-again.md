@@ -16,3 +16,5 @@ Where there are none, as after `upgrade` or a restore by e83258b, history is who
 **Review.** The case that showed it now passes, and so does a restore of a store that e83258b had restored. A reviewer found that, if e83258b had set the ticket keys, the second run refused the new keys that the first had made.
 
 **Since the review.** `restore` draws the folder's new ticket key before it stores its findings, and notes the public half there. So a second run knows it for the newer: `a_take_over_that_is_run_again_accepts_the_keys_that_it_made_itself`.
+
+**Review of that.** The first case and the reviewer's both pass on real processes: the second take-over accepts the keys that the first made. A restore that is killed between its findings and its keys was not tried.

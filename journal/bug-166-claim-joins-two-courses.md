@@ -16,3 +16,8 @@ Such a start is now not held against it: `a_moved_cluster_gets_its_store_however
 **Still open.** A copy of a running cluster shares that cluster's last start, until a control replica that has started since comes to lead there. Segments of e83258b have no receipt, and a copy that has started 32 times has forgotten.
 The store then looks like one that has lost its tail, which must stay claimable. Only the link of this cluster's own segment of that tick could tell, and the log keeps only the last link.
 The expected failure is `a_copy_of_a_running_cluster_cannot_claim_the_store_in_which_that_has_gone_on`.
+
+**Review.** The case that showed it is now refused. A moved cluster got its store after 5 starts, and after an `upgrade` from e83258b. After 33 it did not, as told above. With that cured it does after 31, 32 and 33, and after 33 in an empty venue before the move.
+The tests of stores now write receipts, and none of their assertions changed.
+A gap is left, as on 749d659: only a segment of this generation is checked. A world was restored, its predecessor went on to store a ban, and the restored one was then given that store. `claim` exited 0,
+and `replay --calls` and `restore` passed over the ban. Only the first `restore` had said that later ticks were lost.

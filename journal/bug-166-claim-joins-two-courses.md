@@ -21,3 +21,4 @@ The expected failure is `a_copy_of_a_running_cluster_cannot_claim_the_store_in_w
 The tests of stores now write receipts, and none of their assertions changed.
 A gap is left, as on 749d659: only a segment of this generation is checked. A world was restored, its predecessor went on to store a ban, and the restored one was then given that store. `claim` exited 0,
 and `replay --calls` and `restore` passed over the ban. Only the first `restore` had said that later ticks were lost.
+No fix has been tried for that. `nor_can_a_world_that_was_restored_from_it_before_that` is expected to fail.

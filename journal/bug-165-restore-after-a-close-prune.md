@@ -1,6 +1,6 @@
 # Bug 165: after a close `prune`, `restore` forgot the answers from before the cut
 
-**How it showed.** Found by a fixer, in the story `prune-killed` on a busy computer. `prune --older-than 1s` had cut after tick 1500 of 1560. After `restore`, an input of tick 1500 that had been accepted 17 s before was told `TooOldToTell`. It had no second effect.
+**How it showed.** Found while other bugs were being fixed, in the story `prune-killed` on a busy computer. `prune --older-than 1s` had cut after tick 1500 of 1560. After `restore`, an input of tick 1500 that had been accepted 17 s before was told `TooOldToTell`. It had no second effect.
 
 **Cause.** `restore` takes the answers from the last 65 s of segments, and `prune` had deleted those.
 

@@ -29,6 +29,9 @@ pub use crate::handle::Handle;
 pub use crate::types::*;
 use crate::worker::Command;
 
+// `renews` gains a way back in after the first ticket has expired. Leave it off if the game never answers, as
+// the client would wait for it. Turn it on if the game can ask its login service again. No gain was measured,
+// and the journal has no page on this alone.
 /// Starts to join, and returns at once. The first event says how it went. Returns null only for a bad argument.
 /// With `renews`, the caller promises to answer `QUAYSIDE_EVENT_KIND_RENEW`, so that the ticket may expire.
 #[unsafe(no_mangle)]

@@ -51,3 +51,5 @@ Now the wait has an end, however many archives answer:
 
 **Review** of the bounded wait, on real processes. There was a leader after 1.5 s with one archive of two down, and after 5.4 s with two of three. Old logs still stopped for the store, and for one folder.
 When every archive started 9 s late, over 30 ticks were made final a second time before the group stopped.
+
+The audit has since hit that gap on real processes: `two-rewound-control` lost a ban that was 10 ms old, and `two-rewound` probably did the same to two inputs. Calls are rare, so they at least could wait for a shard's mark. That has not been tried.

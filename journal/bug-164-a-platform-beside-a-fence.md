@@ -4,10 +4,10 @@
 
 **Cause.** Tops that are flush make one region, and a region with too little area for its edge is taken for the top of a wall. That was never listed, as it is nearly always what the maker meant.
 
-**Fix.** It is listed if some part of it is broad enough to stand on by itself. What is baked has not changed: a fence that is 0.7 m higher or lower leaves the platform a floor.
+**Fix.** Of such a region, the part that is broad enough by itself stays a floor, and only the rest is a wall. That part is a minimum cut among the cells (`survey/breadth.rs`).
 
-**Test.** `a_platform_that_is_taken_for_a_wall_for_the_fence_that_is_flush_with_it_is_named`.
+At first the platform was only listed, and still baked as a wall. It was judged cell by cell, so one of narrow boards was not even listed.
 
-**Cost.** None.
+**Tests.** `a_platform_is_a_floor_and_a_fence_that_is_flush_with_it_is_a_wall`, which replaces the test of the listing, and `a_platform_of_narrow_boards_is_a_floor_beside_a_flush_fence`.
 
-**Review.** The program names a box with a flush fence, which it did not before, and leaves it a floor if the fence is 0.7 m higher or lower. Six plain walls are not listed. The amphitheatre is baked to the same bytes, with the same report.
+**Cost.** A pillar of over 80 cm in a wall now has a floor on top, as it would alone. The amphitheatre is baked to the same bytes.

@@ -25,7 +25,6 @@ pub enum Fault {
     Hole,
     OutOfHeight,
     Tangle,
-    Narrow,
 }
 
 /// Where one cell has a fault.
@@ -63,9 +62,6 @@ impl Fault {
             Fault::Hole => format!("there is a hole in the floor beside {node}; it is walled off"),
             Fault::Tangle => format!(
                 "{node} is a tangle of faces; floors and walls there may be off by a metre, unless you name it \"decor\""
-            ),
-            Fault::Narrow => format!(
-                "the top of {node} is one with a long thin top, and together they are too narrow to stand on; it is a wall"
             ),
             Fault::OutOfHeight => {
                 format!("{node} is over 30 m above or below the other floors; it is a wall")

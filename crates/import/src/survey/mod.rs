@@ -1,5 +1,6 @@
 //! Chooses each cell's floor, as docs/venues.md tells it.
 
+mod breadth;
 mod faults;
 mod ledges;
 mod regions;
@@ -17,8 +18,6 @@ const STEP_M: f64 = metres(STEP);
 /// Surfaces that differ by no more than this belong together: tiers of seats, though one cannot walk up them.
 const CLAMBER: f64 = 0.65;
 const HIGHEST_FLOOR: f64 = 30.05;
-/// A region with less area than this for each metre of its edge is too narrow to stand on, like a wall's top.
-const NARROWEST: f64 = 0.2;
 /// A region with less than this share of the largest one's area is a [`Footing::Perch`].
 const PERCH_SHARE: f64 = 0.1;
 /// Where a face stands on a border, the border is looked at in stretches of this length.
@@ -82,14 +81,8 @@ impl Survey {
         let stretches = partition.borders().into_iter().flat_map(|border| stretches(soup, border)).collect();
         let site = Site { soup, partition, stretches, ledges: Ledges::find(soup, partition, problems) };
         let mut floors = site.choose(problems);
-        let regions = Regions::of(&site, |ledge| floors[site.ledges[ledge].cell] == Some(ledge));
-        for (floor, cell) in floors.iter_mut().zip(&partition.cells) {
-            if let Some(ledge) = floor.take_if(|&mut it| regions[it].area < NARROWEST * regions[it].edge)
-                && cell.outline.area() >= NARROWEST * cell.outline.perimeter()
-            {
-                problems.sight(site.sighting(Fault::Narrow, ledge, regions.name(ledge)));
-            }
-        }
+        breadth::trim(&site, &mut floors);
+        let regions = Regions::of_floors(&site, &floors);
 
         let main =
             floors.iter().flatten().map(|&it| &regions[it]).max_by(|a, b| a.area.total_cmp(&b.area))?;

@@ -79,6 +79,10 @@ impl Regions {
         Regions { sets, regions }
     }
 
+    pub fn of_floors(site: &Site, floors: &[Option<usize>]) -> Regions {
+        Regions::of(site, |ledge| floors[site.ledges[ledge].cell] == Some(ledge))
+    }
+
     /// The same for all the ledges of a region.
     pub fn name(&self, ledge: usize) -> usize {
         self.sets.name(ledge)

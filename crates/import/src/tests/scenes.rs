@@ -392,8 +392,26 @@ fn a_stadium_of_round_tiers_under_a_trussed_roof_is_baked_exactly() {
 }
 
 #[test]
-fn a_platform_that_is_taken_for_a_wall_for_the_fence_that_is_flush_with_it_is_named() {
-    let [platform, fence] = [[10.0, 10.0, 12.0, 12.5], [12.0, 11.0, 32.0, 11.02]];
-    let site = Site::yard([platform, fence].map(|rect| Shape::cuboid(rect, 0.0, 1.2)));
-    site.assert_problems(&[("too narrow", [11.0, 11.0])]);
+fn a_platform_is_a_floor_and_a_fence_that_is_flush_with_it_is_a_wall() {
+    let platform = [10.0, 10.0, 12.0, 12.5];
+    // Beside it, through it, and of two planks that cut it into strips.
+    let beside = vec![[12.0, 11.0, 32.0, 11.02]];
+    let through = vec![[2.0, 11.0, 32.0, 11.02]];
+    let planks = vec![[2.0, 10.9, 38.0, 11.01], [2.0, 11.01, 38.0, 11.12]];
+    for (fence, height) in [(beside.clone(), 1.2), (beside, 1.8), (through, 1.2), (planks, 1.2)] {
+        let fence = fence.into_iter().map(|rect| Shape::cuboid(rect, 0.0, height));
+        let site = Site::yard(fence.chain([Shape::cuboid(platform, 0.0, 1.2)]));
+        let on_top = [[10.1, 10.1], [11.0, 11.01], [11.9, 12.4]];
+        site.assert_floors(&on_top.map(|at| (at, Some(1.2))));
+        site.assert_floors(&[([12.5, 11.01], None), ([30.0, 11.01], None), ([30.0, 12.0], Some(0.0))]);
+        site.assert_problems(&[]);
+    }
+}
+
+#[test]
+fn a_platform_of_narrow_boards_is_a_floor_beside_a_flush_fence() {
+    let boards = (0..10).map(|nth| 10.0 + 0.2 * f64::from(nth)).map(|x| [x, 10.0, x + 0.2, 12.5]);
+    let rects = boards.chain([[12.0, 11.0, 32.0, 11.02]]).zip([1.2, 1.25].into_iter().cycle());
+    let site = Site::yard(rects.map(|(rect, top)| Shape::cuboid(rect, 0.0, top)));
+    site.assert_floors(&[([10.1, 11.0], Some(1.2)), ([11.9, 12.4], Some(1.25)), ([20.0, 11.01], None)]);
 }

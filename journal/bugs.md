@@ -50,6 +50,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `who` fails for a body that has never joined, and a leave waits for the join or the cues before it | 124, 143, 144 |
 | | A cut between the control leader and any gate moves the lead | 147 |
 | | A sheet has up to 384 cues, not 128. An ended seat is kept for 41 s, not 10, and a dead gate is sent scenes for 4 s, not 1.5 | 123, 154, 168 |
+| | `up` gives a cluster new ports if another `up` has reserved their block | 169 |
 | Formats | Rules 5, inner protocol 7, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3 or 4, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95, 167 |
 | | A `prune` that cuts within 65 s of history's end keeps those seconds' inputs, in a new kind of file | 165 |
@@ -225,3 +226,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [166](bug-166-claim-joins-two-courses.md): `claim` gave a copy a store that held another course (partly open)
 - [167](bug-167-format-4-changed-under-its-number.md): `upgrade` called a world up to date that this program could not read
 - [168](bug-168-a-frayed-gate.md): a gate lost its scenes just as its players changed partners (partly open)
+- [169](bug-169-up-takes-another-clusters-port.md): `up` took a port of another cluster's part that was down

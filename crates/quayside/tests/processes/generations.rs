@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use quayside_rehearsal::replay;
 use quayside_server::archive::{Checkpoints, History, Kind, Opening, StorePlace, StoredFile};
-use quayside_server::config::{Config, Ports, Size};
 use quayside_server::files::Files;
 use quayside_server::keys;
 use quayside_server::launcher::Signal;
@@ -56,22 +55,6 @@ pub fn unpack(world: &str, folder: &Path) {
     let mut tar = Command::new("tar").args(["-x", "-C"]).arg(folder).stdin(Stdio::piped()).spawn().unwrap();
     zstd::stream::copy_decode(File::open(world).unwrap(), tar.stdin.take().unwrap()).unwrap();
     assert!(tar.wait().unwrap().success());
-    move_to_reserved_ports(&folder.join("show/cluster.toml"));
-}
-
-/// `up` takes the ports in its file if they are free, as those of another test's part are while that is down.
-fn move_to_reserved_ports(file: &Path) {
-    const HOST: &str = "\"127.0.0.1:";
-    let (text, size) = (fs::read_to_string(file).unwrap(), Size::for_this_computer(8, 100));
-    let mut spare = Config::new(file.to_owned(), size.layout());
-    spare.place(size, Ports::local()).unwrap();
-    let mut free = spare.parts.into_values().flat_map(|post| [Some(post.inner), post.monitor]).flatten();
-    let mut pieces = text.split(HOST);
-    let mut moved = pieces.next().unwrap().to_owned();
-    for piece in pieces {
-        moved += &format!("\"{}{}", free.next().unwrap(), piece.trim_start_matches(char::is_numeric));
-    }
-    fs::write(file, moved).unwrap();
 }
 
 pub fn succeed(folder: &Path, line: &str) -> String {

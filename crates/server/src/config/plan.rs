@@ -90,7 +90,7 @@ fn shards_for(players: u32, most: u16) -> u8 {
 /// Hands out addresses.
 pub enum Ports {
     /// Loopback, at ports that are free now, and if possible in `blocks` that no other cluster will pick from.
-    Local { blocks: BTreeSet<u16>, first: u16, taken: BTreeSet<u16>, ephemeral: Option<RangeInclusive<u16>> },
+    Local { blocks: BTreeSet<u32>, first: u16, taken: BTreeSet<u16>, ephemeral: Option<RangeInclusive<u16>> },
     /// Each machine's host, and its next port.
     Hosts(Vec<(String, u16)>),
 }
@@ -109,19 +109,19 @@ impl Ports {
         Ports::Hosts(hosts.iter().map(|host| (host.clone(), first_port)).collect())
     }
 
-    /// On this computer, `earlier`'s port is given again if it is free.
+    /// On this computer, `earlier`'s port is given again if it is free, and no other cluster has reserved it.
     fn next(&mut self, machine: MachineId, earlier: Option<&str>) -> Result<String, Misuse> {
         match self {
             Ports::Local { blocks, first, taken, ephemeral } => {
                 let earlier = earlier.and_then(|address| address.rsplit_once(':')?.1.parse().ok());
+                let earlier = earlier.filter(|&port| reserve(blocks, block_of(port)));
                 let drawn = (*first..LOCAL_PORTS.end).chain(LOCAL_PORTS.start..*first);
                 // Between now and the part's start, another part's dialling could be given such a port.
                 let safe =
                     drawn.clone().filter(|port| !ephemeral.as_ref().is_some_and(|it| it.contains(port)));
-                let is_ours = |port: &u16| {
-                    let block = port / PORTS_IN_A_BLOCK;
-                    blocks.contains(&block)
-                        || (port.is_multiple_of(PORTS_IN_A_BLOCK) && reserve(block) && blocks.insert(block))
+                let is_ours = |&port: &u16| match port.is_multiple_of(PORTS_IN_A_BLOCK) {
+                    true => reserve(blocks, block_of(port)),
+                    false => blocks.contains(&block_of(port)),
                 };
                 let port = earlier
                     .into_iter()
@@ -141,11 +141,18 @@ impl Ports {
     }
 }
 
+/// A port that is never drawn was chosen by an operator, who may have given the next one to another cluster. So it is a
+/// block by itself.
+fn block_of(port: u16) -> u32 {
+    if LOCAL_PORTS.contains(&port) { (port / PORTS_IN_A_BLOCK).into() } else { 1 << 16 | u32::from(port) }
+}
+
 /// Keeps other clusters on this computer from planning with a block until this process ends. A port that is free may
-/// be that of a part which has yet to start, or has been killed.
-fn reserve(block: u16) -> bool {
-    let name = SocketAddr::from_abstract_name(format!("quayside-ports-{block}"));
-    name.and_then(|name| UnixDatagram::bind_addr(&name)).map(std::mem::forget).is_ok()
+/// be that of a part which has yet to start, or has been killed. Says whether the block is now among `ours`.
+fn reserve(ours: &mut BTreeSet<u32>, block: u32) -> bool {
+    let bind =
+        || UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!("quayside-ports-{block}"))?);
+    ours.contains(&block) || bind().map(std::mem::forget).is_ok() && ours.insert(block)
 }
 
 /// Those that the system gives to outgoing connections, where it says which they are.
@@ -202,6 +209,34 @@ mod tests {
             BTreeSet::from_iter((0..50).map(|_| ports.next(MachineId(0), None).unwrap()))
         };
         assert!(plan().is_disjoint(&plan()));
+    }
+
+    #[test]
+    fn a_cluster_that_comes_back_takes_no_port_of_a_part_that_is_down() {
+        let folder = tempfile::tempdir().unwrap();
+        let ports = |config: &Config| {
+            let posts = config.parts.values();
+            BTreeSet::from_iter(
+                posts
+                    .flat_map(|it| [Some(it.inner.clone()), it.public.clone(), it.monitor.clone()])
+                    .flatten(),
+            )
+        };
+        let running = local(folder.path(), 4, 100);
+        let mut back = running.clone();
+        back.place(Size::for_this_computer(4, 100), Ports::local()).unwrap();
+        assert!(ports(&running).is_disjoint(&ports(&back)));
+    }
+
+    #[test]
+    fn a_cluster_that_comes_back_keeps_its_ports_and_no_other_is_given_them() {
+        // Below those that are drawn, so that no other test has them.
+        let port = (fastrand::u16(2000..9000)..).find(|&port| is_free(port) && is_free(port + 1)).unwrap();
+        let earlier = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
+        let (mut one, mut other) = (Ports::local(), Ports::local());
+        assert_eq!(one.next(MachineId(0), Some(&earlier[0])).unwrap(), earlier[0]);
+        assert_ne!(other.next(MachineId(0), Some(&earlier[0])).unwrap(), earlier[0]);
+        assert_eq!(other.next(MachineId(0), Some(&earlier[1])).unwrap(), earlier[1]);
     }
 
     #[test]

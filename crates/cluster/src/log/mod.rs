@@ -8,6 +8,7 @@ mod consensus;
 mod control;
 mod disk;
 mod genesis;
+mod held_replies;
 mod marks;
 mod memory_disk;
 mod readable;
@@ -35,6 +36,7 @@ use control::{Control, Holder};
 pub use control::{IDS_AT_THE_OPENING, MOST_JOINS_IN_A_TICK, Residents, SEAL_EVENTS_AFTER, Secret};
 pub use disk::{Disk, Done, DurableState, Eviction, HardState, Job, Room, Write};
 pub use genesis::{Genesis, Legacy, Remains};
+use held_replies::HeldReplies;
 use marks::MarkKeeper;
 pub use memory_disk::MemoryDisk;
 pub use readable::{Unreadable, check_entry, check_snapshot};
@@ -132,6 +134,7 @@ pub struct Replica {
     log: Consensus,
     machine: Box<dyn Machine>,
     marks: MarkKeeper,
+    replies: HeldReplies,
     /// The term in which the state machine has been told that it leads.
     leading_term: Option<u64>,
     /// What is committed, and waits for a later turn. Only a leader leaves any.
@@ -174,6 +177,7 @@ impl Replica {
             log,
             machine,
             marks,
+            replies: HeldReplies::default(),
             leading_term: None,
             unapplied: VecDeque::new(),
             machine_due: Time::default(),
@@ -218,7 +222,7 @@ impl Replica {
 
     /// Tells the log how far it must reach, by all that is known outside its group.
     fn set_mark(&mut self, now: Time) {
-        let (receipt, mark) = (self.machine.furthest_receipt(), self.marks.own_mark());
+        let (receipt, mark) = (self.machine.furthest_receipt(), self.marks.own_mark(now));
         let mark = mark.map(|mark| mark.max(receipt.map_or(mark, |(entry, _)| entry)));
         self.log.set_mark(mark.filter(|_| self.machine.has_heard_enough(now)));
         self.log.contradicted_by = receipt.map(|(_, holder)| holder);
@@ -261,7 +265,11 @@ impl Part for Replica {
             Message::AskOpened(ask) => out.send(from, self.log.answer_roll_call(ask)),
             Message::TellOpened(tell) => self.log.hear_roll_call(from, tell),
             Message::Marks(marks) => self.marks.hear(from, marks),
-            message => self.machine.handle(now, from, message, &self.log, out),
+            message => {
+                let first = out.messages.len();
+                self.machine.handle(now, from, message, &self.log, out);
+                self.replies.hold(now, &self.log, first, out);
+            }
         }
     }
 
@@ -270,6 +278,7 @@ impl Part for Replica {
             Done::Written(room) => {
                 self.log.space.note(now, room);
                 self.log.written(now, out);
+                self.marks.written();
             }
             Done::Measured(room) => self.log.space.note(now, room),
             Done::NotWritten(write) => self.log.not_written(now, write, out),
@@ -288,6 +297,7 @@ impl Part for Replica {
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
+        let first = out.messages.len();
         self.log.wake(now, out);
         let mut work = 0.0;
         self.settle(now, &mut work, out);
@@ -304,6 +314,9 @@ impl Part for Replica {
         {
             self.log.compact(snapshot);
         }
+        if self.marks.needs_write() {
+            self.log.write_if_idle();
+        }
         self.settle(now, &mut work, out);
         if !self.unapplied.is_empty() {
             self.machine_due = self.machine_due.min(now + AT_ONCE);
@@ -311,7 +324,10 @@ impl Part for Replica {
         // Until a world has opened, a group may lose its logs and begin again.
         let is_believed = self.log.is_trusted() && self.machine.knows_of_world();
         let committed = if is_believed { self.log.committed() } else { LogEnd::default() };
-        self.marks.wake(now, committed, &self.log, out);
+        self.replies.hold(now, &self.log, first, out);
+        self.replies.release(now, &self.log, &self.marks, out);
+        self.marks.wake(now, committed, self.replies.needs_mark(now, &self.log), &self.log, out);
+        self.machine_due = self.machine_due.min(self.replies.next_wake(now));
     }
 
     fn next_wake(&self) -> Time {

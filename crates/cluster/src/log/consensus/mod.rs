@@ -118,6 +118,19 @@ impl Consensus {
         self.raft.log_end(self.raft.committed())
     }
 
+    /// For a leader: the index of the last entry that is on every replica's disk.
+    pub fn synced_by_all(&self) -> u64 {
+        let everyone = self.raft.others().chain([self.me]).map(|replica| self.raft.matched(replica));
+        self.term_led().and(everyone.min()).unwrap_or(0)
+    }
+
+    /// Begins a write with no entry, for the marks that go with each. The reserve is not spent on that.
+    pub fn write_if_idle(&mut self) {
+        if self.is_trusted() && !self.disk_refuses() {
+            self.raft.write_if_idle();
+        }
+    }
+
     /// Whether the log has this entry, or has been cut beyond it.
     pub fn holds(&self, entry: LogEnd) -> bool {
         self.raft.holds(entry)

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use quayside_wire::PlayerId;
 use quayside_world::Tick;
 
 use super::old_disks::show;
 use super::rig::{Fate, Rig, group_of};
+use super::witness::Player;
 use super::{SHARD, for_each_seed, ms, seconds};
 use crate::log::{Disk, MemoryDisk};
 use crate::protocol::address::{DirectorId, GateId, Group};
+use crate::protocol::calls::{Action, Call};
 use crate::protocol::message::{ArchivedReceipts, DirectorHeartbeat, LogEnd, PullControl, RaftKind, Receipt};
 use crate::{Address, Message};
 
@@ -121,6 +124,100 @@ fn a_group_with_two_rewound_disks_of_three_stops_and_loses_nothing_once_they_are
             rig.swap_disks(latest);
             rig.assert_all_ends_well();
         }
+    }
+}
+
+impl Rig {
+    /// The power fails as soon as `is_told`, and these disks go back to what they are now. Their group has no others that
+    /// are up to date. It must stop, and lose nothing once they are put right.
+    fn assert_a_fresh_loss_shows(&mut self, victims: &[Address], is_told: impl Fn(&Rig) -> bool) {
+        let disks = |rig: &Rig| Vec::from_iter(victims.iter().map(|&it| (it, rig.nodes[&it].disk.clone())));
+        let (backups, group) = (disks(self), group_of(victims[0]));
+        self.witness.archiving = false;
+        self.run_until("a reply came", is_told);
+        self.addresses().into_iter().for_each(|replica| self.kill(replica));
+        let latest = disks(self);
+        backups.into_iter().for_each(|(replica, backup)| self.swap_disk(replica, backup));
+        // Messages on their way would tell.
+        self.witness.is_away = true;
+        self.run_for(ms(10));
+        self.start_all();
+        self.run_for(seconds(3));
+        assert!(self.says_that_it_has_stopped(group), "nothing was said: {:?}", self.complaints);
+        assert_eq!(self.leader(group), None);
+
+        latest.into_iter().for_each(|(replica, disk)| self.swap_disk(replica, disk));
+        self.witness.is_away = false;
+        self.assert_all_ends_well();
+    }
+
+    /// Kills as many followers as the group can do without, and returns its other replicas.
+    fn bare_majority(&mut self, group: Group) -> Vec<Address> {
+        let followers = self.followers(group);
+        let (down, up) = followers.split_at(followers.len() / 2);
+        down.iter().for_each(|&replica| self.kill(replica));
+        [up, &[self.leader(group).unwrap()]].concat()
+    }
+}
+
+/// Bug 22.
+#[test]
+fn an_input_is_not_lost_in_silence_though_the_power_fails_as_it_is_accepted_and_its_disks_go_back() {
+    for_each_seed(12, |seed| {
+        let mut rig = Rig::new(seed, 1, [3, 5][seed as usize % 2], u32::MAX).with_players(8);
+        rig.witness.chatter = 0.0;
+        rig.run_for(ms(100 + 3 * seed));
+        let (victims, before) = (rig.bare_majority(SHARD), rig.accepted());
+        rig.witness.chatter = 0.3;
+        rig.assert_a_fresh_loss_shows(&victims, |rig| rig.accepted() > before);
+    });
+}
+
+#[test]
+fn nor_is_a_call_even_if_all_of_the_control_groups_disks_go_back() {
+    for_each_seed(12, |seed| {
+        let mut rig = Rig::new(seed, 1 + seed as u8 % 3, 3, u32::MAX).with_players(8);
+        rig.run_for(ms(3 * seed));
+        let everyone = rig.layout.replicas_of(Group::Control).collect();
+        let victims = if seed < 6 { rig.bare_majority(Group::Control) } else { everyone };
+        rig.witness.call(Call::by_operator(1, Action::Note("a fire on the stage".into())));
+        rig.assert_a_fresh_loss_shows(&victims, |rig| rig.witness.calls_confirmed > 0);
+    });
+}
+
+#[test]
+fn nor_is_a_join() {
+    for_each_seed(6, |seed| {
+        let (mut rig, newcomer) = (Rig::small(seed).with_players(8), PlayerId(99));
+        rig.run_for(ms(5 * seed));
+        let victims = rig.bare_majority(Group::Control);
+        rig.witness.players.insert(newcomer, Player::Joining);
+        rig.assert_a_fresh_loss_shows(&victims, |rig| rig.witness.players[&newcomer] != Player::Joining);
+    });
+}
+
+#[test]
+fn an_input_is_accepted_only_once_a_follower_that_lags_has_it_or_another_group_knows() {
+    let (mut rig, [leader, follower, lagging]) = show::<3>();
+    rig.witness.chatter = 0.0;
+    rig.run_for(ms(100));
+    rig.node(lagging).paused = true;
+    let before = rig.accepted();
+    rig.witness.chatter = 0.3;
+    rig.assert_a_fresh_loss_shows(&[leader, follower], |rig| rig.accepted() > before);
+}
+
+/// Bug 22, as far as it is left. No other disk has been written since.
+#[test]
+#[should_panic(expected = "nothing was said")]
+fn a_shard_says_so_if_the_power_fails_as_it_accepts_an_input_and_all_of_its_disks_go_back() {
+    for seed in 0..12 {
+        let mut rig = Rig::small(seed).with_players(8);
+        rig.witness.chatter = 0.0;
+        rig.run_for(ms(100 + 3 * seed));
+        let (victims, before) = (Vec::from_iter(rig.layout.replicas_of(SHARD)), rig.accepted());
+        rig.witness.chatter = 0.3;
+        rig.assert_a_fresh_loss_shows(&victims, |rig| rig.accepted() > before);
     }
 }
 

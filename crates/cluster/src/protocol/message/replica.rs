@@ -172,6 +172,10 @@ pub struct Marks {
     pub found: LogEnd,
     /// The sender has just started, and waits for an answer.
     pub asks: bool,
+    /// The `yours` that is on the sender's disk.
+    pub saved: LogEnd,
+    /// A reply waits until a mark of this entry is on the receiver's disk, and it has said so.
+    pub awaited: LogEnd,
 }
 
 /// A control replica's shell to every other replica's: the stamp on its disk has this many of the lineage's starts.

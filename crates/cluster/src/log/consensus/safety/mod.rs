@@ -357,6 +357,12 @@ impl RaftNode {
         }
     }
 
+    pub fn write_if_idle(&mut self) {
+        if self.writes.is_idle() {
+            self.writes.next_write();
+        }
+    }
+
     pub fn written(&mut self, out: &mut Outbox<Job>) {
         let after = self.writes.written();
         self.node.on_persist_ready(after.ready);

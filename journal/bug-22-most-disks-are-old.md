@@ -20,15 +20,14 @@ Now an archive keeps a receipt in each checkpoint's file, and at the end of each
 If no running part has one, the group waits up to 5 s for the archives, and only a second once half have answered. An archive waits 2 s for a store that hangs, and tells of it later if need be.
 
 One archive's folder from [a snapshot that has run](bug-24-a-disk-of-a-copy.md) is, to the byte, the one disk that has not gone back. A group that has not gone on yet stops for either, as a stall is better than a loss, and goes on by itself once that folder
-is emptied. One that is running [refuses it](bug-141-a-part-of-a-copy-stops-the-show.md). A backup that knows itself for a copy takes no notice of a shared store, which is its original's, and `status` says so as before.
+is emptied. One that is running [refuses it](bug-141-a-part-of-a-copy-stops-the-show.md).
 
 It costs about 40 bytes in each checkpoint and segment, 10 in each pull and update, a listing of the store when an archive starts, and three or four questions to each archive before a cold start.
 Tests: `a_world_whose_logs_all_go_back_stops_before_it_writes_if_an_archives_disk_or_its_store_knows_better` and the four after it, the last of `log::tests::copies`,
 and on real processes `when_all_else_has_gone_back_one_archives_folder_or_the_store_stops_the_venue_and_says_so`.
 
 **What cannot be told.** Take a power cut at time T, after which some disks go back, and one at an earlier time S with no harm to any disk. If no surviving byte was written between S and T, the two leave the same disks, and no process
-runs to remember. After the second the venue must go on (P10), so it does after the first. That is so if all disks go back together, or if the loss is shorter than the gap between two writes of the other group, about 40 ms.
-To close that gap every answer would have to wait for a sync in a second group. That is a larger group, and its disks could go back too.
+runs to remember. After the second the venue must go on (P10), so it does after the first. That is so if all disks go back together, or all that have been written since S.
 A mark of a clean stop does not help: a backup that was taken after a clean stop has it too.
 Nor does an archive or a store that is out of reach: the venue must start without them. When it is back it stops the group, unless the lost time had a start of its own. Then it is just what a copy would have left, and is refused as that.
 
@@ -52,4 +51,17 @@ Now the wait has an end, however many archives answer:
 **Review** of the bounded wait, on real processes. There was a leader after 1.5 s with one archive of two down, and after 5.4 s with two of three. Old logs still stopped for the store, and for one folder.
 When every archive started 9 s late, over 30 ticks were made final a second time before the group stopped.
 
-The audit has since hit that gap on real processes: `two-rewound-control` lost a ban that was 10 ms old, and `two-rewound` probably did the same to two inputs. Calls are rare, so they at least could wait for a shard's mark. That has not been tried.
+The audit has since hit that gap on real processes: `two-rewound-control` lost a ban that was 10 ms old, and `two-rewound` probably did the same to two inputs.
+
+**Fourth fix.** A reply now waits until a disk beyond the majority knows of its commit (`log::held_replies`). So no two disks of a group of three, nor three of five, can lose it in silence, however fresh it is.
+A call waits for its mark on the disks of a majority of some shard, which write at once for that. An input or a join usually waits only for the last replica of its own group. If that is down or 3 ms late, the other group is asked to write.
+A group that restarts now hears a majority of every other group, if they speak within 500 ms, as only one may have the mark. No rule of consensus changes: replies are only later, and there are more writes of the hard state.
+
+A majority that can reach no other disk answers after 500 ms all the same. At first it never did, and two older tests showed a shard that was cut off from the control group and from a replica giving no answers.
+
+A backup in new folders used to take no notice of a shared store. Now it stops like any old disks if that knows better, and a trial needs a store of its own, as it always did to keep its history.
+
+Tests: `an_input_is_not_lost_in_silence_though_the_power_fails_as_it_is_accepted_and_its_disks_go_back` and the three after it, and `a_backup_in_new_folders_stops_while_its_store_knows_better_and_runs_with_one_of_its_own`.
+
+**Still open.** If all of a shard's disks go back by under 40 ms in a power cut, no other has been written: `a_shard_says_so_if_the_power_fails_as_it_accepts_an_input_and_all_of_its_disks_go_back` is expected to fail.
+Every input would have to wait for a second sync, and the control disks would sync 120 times a second for each shard, when acknowledgements have 6 ms to spare of their guard. Seals do not wait either, as every tick would be later.

@@ -10,6 +10,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | Cost | Bugs |
 |---|---|---|
 | Lag | A tick waits for a second machine. In virtual time it is final at 311 to 316 ms, and at 330 to 350 with a machine dead. On a starved computer the median rose from 334 to 357 ms | 20 |
+| | An input's or a join's answer waits for the slowest replica of its group, or for a sync in another group, which then syncs more often. A call always waits for that. With no other disk in reach a reply takes 500 ms | 22 |
 | | For 5 s after a gate has said that it is tardy, a shard seals up to 30 ms later | 79 |
 | | A call takes two commits, and so does a read. A spectator's join takes one. A change to the venue is confirmed 0.4 to 0.8 s later | 2, 3, 14, 32, 54 |
 | | A welcome takes three to five round trips longer: 0.2 s nearby, 1.8 to 3 s from 300 ms away, and 5 s if a firewall hides the partner | 76 |
@@ -31,7 +32,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A follower whose disk has only the room for a cut left takes no entries | 61, 116 |
 | | A stolen gate's key can move a group's lead every 3 s, just after a seal | 155 |
 | | For 5 s after the schedule has restarted, an input is refused as early if a later one in its packet is | 95 |
-| | A group stops if another knows that it has lost entries. So does a backup whose groups were copied at different times | 22 |
+| | A group stops if another knows that it has lost entries. So does a backup whose groups were copied at different times, or whose store has gone on | 22 |
 | | After a restart of every part the venue waits for the archives: a second if some are missing, two if the store hangs, and five if most are missing. One archive's folder from a snapshot that has run keeps it waiting until that is emptied | 22 |
 | | A gate that lacks a lot's scene sends that tick to nobody until it has it. One without a lease seats nobody | 1, 19 |
 | | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |

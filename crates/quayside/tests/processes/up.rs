@@ -22,10 +22,7 @@ pub struct Up {
 impl Up {
     /// Returns once every gate has heard of a final tick.
     pub fn start(folder: &Path, nodes: usize) -> Up {
-        let home = Home(folder.join("show"));
-        let mut command = process::child(Path::new(PROGRAM));
-        command.args(["up", "--nodes", &nodes.to_string(), "--data"]).arg(&home.0);
-        let mut process = Child::spawn(&mut command, &folder.join("up.log")).unwrap();
+        let (home, mut process) = (Home(folder.join("show")), Up::spawn(folder, nodes));
         let open = || {
             let config = Config::load(&home.config()).ok()?;
             let operator = Operator::new(config.clone()).ok()?;
@@ -39,6 +36,17 @@ impl Up {
             open().is_some()
         });
         Up { process, config: Config::load(&home.config()).unwrap() }
+    }
+
+    /// For a world that may not go on.
+    pub fn begin(folder: &Path, nodes: usize, config: Config) -> Up {
+        Up { process: Up::spawn(folder, nodes), config }
+    }
+
+    fn spawn(folder: &Path, nodes: usize) -> Child {
+        let mut command = process::child(Path::new(PROGRAM));
+        command.args(["up", "--nodes", &nodes.to_string(), "--data"]).arg(folder.join("show"));
+        Child::spawn(&mut command, &folder.join("up.log")).unwrap()
     }
 
     pub async fn join(&self) -> (Client, BodyId) {

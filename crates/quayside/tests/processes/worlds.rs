@@ -14,6 +14,7 @@ use quayside_server::membership::Stamp;
 use quayside_server::{Config, Operator};
 use quayside_world::Tick;
 
+use crate::operator::operate;
 use crate::show::Show;
 use crate::up::Up;
 use crate::{PATIENCE, PROGRAM, quayside, take_turn, wait_until};
@@ -158,6 +159,42 @@ fn a_backup_that_is_tried_out_leaves_productions_store_alone_until_an_operator_g
     wait_for_more_history(&up.config);
     up.stop(Signal::INT);
     assert!(quayside(top.path(), "replay store").status.success());
+}
+
+/// Bug 22.
+#[test]
+fn a_backup_in_new_folders_stops_while_its_store_knows_better_and_runs_with_one_of_its_own() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let [live, backup, store] = ["live", "backup", "store"].map(|name| top.path().join(name));
+    let size = Size::for_this_computer(2, 100);
+    let mut config = Config::new(live.join("show/cluster.toml"), size.layout());
+    config.store = store.display().to_string();
+    config.place(size, Ports::local()).unwrap();
+    fs::create_dir_all(live.join("show")).unwrap();
+    config.save().unwrap();
+    run_briefly(&live);
+    copy(&live, &backup);
+    let up = Up::start(&live, 2);
+    let said = operate(&up.config, "ban 9").unwrap();
+    let tick = Tick(said.split(' ').nth(1).unwrap().parse().unwrap());
+    wait_until("the ban is in history", || archived(&up.config) > tick);
+    up.stop(Signal::INT);
+
+    let (mut config, before) = (Config::load(&backup.join("show/cluster.toml")).unwrap(), contents(&store));
+    let up = Up::begin(&backup, 2, config.clone());
+    wait_until("`status` names the store", || {
+        assert!(operate(&config, "bans").is_err(), "it has gone on without the ban");
+        let said = quayside(&backup, "status --config show/cluster.toml").stdout;
+        ["may have lost", "the store of archive-"]
+            .iter()
+            .all(|it| String::from_utf8_lossy(&said).contains(it))
+    });
+    up.stop(Signal::INT);
+    assert!(contents(&store) == before);
+
+    config.store = top.path().join("own").display().to_string();
+    config.save().unwrap();
+    Up::start(&backup, 2).stop(Signal::INT);
 }
 
 #[test]

@@ -75,8 +75,6 @@ pub struct ArchiveWorker {
     seeking: Option<JoinHandle<Option<bool>>>,
     /// As the folder was found.
     receipt_on_disk: Option<Receipt>,
-    /// A backup that is tried out is meant to be behind its original's store.
-    ignores_stored_receipts: bool,
     seeking_receipt: Option<JoinHandle<StoreSearch>>,
 }
 
@@ -92,8 +90,7 @@ impl ArchiveWorker {
         let (uploads, outbound) = mpsc::sync_channel::<Arc<Upload>>(1);
         let (inbound, shippings) = mpsc::sync_channel(1);
         let (outbox, reach_store, mut reached) = (Outbox::of(folder), reach.clone(), None);
-        let (receipt_on_disk, ignores_stored_receipts) =
-            (checkpoints.last_receipt()?, uploader.has_originals_store());
+        let receipt_on_disk = checkpoints.last_receipt()?;
         let mut uptime_notes = UptimeNotes::default();
         let mut ship = move |upload: &Upload| {
             uploader.check_has_own_name(upload)?;
@@ -128,7 +125,6 @@ impl ArchiveWorker {
             rebuilding: None,
             seeking: None,
             receipt_on_disk,
-            ignores_stored_receipts,
             seeking_receipt: None,
         })
     }
@@ -158,9 +154,7 @@ impl ArchiveWorker {
     }
 
     fn seek_stored_receipt(&mut self) -> StoreSearch {
-        if self.ignores_stored_receipts {
-            return StoreSearch::Found(None);
-        } else if let Some(done) = self.seeking_receipt.take_if(|thread| thread.is_finished()) {
+        if let Some(done) = self.seeking_receipt.take_if(|thread| thread.is_finished()) {
             return done.join().unwrap_or(StoreSearch::Failed);
         }
         let reach = self.reach.clone();

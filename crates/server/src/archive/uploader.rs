@@ -111,11 +111,6 @@ impl Uploader {
         }
     }
 
-    /// Whether the store is, as far as is known, that of the cluster from which this one was copied.
-    pub fn has_originals_store(&self) -> bool {
-        self.sharing == Sharing::Shared && self.copy_of.is_some()
-    }
-
     /// Empties the outbox into the store, unless that is somebody else's. Its opening would become the one that every reader
     /// goes by, and would let this cluster claim the store.
     pub fn deliver(&self, outbox: &Outbox, history: &History, ours: &Lineage) -> Result<(), HistoryError> {

@@ -67,7 +67,8 @@ impl fmt::Display for Holder {
             ),
             Holder::Store(archive) => (
                 format!("the store of {archive}"),
-                "a copy of this world has written to that store: give this cluster a `store` of its own",
+                "this is a backup that is only being tried out, or a copy of this world has written to that store: give \
+                 this cluster a `store` of its own",
             ),
         };
         write!(

@@ -13,12 +13,17 @@ Such a start is now not held against it: `a_moved_cluster_gets_its_store_however
 
 **Cost.** One more read of the store.
 
-**Still open.** A copy of a running cluster shares that cluster's last start, until a control replica that has started since comes to lead there. Segments of e83258b have no receipt, and a copy that has started 32 times has forgotten.
-The store then looks like one that has lost its tail, which must stay claimable. Only the link of this cluster's own segment of that tick could tell, and the log keeps only the last link.
-The expected failure is `a_copy_of_a_running_cluster_cannot_claim_the_store_in_which_that_has_gone_on`.
-
 **Review.** The case that showed it is now refused. A moved cluster got its store after 5 starts, and after an `upgrade` from e83258b. After 33 it did not, as told above. With that cured it does after 31, 32 and 33, and after 33 in an empty venue before the move.
 The tests of stores now write receipts, and none of their assertions changed.
 A gap is left, as on 749d659: only a segment of this generation is checked. A world was restored, its predecessor went on to store a ban, and the restored one was then given that store. `claim` exited 0,
 and `replay --calls` and `restore` passed over the ban. Only the first `restore` had said that later ticks were lost.
-No fix has been tried for that. `nor_can_a_world_that_was_restored_from_it_before_that` is expected to fail.
+
+**Second fix.** That was left, and so were a copy of a running cluster, which shares its last start, segments of e83258b, which have no receipt, and a copy that has forgotten its starts. In each the store looks like one that has only lost its tail.
+But a store that was another's and has also lost its tail is rare, so `claim` now refuses in doubt, and `--same-history` is the operator's word. If the store ends just where the cluster's history does, the two links must be equal.
+The check of starts now also holds for a cluster that has the claim's own name.
+
+Tests: `a_copy_of_a_running_cluster_cannot_claim_the_store_in_which_that_has_gone_on` and the three after it. The first two were expected failures.
+It costs the flag after a move in which the store lost its tail, and in [bug 131's case](bug-131-an-outbox-writes-to-a-claimed-store.md).
+
+**Still open.** A snapshot of a running cluster's machines has both its name and its last start. To refuse that would be to refuse every store that has been rolled back, which is what `claim` is most often for.
+The control group stops for such a store's receipt while its log reaches back that far. The expected failure is `a_snapshot_of_a_running_cluster_cannot_claim_the_store_in_which_that_has_gone_on`.

@@ -38,6 +38,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |
 | | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |
 | | A mistaken `claim` for a backup that is seconds old holds up production's archives for 15 s | 126 |
+| | `claim` needs `--same-history` for a store that was another cluster's or generation's, and ends before this one's history | 131, 166 |
 | | In a folder, `prune` counts no stop across a reboot without `--trust-clocks` | 6 |
 | | `restore`, `upgrade` and `prune` refuse while a file that they ask for is out of reach | 151 |
 | | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |

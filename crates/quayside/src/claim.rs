@@ -19,6 +19,12 @@ pub struct Options {
     /// The cluster's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    // Gains a store that has lost its tail while the cluster was moved, or that was copied from before an `upgrade` or a
+    // `restore`. Off, because it looks just like one in which another cluster has gone on, whose calls would be lost. Turn it
+    // on when `claim` asks for it, and you know that none has. See journal/bug-166-claim-joins-two-courses.md.
+    /// No other cluster has added to the store's history since this one parted from it, though nothing shows that
+    #[arg(long)]
+    same_history: bool,
 }
 
 impl Options {
@@ -39,7 +45,9 @@ impl Options {
         };
         history.lend_to(ours, (found.archived, found.head), reaches).map_err(cannot)?;
         let cluster_state = operator.cluster_state()?;
-        let last = history.hand_to(ours, cluster_state.head.stored()).map_err(cannot)?;
+        history.check_takes(cluster_state.head, &[]).map_err(cannot)?;
+        let hand_to = if self.same_history { History::hand_on_trust_to } else { History::hand_to };
+        let last = hand_to(&history, ours, cluster_state.head.stored()).map_err(cannot)?;
         println!("{place} is now claimed by {ours}.");
         if last < cluster_state.head.stored() {
             println!(

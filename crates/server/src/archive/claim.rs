@@ -9,8 +9,8 @@ use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
 use super::course::another_course;
-use super::stored::{Header, Kind, StoredFile, damaged};
-use super::{History, HistoryError, Hole, unless_lost};
+use super::stored::{Header, Kind, Opening, StoredFile, damaged};
+use super::{History, HistoryError, Hole, Stretch, unless_lost};
 
 const FOLDER: &str = "claims";
 
@@ -96,31 +96,77 @@ impl History {
         }
     }
 
-    /// The same for a running cluster, whose last stored file ends at `archived`, unless that would mix two histories.
+    /// The same for a running cluster, whose last stored file ends at `archived`, unless that may mix two histories.
     /// Gives the last tick that the store has.
     pub fn hand_to(&self, ours: &Lineage, archived: Tick) -> Result<Tick, HistoryError> {
+        if let (_, Some(doubt)) = self.weigh_for(ours, archived)? {
+            return Err(HistoryError::Claimed(format!(
+                "{doubt}. If it has, give this cluster an empty `store`: here whatever that one confirmed meanwhile would \
+                 be passed over. If you know that it has not, add --same-history"
+            )));
+        }
+        self.hand_on_trust_to(ours, archived)
+    }
+
+    /// The same on an operator's word, unless that is sure to mix two histories.
+    pub fn hand_on_trust_to(&self, ours: &Lineage, archived: Tick) -> Result<Tick, HistoryError> {
+        let (last, _) = self.weigh_for(ours, archived)?;
+        self.add_claim(ours, archived).map(|()| last)
+    }
+
+    /// The store's last tick, and why its history may not be this cluster's. Fails if it is not.
+    fn weigh_for(&self, ours: &Lineage, archived: Tick) -> Result<(Tick, Option<String>), HistoryError> {
         let earlier = self.sound_claim()?;
         if let Some(claim) =
             earlier.as_ref().filter(|it| it.world != ours.world || it.generation > ours.generation)
         {
             return Err(claim.refuse(ours));
         }
-        let stored = [self.segments()?, self.ticks(Kind::Opening)?].concat();
-        let last = stored.iter().map(|&(tick, _)| tick).max().unwrap_or_default();
+        let stored = self.segments()?;
+        let last = stored.iter().chain(&self.ticks(Kind::Opening)?).map(|it| it.0).max().unwrap_or_default();
         if let Some(&(tick, _)) = self.ticks(Kind::Opening)?.last().filter(|&&(tick, _)| tick > archived) {
             return Err(another_course(Kind::Opening, tick));
         }
-        if last > Tick::OPENING && !earlier.is_some_and(|claim| claim.is_of(ours)) {
-            let Header { world, generation, .. } = self.last_stretch()?.header;
-            if world != ours.world || generation > ours.generation || last > archived {
-                return Err(HistoryError::Claimed(format!(
-                    "the store holds the history of world {world}, generation {generation}, up to tick {last}, and \
-                     this is {ours}, whose history has reached {archived}; give this one an empty `store`"
-                )));
+        if last == Tick::OPENING || earlier.as_ref().is_some_and(|claim| claim.is_of(ours)) {
+            // A snapshot of whole machines has its original's name.
+            if last < archived {
+                self.check_ends_on_the_course_of(ours)?;
             }
-            self.check_ends_on_the_course_of(ours)?;
+            return Ok((last, None));
         }
-        self.add_claim(ours, archived).map(|()| last)
+        let Stretch { header: Header { world, generation, .. }, opening, .. } = self.last_stretch()?;
+        if world != ours.world || generation > ours.generation || last > archived {
+            return Err(HistoryError::Claimed(format!(
+                "the store holds the history of world {world}, generation {generation}, up to tick {last}, and \
+                     this is {ours}, whose history has reached {archived}; give this one an empty `store`"
+            )));
+        }
+        self.check_ends_on_the_course_of(ours)?;
+        let is_passed_over = |opening: &Opening| {
+            let skipped = Tick(opening.after.0.0.next_multiple_of(SEGMENT_TICKS)).next()..=opening.tick;
+            stored.iter().any(|(tick, _)| skipped.contains(tick))
+        };
+        let was_taken_over = earlier.is_some_and(|claim| claim.generation == ours.generation);
+        let doubt = if generation < ours.generation {
+            Some(format!(
+                "the store has generation {generation} up to tick {last}, and nothing shows that this generation was \
+                 opened from there. That one may have gone on in it since"
+            ))
+        } else if let Some(opening) = opening.filter(|it| !was_taken_over && is_passed_over(it)) {
+            Some(format!(
+                "this generation was opened from tick {}, and the store has later ticks of an earlier one. That one may \
+                 have gone on in it",
+                opening.after.0
+            ))
+        } else {
+            (last < archived).then(|| {
+                format!(
+                    "the store was another cluster's, and ends at tick {last}, while this one's history has reached \
+                     {archived}. That one may have gone on in it since the two parted"
+                )
+            })
+        };
+        Ok((last, doubt))
     }
 
     /// A segment's receipt names the last start of the cluster that wrote it, which this one must have had too.

@@ -1,4 +1,4 @@
-# Bug 150: `restore` dropped one of two ticket keys that the world had gone on accepting (partly open)
+# Bug 150: `restore` dropped one of two ticket keys that the world had gone on accepting
 
 **How it showed.** A tester of the operators' commands read it, and real processes showed it. Two keys were accepted, `tickets.pub` was given the newer, and the cluster was restarted and ran on with both. After a `restore` the older one's tickets were refused.
 
@@ -10,8 +10,8 @@
 
 **Cost.** One more field in the control group's state and in a checkpoint's register.
 
-**What cannot be mended.** Parts read the file when they start. If no leader has started with it, the store and the file are byte for byte what a lost last call leaves, and the older key may be a stolen one.
-Then only the newer holds, and `restore` says so.
-The expected failure is `two_keys_both_hold_though_the_file_was_given_the_newer_and_no_leader_has_read_it`.
+**Second fix.** Parts read the file when they start. If no leader has started with it, the store and the file are byte for byte what a lost last call leaves, and the older key may be a stolen one.
+`restore` used to let only the newer hold. Now it refuses until it is given `--older-key keep` or `drop`, which is the cost.
+`a_restore_does_not_guess_whether_both_keys_hold_if_the_file_was_given_the_newer` takes the place of the expected failure, which asked for a guess the other way.
 
 **Review.** On real processes, two keys were accepted, `tickets.pub` was given the newer, and the cluster was restarted. After a `restore` both held.

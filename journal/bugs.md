@@ -39,6 +39,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |
 | | A mistaken `claim` for a backup that is seconds old holds up production's archives for 15 s | 126 |
 | | `claim` needs `--same-history` for a store that was another cluster's or generation's, and ends before this one's history | 131, 166 |
+| | `restore` needs `--older-key` if history ends in the middle of a rotation, and the file has the newer key | 150 |
 | | In a folder, `prune` counts no stop across a reboot without `--trust-clocks` | 6 |
 | | `restore`, `upgrade` and `prune` refuse while a file that they ask for is out of reach | 151 |
 | | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
@@ -209,7 +210,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [147](bug-147-one-cut-link.md): one cut link showed a gate's spectators out while they watched
 - [148](bug-148-two-sound-gates-on-a-thin-line.md): two sound gates that cannot hear each other pass a low budget (open)
 - [149](bug-149-status-and-a-store-that-is-away.md): `status` said that all was well though the bucket had gone
-- [150](bug-150-restore-drops-one-of-two-keys.md): `restore` dropped one of two ticket keys that the world had gone on accepting (partly open)
+- [150](bug-150-restore-drops-one-of-two-keys.md): `restore` dropped one of two ticket keys that the world had gone on accepting
 - [151](bug-151-out-of-reach-is-not-absent.md): what could not be read just then was taken for absent
 - [152](bug-152-rot-in-a-checkpoints-mark.md): rot in a checkpoint's format byte stopped `replay`
 - [153](bug-153-claim-says-restore-cannot.md): `claim` said that `restore` cannot go past a hole

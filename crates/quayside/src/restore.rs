@@ -33,6 +33,17 @@ pub struct Options {
     /// How many shards the log has, unless DIR has a cluster.toml
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     shards: u8,
+    // Gains a restore in the middle of a rotation of ticket keys. Unset, because to keep the older key may let a thief in,
+    // and to drop it may shut players out. Set it when `restore` asks. See journal/bug-150-restore-drops-one-of-two-keys.md.
+    /// What becomes of the older ticket key, if history ends with two in force and keys/tickets.pub has since got the newer
+    #[arg(long, value_name = "FATE")]
+    older_key: Option<Fate>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Fate {
+    Keep,
+    Drop,
 }
 
 impl Options {
@@ -58,7 +69,9 @@ impl Options {
         let named_store = Config::load(&home.config()).ok().map(|config| config.store);
         let config = self.plan(&home, &place)?;
         let had_keys = home.0.join("keys").exists() || config.keys_folder().exists();
-        let restored = generation::restore(&place, self.take_over, &config, &home, crate::BUILD)?;
+        let keeps_older_key = self.older_key.map(|fate| fate == Fate::Keep);
+        let restored =
+            generation::restore(&place, self.take_over, keeps_older_key, &config, &home, crate::BUILD)?;
         if !had_keys {
             restored.new_issuer.iter().try_for_each(|it| keys::keep_ticket_issuer(&config, it))?;
             keys::make_missing(&config)?;

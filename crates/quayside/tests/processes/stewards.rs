@@ -219,6 +219,32 @@ fn a_restore_takes_the_ticket_key_of_history_or_of_the_file_whichever_is_newer()
     assert_eq!(restored("rotated-again", "keys"), [later.key_in_file()]);
 }
 
+/// Bug 150. No leader has started since the file was changed, so all is as a lost last call would have left it.
+#[test]
+fn a_restore_does_not_guess_whether_both_keys_hold_if_the_file_was_given_the_newer() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 2);
+    let (config, new) = (up.config.clone(), TicketIssuer::from_secret([8; 32]).checker());
+    fs::write(config.beside("new.pub"), new.to_pem()).unwrap();
+    let said = operate(&config, "ticket-keys keys/tickets.pub new.pub").unwrap();
+    let tick = Tick(said.split(' ').nth(1).unwrap().parse().unwrap());
+    wait_until("it is in history", || archived(&config) > tick);
+    up.stop(Signal::KILL);
+    fs::write(config.keys_folder().join("tickets.pub"), new.to_pem()).unwrap();
+
+    for (fate, keys) in [("keep", 2), ("drop", 1)] {
+        copy(&config.keys_folder(), &top.path().join(fate).join("keys"));
+        let line = format!("restore --store show/history --data {fate}");
+        let guessed = quayside(top.path(), &line);
+        assert_eq!(guessed.status.code(), Some(2), "a key in force is dropped");
+        assert!(String::from_utf8_lossy(&guessed.stderr).contains("--older-key"), "{guessed:?}");
+        succeed(top.path(), &format!("{line} --older-key {fate}"));
+        let history = History::in_folder(&top.path().join(fate).join("history")).unwrap();
+        let in_force = history.last_stretch().unwrap().opening.unwrap().ticket_keys;
+        assert!(in_force.len() == keys && in_force.contains(&new.key_in_file()), "{fate}");
+    }
+}
+
 #[test]
 fn a_scenarios_bans_are_made_and_hold_against_new_tickets() {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());

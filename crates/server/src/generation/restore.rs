@@ -47,6 +47,7 @@ pub enum RestoredKeys {
 pub fn restore(
     place: &StorePlace,
     take_over: bool,
+    keeps_older_key: Option<bool>,
     config: &Config,
     home: &Home,
     build: &str,
@@ -67,7 +68,8 @@ pub fn restore(
     let mut ending = archived.ending(&source, replayer, wall_time()).map_err(unusable)?;
     let doors_closed = ending.residents.doors_closed;
     let (mut findings, is_repeated) = archived.findings(&source).map_err(unusable)?;
-    let ticket_keys = choose_ticket_keys(&mut ending.residents, &mut findings, config, home)?;
+    let ticket_keys =
+        choose_ticket_keys(&mut ending.residents, &mut findings, keeps_older_key, config, home)?;
     let new_issuer = (ticket_keys == RestoredKeys::Dropped).then(keys::new_ticket_issuer).transpose()?;
     findings.made_keys.extend(new_issuer.iter().map(|it| it.checker().key_in_file()));
     let last = ending.replayer.world().tick();
@@ -124,6 +126,7 @@ pub fn restore(
 fn choose_ticket_keys(
     residents: &mut Residents,
     Findings { dropped_keys: dropped, made_keys: made, .. }: &mut Findings,
+    keeps_older_key: Option<bool>,
     config: &Config,
     home: &Home,
 ) -> anyhow::Result<RestoredKeys> {
@@ -147,7 +150,21 @@ fn choose_ticket_keys(
     };
     let read = || anyhow::Ok(TicketKey::from_pem(&fs::read_to_string(&file)?)?);
     let in_file = read().with_context(|| misuse!("cannot use {}", file.display()))?;
-    match residents.known_keys.are_behind(&residents.ticket_keys, in_file).or(made.contains(&in_file).then_some(true)) {
+    let (known, in_force) = (&residents.known_keys, &residents.ticket_keys);
+    let are_behind = match keeps_older_key {
+        _ if !known.is_in_doubt(in_force, in_file) => known.are_behind(in_force, in_file),
+        Some(keeps) => Some(!keeps),
+        None => {
+            return Err(misuse!(
+                "history ends with more than one ticket key in force, and {} has a newer one of them. If the older were \
+                 put away after that, or may be stolen, add --older-key drop. If their tickets are still in use, add \
+                 --older-key keep",
+                file.display()
+            )
+            .into());
+        }
+    };
+    match are_behind.or(made.contains(&in_file).then_some(true)) {
         Some(false) => Ok(RestoredKeys::Hold),
         Some(true) => {
             residents.ticket_keys = vec![in_file];

@@ -54,6 +54,11 @@ impl KnownKeys {
         self.keys.drain(1..1 + self.keys.len().saturating_sub(MOST_KNOWN));
     }
 
+    /// Whether all is as a lost last call of a rotation leaves it, and also as it is while both keys are meant to hold.
+    pub fn is_in_doubt(&self, in_force: &[TicketKey], in_file: TicketKey) -> bool {
+        in_force.contains(&in_file) && self.are_behind(in_force, in_file) == Some(true)
+    }
+
     /// Whether the file has been given a key since history ended, or the newer of the two `in_force`. That is the last step of a
     /// rotation, so the call that put the other keys away has been lost. None if history cannot tell.
     pub fn are_behind(&self, in_force: &[TicketKey], in_file: TicketKey) -> Option<bool> {
@@ -128,13 +133,6 @@ mod tests {
         assert_eq!(tick([0, 1], false, 1), (1, [false, false]));
         assert_eq!([0, 1].map(|in_file| tick([0, 1], false, in_file)), [(0, [false, false]); 2]);
         assert_eq!(tick([1, 2], true, 1), (2, [false, true]));
-    }
-
-    /// Bug 150. No leader has started since the file was changed, so all is as a lost last call would have left it.
-    #[test]
-    #[should_panic(expected = "a key in force is dropped")]
-    fn two_keys_both_hold_though_the_file_was_given_the_newer_and_no_leader_has_read_it() {
-        assert_eq!(are_behind(&[&[0, 1]], 1), Some(false), "a key in force is dropped");
     }
 
     #[test]

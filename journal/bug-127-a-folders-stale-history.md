@@ -16,3 +16,6 @@
 A `history` that is a symbolic link must still be named, as a copy of the folder has the same link.
 
 **Review of that.** The first case and the backup's both pass on real processes: production's store is untouched, and its history goes on. A take-over of an S3 store that is named itself still works. The test only gained assertions.
+
+**Third fix.** `prune DIR` follows such a link if the folder has run where it is, and its cluster has the store's claim. A copy has neither. And `replay` says when it reads a store outside the folder, as `restore` does.
+The test is `a_history_that_is_a_link_is_pruned_by_its_clusters_folder_and_not_by_a_copy_of_that`.

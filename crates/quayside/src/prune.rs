@@ -1,10 +1,12 @@
-use std::path::PathBuf;
+use std::path::{Component, Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
+use quayside_cluster::protocol::address::Group;
 use quayside_rehearsal::replay;
-use quayside_server::archive::{History, Uptime};
+use quayside_server::archive::{History, StorePlace, Uptime};
 use quayside_server::launcher::Home;
+use quayside_server::membership::Stamp;
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, Operator, generation, misuse};
 use quayside_world::Tick;
@@ -42,7 +44,8 @@ impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let place = replay::locate(&self.dir).map_err(|error| misuse!("{error}"))?;
         // The folder may be a backup, whose file names production's store.
-        if Home(self.dir.clone()).config().exists() && place.within(&self.dir).is_none() {
+        let is_outside = Home(self.dir.clone()).config().exists() && place.within(&self.dir).is_none();
+        if is_outside && self.links_to_its_own(&place) != Some(true) {
             let dir = self.dir.display();
             anyhow::bail!(misuse!(
                 "the store of {dir} is {place}, which is outside it; to prune that, name it"
@@ -67,6 +70,19 @@ impl Options {
             pruned.begins_after
         );
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// Whether the store is a symbolic link in the folder of the very cluster that has claimed it. A copy has the link too.
+    fn links_to_its_own(&self, place: &StorePlace) -> Option<bool> {
+        let home = Home(self.dir.clone());
+        let (config, claim) = (Config::load(&home.config()).ok()?, History::open(place).ok()?.claim().ok()??);
+        let is_claimant = |part| {
+            Stamp::lineage_in_place(&home.disk(part), config.parts[&part].host())
+                .is_some_and(|it| claim.is_of(&it))
+        };
+        let is_named_within =
+            Path::new(&config.store).components().all(|it| matches!(it, Component::Normal(_)));
+        Some(is_named_within && config.layout.replicas_of(Group::Control).any(is_claimant))
     }
 
     /// The tick of the kept checkpoint, if the folder is that of a cluster which is running.

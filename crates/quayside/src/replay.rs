@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use quayside_rehearsal::replay::{self, Export};
 use quayside_server::archive::History;
+use quayside_server::launcher::Home;
 use quayside_server::misuse;
 use quayside_world::Tick;
 
@@ -52,6 +53,16 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        // The folder may be a backup, whose file names production's store.
+        if let Ok(place) = replay::locate(&self.dir)
+            && Home(self.dir.clone()).config().exists()
+            && place.within(&self.dir).is_none()
+        {
+            let dir = self.dir.display();
+            eprintln!(
+                "Note that the store of {dir} is {place}, which is outside it. That is the one which is read."
+            );
+        }
         if self.serve {
             return self
                 .page

@@ -343,6 +343,23 @@ fn a_clusters_folder_stands_for_its_store_and_not_for_a_copy_that_was_left_in_it
 }
 
 #[test]
+fn a_history_that_is_a_link_is_pruned_by_its_clusters_folder_and_not_by_a_copy_of_that() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let folder = top.path();
+    let up = Up::start(folder, 2);
+    wait_until("there is history", || archived(&up.config) > Tick::OPENING);
+    up.stop(Signal::INT);
+    fs::rename(folder.join("show/history"), folder.join("big-disk")).unwrap();
+    std::os::unix::fs::symlink(folder.join("big-disk"), folder.join("show/history")).unwrap();
+    copy(&folder.join("show"), &folder.join("backup"));
+
+    assert!(refused(folder, "prune backup --older-than 0s").contains("to prune that, name it"));
+    let replayed = quayside(folder, "replay backup --calls");
+    assert!(String::from_utf8_lossy(&replayed.stderr).contains("history, which is outside it"));
+    succeed(folder, "prune show --older-than 0s");
+}
+
+#[test]
 fn a_later_generation_replays_and_is_pruned_though_an_earlier_opening_has_rotted() {
     let (_turn, top) = (take_turn(), old_world());
     let folder = top.path();

@@ -92,6 +92,12 @@ impl Stamp {
         then.is_some_and(|then| Location::of(folder, host).ok() != Some(then))
     }
 
+    /// The lineage in a folder that has run where it now is.
+    pub fn lineage_in_place(folder: &Path, host: &str) -> Option<Lineage> {
+        let stamp = Stamp::under_any_rules(folder)?;
+        (stamp.location? == Location::of(folder, host).ok()?).then_some(stamp.lineage)
+    }
+
     fn under_any_rules(folder: &Path) -> Option<Stamp> {
         let stamp: Stamp =
             serde_json::from_str(verified(&std::fs::read_to_string(folder.join(FILE)).ok()?)?).ok()?;

@@ -11,3 +11,4 @@
 **Cost.** Such a world goes on only with the build that wrote it, or by `restore`. Worlds of e83258b upgrade as before.
 
 **Review.** On a world of 749d659, `upgrade` now refuses and names format 4, and `restore` keeps its bans, stewards and keys. Its parts refuse to start, though they advise the `upgrade` that refuses. Worlds of e83258b were upgraded and went on. The changed test covers format 3 as before, and 4 too.
+They now advise `restore`: `a_folder_that_upgrade_would_refuse_is_not_advised_to_be_upgraded`.

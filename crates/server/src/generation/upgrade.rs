@@ -55,7 +55,7 @@ pub fn check_is_current(home: &Home) -> anyhow::Result<()> {
     };
     for folder in folders.iter().filter(|it| it.metadata().map_or(true, |it| it.is_dir())) {
         if let Found::Outdated(why) = Stamp::read(folder)? {
-            return Err(outdated(&folder.display(), &why).into());
+            return Err(outdated(folder, &why).into());
         }
     }
     Ok(())

@@ -7,7 +7,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -90,7 +90,7 @@ impl Membership {
     pub fn open(Launch { config, me, data, .. }: &Launch) -> anyhow::Result<Membership> {
         let host = config.post(*me)?.host().to_owned();
         let stamp = match me.has_disk().then(|| Stamp::read(data)).transpose()? {
-            Some(Found::Outdated(why)) => return Err(outdated(&data.display(), &why).into()),
+            Some(Found::Outdated(why)) => return Err(outdated(data, &why).into()),
             Some(Found::Stamp(stamp)) if stamp.lineage.is_named() => Some(stamp),
             _ => None,
         };
@@ -285,9 +285,13 @@ impl Membership {
 }
 
 /// For a folder that this program cannot run as it is.
-pub fn outdated(folder: &impl std::fmt::Display, why: &str) -> Misuse {
+pub fn outdated(folder: &Path, why: &str) -> Misuse {
+    let advice = match Stamp::unreleased_format_of(folder) {
+        Some(_) => "No release had that format, so `quayside restore` from its store",
+        None => "Stop the whole cluster and run `quayside upgrade --data DIR`",
+    };
     misuse!(
-        "{folder} {why}. Nothing has been changed. Stop the whole cluster and run `quayside upgrade --data DIR`, \
-         or go on with the program that wrote it"
+        "{} {why}. Nothing has been changed. {advice}, or go on with the program that wrote it",
+        folder.display()
     )
 }

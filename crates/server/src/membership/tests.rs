@@ -160,3 +160,13 @@ fn a_control_replica_tells_of_a_start_only_once_that_is_in_its_stamp_with_what_i
     let Found::Stamp(stamp) = Stamp::read(folder.path()).unwrap() else { panic!("it has no stamp") };
     assert_eq!((stamp.lineage.starts, stamp.stamped), (3, vec![0, 3, 2]));
 }
+
+#[test]
+fn a_folder_that_upgrade_would_refuse_is_not_advised_to_be_upgraded() {
+    for (format, is_advised) in [(2, true), (3, false), (4, false)] {
+        let (folder, mut stamp) = (tempfile::tempdir().unwrap(), Stamp::new(Lineage::default()));
+        stamp.format = format;
+        stamp.write(&Files::real(), folder.path()).unwrap();
+        assert_eq!(outdated(folder.path(), "is old").to_string().contains("quayside upgrade"), is_advised);
+    }
+}

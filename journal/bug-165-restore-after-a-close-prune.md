@@ -15,3 +15,4 @@
 **Review.** On real processes, history was pruned close to its end and restored, and every accepted input was sent again. All 400 kept their answers, where 749d659 forgot 334 of 410. So they did in the audit's S3 store,
 in a world of e83258b before and after `upgrade`, and through a second prune and restore. `prune-killed` and four more stories of `prune` pass, once each. Nothing was run with a crowd. No test was eased.
 One thing is looser than said above: while every prune cuts close, the newest 33 files of `inputs/` stay, however old they are. Their answers were right.
+Now they go by their age too: `inputs_that_were_set_aside_go_once_they_are_old_though_every_prune_cuts_close`.

@@ -58,7 +58,18 @@ pub(super) fn spent(
     // Any that are later are for a cut that another prune is making.
     files.retain(|it| it.0 <= cut);
     let needed = if are_owed(stretches, cut) { ANSWERED_TICKS.div_ceil(SEGMENT_TICKS) } else { 0 };
-    files.truncate(files.len().saturating_sub(needed as usize));
+    let mut spent = files.len().saturating_sub(needed as usize);
+    // Between generations ticks are skipped, so only those of one tell an age.
+    let stretch = stretches.iter().rfind(|it| it.start.0 <= cut).unwrap_or(&stretches[0]);
+    for (nth, &(tick, _)) in files.iter().enumerate().skip(spent) {
+        let generation = unless_lost(history.read(Kind::Inputs, tick, |file| Ok(file.header.generation)))?;
+        let since =
+            if generation == Some(stretch.header.generation) { tick } else { tick.max(stretch.start.0) };
+        if since + ANSWERED_TICKS <= cut {
+            spent = nth + 1;
+        }
+    }
+    files.truncate(spent);
     Ok(files)
 }
 

@@ -316,6 +316,10 @@ mod tests {
 
     /// Ten seconds more, with an input in each tick that is numbered as the tick is.
     fn play(history: &History, head: &mut Head) {
+        play_with(history, head, true);
+    }
+
+    fn play_with(history: &History, head: &mut Head, has_inputs: bool) {
         let header = Header { rules: RULES_VERSION, ..Header::default() };
         let entry = |tick: Tick| {
             let schedule = Some(Schedule { tick: Tick(1), starts: Time(1) });
@@ -323,7 +327,7 @@ mod tests {
             let input =
                 Input { body: BodyId(1), number: InputNumber(tick.0 as u32), intent: Intent::default() };
             let tick_events = TickEvents { tick, schedule, announced, ..TickEvents::default() }.into();
-            Entry { tick_events, inputs: vec![input] }
+            Entry { tick_events, inputs: Vec::from_iter(has_inputs.then_some(input)) }
         };
         for _ in 0..HISTORY_CHECKPOINT_EVERY / SEGMENT_TICKS {
             let entries = head.stored().next().through(head.stored() + SEGMENT_TICKS).map(entry).collect();
@@ -362,6 +366,20 @@ mod tests {
             prune(&history, Time::default(), None).unwrap();
             assert_eq!(history.ticks(Kind::Inputs).unwrap(), []);
         }
+    }
+
+    #[test]
+    fn inputs_that_were_set_aside_go_once_they_are_old_though_every_prune_cuts_close() {
+        let folder = tempfile::tempdir().unwrap();
+        let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
+        (0..2).for_each(|_| play(&history, &mut head));
+        prune(&history, Time::NEVER, None).unwrap();
+        assert_ne!(history.ticks(Kind::Inputs).unwrap(), []);
+        for _ in 0..9 {
+            play_with(&history, &mut head, false);
+            prune(&history, Time::NEVER, None).unwrap();
+        }
+        assert_eq!(history.ticks(Kind::Inputs).unwrap(), []);
     }
 
     #[test]

@@ -9,5 +9,7 @@ two minutes that it was tried. On 5f14f23 the story passed. Nothing was lost, an
 
 **Test.** The story `reserve-control-followers`, in which the sound replica leads from the start. On 69455a5 its ban is answered 503 for as long as it is tried. The two stories above pass again, unchanged. They need `status` to exit 0, so `./test` plays none of them.
 
-**Cost.** None. A file has at most 2 MB to spare, and on a disk of over 256 MB more than that is kept for the cut. There a follower whose disk is full to the last byte still takes no entry until it has room,
-where it used to go on for those 2 MB. That is a cost of bug 61's fix.
+**Second fix.** A file has at most 2 MB to spare, and on a disk of over 256 MB more than that was kept for the cut, so there the first fix did nothing. Now entries may always go into the file while it keeps room for two snapshots and 256 KB.
+The test is `a_brimful_disk_of_any_size_takes_entries_into_its_file_while_that_has_room_for_a_cut`. It checks the sum, and no large disk has been filled.
+
+**Cost.** None.

@@ -42,6 +42,8 @@ const FILES_ON_A_SMALL_DISK: u64 = 32;
 const RESERVE_BYTES: u64 = 64 << 20;
 /// No entry goes into this last fraction of the reserve, nor into the room for two snapshots.
 const KEPT_FOR_THE_CUT: u64 = 16;
+/// Of the space that the newest file has taken in advance no more than this is kept, as a cut into it takes no new space.
+const KEPT_IN_THE_FILE: u64 = 256 << 10;
 /// With the keys of a write that has no other entry.
 const ENTRY_OVERHEAD: u64 = 256;
 const ENTRIES_IN_A_READ: u64 = 512;
@@ -265,14 +267,8 @@ impl Disk for EngineDisk {
         let Some(disk) = fstatvfs(&self.lock).ok().filter(|disk| disk.f_blocks > 0) else {
             return Room::default();
         };
-        let (free, snapshots) = (disk.f_bavail * disk.f_frsize, 2 * self.snapshot_bytes);
-        let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 8);
-        Room {
-            is_nearly_full: free < reserve + snapshots,
-            bytes_for_entries: (free + self.system.spare_bytes())
-                .saturating_sub(snapshots + reserve / KEPT_FOR_THE_CUT),
-            entry_overhead: ENTRY_OVERHEAD,
-        }
+        let [size, free] = [disk.f_blocks, disk.f_bavail].map(|blocks| blocks * disk.f_frsize);
+        room_on(size, free, self.system.spare_bytes(), self.snapshot_bytes)
     }
 
     fn durable_state(&mut self) -> io::Result<DurableState> {
@@ -332,6 +328,17 @@ impl Disk for EngineDisk {
             .into_iter()
             .map(|entry| Entry { index: entry.index, term: entry.term, data: entry.data })
             .collect())
+    }
+}
+
+/// All in bytes. `spare` is what the newest file has taken in advance.
+pub(super) fn room_on(size: u64, free: u64, spare: u64, snapshot: u64) -> Room {
+    let (reserve, snapshots) = (RESERVE_BYTES.min(size / 8), 2 * snapshot);
+    let on_the_disk = (free + spare).saturating_sub(snapshots + reserve / KEPT_FOR_THE_CUT);
+    Room {
+        is_nearly_full: free < reserve + snapshots,
+        bytes_for_entries: on_the_disk.max(spare.saturating_sub(snapshots + KEPT_IN_THE_FILE)),
+        entry_overhead: ENTRY_OVERHEAD,
     }
 }
 

@@ -39,6 +39,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |
 | | A mistaken `claim` for a backup that is seconds old holds up production's archives for 15 s | 126 |
 | | `claim` needs `--same-history` for a store that was another cluster's or generation's, and ends before this one's history | 131, 166 |
+| | Disks that are moved need `claim` for a store beside the cluster's file too, unless they are in `parts/` there | 176 |
 | | `restore` needs `--older-key` if history ends in the middle of a rotation, and the file has the newer key | 150 |
 | | In a folder, `prune` counts no stop across a reboot without `--trust-clocks` | 6 |
 | | `restore`, `upgrade` and `prune` refuse while a file that they ask for is out of reach | 151 |
@@ -230,3 +231,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [167](bug-167-format-4-changed-under-its-number.md): `upgrade` called a world up to date that this program could not read
 - [168](bug-168-a-frayed-gate.md): a gate lost its scenes just as its players changed partners (partly open)
 - [169](bug-169-up-takes-another-clusters-port.md): `up` took a port of another cluster's part that was down
+- [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store

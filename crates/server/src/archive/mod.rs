@@ -56,7 +56,11 @@ pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let machine = config.post(Address::Archive(id))?.machine;
     let archive = Archive::new(config.layout, id, machine).having_served(shell.knows_of_a_world());
     let place = StorePlace::of(&config)?;
-    let uploader = Uploader::new(Sharing::of(&config, &place), build).in_copy_of(shell.copy_of());
+    let uploader = Uploader::new(Sharing::of(&config, &place), build).in_copy_of(shell.copy_of()).on_disk(
+        &config,
+        Address::Archive(id),
+        &data,
+    );
     let reach = move |may_create| if may_create { History::create(&place) } else { History::open(&place) };
     let worker = ArchiveWorker::open(&data, uploader, reach)?;
     drive(shell, archive, worker, Priority::Spare)

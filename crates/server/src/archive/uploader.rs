@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use futures_util::future::join3;
+use quayside_cluster::Address;
 use quayside_cluster::archive::Upload;
 use quayside_cluster::protocol::history::{Head, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{ClusterId, Lineage};
@@ -18,6 +19,7 @@ use super::stored::{Header, Kind, StoredFile};
 use super::{Claim, History, HistoryError, Segment, StorePlace};
 use crate::Config;
 use crate::files::Files;
+use crate::launcher::Home;
 
 /// What was shipped lately is kept, to mend a store that is rolled back: ten minutes, or this much.
 const MOST_RECENT_UPLOADS: usize = 300;
@@ -56,6 +58,8 @@ pub struct Uploader {
     build: String,
     /// The cluster that this one's folders were copied from.
     copy_of: Option<ClusterId>,
+    /// Whether a copy of the archive's folder comes with a copy of the store.
+    is_copied_with_its_store: bool,
     /// Consecutive, oldest first.
     recent: VecDeque<Shipment>,
     /// By the latest claim.
@@ -88,6 +92,7 @@ impl Uploader {
             sharing,
             build: build.into(),
             copy_of: None,
+            is_copied_with_its_store: sharing != Sharing::Shared,
             recent,
             accepted,
             hole,
@@ -102,10 +107,18 @@ impl Uploader {
         Uploader { copy_of, ..self }
     }
 
+    /// For an archive whose folder is this one. A store beside the cluster's file is copied only with the disks that are there too.
+    pub fn on_disk(self, config: &Config, archive: Address, folder: &Path) -> Uploader {
+        let real = |path: &Path| Path::new(".").join(path).canonicalize().ok();
+        let is_at_home =
+            real(&Home(config.beside("")).disk(archive)).is_some_and(|it| Some(it) == real(folder));
+        Uploader { is_copied_with_its_store: self.is_copied_with_its_store && is_at_home, ..self }
+    }
+
     /// Until a copy's first leader has logged its start, the cluster state has the original's name, and so would pass
     /// the original's claim.
     pub fn check_has_own_name(&self, upload: &Upload) -> Result<(), HistoryError> {
-        match self.sharing == Sharing::Shared && self.copy_of == Some(upload.lineage.cluster) {
+        match !self.is_copied_with_its_store && self.copy_of == Some(upload.lineage.cluster) {
             true => Err(HistoryError::Unnamed),
             false => Ok(()),
         }
@@ -264,7 +277,8 @@ impl Uploader {
         let (ours, opens) = (&upload.lineage, before == Some(Kind::Opening));
         let is_earlier = |claim: &Claim| match self.sharing {
             Sharing::Shared => opens && claim.generation < ours.generation,
-            Sharing::Private | Sharing::Scattered => claim.generation <= ours.generation,
+            _ if self.is_copied_with_its_store => claim.generation <= ours.generation,
+            Sharing::Private | Sharing::Scattered => claim.generation < ours.generation,
         };
         match claim {
             Some(claim) if claim.is_of(ours) => Ok(false),

@@ -1,0 +1,13 @@
+# Bug 176: a backup that was tried out with production's `cluster.toml` took over production's store
+
+**How it showed.** Found by a tester of the operators' commands. The cluster's file was in one folder, with the default `store = "history"`, and the disks in another. A copy of the disks was run with the same file.
+It claimed the store, its ban went into production's history, and production was refused its store from then on.
+
+**Cause.** A store beside the cluster's file was taken to have been copied with the disks, wherever those were.
+
+**Fix.** That holds only for an archive whose folder is in `parts/` beside the file. Any other copy is refused the store, as it is one elsewhere.
+
+**Test.** `a_copy_of_the_disks_alone_does_not_take_the_store_beside_the_clusters_file`.
+
+**Cost.** Such a cluster needs `claim` when its disks have really been moved, on each archive's machine if each has a store of its own.
+A copy that is put in the very place of `parts/` still goes on in the store beside it, unless that knows better. That is how disks are moved, and nothing tells a trial from it.

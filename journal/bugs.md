@@ -232,3 +232,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [168](bug-168-a-frayed-gate.md): a gate lost its scenes just as its players changed partners (partly open)
 - [169](bug-169-up-takes-another-clusters-port.md): `up` took a port of another cluster's part that was down
 - [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store
+- [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening

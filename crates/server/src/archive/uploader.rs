@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use futures_util::future::join3;
+use futures_util::future::join4;
 use quayside_cluster::Address;
 use quayside_cluster::archive::Upload;
 use quayside_cluster::protocol::history::{Head, SEGMENT_TICKS};
@@ -16,7 +16,7 @@ use super::history::whose;
 use super::holes::{Hole, HoleFinder};
 use super::scrub::Scrubber;
 use super::stored::{Header, Kind, StoredFile};
-use super::{Claim, History, HistoryError, Segment, StorePlace};
+use super::{Claim, History, HistoryError, Segment, StorePlace, unless_lost};
 use crate::Config;
 use crate::files::Files;
 use crate::launcher::Home;
@@ -164,14 +164,20 @@ impl Uploader {
         if !follows_own {
             self.recent.clear();
         }
-        let (claim, before, lacking) = history.wait(join3(
+        let (claim, before, lacking, openings) = history.wait(join4(
             history.last_claim(),
             history.find(upload.after, follows_own),
             history.lacking(&shipment.files),
+            history.list(Kind::Opening.folder(), ".bin"),
         ));
         let claim = claim?;
         let new_claim =
             self.check_claim(history, claim.as_ref(), upload, before.as_ref().ok().copied().flatten())?;
+        // One that history has passed was looked at then.
+        let last_opening = openings?.last().map(|&(tick, _)| Tick(tick));
+        if let Some(tick) = last_opening.filter(|&tick| !follows_own || tick > upload.after.stored()) {
+            must_not_be_succeeded(history, ours, tick)?;
+        }
         let is_excused = claim.as_ref().is_some_and(|claim| upload.after.stored() <= claim.excused_through);
         self.accepted = claim.as_ref().map_or_else(Vec::new, |claim| claim.holes.clone());
         self.accepted_flaws = claim.as_ref().map_or_else(Vec::new, |claim| claim.flawed.clone());
@@ -304,6 +310,17 @@ impl Uploader {
 
     fn recent_bytes(&self) -> usize {
         self.recent.iter().flat_map(|shipment| &shipment.files).map(|file| file.bytes.len()).sum()
+    }
+}
+
+/// Readers go by the last opening, so they would never come to what an earlier generation adds, claim or no claim.
+fn must_not_be_succeeded(history: &History, ours: &Lineage, opening: Tick) -> Result<(), HistoryError> {
+    match unless_lost(history.read(Kind::Opening, opening, |file| Ok(file.header.generation)))? {
+        Some(generation) if generation > ours.generation => Err(HistoryError::Claimed(format!(
+            "an `upgrade` or a `restore` has opened generation {generation} in the store, at tick {opening}, and this is \
+             {ours}; go on with that one's folders, or give this cluster an empty `store` and run `quayside claim`"
+        ))),
+        _ => Ok(()),
     }
 }
 

@@ -261,7 +261,8 @@ impl Director {
         self.next_heartbeat = now + DIRECTOR_HEARTBEAT_EVERY;
         self.call_verifiers(now, cluster_state.director, out);
         let machines = self.quorum.stepping().len() as u8;
-        let heartbeat = DirectorHeartbeat { last_final: self.last_final(), fit, machines };
+        let timely = self.overload.take_timely();
+        let heartbeat = DirectorHeartbeat { last_final: self.last_final(), fit, machines, timely };
         let others = self.layout.directors().filter(|&other| other != Address::Director(self.me));
         // One that does not hear the log cannot lead, and must not keep the others from taking over.
         others.filter(|_| since.is_some()).for_each(|other| out.send(other, heartbeat));
@@ -351,6 +352,7 @@ impl Part for Director {
                 self.resend_announcements(from, subscribe.next.unwrap_or(last_final).max(recent), out);
             }
             (Address::Director(other), Message::DirectorHeartbeat(heartbeat)) => {
+                self.overload.hear_timely(other, heartbeat.timely);
                 self.succession.hear(now, other, heartbeat, last_final, self.quorum.stepping().len())
             }
             (Address::Archive(archive), Message::CheckpointSynced(stored)) => {

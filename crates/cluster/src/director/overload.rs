@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quayside_wire::{FINAL_WITHIN, Time};
 
-use crate::protocol::address::NodeId;
+use crate::protocol::address::{DirectorId, NodeId};
 use crate::protocol::message::NodeHeartbeat;
 use crate::timeouts::NODE_HEARTBEAT_EVERY;
 
@@ -35,6 +35,9 @@ pub struct Overload {
     /// Those that are strained while others are not. Either the lot is heavy or the node is slow.
     suspects: Vec<NodeId>,
     ticks: Share,
+    /// The ticks that were not tight: its own since it last told of them, and each other director's in this period.
+    timely: u32,
+    timely_at: BTreeMap<DirectorId, u32>,
     backlogged: bool,
     overloaded: bool,
     /// How many periods in a row have disagreed with `overloaded`.
@@ -70,6 +73,16 @@ impl Overload {
     pub fn announced(&mut self, lag: Duration) {
         self.ticks.bad += u32::from(lag > TIGHT);
         self.ticks.all += 1;
+        self.timely += u32::from(lag <= TIGHT);
+    }
+
+    pub fn take_timely(&mut self) -> u32 {
+        std::mem::take(&mut self.timely)
+    }
+
+    pub fn hear_timely(&mut self, director: DirectorId, ticks: u32) {
+        let timely = self.timely_at.entry(director).or_default();
+        *timely = timely.saturating_add(ticks);
     }
 
     pub fn take_suspects(&mut self) -> Vec<NodeId> {
@@ -84,7 +97,10 @@ impl Overload {
             (self.overloaded, self.against) = (true, 0);
         }
         if now >= self.period_ends {
-            let (by_node, ticks) = (std::mem::take(&mut self.frames), std::mem::take(&mut self.ticks));
+            let (by_node, mut ticks) = (std::mem::take(&mut self.frames), std::mem::take(&mut self.ticks));
+            // A tick is final once any director has announced it. This one may only be slow to hear.
+            let timely = std::mem::take(&mut self.timely_at).into_values().max().unwrap_or(0);
+            ticks.bad = ticks.bad.min(ticks.all.saturating_sub(timely));
             let strained_nodes = by_node.iter().filter(|(_, share)| share.is_high()).map(|(&node, _)| node);
             self.strained_for =
                 strained_nodes.map(|node| (node, self.strained_for.get(&node).unwrap_or(&0) + 1)).collect();

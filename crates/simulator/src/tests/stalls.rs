@@ -350,3 +350,15 @@ fn the_venue_goes_on_though_nodes_on_two_machines_hear_no_shard() {
         stand_still_for_at_most(seconds(2), &shows);
     }
 }
+
+/// Bug 170. A tick is final when any director has announced it, so one that hears of ticks late says nothing of the load.
+#[test]
+fn a_leading_director_behind_a_slow_line_closes_no_door() {
+    for ms in [50, 80, 200] {
+        let faults = vec![fault(Harm::Congest { ms }, director(0), 3, 9)];
+        let length = seconds(14);
+        for show in shows(2, |calm| Script { faults: faults.clone(), length, steady: true, ..calm }) {
+            assert!(show.overloaded.is_empty(), "at {ms} ms the doors were shut: {:?}", show.overloaded);
+        }
+    }
+}

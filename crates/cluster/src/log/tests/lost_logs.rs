@@ -376,7 +376,7 @@ fn a_stolen_directors_key_cannot_stop_the_control_group_with_a_tick_or_an_entry_
     let receipt =
         rig.witness.receipt.map(|it| Receipt { entry: LogEnd { index: 1 << 40, ..it.entry }, ..it });
     let lies: [Message; 2] = [
-        DirectorHeartbeat { last_final: Tick(1 << 40), fit: true, machines: Default::default() }.into(),
+        DirectorHeartbeat { last_final: Tick(1 << 40), fit: true, machines: 0, timely: 0 }.into(),
         PullControl { cluster_state: 0, from: None, cues: None, receipt }.into(),
     ];
     for lie in lies {

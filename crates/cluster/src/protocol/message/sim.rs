@@ -99,4 +99,6 @@ pub struct DirectorHeartbeat {
     pub fit: bool,
     /// On how many machines it hears sim nodes, up to as many as a lot has lanes.
     pub machines: u8,
+    /// How many ticks it has announced with time to spare since its last heartbeat.
+    pub timely: u32,
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
+use crate::log::SEAL_EVENTS_AFTER;
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::control::{ClusterState, Proposal};
 use crate::protocol::cue_sheet::CueSheet;
@@ -20,6 +21,10 @@ const TICK_EVENTS_PATIENCE: Duration = Duration::from_millis(60);
 const CLUSTER_STATE_PATIENCE: Duration = Duration::from_millis(150);
 /// For one whom nobody is waiting for. The cluster state changes each second, and a replica keeps a pull as long.
 const DORMANT_PATIENCE: Duration = Duration::from_millis(1000);
+/// A replica can be steadily behind, and never silent. If its news leaves the next tick's events this long overdue,
+/// another replica is asked too. One that is up to date has two ticks more by then.
+const BEHIND_BY: Duration = Duration::from_millis(40);
+const ASK_ANOTHER_EVERY: Duration = Duration::from_millis(100);
 
 /// Follows the cluster state, and on request a run of consecutive tick events.
 #[derive(Debug)]
@@ -38,6 +43,8 @@ pub struct ControlClient {
     /// When the pull that is out will be given up, if one is.
     overdue: Option<Time>,
     cluster_state_patience: Duration,
+    /// The other replica that was last asked because this one seemed behind, and when.
+    rival: Option<(ReplicaId, Time)>,
 }
 
 impl ControlClient {
@@ -56,6 +63,7 @@ impl ControlClient {
             receipt: None,
             overdue: None,
             cluster_state_patience: CLUSTER_STATE_PATIENCE,
+            rival: None,
         }
     }
 
@@ -108,7 +116,7 @@ impl ControlClient {
         self.cluster_state_patience = if dormant { DORMANT_PATIENCE } else { CLUSTER_STATE_PATIENCE };
     }
 
-    pub fn hear(&mut self, control_update: ControlUpdate) {
+    pub fn hear(&mut self, from: Address, control_update: ControlUpdate) {
         if let Some(new) = control_update.receipt {
             // A later term may be that of a group which has forgotten. Then this receipt is the evidence, and must stay.
             let goes_on =
@@ -138,6 +146,13 @@ impl ControlClient {
                 self.tick_events.push_back(tick_events);
             }
         }
+        let is_well_ahead = self.awaited() > before.from.map(Tick::next);
+        if let Some((rival, _)) = self.rival
+            && is_well_ahead
+            && from == Address::Log(Group::Control, rival)
+        {
+            self.replica = rival;
+        }
         // Only news earns another pull at once. Otherwise two replicas' answers would each start a loop.
         if self.pull() != before {
             self.overdue = None;
@@ -162,12 +177,27 @@ impl ControlClient {
         match self.overdue {
             Some(overdue) if now < overdue => return,
             Some(_) => self.replica = self.layout.replica_after(self.replica),
-            None => {}
+            None => self.ask_another_if_behind(now, out),
         }
         let pull = self.pull();
         self.overdue =
             Some(now + if pull.from.is_some() { TICK_EVENTS_PATIENCE } else { self.cluster_state_patience });
         out.send(Address::Log(Group::Control, self.replica), pull);
+    }
+
+    /// The replica is kept until the other has shown that it is ahead: that one may be dead, or this part's clock fast.
+    fn ask_another_if_behind<Job>(&mut self, now: Time, out: &mut Outbox<Job>) {
+        let Some((cluster_state, awaited)) = self.cluster_state.as_ref().zip(self.awaited()) else { return };
+        let is_behind = now > cluster_state.schedule.start_of(awaited) + SEAL_EVENTS_AFTER + BEHIND_BY;
+        if !is_behind || self.rival.is_some_and(|(_, asked)| now.since(asked) < ASK_ANOTHER_EVERY) {
+            return;
+        }
+        let next = self.layout.replica_after(self.rival.map_or(self.replica, |(rival, _)| rival));
+        let rival = if next == self.replica { self.layout.replica_after(next) } else { next };
+        if rival != self.replica {
+            self.rival = Some((rival, now));
+            out.send(Address::Log(Group::Control, rival), self.pull());
+        }
     }
 
     pub fn next_wake(&self) -> Time {

@@ -195,8 +195,8 @@ impl Part for Archive {
             Message::Inputs(inputs) => self.history_writer.hear(now, from, inputs),
             Message::Register(register) => self.history_writer.history_checkpoint.hear(register),
             Message::ControlUpdate(control_update) => {
-                self.verifier.hear_log(&control_update);
-                self.control.hear(control_update)
+                self.verifier.hear_log(from, &control_update);
+                self.control.hear(from, control_update)
             }
             Message::AskOpened(ask) => self.answer_roll_call(from, ask, out),
             Message::AskReceipts(_) => self.receipts.answer(now, from, self.control.receipt(), out),

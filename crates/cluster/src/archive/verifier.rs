@@ -70,8 +70,8 @@ impl Verifier {
         }
     }
 
-    pub fn hear_log(&mut self, control_update: &ControlUpdate) {
-        self.replay.iter_mut().for_each(|replay| replay.control.hear(control_update.clone()));
+    pub fn hear_log(&mut self, from: Address, control_update: &ControlUpdate) {
+        self.replay.iter_mut().for_each(|replay| replay.control.hear(from, control_update.clone()));
     }
 
     pub fn has_asked_for(inputs: &Inputs) -> bool {

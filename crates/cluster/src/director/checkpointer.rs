@@ -159,7 +159,7 @@ mod tests {
                 cluster_state: Some(cluster_state.clone().into()),
                 ..ControlUpdate::default()
             };
-            control.hear(control_update.clone());
+            control.hear(control.leader(), control_update.clone());
             let mut to_all: Vec<Message> = vec![control_update.into()];
             if ms % 1000 == 0 {
                 let tick = Tick(ms / 1000 * CHECKPOINT_EVERY);

@@ -311,7 +311,7 @@ impl Part for Director {
         self.hails.hear(from);
         match (from, message) {
             (Address::Log(Group::Control, _), Message::ControlUpdate(control_update)) => {
-                self.control.hear(control_update)
+                self.control.hear(from, control_update)
             }
             (Address::Log(Group::Control, _), Message::NotLeader(hint)) => self.control.redirect(hint),
             (Address::Sim(node), Message::Report(report)) => self.hear_report(node, report, out),

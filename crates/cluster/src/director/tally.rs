@@ -257,7 +257,10 @@ mod tests {
             })
         };
         let tick_events = Tick(1).through(Tick(1000)).map(tick_events).collect();
-        control.hear(ControlUpdate { tick_events, sealed: Tick(1000), ..ControlUpdate::default() });
+        control.hear(
+            control.leader(),
+            ControlUpdate { tick_events, sealed: Tick(1000), ..ControlUpdate::default() },
+        );
         let (mut tally, mut quorum) = (Tally::start(&Checkpoint::opening(Venue::plaza())), Quorum::default());
         for (node, report) in reports {
             let (archive, machine) = (Address::Archive(Default::default()), MachineId(node));

@@ -215,7 +215,7 @@ impl Part for Backend {
             (_, Message::ControlUpdate(control_update)) => {
                 let known = self.control.cluster_state().map(|cluster_state| cluster_state.version);
                 let known_cues = self.control.cues().map(|cues| cues.version);
-                self.control.hear(control_update.clone());
+                self.control.hear(from, control_update.clone());
                 let cues = self.control.cues().filter(|cues| Some(cues.version) != known_cues);
                 self.updates.extend(cues.map(|cues| Update::Snapshot(Snapshot::Cues(cues.clone()))));
                 let news =

@@ -74,7 +74,7 @@ impl Load {
             let (now, mut arrivals) = (shell.now(), Vec::new());
             for (from, message) in shell.arrivals() {
                 match message {
-                    Message::ControlUpdate(control_update) => control.hear(control_update),
+                    Message::ControlUpdate(control_update) => control.hear(from, control_update),
                     Message::AskOpened(ask) => out.send(from, TellOpened { nonce: ask.nonce, opened: false }),
                     message => arrivals.push((from, message)),
                 }

@@ -362,3 +362,21 @@ fn a_leading_director_behind_a_slow_line_closes_no_door() {
         }
     }
 }
+
+/// Bug 171. The first replica to go away sends its readers to the second, whose link to the leader then slows.
+#[test]
+fn a_control_follower_that_is_steadily_behind_makes_no_tick_late_and_closes_no_door() {
+    let control = |id| Address::Log(Group::Control, ReplicaId(id));
+    for (nodes, ms) in [(3, 130), (3, 250), (6, 250), (3, 1000)] {
+        let faults = vec![
+            fault(Harm::Kill, Victim::Part(control(1)), 2, 1),
+            fault(Harm::CongestLink { with: control(0), ms }, Victim::Part(control(2)), 5, 8),
+        ];
+        let length = seconds(14);
+        for show in shows(2, |calm| Script { faults: faults.clone(), nodes, length, steady: true, ..calm }) {
+            let worst = show.received.worst_finality;
+            assert!(worst <= quayside_wire::FINAL_WITHIN, "{ms} ms behind, a tick took {worst:?}");
+            assert!(show.overloaded.is_empty(), "{ms} ms behind, the doors were shut: {:?}", show.overloaded);
+        }
+    }
+}

@@ -15,7 +15,7 @@ const SWEEP_EVERY = 64;
 
 /** The cues that a client has been told: those still to come, and the latest to have begun on each topic. */
 export class Programme {
-  /** Each in order of number, with the tick in which it was told. */
+  /** Each cue with the tick in which it was told. */
   #topics = new Map<string, { cue: Cue; told: number }[]>();
   #added = 0;
 
@@ -66,7 +66,8 @@ export class Programme {
   #latest(topic: string, tick: number): Cue | undefined {
     let latest: Cue | undefined;
     for (const { cue } of this.#topics.get(topic) ?? []) {
-      if (cue.tick <= tick && cue.tick >= (latest?.tick ?? 0)) latest = cue;
+      const isLater = !latest || (cue.tick - latest.tick || cue.number - latest.number) >= 0;
+      if (cue.tick <= tick && isLater) latest = cue;
     }
     return latest;
   }

@@ -99,3 +99,13 @@ test("a set list's cue that a restored world gives again is the old one, with a 
   ]);
   expect(hear(600_000, [300_002], [7])).toEqual(["cueMoved 2"]);
 });
+
+test("a song holds though the ending that it replaced, for the same tick, is forgotten and then moved", () => {
+  const programme = new Programme();
+  programme.add(cueOf(2, 100, "song", 0), 90);
+  programme.add(cueOf(3, 100, "song", UNTIL_REPLACED), 90);
+  for (let number = 4; number < 80; number++) programme.add(cueOf(number, 200, "lights", 0), 150);
+  programme.move(cueOf(2, 400, "song", 0), 500);
+  programme.move(cueOf(3, 400, "song", UNTIL_REPLACED), 500);
+  expect(programme.holding("song", 500)?.number).toBe(3);
+});

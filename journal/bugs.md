@@ -233,3 +233,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [169](bug-169-up-takes-another-clusters-port.md): `up` took a port of another cluster's part that was down
 - [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store
 - [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
+- [170](bug-170-a-slow-director-shuts-the-doors.md): a leading director behind a slow line shut the doors of an idle venue
+- [171](bug-171-a-follower-that-is-steadily-behind.md): one slow link to a control follower made every tick late
+- [172](bug-172-a-song-is-silent-after-upgrade.md): after `upgrade`, a TypeScript client said that no song held while one did
+- [173](bug-173-a-partner-refuses-the-ticket.md): a partner refused the ticket, and the client never asked for another

@@ -310,6 +310,8 @@ export class Client {
     session.ticket = this.admission.ticket;
     if (now >= this.#rejoinsAt) (session.join(micros()), (this.#rejoinsAt = Infinity));
     if (this.#isLeaving) session.leave(micros());
+    if (session.standby.wantsNewTicket) this.#renewal.onUnreachable(now);
+    session.standby.wantsNewTicket = false;
     if (this.#renew && this.#renewal.ask(now, session.ticket, this.venueTime(now)))
       void this.#askForAdmission();
     // One pause is excused, and not the next as well, or slow timers would excuse everything.

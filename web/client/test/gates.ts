@@ -34,7 +34,7 @@ export class Gates {
   isFull = false;
   /** The address that each gate names as a partner, with its welcome. */
   partner: string | undefined;
-  refusesTicket = (_ticket: string) => false;
+  refusesTicket = (_ticket: string, _asPartner: boolean) => false;
   /** A queue on the way down only, as when somebody in the house is downloading. */
   downQueueMs = 0;
   /** Longer packets to a gate are dropped without a word. */
@@ -96,8 +96,9 @@ export class Gates {
       const kind = packet.take(3)[0];
       const contents = packet.take(packet.unsigned(2));
       const [attempt, micros] = [contents.subarray(2, 6), unsigned(8, now * 1000)];
-      const ticket = () => new TextDecoder().decode(contents.subarray(contents[14] === 0 ? 15 : 19));
-      if (kind === 1 && this.refusesTicket(ticket())) reply(CLOSE, [...attempt, BAD_TICKET]);
+      const ticket = () => new TextDecoder().decode(contents.subarray([15, 19, 17][contents[14]!]));
+      if (kind === 1 && this.refusesTicket(ticket(), contents[14] === 2))
+        reply(CLOSE, [...attempt, BAD_TICKET]);
       else if (kind === 1 && this.isFull) reply(130, [...attempt, 1, ...unsigned(4, 5000)]);
       else if (kind === 1) reply(129, [...attempt, ...unsigned(8, 1), ...BODY, ...unsigned(12, 0), ...TERMS]);
       const isOwnGate = kind === 1 && contents[14] !== 2;

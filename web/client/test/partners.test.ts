@@ -45,6 +45,14 @@ test("a partner that is not on the list sends the client to the login service fo
   expect(renew).toHaveBeenCalled();
 });
 
+test("so does a partner that refuses the ticket", async () => {
+  const [gates, renew] = [naming(GIVEN[0]), vi.fn(async () => ({ ...ADMISSION, ticket: "new" }))];
+  const client = new Client(ADMISSION, { dial: gates.dial, renew });
+  gates.refusesTicket = (ticket, asPartner) => asPartner && ticket !== "new";
+  await pass(10_000);
+  expect([client.body, client.admission.ticket, renew.mock.calls.length]).toEqual([7, "new", 1]);
+});
+
 test("with a pinned certificate any host is dialled, but not by a browser's WebSocket, which cannot pin", async () => {
   const [gates, urls] = [naming("thief.net:1"), [] as string[]];
   vi.stubGlobal("WebSocket", function (url: string) {

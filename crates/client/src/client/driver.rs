@@ -139,7 +139,7 @@ impl Driver {
     }
 
     fn renew(&mut self, login: &Login, session: &mut Session, now: Duration) -> Result<(), Error> {
-        if std::mem::take(&mut self.dialler.has_missed_a_gate) {
+        if std::mem::take(&mut self.dialler.has_missed_a_gate) | session.take_wish_for_new_ticket() {
             self.renewal.on_unreachable(now);
         }
         for (routes, Admission { gates, trust, ticket }) in

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Down, Malformed, PartnerState, Purpose, Seat, TICK, Up, VERSION, envelopes};
+use quayside_wire::{Down, Malformed, PartnerState, Purpose, Reason, Seat, TICK, Up, VERSION, envelopes};
 
 use super::inputs::Inputs;
 use super::standby::{Kind, open_line_kept_until};
@@ -191,7 +191,11 @@ impl Session {
                     }
                 }
                 Some(Down::Pong(_)) => self.standby.on_ready(now),
-                Some(Down::Close(_) | Down::Left { .. }) => self.standby.on_refused(),
+                Some(Down::Close(close)) => {
+                    self.standby.on_refused();
+                    self.standby.wants_new_ticket |= close.reason == Reason::BadTicket;
+                }
+                Some(Down::Left { .. }) => self.standby.on_refused(),
                 Some(Down::Frame(frame)) => {
                     self.standby.on_frame(now);
                     self.finals.on_frame(now, frame);

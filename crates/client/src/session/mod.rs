@@ -168,6 +168,11 @@ impl Session {
         self.ticket = ticket.into();
     }
 
+    /// Whether a partner has refused the ticket since this was last asked. The session goes on, but with no cover.
+    pub fn take_wish_for_new_ticket(&mut self) -> bool {
+        std::mem::take(&mut self.standby.wants_new_ticket)
+    }
+
     pub fn ticket(&self) -> &str {
         &self.ticket
     }

@@ -45,6 +45,8 @@ const MOST_DOUBLINGS: u32 = 7;
 pub struct Standby {
     pub call: Option<Call>,
     pub naming: Naming,
+    /// A second gate has refused the ticket, which the player's own may go on taking.
+    pub wants_new_ticket: bool,
     /// From when one is wanted however well the gate serves.
     far_from: Option<Duration>,
     /// Dialled since one was last ready.

@@ -271,6 +271,7 @@ export class Session {
         this.#watch.onHeld(now);
       }
       if (kind === "Close" || kind === "Left") this.standby.onRefused();
+      if (message.kind === "Close" && message.reason === "BadTicket") this.standby.wantsNewTicket = true;
       if (message.kind === "Frame") {
         this.standby.onFrame(now);
         this.#finals.onFrame(now, message.sections);

@@ -82,6 +82,8 @@ export class Call {
 export class Standby {
   call: Call | undefined;
   naming = new Naming();
+  /** A second gate has refused the ticket, which the player's own may go on taking. The session's owner clears it. */
+  wantsNewTicket = false;
   /** From when one is wanted however well the gate serves. */
   #farFrom = NEVER;
   /** Dialled since one was last ready. */

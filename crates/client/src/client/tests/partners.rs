@@ -1,15 +1,16 @@
 //! To whom a [`Client`] shows its ticket, at real sockets and with a real check of certificates (SECURITY.md).
 
 use std::process::Command;
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use quayside_transport::{Event, Hub, Identity, Trust};
-use quayside_wire::{Down, Partner, PartnerState, Up, envelopes};
+use quayside_wire::{Close, Down, Partner, PartnerState, Purpose, Reason, Up, envelopes};
 
-use super::gate::{pong, welcome};
-use crate::Client;
+use super::gate::{pong, serve, welcome};
+use crate::{Admission, Client};
 
 /// It names the file of authorities that this process trusts.
 const AUTHORITIES: &str = "SSL_CERT_FILE";
@@ -92,4 +93,37 @@ fn a_client_that_trusts_authorities_shows_its_ticket_only_to_hosts_that_it_was_g
 fn one_that_pins_the_gates_certificate_follows_them_to_any_host() {
     let identity = Identity::self_signed();
     assert!(is_shown_the_ticket(&identity, Trust::Pinned(vec![identity.hash()]), "localhost"));
+}
+
+/// Bug 173. The key has been replaced since the player was seated.
+#[test]
+fn a_partner_that_refuses_the_ticket_is_shown_a_new_one() {
+    let (is_renewed, mut address) = (Arc::new(AtomicBool::new(false)), "");
+    let ((tell_gate, gate), is_over) = (mpsc::channel(), is_renewed.clone());
+    serve(
+        async move |gates, trust| {
+            tell_gate.send(gates[0].clone()).unwrap();
+            let client = Client::join(&gates, &trust, "old").await.unwrap();
+            let admission = Admission { gates, trust, ticket: "new".into() };
+            client.renew_with(move || Some(admission.clone())).unwrap();
+            while !is_over.load(Ordering::SeqCst) {
+                thread::sleep(Duration::from_millis(10));
+            }
+        },
+        |message| match message {
+            Up::Hello { attempt, purpose: Purpose::Partner { .. }, ticket, .. } => {
+                is_renewed.fetch_or(ticket == "new", Ordering::SeqCst);
+                vec![Down::Close(Close { attempt, reason: Reason::BadTicket, why: "" })]
+            }
+            Up::Hello { attempt, .. } => {
+                address = gate.try_recv().map_or(address, |gate| gate.leak());
+                vec![welcome(attempt), Down::Partner(Partner { attempt, serial: 1, gate: 0, address })]
+            }
+            Up::Partnered { serial, state: PartnerState::Unreachable, .. } => {
+                vec![Down::Partner(Partner { attempt: 1, serial: serial + 1, gate: 0, address })]
+            }
+            Up::Ping { echo } => vec![pong(echo)],
+            _ => Vec::new(),
+        },
+    );
 }

@@ -231,9 +231,10 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [167](bug-167-format-4-changed-under-its-number.md): `upgrade` called a world up to date that this program could not read
 - [168](bug-168-a-frayed-gate.md): a gate lost its scenes just as its players changed partners (partly open)
 - [169](bug-169-up-takes-another-clusters-port.md): `up` took a port of another cluster's part that was down
-- [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store
-- [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
 - [170](bug-170-a-slow-director-shuts-the-doors.md): a leading director behind a slow line shut the doors of an idle venue
 - [171](bug-171-a-follower-that-is-steadily-behind.md): one slow link to a control follower made every tick late
 - [172](bug-172-a-song-is-silent-after-upgrade.md): after `upgrade`, a TypeScript client said that no song held while one did
 - [173](bug-173-a-partner-refuses-the-ticket.md): a partner refused the ticket, and the client never asked for another
+- [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store
+- [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
+- [179](bug-179-spectators-at-a-gate-that-is-out-of-touch.md): spectators stayed at a gate that heard no final ticks

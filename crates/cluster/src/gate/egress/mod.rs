@@ -34,7 +34,7 @@ pub use self::viewer::Viewer;
 use super::connections::{Outgoing, Player, Players, Slot};
 use super::cues;
 use super::peers::PeerTable;
-use super::sessions::{Bill, Duty, Matchmaker, send_to_a_refuge};
+use super::sessions::{Bill, Duty, Matchmaker, send_a_spectator_away, send_to_a_refuge};
 use super::view::{MOST_FINALS_BEHIND, Neighbours, SHOWN_BY, Snapshot, Snapshots};
 
 /// A round starts when its provisional view comes, or if there is none, this long after its tick starts.
@@ -324,7 +324,14 @@ impl SendRound {
                         sent_on += u32::from(send_to_a_refuge(now, player, partners, sender.outgoing));
                     }
                 }
-                Duty::Spectate => _ = sender.send_frame(player, false),
+                Duty::Spectate => {
+                    sender.send_frame(player, false);
+                    // A gate that has never heard of a tick knows of no other gate either.
+                    let has_none = sender.show.snapshots.finals_from(None).next().is_none();
+                    if has_none || self.is_long_overdue && partners.has_a_refuge() {
+                        sent_on += u32::from(send_a_spectator_away(now, player, sender.outgoing));
+                    }
+                }
                 Duty::Hushed { sends_finals: true } => {
                     // A backlog is the new gate's to send. From both it would pass the ceiling.
                     let fresh = sender.show.schedule.tick_at(now - HUSHED_SENDS_WITHIN).next();

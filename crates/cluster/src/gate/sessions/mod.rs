@@ -29,7 +29,7 @@ pub use self::partnership::{Bill, Duty, Matchmaker, Partnership};
 pub use self::pending::Hello;
 use self::pending::{Arrival, PendingSessions};
 use self::relief::Referrals;
-pub use self::relief::send_to_a_refuge;
+pub use self::relief::{send_a_spectator_away, send_to_a_refuge};
 pub use self::retired::Retired;
 use self::spectators::SpectatorSeats;
 use self::standby::Standbys;

@@ -94,6 +94,19 @@ pub fn send_to_a_refuge(
     send_on(now, (gate, &address), player, partners, outgoing)
 }
 
+/// A spectator has no partner to tell them that their gate is out of touch. Their client changes only to a gate that
+/// says that it hears final ticks. Returns whether they were asked to move.
+#[cold]
+pub fn send_a_spectator_away(now: Time, player: &mut Player, outgoing: &mut Outgoing) -> bool {
+    if now < player.sight.sent_on + ASK_AGAIN_AFTER {
+        return false;
+    }
+    player.sight.sent_on = now;
+    player.traffic.expect_a_move(now);
+    player.send(now, Down::Move { address: "" }, outgoing);
+    true
+}
+
 /// Returns whether the player was this gate's to send.
 fn send_on(
     now: Time,

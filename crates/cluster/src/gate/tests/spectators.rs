@@ -28,7 +28,7 @@ fn ticket() -> String {
     TicketIssuer::from_secret([7; 32]).issue(&ticket)
 }
 
-fn come(rig: &mut Rig, connection: u32, session: u64) {
+pub fn come(rig: &mut Rig, connection: u32, session: u64) {
     rig.gate.frontends[0].opened(rig.now, ConnectionId(connection.into()), Carrier::Datagrams);
     let (session, purpose) = (SessionId(session), Purpose::Join);
     rig.say(

@@ -6,6 +6,7 @@ use quayside_wire::{Down, Seat, Time};
 
 use super::crowd::Crowd;
 use super::rig::{Rig, SCHEDULE, ms};
+use super::spectators::come;
 use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::{DirectorId, GateId};
 use crate::protocol::message::{GateHeartbeat, Partners};
@@ -103,4 +104,16 @@ fn a_gate_says_that_it_is_steady_only_once_it_has_been_in_time_for_a_second() {
     assert!(!says_after(|_| ms(600), ms(500)));
     assert!(!says_after(|_| ms(320), ms(900)));
     assert!(says_after(|_| ms(320), ms(300)));
+}
+
+/// Bug 179. A spectator has no partner and is sent no final scenes, so their client sees nothing wrong.
+#[test]
+fn a_gate_that_hears_no_final_ticks_sends_its_spectators_on_unless_the_whole_venue_waits() {
+    let mut rig = gate_with_players();
+    come(&mut rig, 101, 1);
+    rig.announce_after = |_| ms(60_000);
+    run_beside(&mut rig, &[], ms(2000));
+    assert_eq!(first_move(&rig, 101), None);
+    run_beside(&mut rig, &[1, 2], ms(200));
+    assert!(first_move(&rig, 101).is_some(), "the spectator was not asked to move");
 }

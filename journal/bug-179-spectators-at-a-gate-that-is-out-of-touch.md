@@ -1,0 +1,11 @@
+# Bug 179: spectators stayed at a gate that heard no final ticks
+
+**How it showed.** Found by a tester of the clients. A gate lost its links to the directors, and kept the rest. Six of six spectators were still there 16 s later. They drew none of the whole crowd, and `exact` said `NotFinalYet` of final ticks.
+
+**Cause.** The gate went on sending provisional frames. Players leave such a gate because their partner covers for it. A spectator has no partner, and is sent no final scenes whose absence they could notice.
+
+**Fix.** A gate whose newest final tick is a second old sends its spectators `Move`, if it knows of a steady gate. So does one that has never heard of a final tick, as it knows of no other gate. Clients change only to a gate that says `Ready`, which it does only while it hears final ticks.
+
+**Test.** `a_gate_that_hears_no_final_ticks_sends_its_spectators_on_unless_the_whole_venue_waits`. It was not run without the fix.
+
+**Cost.** A spectator who comes to a gate before its first final tick changes gate once.

@@ -31,4 +31,4 @@ What remains is two hand-overs in a row at the onset, as each new leader decides
 At four times, six shows had 366 to 390 ms, but the simulator is kind there. It charges nothing for receiving and decrypting inputs that are not yet decoded, which the mesh bounds only at 512 kB from each gate in a turn.
 With [runs](bug-95-slow-answers-after-a-restart.md) charged their whole weight, one show of three had 419 ms. With a fortieth of an input's work for each that arrives as well, and no such bound, all three had 412 to 492.
 
-**Review** of the timed shares. Read only, and nothing found. The old expected failure's load is still held to 400 ms by an expected failure, now in 16 shows. The gain has been seen only in the simulator.
+**Review** of the timed shares. Read only, and nothing found. The old expected failure's load is still held to 400 ms by an expected failure, now in up to 128 shows: after bugs 170 and 171 the first 16 had no late tick. The gain has been seen only in the simulator.

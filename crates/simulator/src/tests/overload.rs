@@ -19,14 +19,15 @@ fn shows(change: impl Fn(Script) -> Script + Sync) -> Vec<Summary> {
 }
 
 fn so_many_shows(count: u64, change: impl Fn(Script) -> Script + Sync) -> Vec<Summary> {
-    let show = |seed| {
-        let calm = Script::with_profile(FaultProfile::Calm, seed);
-        let (layout, length) = (Layout { shards: 1, ..calm.layout }, Duration::from_secs(16));
-        let (profile, faults) = (FaultProfile::Storm, Vec::new());
-        let script = Script { profile, faults, layout, length, players: 48, capacity: u32::MAX, ..calm };
-        play(&change(script)).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))
-    };
-    (0..count).into_par_iter().map(show).collect()
+    (0..count).into_par_iter().map(|seed| one_show(seed, &change)).collect()
+}
+
+fn one_show(seed: u64, change: impl Fn(Script) -> Script) -> Summary {
+    let calm = Script::with_profile(FaultProfile::Calm, seed);
+    let (layout, length) = (Layout { shards: 1, ..calm.layout }, Duration::from_secs(16));
+    let (profile, faults) = (FaultProfile::Storm, Vec::new());
+    let script = Script { profile, faults, layout, length, players: 48, capacity: u32::MAX, ..calm };
+    play(&change(script)).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))
 }
 
 fn with_a_log_that_does(inputs_a_second: u32) -> Vec<Summary> {
@@ -77,9 +78,11 @@ fn at_nearly_eight_times_what_it_can_do_most_shows_have_no_late_tick() {
 #[should_panic(expected = "ticks were late")]
 fn an_overload_of_eight_times_what_it_can_do_makes_no_tick_late() {
     let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_millis(20), flood: 0 };
-    let shows = so_many_shows(16, |script| Script { steady: true, slow_log: slow_log.clone(), ..script });
-    let worst = Vec::from_iter(shows.iter().map(|show| show.received.worst_finality));
-    assert!(worst.iter().all(|&it| it <= quayside_wire::FINAL_WITHIN), "ticks were late, by up to {worst:?}");
+    let show = |seed| one_show(seed, |script| Script { steady: true, slow_log: slow_log.clone(), ..script });
+    // Few shows have one, and any change deals them anew.
+    let worst = (0..128).into_par_iter().map(|seed| show(seed).received.worst_finality);
+    let late = worst.find_any(|&it| it > quayside_wire::FINAL_WITHIN);
+    assert!(late.is_none(), "ticks were late: one took {late:?}");
 }
 
 /// And a turn's share that takes longer than a tick.

@@ -191,7 +191,7 @@ mod tests {
                 SHARD,
                 Heard {
                     bodies: vec![(BodyId(1), quayside_wire::PlayerId(u64::MAX), 0); 20_000],
-                    callers: Vec::new(),
+                    ..Heard::default()
                 }
                 .into(),
             ),

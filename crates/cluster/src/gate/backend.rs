@@ -18,7 +18,7 @@ use crate::protocol::address::{GateId, MachineId};
 use crate::protocol::calls::Sanctions;
 use crate::protocol::control::ClusterState;
 use crate::protocol::event::Verdicts;
-use crate::protocol::message::{Load, SessionRequest, Subscribe};
+use crate::protocol::message::{Heard, Load, SessionRequest, Subscribe};
 use crate::timeouts::RENEW_ANNOUNCEMENTS_EVERY;
 use crate::{Address, Event, Layout, Message, Part};
 
@@ -135,6 +135,7 @@ impl Backend {
                 (Message::SessionRequest(session_request), _) => {
                     out.send(to, SessionRequest { thread: nth as u8, ..session_request })
                 }
+                (Message::Heard(heard), _) => out.send(to, Heard { thread: nth as u8, ..heard }),
                 (seated @ Message::SpectatorSeated(_), _) => self.updates.push(Update::Message(to, seated)),
                 (other, _) => out.send(to, other),
             }

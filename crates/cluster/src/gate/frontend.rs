@@ -283,7 +283,7 @@ impl Frontend {
     /// The part of a wake that is urgent, and takes no time: a tick's seal will not wait for inputs, and a frame can.
     pub fn hurry(&mut self, now: Time, out: &mut Out) {
         self.context.now = self.context.now.max(now);
-        self.ingress.wake(now, &mut self.connections.players, out);
+        self.ingress.wake(now, &self.context, &mut self.connections.players, out);
     }
 
     pub fn wake(&mut self, now: Time, out: &mut Out) {

@@ -33,7 +33,7 @@ pub struct Players {
     free: Vec<Slot>,
     by_body: FxHashMap<BodyId, Slot>,
     /// Of those who have given up their seats, until the shards have been told of their last packets.
-    unseated: Vec<(BodyId, PlayerId, LastHeard)>,
+    unseated: FxHashMap<BodyId, (PlayerId, LastHeard)>,
     /// The same, of those who have shown a good ticket and have no seat yet.
     callers: FxHashMap<PlayerId, LastHeard>,
     by_seat: FxHashMap<(ConnectionId, Seat), Slot>,
@@ -86,14 +86,14 @@ impl Players {
     }
 
     pub fn last_heard(&mut self) -> impl Iterator<Item = (BodyId, PlayerId, &mut LastHeard)> {
-        self.unseated.retain(|(.., heard)| !heard.is_reported());
+        self.unseated.retain(|_, (_, heard)| !heard.is_reported());
         let seated = self
             .slots
             .iter_mut()
             .zip(&self.taken)
             .filter(|(player, taken)| **taken && !player.is_spectator());
         let seated = seated.map(|(player, _)| (player.body, player.session.player, &mut player.heard));
-        seated.chain(self.unseated.iter_mut().map(|(body, player, heard)| (*body, *player, heard)))
+        seated.chain(self.unseated.iter_mut().map(|(body, (player, heard))| (*body, *player, heard)))
     }
 
     /// The one that they have if they are in, and otherwise one that is free.
@@ -156,6 +156,7 @@ impl Players {
 
     pub(super) fn insert(&mut self, mut player: Player) -> &mut Player {
         player.meter = self.meters.remove(&player.session.player).unwrap_or_default();
+        player.heard = self.unseated.remove(&player.body).map_or(player.heard, |(_, heard)| heard);
         let slot = self.free.pop().unwrap_or(Slot(self.slots.len() as u32));
         self.order.push(slot);
         self.covered += usize::from(player.is_covered_only());
@@ -181,7 +182,7 @@ impl Players {
         if player.is_spectator() {
             self.spectators.remove(&player.session.player);
         } else {
-            self.unseated.push((body, player.session.player, player.heard));
+            self.unseated.insert(body, (player.session.player, player.heard));
         }
         self.by_seat.remove(&(player.outlet.connection, player.seat));
         self.covered -= usize::from(player.is_covered_only());

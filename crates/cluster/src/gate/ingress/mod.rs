@@ -17,6 +17,7 @@ use self::relay::GIVE_UP_AFTER;
 use self::relay::Relay;
 use super::Out;
 use super::connections::{Connections, Player, Players, SeatEntry, Slot};
+use super::context::Context;
 use super::sessions::Retired;
 use crate::Layout;
 use crate::protocol::address::{ReplicaId, ShardId};
@@ -86,9 +87,9 @@ impl Ingress {
     }
 
     /// Sends the shards what is due to them.
-    pub fn wake(&mut self, now: Time, players: &mut Players, out: &mut Out) {
+    pub fn wake(&mut self, now: Time, context: &Context, players: &mut Players, out: &mut Out) {
         self.relays.iter_mut().for_each(|relay| relay.wake(now, out));
-        self.heard.wake(now, self.layout, players, out);
+        self.heard.wake(now, self.layout, context, players, out);
     }
 
     pub fn next_wake(&self) -> Time {

@@ -210,13 +210,28 @@ fn a_backlog_from_an_outage_does_not_keep_new_inputs_waiting() {
 fn every_replica_of_a_shard_is_told_when_a_players_last_packet_came_though_they_hang_up() {
     let mut rig = small_venue();
     rig.admit([1, 2]);
+    rig.run(ms(2000));
     rig.heard_reports.clear();
     rig.say(1, Seat(0), Up::Ping { echo: 0 });
     let sent = rig.now;
     rig.gate.frontends[0].closed(ConnectionId(1));
     rig.run(ms(3000));
-    assert_eq!(rig.heard_reports.len(), 3 * 3);
+    assert_eq!(rig.heard_reports.len(), 3 * 13);
     assert!(rig.heard_reports.iter().all(|&(body, when)| body == BodyId(1) && when.since(sent) <= ms(2)));
+}
+
+#[test]
+fn they_are_told_until_the_tick_of_its_lapse_is_final() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.say(1, Seat(0), Up::Ping { echo: 0 });
+    rig.gate.frontends[0].closed(ConnectionId(1));
+    rig.lose = Box::new(|_, message| matches!(message, Message::Announcement(_)));
+    let sent = rig.now;
+    rig.run(ms(6000));
+    rig.heard_reports.clear();
+    rig.run(ms(200));
+    assert!(matches!(rig.heard_reports[..], [(BodyId(1), when), _, _] if when.since(sent) <= ms(2)));
 }
 
 /// P6. A forged ticket counts for nothing.
@@ -234,7 +249,7 @@ fn the_shards_are_told_of_a_player_whose_resume_waits_or_is_refused_for_a_drain(
             let hello = Up::Hello { version: VERSION, attempt: 2, session: SessionId(0), purpose, ticket };
             rig.say(connection, Seat(0), hello);
         }
-        rig.run(ms(1000));
+        rig.run(ms(3000));
         assert_eq!(BTreeSet::from_iter(rig.caller_reports.drain(..)), [PlayerId(1)].into());
         rig.say(1, Seat(0), Up::Ping { echo: 0 });
         rig.run(ms(1000));

@@ -327,7 +327,7 @@ impl Rig {
             }
             (Address::Log(Group::Shard(shard), _), Message::Submit(submit)) => self.decide(to, shard, submit),
             (_, Message::Heard(heard)) if self.keep_packets => {
-                let when = |(body, _, millis): (_, _, u16)| (body, self.now - ms(millis.into()));
+                let when = |(body, _, millis): (_, _, u32)| (body, self.now - ms(millis.into()));
                 self.heard_reports.extend(heard.bodies.into_iter().map(when));
                 self.caller_reports.extend(heard.callers.into_iter().map(|(player, _)| player));
             }

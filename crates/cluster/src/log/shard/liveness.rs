@@ -6,11 +6,13 @@
 
 use std::time::Duration;
 
-use quayside_wire::{PlayerId, Time};
-use quayside_world::BodyId;
+use quayside_wire::{INPUT_WINDOW, PlayerId, Schedule, Time};
+use quayside_world::{BodyId, Tick};
 use rustc_hash::FxHashMap;
 
 use super::accounts::Accounts;
+use super::reporters::{Reporters, Reports, Thread};
+use crate::Address;
 use crate::protocol::message::Heard;
 use crate::timeouts::{LAPSE_AFTER, LISTEN_FOR, SCAN_EVERY};
 
@@ -18,74 +20,142 @@ const MISSED_AFTER: Duration = Duration::from_secs(60);
 const FORGET_EVERY: Duration = Duration::from_secs(10);
 /// Far more than one shard can serve. A gate that makes up bodies can fill no more memory than this.
 const MOST_BODIES: usize = 1 << 20;
+/// From the close of the oldest open tick's window. No mere change of leader takes so long, and that tick is late already.
+const BEHIND_AFTER: Duration = Duration::from_millis(200);
+
+/// The ticks that the control group has sealed, and the leader has not.
+#[derive(Clone, Copy, Debug)]
+pub struct OpenTicks {
+    pub sealed: Tick,
+    pub control_sealed: Tick,
+}
 
 #[derive(Debug, Default)]
 pub struct Liveness {
-    /// With its player, if any gate has named them to this replica.
-    heard: FxHashMap<BodyId, (Time, Option<PlayerId>)>,
-    callers: FxHashMap<PlayerId, Time>,
+    heard: FxHashMap<BodyId, (PlayerId, Reports)>,
+    /// Those that no gate has named to this replica, each with the time from which it counts as silent.
+    unnamed: FxHashMap<BodyId, Time>,
+    callers: FxHashMap<PlayerId, Reports>,
+    reporters: Reporters,
+    /// The latest, and the one before it.
+    schedules: [Option<Schedule>; 2],
     /// When this replica began to listen.
     since: Option<Time>,
+    /// Until then this leader may lack reports that are on their way.
+    listens_until: Time,
+    holds_seals: bool,
+    /// The last seal after which it has held the next. It does so once, or leaders that come and go might never seal.
+    held_after: Option<Tick>,
+    /// The control group's last seal at the last scan.
+    scanned_for: Tick,
     next_scan: Time,
     next_forgetting: Time,
 }
 
 impl Liveness {
-    pub fn hear(&mut self, now: Time, heard: Heard) {
-        let ago = |millis: u16| now - Duration::from_millis(millis.into());
+    pub fn hear(&mut self, now: Time, gate: Address, heard: Heard) {
+        let thread: Thread = (gate, heard.thread);
+        let is_steady = self.reporters.hear(now, thread);
         for (body, player, millis) in heard.bodies {
             if self.heard.len() < MOST_BODIES || self.heard.contains_key(&body) {
-                let known = self.heard.entry(body).or_default();
-                *known = (known.0.max(ago(millis)), Some(player));
+                let known = self.heard.entry(body).or_insert_with(|| (player, Reports::default()));
+                known.0 = player;
+                known.1.note(now, thread, millis, is_steady);
             }
         }
         for (player, millis) in heard.callers {
             if self.callers.len() < MOST_BODIES || self.callers.contains_key(&player) {
-                let last = self.callers.entry(player).or_default();
-                *last = ago(millis).max(*last);
+                self.callers.entry(player).or_default().note(now, thread, millis, is_steady);
             }
         }
     }
 
     /// Every replica calls this whenever it wakes.
-    pub fn wake(&mut self, now: Time) {
+    pub fn wake(&mut self, now: Time, schedule: Option<Schedule>) {
         self.since.get_or_insert(now);
+        if schedule != self.schedules[0] {
+            self.schedules = [schedule, self.schedules[0]];
+        }
         if now >= self.next_forgetting {
             self.next_forgetting = now + FORGET_EVERY;
-            let calls = |player: Option<PlayerId>| player.is_some_and(|it| self.callers.contains_key(&it));
-            self.heard.retain(|_, &mut (last, player)| now < last + MISSED_AFTER || calls(player));
-            self.callers.retain(|_, &mut last| now < last + LAPSE_AFTER);
+            self.callers.retain(|_, reports| reports.keep_since(now - FORGET_EVERY));
+            self.heard.retain(|_, (player, reports)| {
+                reports.keep_since(now - MISSED_AFTER) || self.callers.contains_key(player)
+            });
+            self.unnamed.retain(|_, &mut since| now < since + MISSED_AFTER);
         }
     }
 
     pub fn has_missed(&self, now: Time, body: BodyId) -> bool {
-        self.heard
-            .get(&body)
-            .map(|&(last, _)| last)
+        let last = self.heard.get(&body).map(|(_, reports)| reports.last());
+        last.or(self.unnamed.get(&body).copied())
             .or(self.since)
             .is_some_and(|last| now >= last + MISSED_AFTER)
     }
 
-    /// If a scan is due: the bodies that are still trying to move, though their players have fallen silent.
-    /// While `control_is_away` nobody can be seated, and no tick is stepped. So a body whose player is not known waits.
-    pub fn scan(&mut self, now: Time, accounts: &Accounts, control_is_away: bool) -> Vec<BodyId> {
-        if now < self.next_scan {
+    /// Whether the leader has many ticks to seal at once, as after a loss of its majority. Their lapses must be in them.
+    pub fn is_behind(&self, now: Time, open: OpenTicks) -> bool {
+        let is_overdue = |it: Schedule| now >= it.window_closes(open.sealed.next()) + BEHIND_AFTER;
+        open.sealed < open.control_sealed && self.schedules[0].is_some_and(is_overdue)
+    }
+
+    /// Whether those ticks must wait, as it has yet to hear who was silent in them.
+    pub fn holds_seals(&self, now: Time) -> bool {
+        self.holds_seals && now < self.listens_until
+    }
+
+    /// If a scan is due: the bodies that are still trying to move, though their players have fallen silent, each with the
+    /// tick in which its intent ends.
+    pub fn scan(&mut self, now: Time, accounts: &Accounts, open: OpenTicks) -> Vec<(BodyId, Tick)> {
+        let is_behind = self.is_behind(now, open);
+        if now < self.next_scan && !(is_behind && open.control_sealed > self.scanned_for) {
             return Vec::new();
         } else if now >= self.next_scan + LISTEN_FOR {
-            self.next_scan = now + LISTEN_FOR;
-            return Vec::new();
+            (self.listens_until, self.holds_seals) = (now + LISTEN_FOR, false);
         }
-        self.next_scan = now + SCAN_EVERY;
-        let active = accounts.iter().filter(|(_, account)| account.active && !account.closed);
-        let is_silent = |&body: &BodyId| {
-            let (last, player) = self.heard.entry(body).or_insert((now, None));
-            if player.is_none() && control_is_away {
-                *last = now;
-            }
-            let has_called = |player| self.callers.get(&player).is_some_and(|&last| now < last + LAPSE_AFTER);
-            now >= *last + LAPSE_AFTER && !player.is_some_and(has_called)
+        let listens = now < self.listens_until;
+        self.next_scan = (now + SCAN_EVERY).min(if listens { self.listens_until } else { Time::NEVER });
+        self.scanned_for = open.control_sealed;
+        // Nobody can then be seated, and no tick is stepped. So a body whose player is not known waits.
+        let control_is_away =
+            self.schedules[0].is_none_or(|it| now > it.window_closes(open.control_sealed.next()));
+        let (mut silent, mut has_doubts) = (Vec::new(), false);
+        for (body, _) in accounts.iter().filter(|(_, account)| account.active && !account.closed) {
+            let last = match self.heard.get(&body) {
+                Some((player, seated)) => {
+                    let all = || [seated].into_iter().chain(self.callers.get(player));
+                    let last = all().map(Reports::last).fold(Time::default(), Time::max);
+                    let is_sure = |it: &Reports| self.reporters.are_sure(now, it, now >= last + LAPSE_AFTER);
+                    Some(last).filter(|_| !listens || all().all(is_sure))
+                }
+                None if listens => None,
+                None => {
+                    let since = self.unnamed.entry(body).or_insert(now);
+                    *since = if control_is_away { now } else { *since };
+                    Some(*since)
+                }
+            };
+            has_doubts |= last.is_none();
+            let last = last.filter(|&last| now >= last + LAPSE_AFTER);
+            silent.extend(last.map(|last| (body, self.tick_of_lapse(last, open))));
+        }
+        let may_hold = self.holds_seals || (is_behind && self.held_after != Some(open.sealed));
+        self.holds_seals = has_doubts && may_hold;
+        if self.holds_seals {
+            self.held_after = Some(open.sealed);
+        }
+        silent
+    }
+
+    /// The one that was the oldest open tick when the lapse fell due, or the first after an outage if it did so in that.
+    fn tick_of_lapse(&self, last_heard: Time, open: OpenTicks) -> Tick {
+        let time = last_heard + LAPSE_AFTER - INPUT_WINDOW;
+        let tick = match self.schedules {
+            [Some(latest), _] if time >= latest.starts => latest.tick_at(time),
+            [Some(latest), before] => before.map_or(latest.tick, |it| it.tick_at(time).min(latest.tick)),
+            [None, _] => Tick::OPENING,
         };
-        active.map(|(body, _)| body).filter(is_silent).collect()
+        tick.min(open.control_sealed.next())
     }
 
     pub fn next_scan(&self) -> Time {

@@ -225,10 +225,11 @@ impl Uncommitted {
         }
     }
 
-    /// Ends a body's intent in the oldest open tick, unless it has an input for that tick or a later one.
-    pub fn lapse(&mut self, body: BodyId, account: &Account) {
-        if account.reach <= self.sealed && !self.closing.contains(&body) && self.lapsing.insert(body) {
-            self.accepted[0].push(Input::lapse(body));
+    /// Ends a body's intent in the open tick that is nearest to `tick`, unless it has an input for that one or a later one.
+    pub fn lapse(&mut self, body: BodyId, tick: Tick, account: &Account) {
+        let tick = tick.clamp(self.sealed.next(), self.sealed + MOST_TICKS_AHEAD);
+        if account.reach < tick && !self.closing.contains(&body) && self.lapsing.insert(body) {
+            self.accepted[tick.since(self.sealed.next()) as usize].push(Input::lapse(body));
             self.replies.lapses.push(body);
         }
     }

@@ -31,15 +31,25 @@ impl Rig {
             self.witness.tell_all(
                 Address::Gate(GateId(gate)),
                 SHARD,
-                Heard {
-                    bodies: vec![(body, quayside_wire::PlayerId(body.0.into()), 0)],
-                    callers: Vec::new(),
-                }
-                .into(),
+                Heard { bodies: vec![(body, quayside_wire::PlayerId(body.0.into()), 0)], ..Heard::default() }
+                    .into(),
             );
             self.run_for(every);
         }
         last
+    }
+
+    /// The gate goes on saying when the `last` packet came, as it does until that can bear on no open tick.
+    fn repeat_until(&mut self, end: Time, body: BodyId, last: Time) {
+        while self.now < end {
+            let bodies = vec![(body, PlayerId(body.0.into()), self.now.since(last).as_millis() as u32)];
+            self.witness.tell_all(
+                Address::Gate(GateId(0)),
+                SHARD,
+                Heard { bodies, ..Heard::default() }.into(),
+            );
+            self.run_for(ms(200).min(end.since(self.now)));
+        }
     }
 
     fn lapses(&self) -> Vec<Tick> {
@@ -60,21 +70,65 @@ fn an_intent_holds_while_any_gate_hears_its_player_and_ends_once_within_two_seco
     assert!((ms(1500)..ms(2000)).contains(&after), "{after:?}");
 }
 
-/// Bug 156.
 #[test]
-#[should_panic(expected = "it walked on")]
-fn so_it_does_if_its_shard_then_loses_its_majority() {
+fn so_it_does_if_its_shards_leader_dies_just_then() {
+    for after in (1500..2100).step_by(100) {
+        let (mut rig, body) = running_player();
+        let last = rig.hear_for(seconds(1), ms(200), 0, body);
+        rig.repeat_until(last + ms(after), body, last);
+        rig.kill(rig.leader(SHARD).unwrap());
+        rig.repeat_until(last + seconds(4), body, last);
+        let walked = rig.lapses()[0].since(rig.witness.cluster_state().schedule.tick_at(last));
+        assert!((45..=60).contains(&walked), "it walked on for {walked} ticks");
+    }
+}
+
+/// The player is heard for a second, and for `heard_on` more. Returns for how many ticks after that it walked.
+fn walk_through_an_outage(heard_on: Duration, lasts: Duration, pauses: bool, fail: usize) -> Option<u64> {
     let (mut rig, body) = running_player();
-    let last = rig.hear_for(seconds(1), ms(200), 0, body);
-    let last = rig.witness.cluster_state().schedule.tick_at(last);
-    rig.run_for(ms(600));
-    let victims = [rig.leader(SHARD).unwrap(), rig.followers(SHARD)[0]];
-    victims.into_iter().for_each(|victim| rig.kill(victim));
-    rig.run_for(seconds(6));
-    victims.into_iter().for_each(|victim| rig.start(victim));
-    rig.run_for(seconds(10));
-    let [lapse] = rig.lapses()[..] else { panic!("it lapsed in {:?}", rig.lapses()) };
-    assert!(lapse <= last + 60, "it walked on for {} ticks", lapse.since(last));
+    let schedule = rig.witness.cluster_state().schedule;
+    let mut last = rig.hear_for(seconds(1), ms(200), 0, body);
+    rig.repeat_until(last + ms(800), body, last);
+    let victims = [vec![rig.leader(SHARD).unwrap()], rig.followers(SHARD)].concat();
+    for &victim in &victims[..fail] {
+        if pauses { rig.node(victim).paused = true } else { rig.kill(victim) }
+    }
+    let ends = rig.now + lasts;
+    if !heard_on.is_zero() {
+        last = rig.hear_for(heard_on.min(lasts), ms(200), 0, body);
+    }
+    rig.repeat_until(ends, body, last);
+    victims.into_iter().for_each(|victim| rig.heal(victim));
+    if heard_on > lasts {
+        rig.hear_for(heard_on - lasts, ms(1500), 0, body);
+    } else {
+        rig.repeat_until(ends + seconds(5), body, last);
+    }
+    let restart = Some(rig.witness.cluster_state().schedule).filter(|&it| it != schedule);
+    let last = schedule.tick_at(last).min(restart.map_or(Tick(u64::MAX), |it| it.tick));
+    assert!(rig.lapses().iter().all(|&lapse| lapse >= last), "it stopped in a tick in which it was heard");
+    rig.lapses().first().map(|lapse| lapse.since(last))
+}
+
+#[test]
+fn so_it_does_if_its_shard_then_loses_its_majority() {
+    for (pauses, fail) in [(false, 2), (false, 3), (true, 2), (true, 3)] {
+        for lasts in [700, 1200, 2000, 3000, 6000, 70_000].map(ms) {
+            let walked = walk_through_an_outage(Duration::ZERO, lasts, pauses, fail).unwrap();
+            assert!(
+                (45..=60).contains(&walked),
+                "it walked on for {walked} ticks: {lasts:?}, {pauses}, {fail}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_intent_holds_in_every_tick_of_such_an_outage_in_which_its_player_was_heard() {
+    for (pauses, fail) in [(false, 2), (false, 3), (true, 2), (true, 3)] {
+        assert_eq!(walk_through_an_outage(seconds(12), seconds(6), pauses, fail), None);
+        assert_eq!(walk_through_an_outage(seconds(3), seconds(6), pauses, fail), Some(0));
+    }
 }
 
 #[test]

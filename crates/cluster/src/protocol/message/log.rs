@@ -109,13 +109,15 @@ impl Run {
     }
 }
 
-/// A gate to every replica of a shard, a few times a second: the players that it has lately had a packet from.
+/// A gate to every replica of a shard, a few times a second: the players whose last packet there may still bear on an open tick.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heard {
     /// Each with its player, and how many milliseconds ago.
-    pub bodies: Vec<(BodyId, PlayerId, u16)>,
+    pub bodies: Vec<(BodyId, PlayerId, u32)>,
     /// Those who have shown a good ticket, and have no seat. The gate cannot tell which bodies are theirs.
-    pub callers: Vec<(PlayerId, u16)>,
+    pub callers: Vec<(PlayerId, u32)>,
+    /// Which of the gate's threads has heard them.
+    pub thread: u8,
 }
 
 /// A gate to a shard's leader: it has read an input that came in time only this long after its window closed.

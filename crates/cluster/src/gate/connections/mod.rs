@@ -309,6 +309,13 @@ impl Connections {
         }
     }
 
+    /// For a seat that has been told its ending, and is owed nothing.
+    pub fn hang_up_if_alone(&mut self, SeatAttempt { outlet, .. }: SeatAttempt, reason: Reason) {
+        if self.by_id.get(&outlet.connection).is_some_and(|open| open.seats.len() <= 1) {
+            self.hang_up(outlet.connection, reason, reason.ending());
+        }
+    }
+
     /// Closes a seat for something that its client did wrong.
     pub fn expel(&mut self, now: Time, connection: ConnectionId, seat: Seat, reason: Reason, why: &str) {
         let Some(open) = self.by_id.get_mut(&connection) else { return };

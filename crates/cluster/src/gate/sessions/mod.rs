@@ -153,7 +153,7 @@ impl Sessions {
     }
 
     pub fn pair(&mut self, now: Time, context: &Context, connections: &mut Connections) {
-        self.pending.pair(now, &mut self.partners, &mut self.referrals, context, connections);
+        self.pending.pair(now, &self.bans, &mut self.partners, &mut self.referrals, context, connections);
     }
 
     pub fn leave(&mut self, body: BodyId, connections: &mut Connections) {
@@ -205,6 +205,11 @@ impl Sessions {
                 let is_own = !matches!(purpose, Purpose::Partner { .. });
                 self.turned_away += u32::from(is_own && matches!(end, SessionEnd::TurnedAway(_)));
                 self.retire(caller, session.player, end, context, connections);
+                // One who resumes with a body may be owed answers.
+                let resumes = matches!(purpose, Purpose::Resume { .. }) && role != PlayerRole::Spectator;
+                if matches!(end, SessionEnd::Banned(_)) && !resumes {
+                    connections.hang_up_if_alone(caller, Reason::Banned);
+                }
             }
         }
         for session in session_reply.unwelcome {
@@ -218,6 +223,10 @@ impl Sessions {
         for admitted in session_reply.admitted {
             if !context.may_serve() {
                 self.pending.doubt(admitted.session);
+                continue;
+            }
+            // The log is asked again. By then it knows of the ban, or this gate that it has been lifted.
+            if self.bans.has(admitted.session.player) {
                 continue;
             }
             let Some((caller, purpose, role)) = self.pending.take_joining(admitted.session, connections)
@@ -243,8 +252,6 @@ impl Sessions {
         self.bans.hear(news, context.announcements.latest());
         spectators::impose(&self.bans, connections);
         self.standbys.impose(&self.bans, connections);
-        let ban = (Reason::Banned, Reason::Banned.ending());
-        self.pending.dismiss_newcomers(|player| self.bans.has(player), ban, connections);
         let end_of = |it: &Player| self.bans.end_of(it.session.player, it.answers.since, it.body, it.epoch);
         let ended =
             connections.players.iter().filter_map(|player| Some((player.session, end_of(player)?))).collect();
@@ -262,7 +269,7 @@ impl Sessions {
 
     pub fn wake_drain(&mut self, now: Time, connections: &mut Connections) {
         if let Some(drain) = &mut self.drain {
-            self.pending.dismiss_newcomers(|_| true, (Reason::Draining, DRAINING), connections);
+            self.pending.dismiss_newcomers(connections);
             drain.wake(now, &self.partners.peers, &mut self.standbys, connections);
         }
     }
@@ -390,9 +397,8 @@ impl Sessions {
         if self.drain.is_some() {
             return connections.close_seat(caller.outlet.connection, caller.seat, Reason::Draining, DRAINING);
         }
-        // One who resumes with a body may be owed answers, so the log tells them.
-        let resumes = arrival.hello.is_some_and(|it| matches!(it.purpose, Purpose::Resume { .. }));
-        if self.bans.has(player) && (is_spectator || !resumes) {
+        // Only the log may end a session, and a standby has none.
+        if self.bans.has(player) && arrival.hello.is_none() {
             return connections.close_seat(
                 caller.outlet.connection,
                 caller.seat,

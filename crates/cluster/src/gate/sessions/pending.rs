@@ -10,7 +10,9 @@ use quayside_wire::{
 };
 use quayside_world::PlayerRole;
 
+use super::bans::BanList;
 use super::doubts::Doubts;
+use super::drain::DRAINING;
 use super::fair_queue::FairQueue;
 use super::partnership::Matchmaker;
 use super::relief::Referrals;
@@ -289,6 +291,7 @@ impl PendingSessions {
     pub fn pair(
         &mut self,
         now: Time,
+        bans: &BanList,
         partners: &mut Matchmaker,
         referrals: &mut Referrals,
         context: &Context,
@@ -298,11 +301,12 @@ impl PendingSessions {
             return;
         }
         for joining in self.joining.values_mut().filter(|it| it.role != PlayerRole::Spectator) {
-            let Joining { caller, purpose, asked, is_awaited, .. } = joining;
+            let Joining { caller, session, purpose, asked, is_awaited, .. } = joining;
             let is_silent =
                 connections.waiting_since(*caller).is_some_and(|it| now > it + HELD_JOIN_WANTED_FOR);
             let Some((pairing, outgoing)) = connections.pairing_of(*caller) else { continue };
             let is_still_awaited = match purpose {
+                _ if bans.has(session.player) => false,
                 Purpose::Join => {
                     pairing.advance(context, *caller, partners, referrals, outgoing)
                         || (*is_awaited && is_silent)
@@ -328,17 +332,11 @@ impl PendingSessions {
         }
     }
 
-    /// Closes the seats of such of these players as are still finding their partners.
-    pub fn dismiss_newcomers(
-        &mut self,
-        which: impl Fn(PlayerId) -> bool,
-        (reason, why): (Reason, &str),
-        connections: &mut Connections,
-    ) {
-        let chosen = |&player: &PlayerId, it: &mut Joining| it.is_awaited && which(player);
-        for (_, Joining { caller, .. }) in self.joining.extract_if(.., chosen) {
+    /// For a drain: closes the seats of those who are still finding their partners.
+    pub fn dismiss_newcomers(&mut self, connections: &mut Connections) {
+        for (_, Joining { caller, .. }) in self.joining.extract_if(.., |_, it| it.is_awaited) {
             if connections.is_waiting(caller) {
-                connections.close_seat(caller.outlet.connection, caller.seat, reason, why);
+                connections.close_seat(caller.outlet.connection, caller.seat, Reason::Draining, DRAINING);
             }
         }
     }

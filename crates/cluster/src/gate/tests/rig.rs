@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use quayside_cluster::gate::{Carrier, ConnectionId, Gate, Identity, Transmit};
 use quayside_cluster::protocol::address::{DirectorId, GateId, Group, MachineId, NodeId, ReplicaId, ShardId};
 use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
-use quayside_cluster::protocol::calls::{LogPosition, PullSanctions};
+use quayside_cluster::protocol::calls::{LogPosition, PullSanctions, Sanction};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::finality::{Announcement, Checkpoint, FootprintMap};
 use quayside_cluster::protocol::ids::{AssignmentId, Epoch, LotId, SessionKey};
@@ -97,6 +97,10 @@ pub struct Rig {
 
     /// With the tick in which each began.
     spectators: BTreeMap<SessionKey, Tick>,
+    /// The last that the gate has been told of each player.
+    sanctions: BTreeMap<PlayerId, Sanction>,
+    /// Those that the log has on record.
+    pub ends: BTreeMap<SessionKey, SessionEnd>,
     /// As just after an upgrade from a build that recorded none.
     pub lacks_spectators: bool,
     publishers: Vec<Publisher>,
@@ -156,6 +160,8 @@ impl Rig {
             caller_reports: Vec::new(),
             spent: Default::default(),
             spectators: BTreeMap::new(),
+            sanctions: BTreeMap::new(),
+            ends: BTreeMap::new(),
             lacks_spectators: false,
             publishers: (0..lots).map(|_| Publisher::default()).collect(),
             committing: VecDeque::new(),
@@ -223,6 +229,9 @@ impl Rig {
     pub fn tell(&mut self, from: Address, message: Message) {
         if let Message::Scene(scene) = &message {
             self.bytes[1] += scene.delta.len();
+        }
+        if let Message::Sanctions(news) = &message {
+            self.sanctions.extend(news.sanctions.iter().copied());
         }
         if !(self.lose)(from, &message) {
             let (mut out, started) = (Outbox::default(), Instant::now());
@@ -415,6 +424,13 @@ impl Rig {
         }
         for session in session_request.joins.iter().map(|join| join.session).chain(session_request.resumes) {
             let (body, epoch) = had(session);
+            if let Some(Sanction::Banned(_)) = self.sanctions.get(&session.player) {
+                self.ends.entry(session).or_insert(SessionEnd::Banned(None));
+            }
+            if let Some(&end) = self.ends.get(&session) {
+                session_reply.ended.push((session, end));
+                continue;
+            }
             if session.player == PlayerId(SPECTATOR.into()) {
                 let (last_input, role) = (InputNumber(0), PlayerRole::Spectator);
                 match self.spectators.get(&session) {

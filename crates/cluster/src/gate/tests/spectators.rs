@@ -128,7 +128,6 @@ fn a_spectator_who_is_removed_may_come_back_and_one_who_is_banned_may_not() {
     );
 }
 
-/// The rig's log knows of no ban, so this is the gate's own doing.
 #[test]
 fn a_banned_spectator_is_sent_nothing_more_and_can_neither_resume_nor_stand_by_until_they_are_unbanned() {
     let mut rig = small_venue();
@@ -322,9 +321,7 @@ fn a_spectators_cue_is_refused() {
     assert_eq!(rig.cue_messages(1), [CueDown::Verdict { key: 7, verdict: Err(CueRefusal::NotAllowed) }]);
 }
 
-/// Bug 154, as far as it is open: the log never hears of a join that a ban has refused.
 #[test]
-#[should_panic(expected = "it was told that it had ended")]
 fn a_session_that_was_refused_for_a_ban_stays_ended_once_the_ban_is_lifted() {
     let mut rig = small_venue();
     for (count, sanction) in [(1, Sanction::Banned(rig.tick())), (2, Sanction::Unbanned)] {

@@ -59,7 +59,7 @@ impl Door {
         if state.cluster_state.is_some() {
             let joins = asking.iter().map(|request| JoinRequest { asked: *now, ..request.clone() }).collect();
             let request = SessionRequest { joins, ..SessionRequest::default() };
-            leader.session_manager.hear_session_request(*now, Address::Gate(GateId(0)), request, state, true);
+            leader.session_manager.hear_session_request(*now, Address::Gate(GateId(0)), request, state);
         }
         for _ in 0..41 {
             *now = *now + Duration::from_micros(813);

@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::hellos::DecidedHellos;
 use super::joins::{JoinQueue, Joiner};
 use super::presence::Presence;
+use super::quorum_read::QuorumRead;
 use super::seats::Seats;
 use super::sessions::is_id_available;
 use super::state::{ControlEntry, ControlState, Departure};
@@ -48,6 +49,8 @@ pub struct SessionManager {
     gates: BTreeSet<Address>,
     leaves: BTreeMap<BodyId, Epoch>,
     spectators_leaving: BTreeSet<SessionKey>,
+    /// Requests about sessions that are in, unless another leader has ended them.
+    pub resuming: QuorumRead<Asker>,
     /// Requests that are answered once the next tick's entry is committed. Only a commit shows that this leader's
     /// state is the latest, and so that a session which it does not know really does not exist.
     askers: BTreeSet<Asker>,
@@ -69,14 +72,12 @@ pub struct SessionManager {
 }
 
 impl SessionManager {
-    /// Unless `state` `is_current`, another leader may have ended a session or lifted a ban, and only a commit will show.
     pub fn hear_session_request(
         &mut self,
         now: Time,
         gate: Address,
         mut session_request: SessionRequest,
         state: &ControlState,
-        is_current: bool,
     ) {
         self.gates.insert(gate);
         self.hellos.note_time(now);
@@ -84,21 +85,19 @@ impl SessionManager {
         session_request.joins.retain(|request| self.seats.may_ask(now, request.session.player));
         session_request.resumes.retain(|session| self.seats.may_ask(now, session.player));
         for request in session_request.joins {
-            let is_known =
-                state.has_decided(request.session) || is_current && state.bans.has(request.session.player);
-            if is_known {
-                self.answer_soon((request.session, gate), state, is_current);
+            if state.has_decided(request.session) {
+                self.answer_soon((request.session, gate), state);
             } else if !self.hellos.have_overtaken(request.session.player, request.asked, state) {
                 self.joins.push(now, gate, request, session_request.crowded);
             }
         }
         for session in session_request.resumes {
-            self.answer_soon((session, gate), state, is_current);
+            self.answer_soon((session, gate), state);
         }
         for session in session_request.awaited {
             if state.has_decided(session) {
                 if self.seats.may_ask(now, session.player) {
-                    self.answer_soon((session, gate), state, is_current);
+                    self.answer_soon((session, gate), state);
                 }
             } else if !state.bodies.contains_key(&session.player)
                 && self.is_shut(session_request.crowded, state)
@@ -113,7 +112,7 @@ impl SessionManager {
                 }
                 Some(NO_BODY) => self.presence.name_spectator(session.player),
                 Some(body) => self.presence.name(body),
-                None => self.answer_soon((session, gate), state, is_current),
+                None => self.answer_soon((session, gate), state),
             }
         }
         for session in session_request.leaves {
@@ -126,7 +125,7 @@ impl SessionManager {
                     self.spectators_leaving.insert(session);
                     self.answer_leave_later(session, gate);
                 }
-                None => self.answer_soon((session, gate), state, is_current),
+                None => self.answer_soon((session, gate), state),
             }
         }
     }
@@ -153,12 +152,20 @@ impl SessionManager {
             self.replies.entry(gate).or_default().admitted.push(admitted);
             return true;
         }
-        let ban = state.bans.has(session.player).then_some(SessionEnd::Banned(None));
-        state.past.end_of(session).or(ban).map(|end| self.tell_end(asker, end)).is_some()
+        state.past.end_of(session).map(|end| self.tell_end(asker, end)).is_some()
     }
 
-    fn answer_soon(&mut self, asker: Asker, state: &ControlState, is_current: bool) {
-        if !is_current || !self.answer(asker, state) {
+    /// An ending never changes, so only that can be told at once.
+    fn answer_soon(&mut self, asker @ (session, _): Asker, state: &ControlState) {
+        if state.body_of(session).is_some() || state.spectators.has(session) {
+            self.resuming.add(asker);
+        } else {
+            self.answer_from_memory(asker, state);
+        }
+    }
+
+    pub fn answer_from_memory(&mut self, asker: Asker, state: &ControlState) {
+        if !self.answer(asker, state) {
             self.answer_later(asker);
         }
     }
@@ -234,6 +241,7 @@ impl SessionManager {
             let turnaway = match state.bodies.get(&session.player) {
                 // It was asked again while its entry was on its way.
                 _ if state.has_decided(session) => None,
+                // It is refused below.
                 _ if state.bans.has(session.player) => None,
                 _ if !decided.insert(session.player) => return false,
                 _ if !state.past.has_room_for(session.player) => return false,
@@ -307,16 +315,32 @@ impl SessionManager {
             self.in_flight.extend(gates.iter().map(|&gate| (session, gate)));
             true
         });
+        self.refuse_the_banned(state, control_entry);
         // Or those whose searches come to nothing could use up every tick.
         first_put_off.into_iter().for_each(|session| self.joins.go_on_from(session));
         control_entry.cursors =
             allocator.areas.into_iter().filter_map(|((area, _), dealt)| Some((area, dealt?.1))).collect();
     }
 
+    /// Whatever session a banned player asks about is logged as ended, or it could begin once the ban was lifted.
+    /// Those for which there is no room get no answer, and their gates ask again.
+    fn refuse_the_banned(&mut self, state: &ControlState, control_entry: &mut ControlEntry) {
+        let mut refused = BTreeMap::new();
+        self.in_flight.retain(|&(session @ SessionKey { player, .. }, _)| {
+            if !state.bans.has(player) || state.has_decided(session) {
+                return true;
+            }
+            let has_room = state.past.has_room_for(player) && refused.len() < MOST_JOINS_IN_A_TICK;
+            has_room && *refused.entry(player).or_insert(session) == session
+        });
+        control_entry.turned_away.extend(refused.into_values().map(|session| (session, Turnaway::Closed)));
+    }
+
     /// `state` has applied the entry that was on its way.
     pub fn committed(&mut self, state: &ControlState, out: &mut Outbox<Job>) {
         for asker in std::mem::take(&mut self.in_flight) {
-            if !self.answer(asker, state) {
+            // One who has been banned only now asks again.
+            if !self.answer(asker, state) && !state.bans.has(asker.0.player) {
                 self.tell_end(asker, state.end_of_unknown(asker.0));
             }
         }

@@ -48,7 +48,8 @@ pub struct ControlEntry {
     pub leaving: BTreeMap<BodyId, Departure>,
     /// Each body with the session that has it from now on.
     pub takeovers: Vec<(BodyId, SessionId)>,
-    /// Logged so that no copy of their requests, through another gate, is admitted after all.
+    /// Logged so that no copy of their requests, through another gate, is admitted after all. To a banned player the doors
+    /// are closed, and their session ends as banned.
     pub turned_away: Vec<(SessionKey, Turnaway)>,
     pub proposals: Vec<(Address, Proposal)>,
     pub calls: Vec<Call>,
@@ -284,7 +285,9 @@ impl ControlState {
             self.spectators.begin(self.sealed, session);
         }
         for &(session, why) in &control_entry.turned_away {
-            self.past.end(self.sealed, session, SessionEnd::TurnedAway(why));
+            let is_banned = self.bans.has(session.player);
+            let end = if is_banned { SessionEnd::Banned(None) } else { SessionEnd::TurnedAway(why) };
+            self.past.end(self.sealed, session, end);
         }
     }
 

@@ -569,11 +569,22 @@ fn a_leader_that_wakes_from_a_pause_welcomes_no_session_that_has_ended_meanwhile
     leave_while_the_leader_is_paused(seconds(1));
 }
 
-/// Its last tick is still so recent that it takes itself to be current.
 #[test]
-#[should_panic(expected = "an ended session was welcomed")]
 fn a_leader_that_has_only_just_been_deposed_welcomes_no_session_that_has_ended() {
     leave_while_the_leader_is_paused(ms(150));
+}
+
+#[test]
+fn a_resume_waits_for_no_entry_even_while_the_venue_waits_and_a_replica_is_dead() {
+    let (mut rig, first) = quiet_venue(9);
+    Vec::from_iter(rig.layout.replicas_of(SHARD)).into_iter().for_each(|replica| rig.kill(replica));
+    rig.kill(rig.followers(Group::Control)[0]);
+    rig.run_for(seconds(3));
+    let (given, leader) = (rig.witness.seats_given, rig.leader(Group::Control).unwrap());
+    let request = SessionRequest { resumes: vec![first.session], ..SessionRequest::default() };
+    rig.arrive(vec![(Address::Gate(GateId(0)), leader, request.into())]);
+    rig.run_for(ms(1));
+    assert_eq!(rig.witness.seats_given, given + 1);
 }
 
 fn leave_while_the_leader_is_paused(after: Duration) {
@@ -595,6 +606,30 @@ fn leave_while_the_leader_is_paused(after: Duration) {
     rig.heal(sleeper);
     rig.run_for(seconds(1));
     assert_eq!(rig.witness.seats_given, given, "an ended session was welcomed");
+}
+
+#[test]
+fn a_session_that_was_told_of_a_ban_stays_ended_once_that_is_lifted_and_a_new_one_is_let_in() {
+    let (mut rig, _) = quiet_venue(9);
+    let player = PlayerId(5);
+    let ([joined, resumed, new], ticket) =
+        ([1, 2, 3].map(|id| SessionKey { player, id: SessionId(id) }), ticket(&issuer(), player));
+    rig.witness.call(Call::by_operator(1, Action::Ban { player, reason: String::new() }));
+    rig.run_for(ms(300));
+    assert_eq!(rig.join_again(joined, &ticket, rig.now), Some(SessionEnd::Banned(None)));
+    rig.witness.session_request(SessionRequest { resumes: vec![resumed], ..SessionRequest::default() });
+    rig.run_for(ms(300));
+    assert_eq!(rig.witness.ends[&resumed], SessionEnd::Banned(None));
+
+    rig.witness.call(Call::by_operator(2, Action::Unban { player }));
+    rig.run_for(ms(300));
+    rig.kill(rig.leader(Group::Control).unwrap());
+    rig.run_for(seconds(1));
+    for session in [joined, resumed] {
+        assert_eq!(rig.join_again(session, &ticket, rig.now), Some(SessionEnd::Banned(None)));
+    }
+    let given = rig.witness.seats_given;
+    assert_eq!((rig.join_again(new, &ticket, rig.now), rig.witness.seats_given), (None, given + 1));
 }
 
 #[test]

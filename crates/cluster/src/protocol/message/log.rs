@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LogEnd;
 use crate::protocol::address::ReplicaId;
+use crate::protocol::calls::LeaderTime;
 use crate::protocol::control::ClusterState;
 use crate::protocol::cue_sheet::CueSheet;
 use crate::protocol::ids::{Epoch, SessionKey};
@@ -260,6 +261,19 @@ impl SessionEnd {
         };
         had.filter(|&(body, _)| body != NO_BODY)
     }
+}
+
+/// The control group's leader to the other replicas, before it welcomes a session from memory.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AskLogEnd {
+    pub asked: LeaderTime,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TellLogEnd {
+    pub asked: LeaderTime,
+    /// The index of its last entry.
+    pub last: u64,
 }
 
 /// A position in a shard's log. It means the same on every replica.

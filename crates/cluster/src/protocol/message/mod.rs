@@ -123,6 +123,8 @@ messages! {
     Progress: Shard => Control;
     Marks: Control | Shard => Control | Shard;
     Receipt: Control => Control;
+    AskLogEnd: Control => Control;
+    TellLogEnd: Control => Control;
     AskReceipts: Control => Archive;
     ArchivedReceipts: Archive => Control;
     StartsOnDisk: Control => Control | Shard;

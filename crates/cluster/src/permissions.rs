@@ -12,7 +12,7 @@ use quayside_wire::Time;
 
 use crate::protocol::address::GateId;
 use crate::protocol::control::Proposal;
-use crate::protocol::message::{AskPeople, AskTime, Kind, Route};
+use crate::protocol::message::{AskEndings, AskPeople, AskTime, Kind, Route};
 use crate::token_bucket::TokenBucket;
 use crate::{Address, Message};
 
@@ -105,6 +105,7 @@ fn proposer(proposal: &Proposal) -> Kind {
 fn is_modest(message: &Message) -> bool {
     match message {
         Message::AskPeople(ask) => ask.bodies.len().max(ask.players.len()) <= AskPeople::MOST,
+        Message::AskEndings(ask) => ask.sessions.len() <= AskEndings::MOST,
         Message::Proposal(Proposal::Cue(cue)) => cue.draft.check_size().is_ok(),
         Message::ExactQuery(query) => query.wanted.len() <= MOST_ITEMS,
         Message::GateHeartbeat(heartbeat) => {
@@ -121,6 +122,7 @@ fn is_modest(message: &Message) -> bool {
 fn names_in(message: &Message) -> usize {
     match message {
         Message::Heard(heard) => heard.bodies.len() + heard.callers.len(),
+        Message::AskEndings(ask) => ask.sessions.len(),
         Message::SessionRequest(it) => {
             it.joins.len() + it.resumes.len() + it.awaited.len() + it.leaves.len() + it.present.len()
         }

@@ -17,7 +17,7 @@ use super::{Out, Status, Update};
 use crate::protocol::address::{GateId, Group};
 use crate::protocol::control::ClusterState;
 use crate::protocol::event::Verdicts;
-use crate::protocol::message::NotLeader;
+use crate::protocol::message::{Endings, NotLeader, SessionReply};
 use crate::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
 use crate::{Address, Event, Layout, Message};
 
@@ -262,6 +262,11 @@ impl Frontend {
                 sessions.pending.follow(replica);
                 sessions.hear_session_reply(session_reply, context, connections);
             }
+            (_, Message::Endings(Endings { ended })) => sessions.hear_session_reply(
+                SessionReply { ended, ..SessionReply::default() },
+                context,
+                connections,
+            ),
             (_, Message::SpectatorSeated(seated)) => sessions.spectators.hear(seated, connections),
             (_, Message::WallOffset(offset)) => sessions.pending.tickets.set_wall_offset(offset.micros),
             (_, Message::ControlUpdate(control_update)) => {
@@ -294,6 +299,7 @@ impl Frontend {
         let Frontend { layout, context, connections, sessions, ingress, egress, lookups, cues, .. } = self;
         sessions.wake_drain(now, connections);
         sessions.spectators.wake(out);
+        sessions.untold.wake(now, *layout, connections, out);
 
         let Some(cluster_state) = context.config.as_ref().map(|config| &config.cluster_state) else { return };
         sessions.check_tickets(now, context, connections);
@@ -352,7 +358,8 @@ impl Frontend {
     }
 
     pub fn next_wake(&self) -> Time {
-        let always = self.next_sweep.min(self.sessions.next_drain_wake());
+        let always =
+            self.next_sweep.min(self.sessions.next_drain_wake()).min(self.sessions.untold.next_wake());
         let Some(config) = &self.context.config else { return always };
         let rounds = self.egress.next_wake(config.terms.schedule);
         let others = [self.sessions.pending.next_wake(), self.ingress.next_wake(), self.lookups.next_wake()];

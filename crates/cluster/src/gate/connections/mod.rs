@@ -177,6 +177,13 @@ impl Connections {
         self.waiting_since(caller).is_some()
     }
 
+    pub fn is_untold(&self, caller: SeatAttempt) -> bool {
+        let entry = self.by_id.get(&caller.outlet.connection).and_then(|open| open.seats.get(&caller.seat));
+        entry.is_some_and(|it| {
+            it.attempt == caller.attempt && matches!(it.state, SeatState::Ended(Ending::Untold))
+        })
+    }
+
     pub fn pairing_of(&mut self, caller: SeatAttempt) -> Option<(&mut Pairing, &mut Outgoing)> {
         let entry = self.by_id.get_mut(&caller.outlet.connection)?.seats.get_mut(&caller.seat)?;
         let waits = entry.waits_with(caller.attempt);

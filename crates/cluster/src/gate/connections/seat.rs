@@ -55,6 +55,8 @@ pub enum SeatState {
 #[derive(Clone, Debug)]
 pub enum Ending {
     Bye,
+    /// The log is being asked which it is.
+    Untold,
     Left(BodyId),
     TurnedAway(TurnedAway),
     Closed(Reason, Box<str>),
@@ -63,7 +65,7 @@ pub enum Ending {
 impl Ending {
     pub fn message(&self, attempt: u32) -> Option<Down<'_>> {
         match *self {
-            Ending::Bye => None,
+            Ending::Bye | Ending::Untold => None,
             Ending::Left(body) => Some(Down::Left { body }),
             Ending::TurnedAway(refusal) => Some(Down::TurnedAway(refusal)),
             Ending::Closed(reason, ref why) => Some(Down::Close(Close { attempt, reason, why })),

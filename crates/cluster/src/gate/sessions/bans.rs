@@ -3,11 +3,9 @@
 use std::collections::BTreeMap;
 
 use quayside_wire::PlayerId;
-use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
+use quayside_world::{TICKS_PER_SECOND, Tick};
 
 use crate::protocol::calls::{Sanction, Sanctions};
-use crate::protocol::ids::Epoch;
-use crate::protocol::message::SessionEnd;
 
 const REMOVAL_KEPT_TICKS: u64 = 30 * TICKS_PER_SECOND;
 
@@ -24,11 +22,9 @@ impl BanList {
         self.banned.contains_key(&player)
     }
 
-    /// How the session has ended, if a steward has ended it. Its body joined in the tick `since`.
-    pub fn end_of(&self, player: PlayerId, since: Tick, body: BodyId, epoch: Epoch) -> Option<SessionEnd> {
-        let is_in = |list: &BTreeMap<_, Tick>| list.get(&player).is_some_and(|&tick| since < tick);
-        let removed = || is_in(&self.removed).then_some(SessionEnd::Removed(body, epoch));
-        is_in(&self.banned).then_some(SessionEnd::Banned(Some((body, epoch)))).or_else(removed)
+    /// Whether a steward has put an end to a session whose body joined in the tick `since`, if it had not had one before.
+    pub fn is_over(&self, player: PlayerId, since: Tick) -> bool {
+        [&self.banned, &self.removed].iter().any(|list| list.get(&player).is_some_and(|&tick| since < tick))
     }
 
     pub fn hear(&mut self, news: &Sanctions, now: Tick) {

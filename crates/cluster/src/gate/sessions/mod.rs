@@ -12,6 +12,7 @@ mod relief;
 mod retired;
 mod spectators;
 mod standby;
+mod untold;
 
 use std::collections::BTreeMap;
 
@@ -33,6 +34,7 @@ pub use self::relief::{send_a_spectator_away, send_to_a_refuge};
 pub use self::retired::Retired;
 use self::spectators::SpectatorSeats;
 use self::standby::Standbys;
+use self::untold::Untold;
 use super::connections::{
     ConnectionId, Connections, Ending, Outlet, Player, SeatAttempt, SeatEntry, SeatState,
 };
@@ -41,7 +43,7 @@ use super::cues::CueCursor;
 use crate::Layout;
 use crate::protocol::address::GateId;
 use crate::protocol::calls::Sanctions;
-use crate::protocol::ids::SessionKey;
+use crate::protocol::ids::{Epoch, SessionKey};
 use crate::protocol::message::{Admitted, Relief, SessionEnd, SessionReply};
 use crate::timeouts::SENT_BY;
 
@@ -54,6 +56,7 @@ pub struct Sessions {
     pub partners: Matchmaker,
     pub retired: Retired,
     pub spectators: SpectatorSeats,
+    pub untold: Untold,
     bans: BanList,
     /// Who has made this their gate while it had no lease, and so has yet to be welcomed: when, and with which ticket.
     unproven: BTreeMap<BodyId, (SeatAttempt, Time, String)>,
@@ -70,6 +73,7 @@ impl Sessions {
             partners: Matchmaker::new(gate),
             retired: Retired::default(),
             spectators: SpectatorSeats::new(gate, thread),
+            untold: Untold::default(),
             bans: BanList::default(),
             unproven: BTreeMap::new(),
             standbys: Standbys::default(),
@@ -196,6 +200,20 @@ impl Sessions {
             if let Some(caller) = connections.players.seat_of(session, body) {
                 self.retire(caller, session.player, end, context, connections);
             }
+            for caller in self.untold.take(session, connections) {
+                self.retire(caller, session.player, end, context, connections);
+                // A spectator is owed no answers.
+                match end {
+                    SessionEnd::Replaced(NO_BODY, _) => {
+                        connections.hang_up_if_alone(caller, Reason::Replaced)
+                    }
+                    SessionEnd::Removed(NO_BODY, _) => connections.hang_up_if_alone(caller, Reason::Removed),
+                    SessionEnd::Banned(Some((NO_BODY, _))) => {
+                        connections.hang_up_if_alone(caller, Reason::Banned)
+                    }
+                    _ => {}
+                }
+            }
             if let Some((caller, purpose, role)) = self.pending.take_joining(session, connections) {
                 // One who was in is not told to wait, as a joiner would be.
                 let is_put_out = matches!(end, SessionEnd::TurnedAway(_))
@@ -235,11 +253,11 @@ impl Sessions {
             };
             match [role, admitted.role].map(|role| role == PlayerRole::Spectator) {
                 [false, false] => self.seat_player(caller, purpose, admitted, context, connections),
+                [true, true] if self.bans.is_over(admitted.session.player, admitted.since) => {
+                    self.untold.unseat(admitted.session, caller, connections)
+                }
                 [true, true] => {
-                    match spectators::sanction(&self.bans, admitted.session.player, admitted.since) {
-                        Some(reason) => spectators::close(caller, reason, connections),
-                        None => self.spectators.seat(caller, purpose, admitted, context, connections),
-                    }
+                    self.spectators.seat(caller, purpose, admitted, &mut self.untold, context, connections)
                 }
                 // A spectator's ticket resumes no body, and no other ticket a spectator's session.
                 _ => self.retire(caller, admitted.session.player, SessionEnd::Unknown, context, connections),
@@ -250,12 +268,12 @@ impl Sessions {
     /// Ends the seats of those whom stewards have removed or banned, whether this is their own gate or their partner.
     pub fn impose(&mut self, news: &Sanctions, context: &Context, connections: &mut Connections) {
         self.bans.hear(news, context.announcements.latest());
-        spectators::impose(&self.bans, connections);
         self.standbys.impose(&self.bans, connections);
-        let end_of = |it: &Player| self.bans.end_of(it.session.player, it.answers.since, it.body, it.epoch);
-        let ended =
-            connections.players.iter().filter_map(|player| Some((player.session, end_of(player)?))).collect();
-        self.hear_session_reply(SessionReply { ended, ..SessionReply::default() }, context, connections);
+        let over =
+            connections.players.iter().filter(|it| self.bans.is_over(it.session.player, it.answers.since));
+        for body in Vec::from_iter(over.map(|player| player.body)) {
+            self.unseat_player(body, connections);
+        }
     }
 
     pub fn hear_relief(&mut self, now: Time, relief: Relief, connections: &mut Connections) {
@@ -281,9 +299,8 @@ impl Sessions {
     /// Called once a second. Ends the sessions whose bodies are no longer in final state.
     pub fn sweep(&mut self, context: &Context, connections: &mut Connections) {
         let gone = connections.players.iter().filter(|player| player.sight.is_gone());
-        let ending = |it: &Player| (it.caller(), it.session.player, SessionEnd::ShownOut(it.body, it.epoch));
-        for (caller, player, end) in Vec::from_iter(gone.map(ending)) {
-            self.retire(caller, player, end, context, connections);
+        for body in Vec::from_iter(gone.map(|player| player.body)) {
+            self.unseat_player(body, connections);
         }
         self.retired.sweep(context.now);
         self.standbys.sweep(connections);
@@ -425,15 +442,14 @@ impl Sessions {
         context: &Context,
         connections: &mut Connections,
     ) {
-        let Admitted { session: SessionKey { player, .. }, body, epoch, since, .. } = admitted;
-        if let Some(end) = self.bans.end_of(player, since, body, epoch) {
-            return self.retire(caller, player, end, context, connections);
+        let Admitted { session, body, epoch, since, .. } = admitted;
+        let is_replaced = connections.players.get(body).is_some_and(|seated| seated.epoch > epoch);
+        if is_replaced || self.bans.is_over(session.player, since) {
+            return self.untold.unseat(session, caller, connections);
         }
         if let Some((other, seated)) = connections.players.get(body).map(|it| (it.caller(), it.epoch)) {
-            if seated > epoch {
-                return self.retire(caller, player, SessionEnd::Replaced(body, epoch), context, connections);
-            } else if seated < epoch {
-                self.retire(other, player, SessionEnd::Replaced(body, seated), context, connections);
+            if seated < epoch {
+                self.unseat_player(body, connections);
             } else if other.attempt > caller.attempt {
                 return connections.displace(caller.outlet, caller.seat);
             } else {
@@ -466,10 +482,33 @@ impl Sessions {
         self.welcome(body, purpose == Purpose::Join && !is_paired, context, connections);
     }
 
+    /// Their session is over, and the log is to say how it ended. Their answers do not wait for that.
+    fn unseat_player(&mut self, body: BodyId, connections: &mut Connections) {
+        let player = connections.players.get(body).expect("a seat's player is in");
+        let (caller, session) = (player.caller(), player.session);
+        let had = (!player.is_spectator()).then_some((body, player.epoch));
+        self.untold.unseat(session, caller, connections);
+        self.keep_answering(caller, session.player, had, false, connections);
+    }
+
+    fn keep_answering(
+        &mut self,
+        SeatAttempt { outlet, seat, .. }: SeatAttempt,
+        player: PlayerId,
+        had: Option<(BodyId, Epoch)>,
+        is_lost: bool,
+        connections: &mut Connections,
+    ) {
+        if let (Some(had), Some(entry)) = (had, connections.entry(outlet.connection, seat)) {
+            (entry.former, entry.retired) = (Some(had.0), Some(had));
+            self.retired.seat(had, player, outlet, seat, is_lost);
+        }
+    }
+
     /// Tells a seat that its session is over. The connection stays, as it may want answers or to join anew.
     fn retire(
         &mut self,
-        SeatAttempt { outlet, seat, attempt }: SeatAttempt,
+        caller @ SeatAttempt { outlet, seat, attempt }: SeatAttempt,
         player: PlayerId,
         end: SessionEnd,
         context: &Context,
@@ -494,10 +533,7 @@ impl Sessions {
             }
         };
         connections.end_seat(outlet.connection, seat, ending);
-        if let (Some(had), Some(entry)) = (end.body(), connections.entry(outlet.connection, seat)) {
-            (entry.former, entry.retired) = (Some(had.0), Some(had));
-            self.retired.seat(had, player, outlet, seat, matches!(end, SessionEnd::Lost(_)));
-        }
+        self.keep_answering(caller, player, end.body(), matches!(end, SessionEnd::Lost(_)), connections);
     }
 }
 

@@ -1,18 +1,17 @@
 //! Spectators, who have no body and take no place. The log admits them, as it does anyone, and each gate gives one a
 //! single seat.
 
-use quayside_wire::{NO_BODY, PlayerId, Purpose, Reason};
-use quayside_world::Tick;
+use quayside_wire::{NO_BODY, Purpose};
 
-use super::bans::BanList;
 use super::partnership::Duty;
+use super::untold::Untold;
 use crate::Address;
 use crate::gate::Out;
 use crate::gate::connections::{Connections, Player, SeatAttempt};
 use crate::gate::context::Context;
 use crate::gate::cues::CueCursor;
 use crate::protocol::address::GateId;
-use crate::protocol::ids::{Epoch, SessionKey};
+use crate::protocol::ids::SessionKey;
 use crate::protocol::message::{Admitted, SpectatorSeated};
 
 /// One thread's part in seeing that a session has one seat among all of its gate's threads (P11).
@@ -34,6 +33,7 @@ impl SpectatorSeats {
         caller: SeatAttempt,
         purpose: Purpose,
         admitted: Admitted,
+        untold: &mut Untold,
         context: &Context,
         connections: &mut Connections,
     ) {
@@ -44,9 +44,9 @@ impl SpectatorSeats {
             (admitted.session, connections.players.key_for_spectator(admitted.session.player));
         match connections.players.get(key).map(|it| (it.caller(), it.session, it.answers.since)) {
             Some((.., since)) if since > admitted.since => {
-                return close(caller, Reason::Replaced, connections);
+                return untold.unseat(session, caller, connections);
             }
-            Some((other, seated, _)) if seated != session => close(other, Reason::Replaced, connections),
+            Some((other, seated, _)) if seated != session => untold.unseat(seated, other, connections),
             Some((other, ..)) if other.attempt > caller.attempt => {
                 return connections.displace(caller.outlet, caller.seat);
             }
@@ -80,24 +80,5 @@ impl SpectatorSeats {
 
     pub fn wake(&mut self, out: &mut Out) {
         self.untold.drain(..).for_each(|seated| out.send(Address::Gate(self.gate), seated));
-    }
-}
-
-/// Why a session that began in the tick `since` is over, if a steward has ended it.
-pub fn sanction(bans: &BanList, player: PlayerId, since: Tick) -> Option<Reason> {
-    let removed = || bans.end_of(player, since, NO_BODY, Epoch(0)).map(|_| Reason::Removed);
-    bans.has(player).then_some(Reason::Banned).or_else(removed)
-}
-
-pub fn close(SeatAttempt { outlet, seat, .. }: SeatAttempt, reason: Reason, connections: &mut Connections) {
-    connections.close_seat(outlet.connection, seat, reason, reason.ending());
-}
-
-/// Ends the seats of those whom stewards have removed or banned.
-pub fn impose(bans: &BanList, connections: &mut Connections) {
-    let ending = |it: &Player| Some((it.caller(), sanction(bans, it.session.player, it.answers.since)?));
-    let spectators = connections.players.iter().filter(|it| it.is_spectator());
-    for (caller, reason) in Vec::from_iter(spectators.filter_map(ending)) {
-        close(caller, reason, connections);
     }
 }

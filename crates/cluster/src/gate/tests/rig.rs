@@ -12,8 +12,8 @@ use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::finality::{Announcement, Checkpoint, FootprintMap};
 use quayside_cluster::protocol::ids::{AssignmentId, Epoch, LotId, SessionKey};
 use quayside_cluster::protocol::message::{
-    Admitted, Answers, ControlUpdate, Lane, NotLeader, People, SessionEnd, SessionReply, SessionRequest,
-    Submit, Submitted,
+    Admitted, Answers, ControlUpdate, Endings, Lane, NotLeader, People, SessionEnd, SessionReply,
+    SessionRequest, Submit, Submitted,
 };
 use quayside_cluster::sim::Publisher;
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
@@ -47,6 +47,13 @@ pub fn ticket(player: u32) -> String {
 /// Its session is the first of its player's.
 pub fn hello(version: u16, attempt: u32, ticket: &str) -> Up<'_> {
     Up::Hello { version, attempt, session: SessionId(0), purpose: Purpose::Join, ticket }
+}
+
+fn had(session: SessionKey) -> (BodyId, Epoch) {
+    match session.player.0 as u32 {
+        SPECTATOR => (NO_BODY, Epoch(0)),
+        player => (BodyId(player), Epoch(session.id.0 as u32)),
+    }
 }
 
 fn new_gate(id: GateId, threads: usize) -> Gate {
@@ -99,6 +106,7 @@ pub struct Rig {
     spectators: BTreeMap<SessionKey, Tick>,
     /// The last that the gate has been told of each player.
     sanctions: BTreeMap<PlayerId, Sanction>,
+    last_sessions: BTreeMap<PlayerId, SessionId>,
     /// Those that the log has on record.
     pub ends: BTreeMap<SessionKey, SessionEnd>,
     /// As just after an upgrade from a build that recorded none.
@@ -161,6 +169,7 @@ impl Rig {
             spent: Default::default(),
             spectators: BTreeMap::new(),
             sanctions: BTreeMap::new(),
+            last_sessions: BTreeMap::new(),
             ends: BTreeMap::new(),
             lacks_spectators: false,
             publishers: (0..lots).map(|_| Publisher::default()).collect(),
@@ -365,6 +374,10 @@ impl Rig {
             }
             (Address::Gate(_), message) => self.to_gates.push(message),
             (_, Message::SessionRequest(session_request)) => self.session_request(to, session_request),
+            (_, Message::AskEndings(ask)) => {
+                let ended = ask.sessions.into_iter().map(|session| (session, self.end_of(session))).collect();
+                self.committing.push_back((self.now + ms(1), to, Endings { ended }.into()));
+            }
             (_, Message::Subscribe(subscribe)) => {
                 let first = subscribe.next.unwrap_or(self.next_announced);
                 first.through(self.next_announced - 1).for_each(|tick| self.announce(tick));
@@ -391,6 +404,18 @@ impl Rig {
         }
     }
 
+    /// Of a session that the gate takes to be over.
+    fn end_of(&self, session: SessionKey) -> SessionEnd {
+        let (body, epoch) = had(session);
+        let is_replaced = self.last_sessions.get(&session.player).is_some_and(|&last| last > session.id);
+        self.ends.get(&session).copied().unwrap_or(match self.sanctions.get(&session.player) {
+            Some(Sanction::Banned(_)) => SessionEnd::Banned(Some((body, epoch))),
+            Some(Sanction::Removed(_)) => SessionEnd::Removed(body, epoch),
+            _ if is_replaced => SessionEnd::Replaced(body, epoch),
+            _ => SessionEnd::ShownOut(body, epoch),
+        })
+    }
+
     fn decide(&mut self, leader: Address, shard: ShardId, submit: Submit) {
         let answers = submit.inputs.into_iter().flat_map(Submitted::each).map(|submitted| {
             self.submitted += 1;
@@ -406,10 +431,6 @@ impl Rig {
     /// Whoever has no body in the crowd finds the venue full. A session's id is its epoch, and the thousands
     /// of its input numbers.
     fn session_request(&mut self, leader: Address, session_request: SessionRequest) {
-        let had = |session: SessionKey| match session.player.0 as u32 {
-            SPECTATOR => (NO_BODY, Epoch(0)),
-            player => (BodyId(player), Epoch(session.id.0 as u32)),
-        };
         let left = |session| (session, SessionEnd::Left(had(session).0, had(session).1));
         let mut session_reply = SessionReply {
             ended: session_request.leaves.into_iter().map(left).collect(),
@@ -424,6 +445,8 @@ impl Rig {
         }
         for session in session_request.joins.iter().map(|join| join.session).chain(session_request.resumes) {
             let (body, epoch) = had(session);
+            let last = self.last_sessions.entry(session.player).or_insert(session.id);
+            *last = session.id.max(*last);
             if let Some(Sanction::Banned(_)) = self.sanctions.get(&session.player) {
                 self.ends.entry(session).or_insert(SessionEnd::Banned(None));
             }

@@ -10,7 +10,7 @@ use crate::Address;
 use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::calls::{Sanction, Sanctions};
-use crate::protocol::ids::SessionKey;
+use crate::protocol::ids::{Epoch, SessionKey};
 use crate::protocol::message::{SessionEnd, SessionReply};
 
 impl Rig {
@@ -19,6 +19,11 @@ impl Rig {
         self.gate.frontends[0].opened(self.now, ConnectionId(connection.into()), Carrier::Datagrams);
         let (session, ticket) = (SessionId(session), &ticket(1));
         self.say(connection, Seat(0), Up::Hello { version: VERSION, attempt, session, purpose, ticket });
+    }
+
+    fn sanction(&mut self, sanction: Sanction) {
+        let news = Sanctions { after: Some(0), sanctions: vec![(PlayerId(1), sanction)], count: 1 };
+        self.tell(Address::Log(Group::Control, ReplicaId(0)), news.into());
     }
 
     fn answers_on(&self, connection: u32) -> Vec<(u32, Answer)> {
@@ -118,14 +123,33 @@ fn a_session_that_the_log_does_not_know_is_told_at_once_that_its_inputs_are_too_
 
 /// The log has ended the session as `Left`, through another gate, and this one has not heard that.
 #[test]
-#[should_panic(expected = "the session has two endings")]
 fn a_gate_that_has_missed_a_leave_gives_the_session_no_other_ending() {
+    for sanction in [Some(Sanction::Removed as fn(_) -> _), Some(Sanction::Banned), None] {
+        let mut rig = small_venue();
+        rig.admit([1]);
+        let session = SessionKey { player: PlayerId(1), id: SessionId(0) };
+        rig.ends.insert(session, SessionEnd::Left(BodyId(1), Epoch(0)));
+        match sanction {
+            Some(sanction) => rig.sanction(sanction(rig.tick())),
+            None => rig.connect(9, 1, 1, Purpose::Join),
+        }
+        rig.run(ms(100));
+        assert!(!rig.heard(1).any(|(_, it)| matches!(it, Down::Close(_))), "the session has two endings");
+        assert!(rig.heard(1).any(|(_, it)| matches!(it, Down::Left { .. })));
+    }
+}
+
+#[test]
+fn a_removed_player_is_served_no_more_and_gets_answers_while_the_log_has_yet_to_tell_their_ending() {
     let mut rig = small_venue();
     rig.admit([1]);
-    let news =
-        Sanctions { after: Some(0), sanctions: vec![(PlayerId(1), Sanction::Removed(rig.tick()))], count: 1 };
-    rig.tell(Address::Log(Group::Control, ReplicaId(0)), news.into());
-    rig.run(ms(100));
-    let is_removed = |(_, it)| matches!(it, Down::Close(close) if close.reason == Reason::Removed);
-    assert!(!rig.heard(1).any(is_removed), "the session has two endings");
+    rig.lose = Box::new(|_, message| matches!(message, crate::Message::Endings(_)));
+    rig.sanction(Sanction::Removed(rig.tick()));
+    rig.packets.clear();
+    rig.say(1, Seat(0), input(1, 1, rig.tick()));
+    rig.run(ms(500));
+    assert_eq!((rig.heard(1).count(), rig.answers_on(1)), (1, vec![(1, Answer::Refused(Refusal::Absent))]));
+    rig.lose = Box::new(|from, _| matches!(from, Address::Log(Group::Control, ReplicaId(0 | 1))));
+    rig.run(ms(60));
+    assert!(rig.heard(1).any(|(_, it)| matches!(it, Down::Close(close) if close.reason == Reason::Removed)));
 }

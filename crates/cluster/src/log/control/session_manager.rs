@@ -170,13 +170,13 @@ impl SessionManager {
         }
     }
 
-    fn answer_later(&mut self, asker: Asker) {
+    pub fn answer_later(&mut self, asker: Asker) {
         if self.askers.len() < MOST_WAITING {
             self.askers.insert(asker);
         }
     }
 
-    /// The player's other gates are told too, or they would give the session an ending of their own.
+    /// The player's other gates are told too, or they would go on serving the session until their next rolls.
     fn answer_leave_later(&mut self, session: SessionKey, gate: Address) {
         self.answer_later((session, gate));
         self.seats.gates_of(session.player).for_each(|other| self.answer_later((session, other)));

@@ -17,7 +17,9 @@ use crate::protocol::address::{DirectorId, GateId, Group};
 use crate::protocol::calls::{Action, Call, PullSanctions};
 use crate::protocol::control::Proposal;
 use crate::protocol::ids::{Epoch, SessionKey};
-use crate::protocol::message::{Admitted, AskPeople, Findings, JoinRequest, SessionEnd, SessionRequest};
+use crate::protocol::message::{
+    Admitted, AskEndings, AskPeople, Findings, JoinRequest, SessionEnd, SessionRequest,
+};
 use crate::timeouts::RENEW_BAN_LEASE_EVERY;
 use crate::{Address, Message};
 
@@ -630,6 +632,25 @@ fn a_session_that_was_told_of_a_ban_stays_ended_once_that_is_lifted_and_a_new_on
     }
     let given = rig.witness.seats_given;
     assert_eq!((rig.join_again(new, &ticket, rig.now), rig.witness.seats_given), (None, given + 1));
+}
+
+#[test]
+fn any_replica_tells_how_a_session_ended_and_only_the_leader_that_it_is_unknown() {
+    let (mut rig, first) = quiet_venue(9);
+    let second = rig.take_over().session;
+    let unknown = SessionKey { player: PlayerId(5), id: SessionId(1) };
+    let replaced = (first.session, SessionEnd::Replaced(first.body, Epoch(0)));
+    let (follower, leader) = (rig.followers(Group::Control)[0], rig.leader(Group::Control).unwrap());
+    for (replica, told) in
+        [(follower, vec![replaced]), (leader, vec![replaced, (unknown, SessionEnd::Unknown)])]
+    {
+        rig.run_for(ms(100));
+        rig.witness.ends.clear();
+        let ask = AskEndings { sessions: vec![first.session, second, unknown] };
+        rig.arrive(vec![(Address::Gate(GateId(0)), replica, ask.into())]);
+        rig.run_for(ms(100));
+        assert_eq!(Vec::from_iter(rig.witness.ends.clone()), told);
+    }
 }
 
 #[test]

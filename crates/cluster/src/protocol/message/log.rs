@@ -263,6 +263,23 @@ impl SessionEnd {
     }
 }
 
+/// A gate to every control replica: how have these sessions ended?
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AskEndings {
+    pub sessions: Vec<SessionKey>,
+}
+
+impl AskEndings {
+    /// The replica that answers may also be the one that seals.
+    pub const MOST: usize = 1024;
+}
+
+/// Those that a replica has on record. Of one that is unknown only the leader tells, in a [`SessionReply`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Endings {
+    pub ended: Vec<(SessionKey, SessionEnd)>,
+}
+
 /// The control group's leader to the other replicas, before it welcomes a session from memory.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AskLogEnd {

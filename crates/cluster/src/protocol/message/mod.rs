@@ -102,6 +102,8 @@ messages! {
     NotLeader: Control | Shard => Gate | Director | Archive;
     SessionRequest: Gate => Control;
     SessionReply: Control => Gate;
+    AskEndings: Gate => Control;
+    Endings: Control => Gate;
     AskPeople: Gate => Control;
     People: Control => Gate;
     Proposal: Director | Archive | Gate => Control;

@@ -331,6 +331,10 @@ impl ControlState {
             Some(body) => self.leaving.contains(body),
             None => ticks.checked_sub(1).map(|left| *ticks = left).is_some(),
         });
+        // In an overload they could not join, so that time does not count.
+        if self.sealed <= self.spectators_unrecorded_until && self.open_cluster_state().overloaded {
+            self.spectators_unrecorded_until = self.spectators_unrecorded_until.next();
+        }
         self.staff.note_seal();
         self.past.forget_old(tick_events.tick);
         if let Some(cluster_state) = &self.cluster_state {

@@ -1,15 +1,18 @@
 //! What a restart keeps, the next generation keeps too.
 
 use quayside_wire::{Answer, Area, Cue, CueDraft, SessionId, TicketKey};
-use quayside_world::{Body, BodyId, Digest, InputNumber, Place, Tick};
+use quayside_world::{Body, BodyId, Digest, InputNumber, Place, TICKS_PER_SECOND, Tick};
 
 use super::*;
 use crate::cues::{CueBook, Programme};
 use crate::log::control::{ControlEntry, ControlState};
 use crate::log::{Disk, Genesis, Legacy, Remains, Residents};
+use crate::protocol::address::DirectorId;
 use crate::protocol::calls::{Action, Call, TokenHash};
+use crate::protocol::control::Proposal;
 use crate::protocol::ids::SessionKey;
 use crate::protocol::message::SessionEnd;
+use crate::protocol::tick_events::TickEvents;
 
 const OPENING: Tick = Tick(600);
 
@@ -178,6 +181,27 @@ fn only_just_after_an_upgrade_from_e83258b_may_a_spectator_be_one_of_whom_there_
         assert_eq!(state.end_of_unknown(session), SessionEnd::Unknown, "it replaces no newer session");
         state.sealed = state.sealed + crate::timeouts::SHOWN_OUT_TICKS;
         assert_eq!(state.end_of_unknown(SessionKey { player: PlayerId(71), ..session }), SessionEnd::Unknown);
+    }
+}
+
+#[test]
+fn the_time_that_such_a_spectator_has_does_not_run_in_an_overload() {
+    let session = SessionKey { player: PlayerId(70), id: SessionId(1) };
+    let mut remains = stop(&Rig::new(1, 2, 3, u32::MAX).with_players(1));
+    remains.lack_spectators();
+    let mut state = open_next(remains.residents, remains.legacy).legacy.control.unwrap();
+    let director = Address::Director(DirectorId(0));
+    for (overloaded, secs, end) in [
+        (true, 200, SessionEnd::Unrecorded),
+        (false, 90, SessionEnd::Unrecorded),
+        (false, 5, SessionEnd::Unknown),
+    ] {
+        let proposals = vec![(director, Proposal::Overloaded(overloaded))];
+        state.apply(&ControlEntry { proposals, ..ControlEntry::default() });
+        let ticks = state.sealed.next().through(state.sealed + secs * TICKS_PER_SECOND);
+        let tick_events = ticks.map(|tick| TickEvents { tick, ..TickEvents::default() }.into()).collect();
+        state.apply(&ControlEntry { tick_events, ..ControlEntry::default() });
+        assert_eq!(state.end_of_unknown(session), end);
     }
 }
 

@@ -49,6 +49,16 @@ test("a latecomer whose pages lie on both sides of a jump in the numbers is told
   expect(told).toEqual(["cue", "cue"]);
 });
 
+test("a cue that ended before a takeover is not told after an upgrade", () => {
+  const cues = new Cues();
+  const hear = (through: number, numbers: number[], tick: number) =>
+    cues
+      .hear(0, { kind: "Cues", after: 0, through, cues: numbers.map((it) => cueOf(it, tick, "jump", 0)) })
+      .map((it) => it.kind !== "cueJudged" && `${it.kind} ${it.cue.number}`);
+  expect(hear(3, [2], 100)).toEqual(["cue 2"]);
+  expect(hear(300_000, [1, 2, 3, 4], 400)).toEqual(["cueMoved 2", "cue 4"]);
+});
+
 test("a cue that a new generation has moved is asked for again, and holds by its new tick", () => {
   const [cues, programme] = [new Cues(), new Programme()];
   const hear = (after: number, through: number, ...page: Cue[]) =>

@@ -1,6 +1,7 @@
 //! Taking each cue once, and giving a performer's own.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use quayside_wire::{Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, ListPlace, Seat, Time, Up};
@@ -18,6 +19,8 @@ const MOST_UNJUDGED: usize = 16;
 const NUMBERS_JUMP: u64 = 10_000;
 /// More than a gate has at once.
 const MOST_LATELY: usize = 256;
+/// More than the cues that a gate has at once could leave.
+const MOST_GAPS: usize = 1024;
 
 #[derive(Debug, Default)]
 pub struct Cues {
@@ -29,6 +32,8 @@ pub struct Cues {
     highest: CueNumber,
     /// The last to be told. A latecomer may meet a jump between two pages, and is then sent the first again as it was.
     lately: Vec<(CueNumber, Tick)>,
+    /// The numbers that were passed over, as their cues had ended before the player came. A gate may not know that later.
+    gaps: VecDeque<Range<u64>>,
     /// The last of a set list's cues, each with the number that it was first told under.
     placed: VecDeque<(ListPlace, CueNumber)>,
     reply_due: Option<Duration>,
@@ -67,7 +72,8 @@ impl Cues {
                         self.take(cue, place).into_iter().for_each(&mut *tell);
                     }
                     self.lately.drain(..self.lately.len().saturating_sub(MOST_LATELY));
-                    (self.heard, self.told) = (self.heard.max(through), self.told.max(through));
+                    self.pass_over(through);
+                    self.heard = self.heard.max(through);
                 }
             }
             CueDown::Verdict { key, verdict } => {
@@ -79,9 +85,22 @@ impl Cues {
         }
     }
 
+    fn pass_over(&mut self, through: CueNumber) {
+        if through > self.told {
+            self.gaps.drain(..self.gaps.len().saturating_sub(MOST_GAPS - 1));
+            self.gaps.push_back(self.told.0 + 1..through.0.saturating_add(1));
+            self.told = through;
+        }
+    }
+
     fn take(&mut self, cue: Cue, place: ListPlace) -> Option<Event<'static>> {
+        if self.gaps.iter().any(|gap| gap.contains(&cue.number.0)) {
+            return None;
+        }
         let first = self.placed.iter().find(|&&(had, _)| had == place).map(|&(_, number)| number);
         let is_new = first.is_none() && cue.number > self.told;
+        self.pass_over(CueNumber(cue.number.0 - 1));
+        self.told = self.told.max(cue.number);
         if is_new && place != ListPlace::NONE {
             self.placed.drain(..self.placed.len().saturating_sub(ListPlace::IN_A_LIST - 1));
             self.placed.push_back((place, cue.number));
@@ -176,6 +195,19 @@ mod tests {
             assert_eq!(hear(0, 300_000, &[cue(1, 400), cue(2, 420)]), 300_000);
         }
         assert_eq!(told, [Event::Cue(cue(1, 100)), Event::CueMoved(cue(1, 400)), Event::Cue(cue(2, 420))]);
+    }
+
+    #[test]
+    fn a_cue_that_ended_before_a_takeover_is_not_told_after_an_upgrade() {
+        let (mut cues, mut told) = (Cues::default(), Vec::new());
+        let before = vec![cue(2, 100)];
+        let after = vec![cue(1, 350), cue(2, 400), cue(3, 410), cue(4, 420)];
+        for (through, page) in [(3, before), (300_000, after)] {
+            let (after, through) = (CueNumber(0), CueNumber(through));
+            let page = CueDown::Cues { after, through, cues: page, places: Vec::new() };
+            cues.hear(Duration::ZERO, page, &mut |event| told.push(event));
+        }
+        assert_eq!(told, [Event::Cue(cue(2, 100)), Event::CueMoved(cue(2, 400)), Event::Cue(cue(4, 420))]);
     }
 
     #[test]

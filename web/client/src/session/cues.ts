@@ -13,6 +13,8 @@ const MOST_UNJUDGED = 16;
 const NUMBERS_JUMP = 10_000;
 /** More than a gate has at once. */
 const MOST_LATELY = 256;
+/** More than the cues that a gate has at once could leave. */
+const MOST_GAPS = 1_024;
 /** No set list has so many cues. */
 const MOST_PLACED = 8_192;
 
@@ -33,6 +35,8 @@ export class Cues {
   #highest = 0;
   /** The last to be told. A latecomer may meet a jump between two pages, and is then sent the first again as it was. */
   #lately: { number: number; tick: number }[] = [];
+  /** The numbers that were passed over, as their cues had ended before the player came. A gate may not know that later. */
+  #gaps: { after: number; through: number }[] = [];
   /** The last of a set list's cues, by their places, each with the number that it was first told under. */
   #placed = new Map<number, number>();
   #replyDue = NEVER;
@@ -75,13 +79,22 @@ export class Cues {
     );
     this.#lately = this.#lately.slice(-MOST_LATELY);
     this.#heard = Math.max(this.#heard, message.through);
-    this.#told = Math.max(this.#told, message.through);
+    this.#passOver(message.through);
     return events;
   }
 
+  #passOver(through: number): void {
+    if (through <= this.#told) return;
+    this.#gaps = [...this.#gaps.slice(1 - MOST_GAPS), { after: this.#told, through }];
+    this.#told = through;
+  }
+
   #take(cue: Cue, place: number): CueEvent[] {
+    if (this.#gaps.some((gap) => gap.after < cue.number && cue.number <= gap.through)) return [];
     const first = this.#placed.get(place);
     const isNew = first === undefined && cue.number > this.#told;
+    this.#passOver(cue.number - 1);
+    this.#told = Math.max(this.#told, cue.number);
     if (isNew && place !== 0) this.#placed.set(place, cue.number);
     if (this.#placed.size > MOST_PLACED) this.#placed.delete(this.#placed.keys().next().value!);
     const [number, tick] = [first ?? cue.number, cue.tick];

@@ -258,26 +258,15 @@ fn a_partner_sends_the_coarse_grid_for_as_long_as_the_players_gate_is_silent() {
 
 #[test]
 fn a_cue_that_ended_before_a_player_came_is_not_sent_to_them_after_an_upgrade() {
-    resume_after_an_upgrade(Tick(100), SessionId(0));
-}
-
-/// The body came before the cue, and this session after it.
-#[test]
-#[should_panic(expected = "an ended cue was sent")]
-fn a_cue_that_ended_before_a_takeover_is_not_sent_after_an_upgrade() {
-    resume_after_an_upgrade(Tick(4), SessionId(1));
-}
-
-fn resume_after_an_upgrade(since: Tick, session: SessionId) {
     let (mut rig, mut book) = (small_venue(), CueBook::default());
     for (topic, lasts) in [("jump", 0), ("song", 9_000)] {
         book.give(Tick(0), None, &CueDraft { lasts, topic: topic.into(), ..CueDraft::default() }).unwrap();
     }
     let book = CueBook::opening(Tick(900), book.programme(Tick(200)));
     rig.post_cues(&book);
-    rig.since = since;
+    rig.since = Tick(100);
     rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
-    let purpose = Purpose::Resume { last_input: InputNumber(0) };
+    let (session, purpose) = (SessionId(0), Purpose::Resume { last_input: InputNumber(0) });
     rig.say(1, Seat(0), Up::Hello { version: VERSION, attempt: 2, session, purpose, ticket: &ticket(1) });
     rig.run(ms(500));
     rig.say(1, Seat(0), Up::Cue(CueUp::Heard(CueNumber(0))));

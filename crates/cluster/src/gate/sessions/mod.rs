@@ -43,7 +43,7 @@ use super::cues::CueCursor;
 use crate::Layout;
 use crate::protocol::address::GateId;
 use crate::protocol::calls::Sanctions;
-use crate::protocol::ids::{Epoch, SessionKey};
+use crate::protocol::ids::Epoch;
 use crate::protocol::message::{Admitted, Relief, SessionEnd, SessionReply};
 use crate::timeouts::SENT_BY;
 

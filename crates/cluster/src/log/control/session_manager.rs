@@ -315,11 +315,11 @@ impl SessionManager {
             self.in_flight.extend(gates.iter().map(|&gate| (session, gate)));
             true
         });
-        self.refuse_the_banned(state, control_entry);
         // Or those whose searches come to nothing could use up every tick.
         first_put_off.into_iter().for_each(|session| self.joins.go_on_from(session));
         control_entry.cursors =
             allocator.areas.into_iter().filter_map(|((area, _), dealt)| Some((area, dealt?.1))).collect();
+        self.refuse_the_banned(state, control_entry);
     }
 
     /// Whatever session a banned player asks about is logged as ended, or it could begin once the ban was lifted.

@@ -4,6 +4,7 @@ use quayside_wire::{Answer, Area, Cue, CueDraft, SessionId, TicketKey};
 use quayside_world::{Body, BodyId, Digest, InputNumber, Place, TICKS_PER_SECOND, Tick};
 
 use super::*;
+use crate::Address;
 use crate::cues::{CueBook, Programme};
 use crate::log::control::{ControlEntry, ControlState};
 use crate::log::{Disk, Genesis, Legacy, Remains, Residents};

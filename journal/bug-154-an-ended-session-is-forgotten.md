@@ -1,4 +1,4 @@
-# Bug 154: an ended session's seat went silent after 10 s (partly open)
+# Bug 154: an ended session's seat went silent after 10 s
 
 **How it showed.** A client whose line stalled for 13 to 25 s after its session had ended got no answers, and no `Close`, on a connection that stayed open. And a join that had been told `Banned` was welcomed, in the same session, once the ban was lifted. Found by a tester who held a record of requests against every promise, on real processes.
 
@@ -10,7 +10,13 @@
 
 **Cost.** Such a seat is kept for 41 s, not 10.
 
-**Still open.** The second has had no fix. It would take an entry in the log for each hello of a banned player, who would so be given a way to write to it. The player who gets in is no longer banned.
-`a_session_that_was_refused_for_a_ban_stays_ended_once_the_ban_is_lifted` is expected to fail.
+**Review.** In the script that showed it, inputs that were sent again up to 20 s after the ending were answered.
 
-**Review.** In the script that showed it, inputs that were sent again up to 20 s after the ending were answered. It still shows the part that is open.
+## A hello that a ban has refused
+
+**Fix.** A gate passes every hello of a banned player to the log, and refuses only a standby by itself. The leader logs the session as turned away, which for a banned player means `Banned`, so no entry has a new shape.
+That gives them no more way to write to the log than any ticket does at closed doors: 128 endings in two minutes.
+
+**Tests.** `a_session_that_was_told_of_a_ban_stays_ended_once_that_is_lifted_and_a_new_one_is_let_in` in the log, and `a_session_that_was_refused_for_a_ban_stays_ended_once_the_ban_is_lifted` in the gate.
+
+**Cost.** A banned player is told so only after a commit, and not while the venue waits. They are served nothing meanwhile. Their refusals count towards `TooOften`.

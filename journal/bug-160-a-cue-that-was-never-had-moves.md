@@ -1,4 +1,4 @@
-# Bug 160: after `upgrade`, clients were told `cueMoved` of ended cues that they never had (partly open)
+# Bug 160: after `upgrade`, clients were told `cueMoved` of ended cues that they never had
 
 **How it showed.** As the title says. Found by a tester of the clients, on real processes.
 
@@ -10,7 +10,7 @@
 
 **Cost.** A field of each cue in the control group's state, in folders of format 4.
 
-**Still open.** A gate knows when a body came, and not when a session took it over. Such a session is still told of cues that ended in between. Their ticks are past, and what holds is right. The log would have to note when each session began.
-`a_cue_that_ended_before_a_takeover_is_not_sent_after_an_upgrade` is expected to fail.
+**After a takeover.** A gate knows when a body came, and not when a session took it over, so it still sends such a session the cues that ended in between. The client knows: both now keep the ranges of numbers that they were never sent, up to 1,024, and ignore those cues.
+The protocol's page says so. A client of e83258b ignores all numbers that it has passed anyway. The test is `a_cue_that_ended_before_a_takeover_is_not_told_after_an_upgrade`, in each client.
 
-**Review.** The script that showed it was run again, with an upgrade and a restore on real processes. A fan, a performer and a spectator were told `cueMoved` of the four cues that they had, and not of the two that had ended before they came. The open part was only read.
+**Review.** The script that showed it was run again, with an upgrade and a restore on real processes. A fan, a performer and a spectator were told `cueMoved` of the four cues that they had, and not of the two that had ended before they came.

@@ -29,6 +29,10 @@ An opening keeps its shape and lacks them, so places are not carried over if his
 **What failed.** We found no fix in the server alone, which would have served those clients too. They keep one number and take whatever is above it. If a list's cues were numbered when it starts, or given their old numbers at the opening,
 any other cue in between would lift that number past some that they never had. Moving the list on skips cues that nobody got. Leaving cues at their ticks across `upgrade` would jump over up to ten seconds of the show.
 
+Such a client does tell its gate the last number that it had, and so how many cues it had in the lost seconds. But not which: a performer's or the operator's may be among them, and to leave out so many of the list's would lose cues that it never had.
+Numbers with room between a list's cues would tell that. But the lost cluster gives them, so they would have to be sparse always, and clients take a jump in the numbers for a new generation. And the gate that had read the old number would have to serve
+that client until the list had passed the lost seconds, as the next gate is told only a new one.
+
 **Review.** The first fix had loosened the stories' check `a_cue_plays_once` to excuse the set list. A reviewer made it as strict as before again.
 After the second, the stories' players all asked for places and dropped a repeat, so the check could no longer see a list's cue that the venue gave twice, even across a restart or `upgrade`.
 Now half of them do not ask, and are held to it for all but a restore's lost seconds. Those are the expected failure `set-list-and-an-older-client`.

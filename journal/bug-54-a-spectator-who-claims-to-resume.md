@@ -18,7 +18,8 @@ The control group's entries and snapshots have new fields. The players' protocol
 
 A second reviewer upgraded a world of e83258b while spectators watched. They had no session, so all were shown out. For 90 s after such an upgrade the log now answers that an unknown session is `Unrecorded`, unless
 its player has had another since, and the gate then asks to join for a spectator, whose client notices nothing. It costs a field in the control group's state and a kind of ending.
-In an overload the gate holds that join back until it is over (`a_spectator_from_before_the_log_recorded_them_waits_out_an_overload`). If it outlasts the 90 s, or the doors are closed, they are still shown out: e83258b kept nothing that tells them from a newcomer who claims to resume, so letting them in would be this bug again.
+In an overload the gate holds that join back until it is over (`a_spectator_from_before_the_log_recorded_them_waits_out_an_overload`). While the venue is overloaded the 90 s do not run (`the_time_that_such_a_spectator_has_does_not_run_in_an_overload`). If the doors are closed, they are still shown out: e83258b kept nothing that tells them from a newcomer who claims to resume, so letting them in would be this bug again.
+Nor does its client hold any proof: a spectator was sent nothing that was signed or secret. The two say the same to a cluster in the same state, so no rule can admit one and refuse the other.
 The tests are `only_just_after_an_upgrade_from_e83258b_...` and `a_spectator_from_before_the_log_recorded_them_...`.
 A third reviewer only read this, and found nothing.
 A fourth only read the change for an overload, and found nothing.

@@ -48,7 +48,8 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | For 1.4 s after final ticks have come in a rush, everyone is sent 40 kbit less of the farther crowd and of old ticks | 109 |
 | | Under 300 kbit a client sends its partner a packet for each new page of cues | 105 |
 | | A partner that covers is billed 5 kbit/s more, for the coarse grid | 86 |
-| | While the control group is over 0.4 s behind, a resume waits for its next entry | 158 |
+| | A resume takes a round trip between control replicas, and so does an ending that a gate sees for itself. A banned player is told so only after a commit | 154, 158, 159 |
+| | A shard whose leader has restarted or been paused is back up to half a second later, if anyone was moving | 156 |
 | | On a low budget the venue waits while look-ups lack room | 163 |
 | | A vanished player's body stays for 94 s, not 90. A place is held for 30 s for a change of role | 121, 122 |
 | | `who` fails for a body that has never joined, and a leave waits for the join or the cues before it | 124, 143, 144 |
@@ -215,13 +216,13 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [151](bug-151-out-of-reach-is-not-absent.md): what could not be read just then was taken for absent
 - [152](bug-152-rot-in-a-checkpoints-mark.md): rot in a checkpoint's format byte stopped `replay`
 - [153](bug-153-claim-says-restore-cannot.md): `claim` said that `restore` cannot go past a hole
-- [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s (partly open)
+- [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s
 - [155](bug-155-a-third-cut-and-the-leader-stays.md): at the third cut of one link in a minute, a leader that could not hear a gate kept the lead
-- [156](bug-156-a-silent-player-walks-on.md): after a shard has lost its majority, a silent player walks on for too long (open)
+- [156](bug-156-a-silent-player-walks-on.md): after a shard has lost its majority, a silent player walked on for too long (partly open)
 - [157](bug-157-nodes-that-hear-no-shard.md): finality stood still while nodes on two machines heard no shard
-- [158](bug-158-a-deposed-leader-welcomes.md): a deposed control leader welcomed a session that had ended (partly open)
-- [159](bug-159-two-endings.md): a session that had left was told another ending at another gate (partly open)
-- [160](bug-160-a-cue-that-was-never-had-moves.md): after `upgrade`, clients were told `cueMoved` of ended cues that they never had (partly open)
+- [158](bug-158-a-deposed-leader-welcomes.md): a deposed control leader welcomed a session that had ended
+- [159](bug-159-two-endings.md): a session that had left was told another ending at another gate
+- [160](bug-160-a-cue-that-was-never-had-moves.md): after `upgrade`, clients were told `cueMoved` of ended cues that they never had
 - [161](bug-161-c-says-no-effect.md): the C header said that a refused input has no effect, though its intent is made again
 - [162](bug-162-a-late-subscriber-has-no-venue.md): a TypeScript program that subscribed late never got the venue
 - [163](bug-163-look-ups-on-a-low-budget.md): at 100 kbit, look-ups went unanswered while a large venue was fetched

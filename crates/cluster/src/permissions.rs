@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use crate::protocol::address::GateId;
+use crate::protocol::address::{GateId, Group};
 use crate::protocol::control::Proposal;
 use crate::protocol::message::{AskEndings, AskPeople, AskTime, Kind, Route};
 use crate::token_bucket::TokenBucket;
@@ -85,6 +85,10 @@ fn is_theirs_to_say(from: Address, to: Address, message: &Message) -> bool {
         Message::PeerEnvelope(_) => {
             matches!((from, to), (Address::Log(theirs, _), Address::Log(ours, _)) if theirs == ours)
         }
+        Message::Inquiry(_) | Message::Findings(_) => match (from, to) {
+            (Address::Log(Group::Shard(theirs), _), Address::Log(Group::Shard(ours), _)) => theirs == ours,
+            _ => true,
+        },
         Message::WallOffset(_) | Message::SpectatorSeated(_) => from == to,
         Message::Proposal(proposal) => proposer(proposal).includes(from),
         _ => true,

@@ -315,7 +315,7 @@ impl Uncommitted {
                 let fence = state.fence(body);
                 fenced.extend((fence.epoch == epoch).then_some((body, epoch, fence.last_input)));
             }
-            out.send(asker, Findings { closed, fenced, ..Findings::default() });
+            out.send(asker, Findings { closed, fenced, cut_off: inquiry.cut_off, ..Findings::default() });
         }
     }
 

@@ -654,6 +654,20 @@ fn any_replica_tells_how_a_session_ended_and_only_the_leader_that_it_is_unknown(
 }
 
 #[test]
+fn a_takeover_and_a_leave_go_through_while_the_link_between_two_leaders_is_cut_either_way() {
+    for is_reversed in [false, true] {
+        let (mut rig, first) = quiet_venue(9);
+        let [control, shard] = [Group::Control, SHARD].map(|group| rig.leader(group).unwrap());
+        rig.cut = Some(if is_reversed { (shard, control) } else { (control, shard) });
+        let began = rig.now;
+        assert_eq!(rig.take_over().epoch, Epoch(1));
+        rig.witness.players.insert(PLAYER, Player::Leaving(first.body));
+        rig.run_until("the body went", |rig| rig.witness.history.left.contains_key(&first.body));
+        assert!(rig.now < began + seconds(1));
+    }
+}
+
+#[test]
 fn a_leave_is_told_at_once_to_every_gate_that_seats_the_player() {
     let (mut rig, first) = quiet_venue(9);
     let leader = rig.leader(Group::Control).unwrap();

@@ -130,8 +130,8 @@ messages! {
     AskReceipts: Control => Archive;
     ArchivedReceipts: Archive => Control;
     StartsOnDisk: Control => Control | Shard;
-    Inquiry: Control => Shard;
-    Findings: Shard => Control;
+    Inquiry: Control | Shard => Shard;
+    Findings: Shard => Control | Shard;
     AskOpened: Control | Shard => Control | Shard | Archive;
     TellOpened: Control | Shard | Archive => Control | Shard;
 

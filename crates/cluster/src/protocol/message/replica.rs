@@ -193,6 +193,8 @@ pub struct Inquiry {
     pub fence: Vec<(BodyId, Epoch)>,
     /// No gate has named these to the control group for long. Has any to the shard?
     pub missed: Vec<BodyId>,
+    /// The replica that asks, if it has lately had no answer from the shard's leader itself. Followers then pass it on.
+    pub cut_off: Option<ReplicaId>,
 }
 
 /// The answer to an [`Inquiry`], once it is committed.
@@ -204,6 +206,8 @@ pub struct Findings {
     pub fenced: Vec<(BodyId, Epoch, InputNumber)>,
     /// Each with whether the shard has long had no word of its player either.
     pub missed: Vec<(BodyId, bool)>,
+    /// If it goes back by way of a follower: the replica that has asked.
+    pub cut_off: Option<ReplicaId>,
 }
 
 /// A replica of a group that has no logs, to every other replica and archive: has a world been opened here?

@@ -1,0 +1,11 @@
+# Bug 175: one cut link between the control leader and a shard's leader locked players out
+
+**How it showed.** For as long as the link was down, with every tick in time: a takeover was never welcomed, nor the resume of a session that had taken a body over, and the bodies of those who left or were banned stayed. Found by a tester, on real processes.
+
+**Cause.** Only a shard's leader answered the control leader's `Inquiry`, and only straight back. No lead moved, as seals go by way of followers.
+
+**Fix.** When a shard's leader has not answered for 40 ms, its followers pass the inquiry on, and the findings back.
+
+**Test.** `a_takeover_and_a_leave_go_through_while_the_link_between_two_leaders_is_cut_either_way`.
+
+**Cost.** A shard that is that slow gets each inquiry three times. A field in both messages, in inner protocol 8. A shard's replica may now send its own leader an inquiry.

@@ -25,3 +25,15 @@ If no replica of the shard hears a player's only gate, the intent still lapses, 
 A caller counts only for the player of a ticket that the gate has checked, so a stranger keeps nobody's intent alive. Another device of the same player can, by standing by or asking to resume.
 
 A second reviewer read whether this lets anyone pass the lead round. Reports go to every replica, so no player can choose who hears them. One lost report is far inside the leader's patience, and a replica that has given way is not handed the lead for that reason within a minute.
+
+## A far player who is heard only by their partner
+
+**How it showed.** Found by a tester of the clients, on real processes. A gate lost its links to a shard for 5 s, and went on sending frames. Its players who held a key 200 ms or more away stood still, and stayed so.
+
+**Cause.** The keep-alive went only to the player's own gate. The partner was pinged 1.5 s after its last pong, which from far away is over 1.9 s apart.
+
+**Fix.** While an intent is active, both clients also send their partner something every 500 ms: `CuesHeard`, which draws no reply, so that traffic to the player is as it was.
+
+**Test.** `a_far_players_partner_hears_them_twice_a_second_while_they_hold_a_key`, and the recorded conversations for TypeScript.
+
+**Cost.** Up to two small packets a second from each moving player to their partner. A client of e83258b does not send them.

@@ -7,7 +7,7 @@ use quayside_wire::{Down, Malformed, PartnerState, Purpose, Reason, Seat, TICK, 
 use super::inputs::Inputs;
 use super::standby::{Kind, open_line_kept_until};
 use super::watch::{Deadlines, WORD_WITHIN};
-use super::{AT_ONCE, Event, Line, NEVER, Session, Wish};
+use super::{AT_ONCE, Event, KEEPALIVE_AFTER, Line, NEVER, Session, Wish};
 
 /// The new gate's first frame follows the hello by two of these or more, so one `Hush` may be lost.
 const HUSH_EVERY: Duration = Duration::from_millis(20);
@@ -158,7 +158,19 @@ impl Session {
                 Kind::FormerPartner => {}
             }
         }
+        if out.len() == start && self.partners_keepalive_due() <= now {
+            self.cues.write_heard(seat, out);
+        }
+        self.standby.call.iter_mut().filter(|_| out.len() > start).for_each(|call| call.last_sent = now);
         out.len() > start
+    }
+
+    /// The player's own gate may be cut off from their shard, and then only the partner keeps their intent from lapsing.
+    /// It is sent something that draws no reply.
+    fn partners_keepalive_due(&self) -> Duration {
+        let is_active = self.inputs.as_ref().is_some_and(Inputs::is_active);
+        let call = self.standby.call.filter(|call| is_active && call.is_seated());
+        call.map_or(NEVER, |call| call.last_sent + KEEPALIVE_AFTER)
     }
 
     fn tells_partner_of_cues(&self) -> bool {
@@ -170,7 +182,10 @@ impl Session {
             return AT_ONCE;
         }
         let inputs = self.inputs.as_ref().filter(|_| self.standby.takes_copies());
-        self.standby.ask_due().min(inputs.map_or(NEVER, Inputs::copies_due))
+        self.standby
+            .ask_due()
+            .min(self.partners_keepalive_due())
+            .min(inputs.map_or(NEVER, Inputs::copies_due))
     }
 
     /// A partner's frames and answers are told like any others. They say nothing of the player's own gate or clock.

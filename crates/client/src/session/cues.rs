@@ -129,8 +129,12 @@ impl Cues {
     /// A few bytes, which go with any packet.
     pub fn write_reply(&mut self, seat: Seat, out: &mut Vec<u8>) {
         if self.reply_due.take().is_some() {
-            Up::Cue(CueUp::Heard(self.heard)).encode(seat, out);
+            self.write_heard(seat, out);
         }
+    }
+
+    pub fn write_heard(&self, seat: Seat, out: &mut Vec<u8>) {
+        Up::Cue(CueUp::Heard(self.heard)).encode(seat, out);
     }
 
     pub fn has_news_for_partner(&self) -> bool {
@@ -141,7 +145,7 @@ impl Cues {
     pub fn write_for_partner(&mut self, again: bool, seat: Seat, out: &mut Vec<u8>) {
         if self.has_news_for_partner() || (again && self.heard > CueNumber(0)) {
             self.told_partner = self.heard;
-            Up::Cue(CueUp::Heard(self.heard)).encode(seat, out);
+            self.write_heard(seat, out);
         }
     }
 

@@ -60,6 +60,7 @@ pub struct Standby {
 pub struct Call {
     dialled: Duration,
     ask_due: Duration,
+    pub last_sent: Duration,
     /// When its gate last said so.
     pub ready: Option<Duration>,
     /// When a partner last said that it keeps a seat for a session which has yet to begin.
@@ -177,7 +178,17 @@ impl Standby {
     pub fn dial(&mut self, now: Duration) {
         let kind = if self.naming.address().is_some() { Kind::Partner } else { Kind::AnyGate };
         let (ready, awaits, is_open, is_over, covered) = Default::default();
-        self.call = Some(Call { dialled: now, ask_due: now, ready, awaits, is_open, is_over, kind, covered });
+        self.call = Some(Call {
+            dialled: now,
+            ask_due: now,
+            last_sent: now,
+            ready,
+            awaits,
+            is_open,
+            is_over,
+            kind,
+            covered,
+        });
         self.rests_until = now + REST * (1 << self.tries.min(MOST_DOUBLINGS));
         self.tries = self.tries.saturating_add(1);
     }

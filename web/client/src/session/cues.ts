@@ -108,6 +108,10 @@ export class Cues {
     this.#unjudged = [];
   }
 
+  get heard(): number {
+    return this.#heard;
+  }
+
   get hasNewsForPartner(): boolean {
     return this.#toldPartner !== this.#heard;
   }

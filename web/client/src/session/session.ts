@@ -124,7 +124,7 @@ export class Session {
     const copies = this.standby.takesCopies ? (this.#inputs?.copiesDue ?? NEVER) : NEVER;
     const ask =
       this.#tellsPartnerOfCues && this.#cues.hasNewsForPartner ? AT_ONCE : this.standby.call?.askDue;
-    const packets = [this.#nextPacket, ask ?? NEVER, copies, this.#nextToOldGate];
+    const packets = [this.#nextPacket, ask ?? NEVER, copies, this.#partnersKeepaliveDue, this.#nextToOldGate];
     return Math.min(...packets, ...connectionActions(this.#standing).map(([due]) => due));
   }
 
@@ -225,6 +225,14 @@ export class Session {
   }
 
   transmitToStandby(now: number): Up[] {
+    const messages = this.#dueToStandby(now);
+    if (messages.length === 0 && this.#partnersKeepaliveDue <= now)
+      messages.push({ kind: "CuesHeard", through: this.#cues.heard });
+    if (messages.length > 0) this.standby.call!.lastSent = now;
+    return messages;
+  }
+
+  #dueToStandby(now: number): Up[] {
     const { call, naming } = this.standby;
     const copies = (call?.isSeated && this.#inputs?.takeCopies(now)) || [];
     const asks = this.standby.ask(now, this.roundTrip);
@@ -358,6 +366,15 @@ export class Session {
 
   get #keepaliveDue(): number {
     return this.#inputs?.isActive ? this.#lastSent + KEEPALIVE_AFTER : NEVER;
+  }
+
+  /**
+   * The player's own gate may be cut off from their shard, and then only the partner keeps their intent from lapsing.
+   * It is sent something that draws no reply.
+   */
+  get #partnersKeepaliveDue(): number {
+    const { call } = this.standby;
+    return call?.isSeated && this.#inputs?.isActive ? call.lastSent + KEEPALIVE_AFTER : NEVER;
   }
 
   get #reportDue(): number {

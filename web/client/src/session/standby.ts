@@ -35,6 +35,7 @@ const MOST_DOUBLINGS = 7;
 
 export class Call {
   askDue: number;
+  lastSent = 0;
   /** When its gate last said so. */
   ready: number | undefined;
   /** When a partner last said that it keeps a seat for a session which has yet to begin. */
@@ -140,6 +141,7 @@ export class Standby {
 
   dial(now: number): void {
     this.call = new Call(now, this.naming.address ? "partner" : "anyGate");
+    this.call.lastSent = now;
     this.#restsUntil = now + REST * 2 ** Math.min(this.#tries++, MOST_DOUBLINGS);
   }
 

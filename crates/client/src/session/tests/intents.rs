@@ -28,6 +28,17 @@ fn holds(stage: &Stage) -> Option<(Intent, Tick)> {
 }
 
 #[test]
+fn a_far_players_partner_hears_them_twice_a_second_while_they_hold_a_key() {
+    let mut stage = Stage::with_partner(1, Link { loss: 0.0, ..usual(280) }, 1);
+    act(&mut stage, WALK);
+    for _ in 0..20 {
+        let sent = stage.packets_to_standby;
+        stage.play(ms(510), 0);
+        assert!(stage.packets_to_standby > sent, "the partner has heard nothing");
+    }
+}
+
+#[test]
 fn a_stop_that_is_made_while_the_ticket_is_being_renewed_is_not_lost() {
     let mut stage = walking();
     assert!(stage.close(Reason::BadTicket));

@@ -376,7 +376,7 @@ impl Rig {
             (_, Message::SessionRequest(session_request)) => self.session_request(to, session_request),
             (_, Message::AskEndings(ask)) => {
                 let ended = ask.sessions.into_iter().map(|session| (session, self.end_of(session))).collect();
-                self.committing.push_back((self.now + ms(1), to, Endings { ended }.into()));
+                self.tell(to, Endings { ended }.into());
             }
             (_, Message::Subscribe(subscribe)) => {
                 let first = subscribe.next.unwrap_or(self.next_announced);

@@ -14,7 +14,7 @@ reported each only three times, and gave each body a fresh 1.9 s. One that had b
 - A leader that is behind looks for the silent before it seals, and holds its seals while it listens, if it is in doubt about any moving body.
 - A lapse goes into the tick in which it fell due, by the schedule of that time. In the oldest open one it would stop a body in ticks in which its player was heard.
 
-**Tests.** In `log/tests/liveness.rs`: `so_it_does_if_its_shard_then_loses_its_majority`, `so_it_does_if_its_shards_leader_dies_just_then` and `an_intent_holds_in_every_tick_of_such_an_outage_in_which_its_player_was_heard`.
+**Tests.** In `log/tests/liveness.rs`: `so_it_does_if_its_shard_then_loses_its_majority`, `so_it_does_if_its_shards_leader_dies_just_then`, `so_it_does_if_its_player_was_heard_until_a_power_cut` and `an_intent_holds_in_every_tick_of_such_an_outage_in_which_its_player_was_heard`.
 In the gate: `they_are_told_until_the_tick_of_its_lapse_is_final`.
 
 **Cost.** A shard whose leader has restarted or been paused is back up to half a second later, if anyone was moving. A silent player is reported 13 times, not 3, and all through an outage. Inner protocol 8.

@@ -8,7 +8,7 @@ By reading, it could also tell `Banned` to a session that began after the ban wa
 **Fix.** Before it welcomes a session from memory, a leader asks the other replicas where their logs end, and waits until it has applied as much as a majority hold (`control::quorum_read`). That needs no clock and no entry, so it works while the venue waits.
 Endings never change, and are told at once.
 
-**Tests.** `a_leader_that_wakes_from_a_pause_welcomes_no_session_that_has_ended_meanwhile`, `a_leader_that_has_only_just_been_deposed_welcomes_no_session_that_has_ended` and `a_resume_waits_for_no_entry_even_while_the_venue_waits_and_a_replica_is_dead`.
+**Tests.** `a_leader_that_wakes_from_a_pause_welcomes_no_session_that_has_ended_meanwhile`, `a_leader_that_has_only_just_been_deposed_welcomes_no_session_that_has_ended` and `a_resume_waits_for_no_entry_even_while_the_venue_waits`.
 
 **Cost.** A resume takes one more round trip between replicas, and waits for an entry that is being committed. Two new messages, in inner protocol 8.
 

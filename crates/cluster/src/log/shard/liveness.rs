@@ -128,11 +128,10 @@ impl Liveness {
                     let is_sure = |it: &Reports| self.reporters.are_sure(now, it, now >= last + LAPSE_AFTER);
                     Some(last).filter(|_| !listens || all().all(is_sure))
                 }
-                None if listens => None,
                 None => {
                     let since = self.unnamed.entry(body).or_insert(now);
                     *since = if control_is_away { now } else { *since };
-                    Some(*since)
+                    Some(*since).filter(|_| !listens)
                 }
             };
             has_doubts |= last.is_none();

@@ -123,6 +123,32 @@ fn so_it_does_if_its_shard_then_loses_its_majority() {
     }
 }
 
+/// No gate is left to tell when the last packet came. It did so long before a power cut.
+fn assert_it_ends_in_time_after_a_power_cut(silent_for: Duration) {
+    let (mut rig, body) = running_player();
+    let last = rig.hear_for(seconds(1), ms(200), 0, body);
+    rig.repeat_until(last + silent_for, body, last);
+    let last = rig.witness.cluster_state().schedule.tick_at(last);
+    rig.addresses().into_iter().for_each(|address| rig.kill(address));
+    rig.run_for(seconds(6));
+    rig.addresses().into_iter().for_each(|address| rig.start(address));
+    rig.run_for(seconds(10));
+    let [lapse] = rig.lapses()[..] else { panic!("it lapsed in {:?}", rig.lapses()) };
+    assert!(lapse <= last + 60, "it walked on for {} ticks", lapse.since(last));
+}
+
+#[test]
+fn so_it_does_if_its_player_was_heard_until_a_power_cut() {
+    assert_it_ends_in_time_after_a_power_cut(ms(200));
+}
+
+/// What is left of bug 156.
+#[test]
+#[should_panic(expected = "it walked on")]
+fn so_it_does_if_its_gates_fail_too() {
+    assert_it_ends_in_time_after_a_power_cut(ms(1200));
+}
+
 #[test]
 fn an_intent_holds_in_every_tick_of_such_an_outage_in_which_its_player_was_heard() {
     for (pauses, fail) in [(false, 2), (false, 3), (true, 2), (true, 3)] {

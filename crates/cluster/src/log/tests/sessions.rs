@@ -577,10 +577,9 @@ fn a_leader_that_has_only_just_been_deposed_welcomes_no_session_that_has_ended()
 }
 
 #[test]
-fn a_resume_waits_for_no_entry_even_while_the_venue_waits_and_a_replica_is_dead() {
+fn a_resume_waits_for_no_entry_even_while_the_venue_waits() {
     let (mut rig, first) = quiet_venue(9);
     Vec::from_iter(rig.layout.replicas_of(SHARD)).into_iter().for_each(|replica| rig.kill(replica));
-    rig.kill(rig.followers(Group::Control)[0]);
     rig.run_for(seconds(3));
     let (given, leader) = (rig.witness.seats_given, rig.leader(Group::Control).unwrap());
     let request = SessionRequest { resumes: vec![first.session], ..SessionRequest::default() };

@@ -47,6 +47,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A gate that has started, or has skipped ticks, shows the whole crowd a third of a second later | 85 |
 | | For 1.4 s after final ticks have come in a rush, everyone is sent 40 kbit less of the farther crowd and of old ticks | 109 |
 | | Under 300 kbit a client sends its partner a packet for each new page of cues | 105 |
+| | A moving player sends their partner up to two small packets a second | 12 |
 | | A partner that covers is billed 5 kbit/s more, for the coarse grid | 86 |
 | | A resume takes a round trip between control replicas, and so does an ending that a gate sees for itself. A banned player is told so only after a commit | 154, 158, 159 |
 | | A shard whose leader has restarted or been paused is back up to half a second later, if anyone was moving | 156 |
@@ -239,3 +240,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store
 - [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
 - [179](bug-179-spectators-at-a-gate-that-is-out-of-touch.md): spectators stayed at a gate that heard no final ticks
+- [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out

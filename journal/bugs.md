@@ -241,3 +241,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
 - [179](bug-179-spectators-at-a-gate-that-is-out-of-touch.md): spectators stayed at a gate that heard no final ticks
 - [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
+- [183](bug-183-prune-on-a-full-store.md): `prune` could not free a store that was full

@@ -295,13 +295,17 @@ fn foothold(
 
 #[cfg(test)]
 mod tests {
+    use std::io;
+    use std::path::{Path, PathBuf};
+
     use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
     use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head};
     use quayside_cluster::protocol::tick_events::TickEvents;
     use quayside_world::{Digest, Input, Intent, RULES_VERSION, Venue};
 
     use super::*;
-    use crate::archive::{Segment, StoredFile};
+    use crate::archive::{FolderStore, Segment, StoredFile};
+    use crate::files::{Access, File, FileSystem, Files};
     use crate::generation::prune;
 
     const ENDED: Time = Time(1 << 51);
@@ -380,6 +384,53 @@ mod tests {
             prune(&history, Time::NEVER, None).unwrap();
         }
         assert_eq!(history.ticks(Kind::Inputs).unwrap(), []);
+    }
+
+    /// It takes no file until this one has been deleted.
+    struct FullWith(PathBuf, Files);
+
+    impl FileSystem for FullWith {
+        fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn File>> {
+            if access == Access::Create && self.0.exists() {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            self.1.system().open(path, access)
+        }
+
+        fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+            self.1.system().rename(from, to)
+        }
+
+        fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+            self.1.system().link(from, to)
+        }
+
+        fn remove(&self, path: &Path) -> io::Result<()> {
+            self.1.system().remove(path)
+        }
+
+        fn create_dir(&self, path: &Path) -> io::Result<()> {
+            self.1.system().create_dir(path)
+        }
+
+        fn sync_dir(&self, path: &Path) -> io::Result<()> {
+            self.1.system().sync_dir(path)
+        }
+    }
+
+    #[test]
+    fn a_store_that_is_full_can_be_pruned() {
+        let folder = tempfile::tempdir().unwrap();
+        let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
+        (0..4).for_each(|_| play(&history, &mut head));
+        let oldest = folder.path().join(Kind::Checkpoint.name(Tick(HISTORY_CHECKPOINT_EVERY)));
+        let full = FolderStore::open(Files::over(FullWith(oldest, Files::real())), folder.path()).unwrap();
+        let pruned = prune(&History::over_folder(full).unwrap(), Time::NEVER, None).unwrap();
+        assert_eq!(pruned.begins_after, head.stored() - HISTORY_CHECKPOINT_EVERY);
+
+        let mut archived = Archived::open(&history).unwrap();
+        archived.read(&history).unwrap();
+        assert_eq!((archived.last, archived.passed_over), (head.stored(), None));
     }
 
     #[test]

@@ -26,18 +26,25 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
     let unproven = now.map(|now| first_unproven(history, before, now)).transpose()?.flatten();
     let is_in_doubt = unproven.is_some_and(|unproven| young.is_none_or(|young| unproven < young));
     let young = if is_in_doubt { unproven } else { young };
-    let mut begins_after = stretches[0].start.0;
+    let (mut begins_after, mut made_room) = (stretches[0].start.0, Vec::new());
     for stretch in stretches.iter().rev().filter(|stretch| stretch.is_replayable()) {
         let Some(tick) = choose_cut(history, stretch, before, young)? else { continue };
-        let opening = opening_at(history, stretch, tick)?;
-        answers::set_aside(history, &stretches, tick)?;
-        history.put(&[StoredFile::opening(&stretch.header, &opening).0])?;
+        let opening = [StoredFile::opening(&stretch.header, &opening_at(history, stretch, tick)?).0];
+        let cut = || answers::set_aside(history, &stretches, tick).and_then(|()| history.put(&opening));
+        match cut() {
+            Err(HistoryError::Store(_)) => {
+                made_room = make_room(history, tick)?;
+                cut()?
+            }
+            stored => stored?,
+        }
         (begins_after, damage) = (tick, None);
         break;
     }
     // Nothing has shown that what lies before a rotten opening is old enough.
     damage.map_or(Ok(()), Err)?;
-    let mut pruned = Pruned { begins_after, files: 0, bytes: 0, is_in_doubt };
+    let mut pruned =
+        Pruned { begins_after, files: made_room.len(), bytes: made_room.iter().sum(), is_in_doubt };
     for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening, Kind::Inputs] {
         let is_old =
             |&(tick, _): &(Tick, u64)| tick < begins_after || (tick == begins_after && kind == Kind::Segment);
@@ -51,6 +58,15 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
     }
     history.forget_uptimes_through(begins_after)?;
     Ok(pruned)
+}
+
+/// The store may be too full for the opening. History is whole without the checkpoints before the cut, but for those that
+/// stand beside an opening. Gives the sizes of those that it has deleted.
+fn make_room(history: &History, cut: Tick) -> Result<Vec<u64>, HistoryError> {
+    let (openings, mut spare) = (history.ticks(Kind::Opening)?, history.checkpoints()?);
+    spare.retain(|&(tick, _)| tick < cut && openings.iter().all(|it| it.0 != tick));
+    history.delete(spare.iter().map(|&(tick, _)| Kind::Checkpoint.name(tick)).collect())?;
+    Ok(spare.iter().map(|&(_, bytes)| bytes).collect())
 }
 
 /// The latest sound checkpoint that is old enough. A live cluster may need to rebuild its kept checkpoint from the

@@ -1,0 +1,11 @@
+# Bug 183: `prune` could not free a store that was full
+
+**How it showed.** Found by a tester of the operators' commands, from reading. `prune` failed on a full store, where it is most needed, and nothing else may delete history.
+
+**Cause.** It stores an opening before it deletes anything.
+
+**Fix.** If the store does not take that, it first deletes the checkpoints before the cut, which history is whole without, and tries again.
+
+**Test.** `a_store_that_is_full_can_be_pruned`.
+
+**Cost.** None. It still fails if those checkpoints free too little, as when there is none before the cut. A running cluster may take the room first: then stop its archives, and prune again.

@@ -15,3 +15,5 @@
 The expected failure is `a_fault_that_spares_the_riot_and_strikes_alike_twice_opens_no_generation`.
 
 **Review.** With the faulty processor, a reviewer saw both commands refuse the fixture of e83258b, which the build before took. `replay` found no false mismatch in a history that e83258b had itself upgraded and restored. A fault that strikes once was not tried.
+
+To refuse in doubt would be to refuse every `upgrade` and `restore` that has no second machine. To open from the last tick with a logged digest would lose accepted inputs.

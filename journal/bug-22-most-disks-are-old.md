@@ -64,4 +64,12 @@ A backup in new folders used to take no notice of a shared store. Now it stops l
 Tests: `an_input_is_not_lost_in_silence_though_the_power_fails_as_it_is_accepted_and_its_disks_go_back` and the three after it, and `a_backup_in_new_folders_stops_while_its_store_knows_better_and_runs_with_one_of_its_own`.
 
 **Still open.** If all of a shard's disks go back by under 40 ms in a power cut, no other has been written: `a_shard_says_so_if_the_power_fails_as_it_accepts_an_input_and_all_of_its_disks_go_back` is expected to fail.
-Every input would have to wait for a second sync, and the control disks would sync 120 times a second for each shard, when acknowledgements have 6 ms to spare of their guard. Seals do not wait either, as every tick would be later.
+To have every input wait for the control group's disks was tried, and that test then passes. It was not kept: each answer then takes a second sync, and the control disks sync up to 120 times a second for each shard.
+On real machines acknowledgements already take 39 to 50 ms of their 50, and more in a full house, so ordinary shows would break that guard. Seals do not wait either, as every tick would be later.
+
+What it costs, in virtual time with syncs of 1 to 3 ms, from an input's sending to its answer at p50 and p99. No real disk has been measured.
+
+| | Before | Now | If every input waited |
+|---|---|---|---|
+| All replicas up | 7.5, 11.6 ms | 8.2, 12.0 | 10.1, 14.6 |
+| One down | 7.8, 11.9 | 10.4, 15.0 | 10.4, 14.9 |

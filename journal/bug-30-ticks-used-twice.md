@@ -19,3 +19,5 @@ can give one id twice: for two full houses, about one pair in a thousand. And a 
 **Review.** The square root alone kept two restores only 8,000 ids apart if they came ten minutes apart on the next day, so a full house was sure to get ids twice. A reviewer added the rounds, and the expected failure for that case now passes.
 A random skip was rejected, as it is sure of nothing even for restores a minute apart. Rounds taken from all the ids left none after a year of nightly restores, so they keep to three quarters.
 The first test and both stories pass, and a world with ids beyond 67 million was run with 300 bots.
+
+To refuse in doubt would be to refuse every `restore` without `--take-over`, as nothing shows an earlier one.

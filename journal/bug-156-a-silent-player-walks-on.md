@@ -19,5 +19,7 @@ In the gate: `they_are_told_until_the_tick_of_its_lapse_is_final`.
 
 **Cost.** A shard whose leader has restarted or been paused is back up to half a second later, if anyone was moving. A silent player is reported 13 times, not 3, and all through an outage. Inner protocol 8.
 
+**What failed.** At first a leader also waited the whole half second for bodies that no gate had named. After a restart of every part none will, and `two_seconds_after_everything_is_back_answers_are_quick_again` failed. It now waits for those only in the first 300 ms of its life.
+
 **Still open.** If every gate that heard the player fails too, as in a power cut, a restarted leader has nobody to ask. It cannot tell that body from one whose player waits at a gate that cannot yet check tickets, so it gives each 1.9 s from when the venue runs again.
 To stop them all at once would break the other half of P6. To know would take every packet's time in the log. `so_it_does_if_its_gates_fail_too` is expected to fail.

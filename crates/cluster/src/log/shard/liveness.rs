@@ -14,7 +14,7 @@ use super::accounts::Accounts;
 use super::reporters::{Reporters, Reports, Thread};
 use crate::Address;
 use crate::protocol::message::Heard;
-use crate::timeouts::{LAPSE_AFTER, LISTEN_FOR, SCAN_EVERY};
+use crate::timeouts::{LAPSE_AFTER, LISTEN_FOR, REPORT_HEARD_EVERY, SCAN_EVERY};
 
 const MISSED_AFTER: Duration = Duration::from_secs(60);
 const FORGET_EVERY: Duration = Duration::from_secs(10);
@@ -22,6 +22,8 @@ const FORGET_EVERY: Duration = Duration::from_secs(10);
 const MOST_BODIES: usize = 1 << 20;
 /// From the close of the oldest open tick's window. No mere change of leader takes so long, and that tick is late already.
 const BEHIND_AFTER: Duration = Duration::from_millis(200);
+/// From a replica's start: the longest that a gate waits to dial it again, and then to report.
+const NAMED_WITHIN: Duration = REPORT_HEARD_EVERY.saturating_add(Duration::from_millis(100));
 
 /// The ticks that the control group has sealed, and the leader has not.
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +45,8 @@ pub struct Liveness {
     since: Option<Time>,
     /// Until then this leader may lack reports that are on their way.
     listens_until: Time,
+    /// Its last seal when it began to.
+    listens_after: Tick,
     holds_seals: bool,
     /// The last seal after which it has held the next. It does so once, or leaders that come and go might never seal.
     held_after: Option<Tick>,
@@ -111,7 +115,8 @@ impl Liveness {
         if now < self.next_scan && !(is_behind && open.control_sealed > self.scanned_for) {
             return Vec::new();
         } else if now >= self.next_scan + LISTEN_FOR {
-            (self.listens_until, self.holds_seals) = (now + LISTEN_FOR, false);
+            (self.listens_until, self.listens_after, self.holds_seals) =
+                (now + LISTEN_FOR, open.sealed, false);
         }
         let listens = now < self.listens_until;
         self.next_scan = (now + SCAN_EVERY).min(if listens { self.listens_until } else { Time::NEVER });
@@ -119,6 +124,7 @@ impl Liveness {
         // Nobody can then be seated, and no tick is stepped. So a body whose player is not known waits.
         let control_is_away =
             self.schedules[0].is_none_or(|it| now > it.window_closes(open.control_sealed.next()));
+        let may_be_named = listens && self.since.is_some_and(|since| now < since + NAMED_WITHIN);
         let (mut silent, mut has_doubts) = (Vec::new(), false);
         for (body, _) in accounts.iter().filter(|(_, account)| account.active && !account.closed) {
             let last = match self.heard.get(&body) {
@@ -131,6 +137,9 @@ impl Liveness {
                 None => {
                     let since = self.unnamed.entry(body).or_insert(now);
                     *since = if control_is_away { now } else { *since };
+                    if listens && !may_be_named {
+                        continue;
+                    }
                     Some(*since).filter(|_| !listens)
                 }
             };
@@ -138,7 +147,8 @@ impl Liveness {
             let last = last.filter(|&last| now >= last + LAPSE_AFTER);
             silent.extend(last.map(|last| (body, self.tick_of_lapse(last, open))));
         }
-        let may_hold = self.holds_seals || (is_behind && self.held_after != Some(open.sealed));
+        let is_first_seal = open.sealed == self.listens_after && self.held_after != Some(open.sealed);
+        let may_hold = self.holds_seals || (is_behind && is_first_seal);
         self.holds_seals = has_doubts && may_hold;
         if self.holds_seals {
             self.held_after = Some(open.sealed);

@@ -20,12 +20,23 @@ Of 4,000 who were eased toward 4 m², 245 got in, and a step of them all took 13
 A world may open with a pile, as nested steps are one. A block whose middle is among over 16 others is now found only near where no higher one buries it (`ground/piles.rs`). On a pyramid of a hundred steps a move looks at
 no more than 30, and on 300 blocks of one outline at one. Venues with no such pile, and version 4, keep their bits.
 
-**Tests.** `a_move_on_top_of_a_pile_looks_at_few_of_its_blocks`, and those of `piles`. `no_series_of_zones_sweeps_…`, `a_crowd_that_presses_into_a_well_…` and `whoever_finds_a_nook_full_…` count pairs. `a_pile_may_stay_or_go_…` tries piles. `a_pile_of_blocks_that_would_make_ticks_late_…` in `quayside-server`. `a_step_stays_quick_…` and `a_crowd_that_earlier_rules_left_under_a_block_…`, in `tests/closing.rs` of `quayside-world`. They count lookups, and read no clock.
+Steps of a millimetre bury nothing, nor does a round zone. So where over 32 blocks are near, a move now asks a tree for the few that decide it, such as the deepest wall and the highest floor (`ground/tree.rs`). The index of a pile is made with that tree too.
+The edges of an outline are searched by their normals (`ground/outline.rs`), and on fine terrain runs of slabs that are out of reach are passed over. No bit of any step has changed, under either rules. On a busy computer, scaled from 150 bodies who press on the spot to 1,500:
 
-**Cost.** New rules. Piles that were taken are now refused. Someone may be eased toward a wall of the terrain that is over 32 m off, and turn only in front of it.
+| Milliseconds | Before | After |
+|---|---|---|
+| A step on 300 steps of a millimetre; on 4,000 | 16; 71 | 2; 4 |
+| A step on 300 blocks that are thrown on 16 m²; on 4,000 | 20; 120 | 20; 31 |
+| A step beside a zone of 500 corners | 3.6 | 2.4 |
+| A step on terrain with 50, 200 and 800 slabs to the square metre | 18; 73; 340 | 8; 21; 73 |
+| The index of 4,000 blocks in one place | 115 to 140 | 3 to 12 |
 
-**What is left,** each with an expected failure. A world may open with any number of edges in one place, none of them buried: steps of a millimetre, or a round zone of 500 corners, on which 1,500 took 46 ms a step
-(`a_move_beside_steps_of_a_millimetre_or_a_zone_of_500_corners_looks_at_few_edges`). For a while no world could open with over 32 blocks in one place. That was undone: it refused our own `terraces.toml`, and a replica with an empty disk would not
+**Tests.** Those of `tests/piled.rs` count what is looked at, and pin digests that were taken before the searches were written. Those of `tree` and `outline` compare each search with a look at everything. `a_move_on_top_of_a_pile_looks_at_few_of_its_blocks`, and those of `piles`. `no_series_of_zones_sweeps_…`, `a_crowd_that_presses_into_a_well_…` and `whoever_finds_a_nook_full_…` count pairs. `a_pile_may_stay_or_go_…` tries piles. `a_pile_of_blocks_that_would_make_ticks_late_…` in `quayside-server`. `a_step_stays_quick_…` and `a_crowd_that_earlier_rules_left_under_a_block_…`, in `tests/closing.rs` of `quayside-world`. They count lookups, and read no clock.
+
+**Cost.** The searches add about a tenth to the instructions of a crowd that presses on tiers or a wall. New rules. Piles that were taken are now refused. Someone may be eased toward a wall of the terrain that is over 32 m off, and turn only in front of it.
+
+**What is left,** each with an expected failure. A world may open with any number of closed zones in one place, or with terrain so fine that hundreds of slabs are under one body, and each is looked at
+(`a_move_looks_at_few_of_hundreds_of_zones_or_of_the_slabs_under_it`). The floor depends by a few units on the order in which sloping slabs are taken, so a search would change bits. For a while no world could open with over 32 blocks in one place. That was undone: it refused our own `terraces.toml`, and a replica with an empty disk would not
 start in an older world with such a venue. A packed nook that an older build let in is as slow as it was until the operator takes it away
 (`a_step_is_quick_in_a_nook_that_earlier_rules_have_packed`). Those whose only straight way out of a zone is a full nook stay in the zone, as specks who cannot walk, until the nook has room or the zone goes (`…_out_of_a_zone_can_walk_out`).
 Those two have not been tried. To let them walk whenever their way is thronged would leave idle fans on a closed stage after any passing crush.
@@ -37,4 +48,4 @@ A second reviewer found that the limit at opening did more harm than good (see a
 (`whoever_finds_a_nook_full_and_has_no_other_way_out_of_a_block_goes_by_its_top`). The test of piles was seen to fail without its check.
 
 **Review** of the index of piles. `terraces.toml` passed all 25 guards, and its 1,050 ticks replayed, whole and in four pieces. In 40 random piles of 60 blocks, 800,000 places had the same floor and landing with the index as without, and a crowd that pressed on twelve of them got into none.
-Making the index takes time as the square of a pile: 7 ms for 1,000 blocks in one place, and 108 ms for 4,000, on a busy computer. What that does to a change of such a venue was not tried.
+Making the index took time as the square of a pile, 108 ms for 4,000 blocks, which has been mended since.

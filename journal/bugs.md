@@ -22,6 +22,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | An archive reads up to eight stored files a second, to find rot | 107 |
 | | A gate keeps 256 final ticks, not 64: by arithmetic, 200 to 300 MB more at a full house | 83 |
 | | A large and lively crowd takes about twice the coding. Districts share one level, so a pit of 100,000 is 55 cm out, not 37 | 39 |
+| | A crowd that presses on tiers or a wall takes about a tenth more instructions to step | 16 |
 | | The control group's state is encoded and stored with each of history's checkpoints | 4 |
 | Availability | No tick is final without a second machine. While archives verify, a stolen archive's key can raise an alarm | 20 |
 | | A gate that sends only stale final ticks for 500 ms gives its players to its partners, whether or not they have room | 104 |

@@ -58,7 +58,18 @@ impl Strips {
 /// The numbers of the bits that are set in both, from the lowest.
 #[inline]
 pub(crate) fn in_both<'a>(one: &'a [u64], other: &'a [u64]) -> impl Iterator<Item = usize> + Clone + 'a {
-    let (mut words, mut word, mut end) = (one.iter().zip(other), 0u64, 0);
+    in_both_from(one, other, 0)
+}
+
+/// The same, but none under `first`.
+#[inline]
+pub(crate) fn in_both_from<'a>(
+    one: &'a [u64],
+    other: &'a [u64],
+    first: usize,
+) -> impl Iterator<Item = usize> + Clone + 'a {
+    let (mut words, mut end) = (one.iter().zip(other).skip(first / 64), first / 64 * 64 + 64);
+    let mut word = words.next().map_or(0, |(one, other)| one & other & u64::MAX << (first % 64));
     std::iter::from_fn(move || {
         while word == 0 {
             let (one, other) = words.next()?;
@@ -68,6 +79,14 @@ pub(crate) fn in_both<'a>(one: &'a [u64], other: &'a [u64]) -> impl Iterator<Ite
         word &= word - 1;
         Some(bit)
     })
+}
+
+pub(crate) fn count_in_both(one: &[u64], other: &[u64]) -> usize {
+    one.iter().zip(other).map(|(one, other)| (one & other).count_ones() as usize).sum()
+}
+
+pub(crate) fn is_in_both(one: &[u64], other: &[u64], nth: usize) -> bool {
+    (one[nth / 64] & other[nth / 64]) >> (nth % 64) & 1 == 1
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::MARGIN;
-use crate::strips::{Strips, in_both};
+use crate::strips::{Strips, count_in_both, in_both};
 use crate::{Block, Bounds, Venue, Zone};
 
 /// A zone's outline costs as much as one more block for so many corners.
@@ -60,17 +60,14 @@ impl Venue {
             rects.map(|(rect, is)| (rect.grown(MARGIN), is)).unzip();
         let columns = Strips::new(self.size.x, near.iter().map(|near| near.min.x..=near.max.x));
         let rows = Strips::new(self.size.y, near.iter().map(|near| near.min.y..=near.max.y));
-        let pile = |column: &[u64], row: &[u64]| -> u32 {
-            column.iter().zip(row).map(|(one, other)| (one & other).count_ones()).sum()
-        };
         let mut highest = 0;
         for (column, row) in columns.all().flat_map(|column| rows.all().map(move |row| (column, row))) {
-            let pile = pile(column, row);
+            let pile = count_in_both(column, row);
             if pile > highest && in_both(column, row).any(|nth| chosen[nth]) {
                 highest = pile;
             }
         }
-        (highest as usize, near.len())
+        (highest, near.len())
     }
 }
 
@@ -81,7 +78,7 @@ fn at_most(most: usize, found: usize) -> Result<(), Cluttered> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Ground, Place, PlayerRole, units};
+    use crate::{Ground, Place, units};
 
     #[test]
     fn clutter_counts_what_is_piled_up_and_hardly_what_is_spread_out() {
@@ -106,32 +103,11 @@ mod tests {
         assert_eq!(venue.clutter(), 26);
     }
 
-    /// Bug 16, as far as it is open: a world may open with any number of edges in one place.
-    #[test]
-    #[should_panic(expected = "edges are looked at")]
-    fn a_move_beside_steps_of_a_millimetre_or_a_zone_of_500_corners_looks_at_few_edges() {
-        let step = |nth| Block {
-            rect: Bounds::from_metres([50.0 + f64::from(nth) / 1e3, 1.0, 90.0, 90.0]),
-            height: nth,
-        };
-        let stairs = Venue::hall(Place::from_metres(99.0, 99.0), (1..=300).map(step).collect());
-        let mut round = Venue::hall(stairs.size, Vec::new());
-        let corner = |nth| (f64::from(nth) / 500.0 * std::f64::consts::TAU).sin_cos();
-        let outline = (0..500).map(corner).map(|(y, x)| Place::from_metres(70.0 + 20.0 * x, 50.0 + 20.0 * y));
-        let rect = Bounds::from_metres([50.0, 30.0, 90.0, 70.0]);
-        round.zones.insert("round".into(), Zone { outline: outline.collect(), ..Zone::stage(rect) });
-        let edges = [stairs, round].map(|venue| {
-            let corners: usize = venue.zones.values().map(|zone| zone.outline.len()).sum();
-            corners + 4 * Ground::new(&venue).near(Place::from_metres(50.0, 50.0), PlayerRole::Fan).count()
-        });
-        assert!(edges.iter().any(|&it| it <= 4 * MOST_IN_A_CHANGE), "{edges:?} edges are looked at");
-    }
-
     #[test]
     fn a_move_on_top_of_a_pile_looks_at_few_of_its_blocks() {
         let block = |height| Block { rect: Bounds::from_metres([1.0, 1.0, 90.0, 90.0]), height };
         let venue = Venue::hall(Place::from_metres(99.0, 99.0), (1..=300).map(block).collect());
-        let near = Ground::new(&venue).near(Place::from_metres(50.0, 50.0), PlayerRole::Fan).count();
+        let near = Ground::new(&venue).outermost().near(Place::from_metres(50.0, 50.0)).count();
         assert!(near <= MOST_IN_A_CHANGE, "{near} blocks are looked at");
     }
 

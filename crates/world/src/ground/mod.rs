@@ -4,19 +4,23 @@
 //! than its own radius at a time, no force can carry it through a wall, however thin.
 
 mod clutter;
+mod outline;
 mod piles;
+mod rectangles;
 mod slabs;
 mod solid;
+mod tree;
 mod walk;
 
 use fearless_simd::prelude::*;
 
 use crate::body::{FURTHEST, MAX_RADIUS};
-use crate::strips::{Strips, in_both};
-use crate::{Axis, Body, Bounds, Footing, Place, PlayerRole, Rules, Terrain, Venue, Zone, units};
+use crate::{Body, Bounds, Footing, Place, PlayerRole, Rules, Terrain, Venue, Zone, units};
 pub use clutter::Cluttered;
+use rectangles::Rectangles;
 pub(crate) use slabs::SlabIndex;
 use solid::{Intrusion, Solid};
+use tree::Question;
 pub(crate) use walk::Walk;
 
 /// A body steps up onto anything this low, and down from it without leaving the ground.
@@ -41,52 +45,6 @@ pub struct Ground {
     /// The same without what is buried in piles, if there are any.
     exposed: Option<Rectangles>,
     calm: Rectangles,
-}
-
-/// Solids that can change in any tick, so their index is one that is quick to build.
-#[derive(Clone, Debug)]
-struct Rectangles {
-    solids: Vec<Solid>,
-    columns: Strips,
-    rows: Strips,
-}
-
-impl Rectangles {
-    fn new(size: Place, solids: Vec<Solid>) -> Rectangles {
-        Rectangles::of_parts(size, solids.into_iter().map(|solid| (solid.bounds, solid)).collect())
-    }
-
-    /// Each solid is found only near the part of it that is given.
-    fn of_parts(size: Place, parts: Vec<(Bounds, Solid)>) -> Rectangles {
-        let near = || parts.iter().map(|(part, _)| part.grown(MARGIN));
-        Rectangles {
-            columns: Strips::new(size.x, near().map(|near| near.min.x..=near.max.x)),
-            rows: Strips::new(size.y, near().map(|near| near.min.y..=near.max.y)),
-            solids: parts.into_iter().map(|(_, solid)| solid).collect(),
-        }
-    }
-
-    /// All within [`MARGIN`], and some others.
-    #[inline(always)]
-    fn near(&self, place: Place) -> impl Iterator<Item = &Solid> {
-        in_both(self.columns.at(place.x), self.rows.at(place.y)).map(|nth| &self.solids[nth])
-    }
-
-    /// All that meet a path which is short or along an axis, and some others. A long one costs no more.
-    fn along(&self, path: Bounds) -> impl Iterator<Item = &Solid> {
-        let (columns, rows) = (self.columns.at(path.centre().x), self.rows.at(path.centre().y));
-        let is_short = |axis| path.extent(axis) < 2 * MARGIN as u32;
-        let found = in_both(
-            if is_short(Axis::X) { columns } else { rows },
-            if is_short(Axis::Y) { rows } else { columns },
-        );
-        found.map(|nth| &self.solids[nth])
-    }
-
-    #[inline(always)]
-    fn none_near(&self, place: Place) -> bool {
-        self.columns.at(place.x).iter().zip(self.rows.at(place.y)).all(|(one, other)| one & other == 0)
-    }
 }
 
 /// What walls see of a body: a disc, and all that is above it.
@@ -204,7 +162,9 @@ impl Ground {
         let disc = Disc::of(body);
         let depth = |it: Intrusion| it.depth.min(held_at(it, disc.radius).saturating_sub(disc.z));
         let in_walls = self.outer_walls(disc).map(|wall| wall.depth);
-        self.touched(disc).map(depth).chain(in_walls).fold(disc.z.saturating_neg().max(0), i32::max)
+        let near = self.all_near(self.walked_on(disc), disc.centre, disc.role);
+        let touched = near.filter_map(|it| it.intrusion(disc.centre, disc.radius));
+        touched.map(depth).chain(in_walls).fold(disc.z.saturating_neg().max(0), i32::max)
     }
 
     /// Whether a body's centre went into or through a solid between two ticks.
@@ -219,7 +179,7 @@ impl Ground {
         };
         (self.bounds().contains(from) && !self.bounds().contains(to))
             || match Bounds::at(from).grown(MARGIN / 2).contains(to) {
-                true => self.near_in(&self.movables, from, role).any(crosses),
+                true => self.all_near(&self.movables, from, role).any(crosses),
                 false => self.movables.solids.iter().chain(self.terrain.index().all()).any(crosses),
             }
     }
@@ -227,7 +187,10 @@ impl Ground {
     /// If not, all walls about a disc run straight on for more than `reach`.
     pub(crate) fn may_have_corner_near(&self, disc: Disc, reach: i32) -> bool {
         let near = Bounds::at(disc.centre).grown(reach);
-        !self.is_bare || self.near(disc.centre, disc.role).any(|solid| solid.may_have_corner_in(near))
+        !self.is_bare
+            || self
+                .near(disc.centre, disc.role, Question::Corner(near))
+                .any(|solid| solid.may_have_corner_in(near))
     }
 
     /// For many places at once: whether it is plain that there is only the bare floor within [`MARGIN`].
@@ -267,12 +230,14 @@ impl Ground {
     #[inline(never)]
     fn level_among_solids(&self, place: Place, reach: i32, role: PlayerRole) -> Option<i32> {
         let (mut level, mut others) = (0, 0);
-        self.near(place, role).filter(|solid| solid.surrounds(place, -reach)).for_each(|solid| {
-            let is_the_floor =
-                solid.is_level() && solid.footing != Footing::Wall && solid.surrounds(place, reach);
-            let highest = if is_the_floor { &mut level } else { &mut others };
-            *highest = solid.highest.max(*highest);
-        });
+        self.near(place, role, Question::Level(place, reach))
+            .filter(|solid| solid.surrounds(place, -reach))
+            .for_each(|solid| {
+                let is_the_floor =
+                    solid.is_level() && solid.footing != Footing::Wall && solid.surrounds(place, reach);
+                let highest = if is_the_floor { &mut level } else { &mut others };
+                *highest = solid.highest.max(*highest);
+            });
         (others <= level).then_some(level)
     }
 
@@ -282,21 +247,27 @@ impl Ground {
         let top = |solid: &Solid| {
             Some((solid.intrusion(place, radius).filter(|it| it.is_underfoot(radius))?.top, solid.footing))
         };
-        self.near(place, role).filter_map(top).max_by_key(|&(top, _)| top).unwrap_or((0, Footing::Floor))
+        self.near(place, role, Question::Underfoot(place))
+            .filter_map(top)
+            .max_by_key(|&(top, _)| top)
+            .unwrap_or((0, Footing::Floor))
     }
 
     /// The height at which a disc is held up. A newcomer's counts as small but not as a point, which could slip
     /// between two slabs.
     fn floor(&self, disc: Disc) -> i32 {
         let radius = disc.radius.max(Body::MIN_RADIUS);
-        let below = self.touched(Disc { radius, ..disc }).filter(|it| !it.bars(disc.z));
-        below.fold(0, |floor, it| floor.max(held_at(it, radius)))
+        let disc = Disc { radius, ..disc };
+        let near = self.near_in(self.walked_on(disc), disc.centre, disc.role, Question::Floor(disc));
+        let touched =
+            near.filter(|it| !disc.is_leaving(it)).filter_map(|it| it.intrusion(disc.centre, radius));
+        touched.filter(|it| !it.bars(disc.z)).fold(0, |floor, it| floor.max(held_at(it, radius)))
     }
 
     /// As [`Ground::floor`], if there is no wall within `clearance`. It looks at each solid once, for the usual move.
     fn floor_if_clear(&self, body: Disc, clearance: i32) -> Option<i32> {
         let (radius, mut floor, mut is_clear) = (body.radius.max(Body::MIN_RADIUS), 0, true);
-        self.met_by(body).for_each(|solid| {
+        self.met_by(body, Question::FloorIfClear(body, clearance)).for_each(|solid| {
             if solid.highest > floor
                 && let Some(it) = solid.intrusion(body.centre, clearance)
             {
@@ -311,19 +282,18 @@ impl Ground {
         (is_clear && self.bounds().grown(-clearance).contains(body.centre)).then_some(floor)
     }
 
-    /// What the disc is in that is too high to step onto.
+    /// What the disc is in that is too high to step onto. Of many blocks it may give only the deepest.
     fn walls(&self, disc: Disc) -> impl Iterator<Item = Intrusion> {
-        let high = self.met_by(disc).filter(move |it| it.highest > disc.z.saturating_add(STEP));
+        let high = self
+            .met_by(disc, Question::Wall(disc))
+            .filter(move |it| it.highest > disc.z.saturating_add(STEP));
         high.filter_map(move |it| it.intrusion(disc.centre, disc.radius)).filter(move |it| it.bars(disc.z))
     }
 
-    fn touched(&self, disc: Disc) -> impl Iterator<Item = Intrusion> {
-        // Whoever is inside a pile may stand on a block that it has buried.
+    /// Whoever is inside a pile may stand on a block that it has buried.
+    fn walked_on(&self, disc: Disc) -> &Rectangles {
         let is_inside = self.exposed.is_some() && self.walls(disc).any(|wall| wall.is_underfoot(disc.radius));
-        let near =
-            self.near_in(if is_inside { &self.movables } else { self.outermost() }, disc.centre, disc.role);
-        near.filter(move |solid| !disc.is_leaving(solid))
-            .filter_map(move |it| it.intrusion(disc.centre, disc.radius))
+        if is_inside { &self.movables } else { self.outermost() }
     }
 
     fn outer_walls(&self, disc: Disc) -> [Intrusion; 4] {
@@ -331,15 +301,15 @@ impl Ground {
     }
 
     #[inline(always)]
-    fn met_by(&self, disc: Disc) -> impl Iterator<Item = &Solid> {
-        self.near(disc.centre, disc.role).filter(move |solid| !disc.is_leaving(solid))
+    fn met_by(&self, disc: Disc, question: Question) -> impl Iterator<Item = &Solid> {
+        self.near(disc.centre, disc.role, question).filter(move |solid| !disc.is_leaving(solid))
     }
 
     /// All within [`MARGIN`] that are solid to this role, and some others, always in the same order. But none that
-    /// is buried there.
+    /// is buried there, and of many blocks only those that decide the question.
     #[inline(always)]
-    fn near(&self, place: Place, role: PlayerRole) -> impl Iterator<Item = &Solid> {
-        self.near_in(self.outermost(), place, role)
+    fn near(&self, place: Place, role: PlayerRole, question: Question) -> impl Iterator<Item = &Solid> {
+        self.near_in(self.outermost(), place, role, question)
     }
 
     #[inline(always)]
@@ -353,9 +323,27 @@ impl Ground {
         movables: &'a Rectangles,
         place: Place,
         role: PlayerRole,
+        question: Question,
     ) -> impl Iterator<Item = &'a Solid> {
         note_lookup();
-        movables.near(place).filter(move |solid| !solid.admits(role)).chain(self.terrain.index().near(place))
+        let movables = movables.deciding_near(place, question);
+        movables
+            .filter(move |solid| !solid.admits(role))
+            .chain(self.terrain.index().near(place, question.area()))
+    }
+
+    /// For checks, which are no part of a step.
+    fn all_near<'a>(
+        &'a self,
+        movables: &'a Rectangles,
+        place: Place,
+        role: PlayerRole,
+    ) -> impl Iterator<Item = &'a Solid> {
+        note_lookup();
+        movables
+            .near(place)
+            .filter(move |solid| !solid.admits(role))
+            .chain(self.terrain.index().near(place, Bounds::at(place).grown(MARGIN)))
     }
 }
 
@@ -368,10 +356,18 @@ fn held_at(intrusion: Intrusion, radius: i32) -> i32 {
 thread_local! {
     /// How often the solids near a place were looked up. Tests take it for the work of a step, as it needs no clock.
     pub(crate) static LOOKUPS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+    /// And how many solids, edges and groups of them were looked at.
+    pub(crate) static LOOKS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
 }
 
 #[inline(always)]
 fn note_lookup() {
     #[cfg(test)]
     LOOKUPS.set(LOOKUPS.get() + 1);
+}
+
+#[inline(always)]
+fn note_look() {
+    #[cfg(test)]
+    LOOKS.set(LOOKS.get() + 1);
 }

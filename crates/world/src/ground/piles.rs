@@ -10,7 +10,7 @@ pub(super) fn exposed(size: Place, all: &Rectangles) -> Option<Rectangles> {
     if all.solids.len() <= MOST_IN_A_CHANGE {
         return None;
     }
-    let covers = Vec::from_iter(all.solids.iter().map(|solid| cover(solid, all)));
+    let covers = Vec::from_iter(all.solids.iter().zip(0..).map(|(solid, nth)| cover(solid, nth, all)));
     covers.iter().flatten().next()?;
     let parts = all.solids.iter().zip(covers).flat_map(|(solid, cover)| {
         let parts = cover.map_or(vec![solid.bounds], |cover| outside(solid.bounds, cover));
@@ -20,14 +20,16 @@ pub(super) fn exposed(size: Place, all: &Rectangles) -> Option<Rectangles> {
 }
 
 /// If a block's middle is in a pile: the most of it that one higher block buries. Of two as high, the later is on top.
-fn cover(block: &Solid, all: &Rectangles) -> Option<Bounds> {
-    let pile = || all.near(block.bounds.centre()).filter(|it| !it.is_zone);
-    if block.is_zone || pile().count() <= MOST_IN_A_CHANGE {
+fn cover(block: &Solid, nth: u32, all: &Rectangles) -> Option<Bounds> {
+    let middle = block.bounds.centre();
+    if block.is_zone || all.near(middle).nth(MOST_IN_A_CHANGE).is_none_or(|it| it.is_zone) {
         return None;
     }
-    let rank = |it: &Solid| (it.highest, std::ptr::from_ref(it));
-    let buried = pile().filter(|it| rank(it) > rank(block)).filter_map(|it| it.bounds.overlap(block.bounds));
-    buried.max_by_key(|part| u64::from(part.extent(Axis::X)) * u64::from(part.extent(Axis::Y)))
+    let top = all.best_near(middle, |it| {
+        let part = it.outer.overlap(block.bounds).filter(|_| (it.highest, it.last) > (block.highest, nth))?;
+        Some((u64::from(part.extent(Axis::X)) * u64::from(part.extent(Axis::Y)), it.last))
+    });
+    top?.bounds.overlap(block.bounds)
 }
 
 /// What sticks out beyond each side of `inner`.
@@ -65,7 +67,7 @@ mod tests {
             let (place, fan) = (Place::from_metres(x, y), PlayerRole::Fan);
             assert_eq!(ground.floor_at(place, fan), whole.floor_at(place, fan));
             assert_eq!(ground.landing(place, fan), whole.landing(place, fan));
-            assert!(ground.near(place, fan).count() <= 30, "at {x}, {y}");
+            assert!(ground.outermost().near(place).count() <= 30, "at {x}, {y}");
         }
     }
 

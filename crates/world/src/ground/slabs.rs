@@ -1,8 +1,10 @@
 //! Finds the slabs near a place. It is a list for each square of a grid: slow to build and quick to ask, which suits
 //! a terrain that never changes.
 
+use std::ops::Range;
+
 use super::solid::Solid;
-use super::{MARGIN, note_lookup};
+use super::{MARGIN, note_look, note_lookup};
 use crate::{Bounds, Place, Slab};
 
 /// Squares are a metre wide, or as much wider as leaves no more than this.
@@ -10,6 +12,9 @@ const MOST_SQUARES: usize = 1 << 17;
 /// And as much wider again as lists no more slabs than this, over all squares. A client indexes whatever a gate sends.
 const MOST_LISTED: usize = 1 << 22;
 const METRE_SHIFT: u32 = 16;
+/// On fine terrain a square lists thousands, of which a body touches few. Slabs that follow each other lie together,
+/// as the importer writes them, so runs of these lengths can be passed over at once.
+const RUNS: [usize; 3] = [512, 64, 8];
 
 #[derive(Debug, Default)]
 pub(crate) struct SlabIndex {
@@ -22,6 +27,8 @@ pub(crate) struct SlabIndex {
     /// Where each square's list starts in `listed`, and where the last ends.
     starts: Vec<u32>,
     listed: Vec<u32>,
+    /// For each of [`RUNS`], the bounds of each such run of `listed`.
+    runs: [Vec<Bounds>; 3],
 }
 
 impl SlabIndex {
@@ -58,9 +65,12 @@ impl SlabIndex {
         }
         let ends =
             lists.iter().scan(0, |end, list| Some(*end + list.len() as u32).inspect(|&next| *end = next));
+        let listed = lists.concat();
+        let around = |run: &[u32]| run.iter().map(|&nth| solids[nth as usize].bounds).reduce(Bounds::union);
         SlabIndex {
             starts: [0].into_iter().chain(ends).collect(),
-            listed: lists.concat(),
+            runs: RUNS.map(|length| listed.chunks(length).filter_map(around).collect()),
+            listed,
             solids,
             extent: Some(all),
             shift,
@@ -68,16 +78,38 @@ impl SlabIndex {
         }
     }
 
-    /// All within [`MARGIN`] of a place, and some others, in the terrain's order.
+    /// All within [`MARGIN`] of a place that meet an area, and some others, in the terrain's order.
     #[inline]
-    pub(super) fn near(&self, place: Place) -> impl Iterator<Item = &Solid> + Clone {
+    pub(super) fn near(&self, place: Place, area: Bounds) -> impl Iterator<Item = &Solid> {
         let [column, row] = [place.x, place.y].map(|at| (at.max(0) >> self.shift) as usize);
         let square = (column < self.columns).then(|| row * self.columns + column);
-        let list = match square.and_then(|square| self.starts.get(square..square + 2)) {
-            Some(&[start, end]) => &self.listed[start as usize..end as usize],
-            _ => &[],
+        let (start, end) = match square.and_then(|square| self.starts.get(square..square + 2)) {
+            Some(&[start, end]) => (start as usize, end as usize),
+            _ => (0, 0),
         };
-        list.iter().map(|&nth| &self.solids[nth as usize])
+        // A short list is one run.
+        let mut next = if end - start <= RUNS[1] { end } else { start };
+        let mut run = self.listed[start..next].iter();
+        std::iter::from_fn(move || {
+            if run.len() == 0 && next < end {
+                let found = self.first_run_that_meets(area, next..end);
+                (next, run) = (found.end, self.listed[found].iter());
+            }
+            run.next().inspect(|_| note_look()).map(|&nth| &self.solids[nth as usize])
+        })
+    }
+
+    /// Of a stretch of `listed`. If there is none, it is empty and at the end.
+    #[inline(never)]
+    fn first_run_that_meets(&self, area: Bounds, Range { mut start, end }: Range<usize>) -> Range<usize> {
+        let after = |start: usize, length| (start + 1).next_multiple_of(length).min(end);
+        while start < end {
+            note_look();
+            let misses = |&(length, runs): &(usize, &Vec<Bounds>)| !runs[start / length].meets(area);
+            let Some((length, _)) = RUNS.into_iter().zip(&self.runs).find(misses) else { break };
+            start = after(start, length);
+        }
+        start..after(start, RUNS[2])
     }
 
     /// All that meet a path which is short or along an axis, and some others, some of them more than once.
@@ -90,7 +122,11 @@ impl SlabIndex {
             })
         };
         let over_terrain = self.extent.and_then(|extent| extent.overlap(path));
-        over_terrain.into_iter().flat_map(places).inspect(|_| note_lookup()).flat_map(|at| self.near(at))
+        over_terrain
+            .into_iter()
+            .flat_map(places)
+            .inspect(|_| note_lookup())
+            .flat_map(move |at| self.near(at, path))
     }
 
     pub(super) fn all(&self) -> &[Solid] {
@@ -110,6 +146,7 @@ mod tests {
         let index =
             SlabIndex::new(&vec![Slab { corners, height: 0, slope: [0; 2], footing: Footing::Floor }; 500]);
         assert!(index.listed.len() <= MOST_LISTED, "{} for 10 kB of terrain", index.listed.len());
-        assert_eq!(index.near(Place::from_metres(360.9, 7.0)).count(), 500);
+        let place = Place::from_metres(360.9, 7.0);
+        assert_eq!(index.near(place, Bounds::at(place).grown(MARGIN)).count(), 500);
     }
 }

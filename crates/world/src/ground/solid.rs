@@ -3,6 +3,7 @@
 use crate::{Block, Bounds, Footing, Place, PlayerRole, Slab, UNITS_PER_METRE, Zone, units};
 
 use super::STEP;
+use super::outline::{Outline, between, side};
 
 /// The top of what nobody gets over.
 const SKY: i32 = i32::MAX;
@@ -18,19 +19,11 @@ pub(super) struct Solid {
     pub is_zone: bool,
     /// A bit for each role that it lets through.
     admits: u8,
-    /// None if it is all of its bounds.
-    edges: Vec<Edge>,
+    /// It has no edges if the solid is all of its bounds.
+    outline: Outline,
     /// Of its top, at the start of the first edge.
     height: i32,
     slope: [i32; 2],
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Edge {
-    from: Place,
-    /// Of length 1. The inside is on its left.
-    along: [f64; 2],
-    length: f64,
 }
 
 /// How far a disc is into something, seen from above.
@@ -59,6 +52,26 @@ impl Intrusion {
         ]
     }
 
+    /// For a centre that is within `radius` of the rectangle on each axis.
+    pub fn in_rectangle(
+        centre @ Place { x, y }: Place,
+        radius: i32,
+        rect: Bounds,
+        top: i32,
+    ) -> Option<Intrusion> {
+        let dx = (x - x.max(rect.min.x).min(rect.max.x)) as f32;
+        let dy = (y - y.max(rect.min.y).min(rect.max.y)) as f32;
+        let distance = (dx * dx + dy * dy).sqrt();
+        if distance > 0.0 {
+            let depth = radius - distance as i32;
+            return (depth > 0).then(|| Intrusion { depth, out: [dx / distance, dy / distance], top });
+        }
+        Intrusion::exits(centre, radius, rect)
+            .into_iter()
+            .min_by_key(|exit| exit.depth)
+            .map(|it| Intrusion { top, ..it })
+    }
+
     /// Whether the centre of a disc of this radius is over it.
     pub fn is_underfoot(self, radius: i32) -> bool {
         self.depth >= radius - SEAM
@@ -74,24 +87,6 @@ impl Intrusion {
     }
 }
 
-impl Edge {
-    fn all(corners: &[Place]) -> Vec<Edge> {
-        let edge = |(&from, &to): (&Place, &Place)| {
-            let [x, y] = between(from, to);
-            let length = (x * x + y * y).sqrt();
-            Edge { from, along: [x / length, y / length], length }
-        };
-        corners.iter().zip(corners.iter().cycle().skip(1)).map(edge).collect()
-    }
-
-    /// How far outside its line a place is.
-    #[inline]
-    fn beyond(&self, place: Place) -> f64 {
-        let [x, y] = between(self.from, place);
-        x * self.along[1] - y * self.along[0]
-    }
-}
-
 impl Solid {
     pub fn block(&Block { rect, height }: &Block) -> Solid {
         let height = height.min(crate::body::FURTHEST);
@@ -102,7 +97,7 @@ impl Solid {
             footing,
             is_zone: false,
             admits: 0,
-            edges: Vec::new(),
+            outline: Outline::default(),
             height,
             slope: [0, 0],
         }
@@ -111,14 +106,14 @@ impl Solid {
     pub fn slab(slab: &Slab) -> Solid {
         let (height, slope) =
             if slab.footing == Footing::Wall { (SKY, [0, 0]) } else { (slab.height, slab.slope) };
-        let (bounds, edges) = (slab.bounds(), Edge::all(&slab.corners));
+        let (bounds, outline) = (slab.bounds(), Outline::new(&slab.corners));
         let solid = Solid {
             bounds,
             highest: height,
             footing: slab.footing,
             is_zone: false,
             admits: 0,
-            edges,
+            outline,
             height,
             slope,
         };
@@ -130,14 +125,14 @@ impl Solid {
 
     pub fn zone(zone: &Zone) -> Solid {
         let admits = zone.admits.iter().fold(0, |bits, &role| bits | bit(role));
-        let (bounds, edges) = (zone.rect, Edge::all(&zone.outline));
+        let (bounds, outline) = (zone.rect, Outline::new(&zone.outline));
         Solid {
             bounds,
             highest: SKY,
             footing: Footing::Wall,
             is_zone: true,
             admits,
-            edges,
+            outline,
             height: SKY,
             slope: [0, 0],
         }
@@ -150,7 +145,7 @@ impl Solid {
     pub fn may_have_corner_in(&self, area: Bounds) -> bool {
         let Bounds { min, max } = self.bounds;
         let corners = [min, max, Place { x: min.x, y: max.y }, Place { x: max.x, y: min.y }];
-        !self.edges.is_empty() || corners.into_iter().any(|corner| area.contains(corner))
+        !self.outline.edges.is_empty() || corners.into_iter().any(|corner| area.contains(corner))
     }
 
     pub fn is_level(&self) -> bool {
@@ -160,7 +155,7 @@ impl Solid {
     /// The height of its top's plane.
     #[inline]
     pub fn top(&self, at: Place) -> i32 {
-        let Some(first) = self.edges.first().filter(|_| !self.is_level()) else { return self.height };
+        let Some(first) = self.outline.edges.first().filter(|_| !self.is_level()) else { return self.height };
         let [x, y] = between(first.from, at);
         let rise = (x * f64::from(self.slope[0]) + y * f64::from(self.slope[1])) / f64::from(UNITS_PER_METRE);
         self.height.saturating_add(rise as i32)
@@ -168,8 +163,11 @@ impl Solid {
 
     /// The most that its top reaches under a straight way that meets it.
     pub fn highest_along(&self, from: Place, to: Place) -> i32 {
+        if self.is_level() {
+            return self.height;
+        }
         let (mut enters, mut leaves) = (0.0f64, 1.0f64);
-        for (start, end) in self.edges.iter().map(|edge| (edge.beyond(from), edge.beyond(to))) {
+        for (start, end) in self.outline.edges.iter().map(|edge| (edge.beyond(from), edge.beyond(to))) {
             if start > 0.0 && end <= 0.0 {
                 enters = enters.max(start / (start - end));
             } else if start <= 0.0 && end > 0.0 {
@@ -188,16 +186,15 @@ impl Solid {
     /// Whether a place is inside it, and at least `margin` from every edge. Less than 0 lets it be so far outside.
     #[inline]
     pub fn surrounds(&self, place: Place, margin: i32) -> bool {
-        self.bounds.grown(-margin).contains(place)
-            && self.edges.iter().all(|edge| edge.beyond(place) <= -f64::from(margin))
+        self.bounds.grown(-margin).contains(place) && !self.outline.shuts_out([place], -f64::from(margin))
     }
 
     #[inline]
     pub fn intrusion(&self, centre: Place, radius: i32) -> Option<Intrusion> {
         if !self.bounds.grown(radius).contains(centre) {
             None
-        } else if self.edges.is_empty() {
-            self.in_rectangle(centre, radius)
+        } else if self.outline.edges.is_empty() {
+            Intrusion::in_rectangle(centre, radius, self.bounds, self.height)
         } else {
             self.in_polygon(centre, radius)
         }
@@ -208,47 +205,18 @@ impl Solid {
         if !self.bounds.meets(Bounds::at(from).union(Bounds::at(to))) {
             return false;
         }
-        let along = |a: i32, b: i32| i128::from(b) - i128::from(a);
-        let side = |at: Place| {
-            (along(from.x, to.x) * along(from.y, at.y) - along(from.y, to.y) * along(from.x, at.x)).signum()
-        };
-        let Bounds { min, max } = self.bounds;
-        let rectangle = [min, max, Place { x: min.x, y: max.y }, Place { x: max.x, y: min.y }];
-        let is_to_one_side = match self.edges.len() {
-            0 => rectangle.map(side).iter().sum::<i128>().abs() == 4,
-            count => {
-                self.edges.iter().map(|edge| side(edge.from)).sum::<i128>().unsigned_abs() == count as u128
-            }
-        };
-        !is_to_one_side && self.edges.iter().all(|edge| edge.beyond(from).min(edge.beyond(to)) <= 0.0)
-    }
-
-    fn in_rectangle(&self, centre: Place, radius: i32) -> Option<Intrusion> {
-        let (Place { x, y }, rect, top) = (centre, self.bounds, self.height);
-        let dx = (x - x.max(rect.min.x).min(rect.max.x)) as f32;
-        let dy = (y - y.max(rect.min.y).min(rect.max.y)) as f32;
-        let distance = (dx * dx + dy * dy).sqrt();
-        if distance > 0.0 {
-            let depth = radius - distance as i32;
-            return (depth > 0).then(|| Intrusion { depth, out: [dx / distance, dy / distance], top });
+        if self.outline.edges.is_empty() {
+            let Bounds { min, max } = self.bounds;
+            let corners = [min, max, Place { x: min.x, y: max.y }, Place { x: max.x, y: min.y }];
+            return corners.map(|at| side([from, to], at)).iter().sum::<i128>().abs() < 4;
         }
-        Intrusion::exits(centre, radius, rect)
-            .into_iter()
-            .min_by_key(|exit| exit.depth)
-            .map(|it| Intrusion { top, ..it })
+        !self.outline.shuts_out([from, to], 0.0)
+            && [[from, to], [to, from]].into_iter().all(|line| self.outline.reaches_left_of(line))
     }
 
     /// The nearest point of a convex polygon is on the edge whose line is the furthest behind.
     fn in_polygon(&self, centre: Place, radius: i32) -> Option<Intrusion> {
-        let (mut edge, mut beyond) = (&self.edges[0], f64::MIN);
-        for other in &self.edges {
-            let distance = other.beyond(centre);
-            if distance >= f64::from(radius) {
-                return None;
-            } else if distance > beyond {
-                (edge, beyond) = (other, distance);
-            }
-        }
+        let (edge, beyond) = self.outline.furthest_behind(centre, radius.into())?;
         let [ax, ay] = edge.along;
         if beyond <= 0.0 {
             let depth = radius.saturating_sub(beyond as i32);
@@ -268,10 +236,4 @@ impl Solid {
 
 fn bit(role: PlayerRole) -> u8 {
     1 << role as u8
-}
-
-/// Exact, however far apart they are.
-#[inline]
-fn between(from: Place, to: Place) -> [f64; 2] {
-    [f64::from(to.x) - f64::from(from.x), f64::from(to.y) - f64::from(from.y)]
 }

@@ -1,6 +1,7 @@
 //! A move among walls.
 
 use super::solid::{Intrusion, Solid};
+use super::tree::Question;
 use super::{Disc, Ground, MARGIN, STEP};
 use crate::{Body, Bounds, Place, PlayerRole, Rules, units};
 
@@ -18,6 +19,7 @@ const LOOK: i32 = units(1.9);
 const SEEN: i32 = units(32.0);
 
 /// The outcome of a move among walls.
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Walk {
     pub step: [i32; 2],
     /// The part of the step that the body goes on with.
@@ -112,7 +114,7 @@ impl Ground {
     /// The bits of the ways out of this ground's solids that would cross a wall of an `earlier` one.
     pub(super) fn exits_barred_by(&self, earlier: &Ground, disc: Disc) -> u8 {
         let is_clear = |exit: &Exit| {
-            let mut movables = earlier.movables.along(Bounds::at(disc.centre).union(Bounds::at(exit.end)));
+            let mut movables = earlier.movables.along(disc, [disc.centre, exit.end]);
             earlier.is_clear(disc, exit.within(self.sight(SEEN), disc))
                 && !movables.any(|solid| is_wall(solid, disc, [disc.centre, exit.end]))
         };
@@ -252,7 +254,11 @@ impl Ground {
 
     fn is_clear_between(&self, disc: Disc, way @ [from, to]: [Place; 2]) -> bool {
         let path = Bounds::at(from).union(Bounds::at(to));
-        !self.movables.along(path).chain(self.terrain.index().along(path)).any(|it| is_wall(it, disc, way))
+        !self
+            .movables
+            .along(disc, way)
+            .chain(self.terrain.index().along(path))
+            .any(|it| is_wall(it, disc, way))
     }
 
     /// The move nearest to `step` that ends no more than `allowed` inside any wall, if one is found.
@@ -268,9 +274,9 @@ impl Ground {
         (self.depth(disc.moved(step)) - allowed <= SLOP).then_some(step)
     }
 
-    /// The solids that a disc's centre is in, and too deep to step out of.
+    /// The solids that a disc's centre is in, and too deep to step out of. Of many blocks, those that reach furthest.
     fn around(&self, disc: Disc) -> impl Iterator<Item = &Solid> {
-        let near = self.near_in(&self.movables, disc.centre, disc.role);
+        let near = self.near_in(&self.movables, disc.centre, disc.role, Question::Around(disc));
         let over = near.filter(move |solid| !disc.is_leaving(solid) && solid.contains(disc.centre));
         over.filter(move |solid| solid.top(disc.centre) > disc.z.saturating_add(STEP))
     }

@@ -79,6 +79,21 @@ tests:
         eval_time: 2m
         exp_samples: [{ labels: "{}", value: 1 }]
 
+  - name: one slow gate is no page, and late ticks at every gate are
+    interval: 5s
+    input_series:
+      - { series: 'quayside_finality_lag_seconds_count{role="gate", part="gate-0"}', values: 0+150x36 }
+      - { series: 'quayside_finality_lag_seconds_count{role="gate", part="gate-1"}', values: 0+150x36 }
+      - { series: 'quayside_late_ticks_total{role="gate", part="gate-0"}', values: 0+9x36 }
+      - { series: 'quayside_late_ticks_total{role="gate", part="gate-1"}', values: 0x12 9+9x23 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideTicksLate", alertstate="firing"}) or vector(0)
+        eval_time: 1m
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideTicksLate", alertstate="firing"}) or vector(0)
+        eval_time: 2m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
   - name: an alarm pages at once
     interval: 5s
     input_series:

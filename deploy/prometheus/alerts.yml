@@ -39,11 +39,11 @@ groups:
           runbook: docs/operating.md#results-differ
 
       - alert: QuaysideTicksLate
-        expr: min(rate(quayside_late_ticks_total{role="director"}[15s]) and rate(quayside_finality_lag_seconds_count[15s]) > 0) > 0
+        expr: min by (role) (rate(quayside_late_ticks_total{role=~"director|gate"}[15s]) and rate(quayside_finality_lag_seconds_count[15s]) > 0) > 0
         for: 15s
         labels: { severity: page }
         annotations:
-          summary: "Ticks keep missing their 400 ms"
+          summary: "Ticks keep missing their 400 ms at every {{ $labels.role }}"
           runbook: docs/operating.md#ticks-are-late
 
       - alert: QuaysideNoGate

@@ -43,7 +43,7 @@ impl Diagnosis<'_> {
         problems.extend(self.clock());
         // While finality is stopped the gates hear of no tick and the doors are shut, which is no news.
         problems.extend(self.doors().filter(|_| self.awaited_ms().is_some_and(|ms| ms <= STOPPED_AFTER_MS)));
-        problems.extend(finality);
+        problems.extend(finality.or_else(|| self.late_at_gates()));
         problems.extend(self.store());
         problems.extend(self.hole());
         problems
@@ -102,6 +102,27 @@ impl Diagnosis<'_> {
             (_, Some(ms)) => Some(format!("ticks have lately been final up to {ms:.0} ms after their start")),
             (_, None) => Some("no tick is becoming final".into()),
         }
+    }
+
+    /// A tick is final for a player when their gate, or its partner on another machine, has heard of it. So one machine's
+    /// gates may be late, if any other is not.
+    fn late_at_gates(&self) -> Option<String> {
+        let is_open = |it: &Status| it.ready && it.cut_off.is_none();
+        let gates = self.running(|part| matches!(part, Address::Gate(_)));
+        let (late, timely): (Vec<_>, Vec<_>) = gates
+            .filter(|(_, it)| is_open(it) || it.players > 0)
+            .filter_map(|(gate, it)| Some((gate, it.worst_lag_ms?, it.players)))
+            .partition(|&(_, ms, _)| ms > FINAL_WITHIN.as_millis() as f64);
+        let serving = late.iter().filter(|&&(.., players)| players > 0);
+        let machines = BTreeSet::from_iter(serving.map(|(gate, ..)| self.config.parts[gate].machine));
+        let worst = late.iter().map(|&(_, ms, _)| ms).reduce(f64::max)?;
+        let ((), names) = by_words(late.iter().map(|&(gate, ..)| ((), gate))).next()?;
+        (timely.is_empty() || machines.len() > 1).then(|| {
+            format!(
+                "ticks have lately been heard at {names} up to {worst:.0} ms after their start, though a director \
+                 announced them in time; see to those gates' cores and links"
+            )
+        })
     }
 
     fn group(&self, group: Group) -> Option<String> {
@@ -280,6 +301,14 @@ mod tests {
         for meant in [("sim", |it| it.bodies = 50), ("director", |it| it.closed = true)] as [Change; 2] {
             assert_eq!(problems(&[refusing[0], refusing[1], meant]), "");
         }
+    }
+
+    #[test]
+    fn ticks_are_late_if_every_gate_hears_of_them_late_but_one_gate_is_covered_for() {
+        let late = |gates| -> Change { (gates, |it| (it.worst_lag_ms, it.players) = (Some(465.0), 9)) };
+        assert!(problems(&[late("gate")]).contains("heard at gate-0, gate-1 up to 465 ms"));
+        assert!(problems(&[late("gate-0"), gone("gate-1")]).contains("heard at gate-0 up"));
+        assert_eq!(problems(&[late("gate-0")]), "");
     }
 
     #[test]

@@ -13,3 +13,8 @@ A restart is refused for the last gate, sim node or director that is ready, and 
 **Cost.** Two new signed calls, `/claim` and `/release`, and a field in a part's status. A cluster's only gate can no longer be restarted by `operate`. SIGTERM, and a POST straight to `/drain` or `/leave`, are not checked.
 
 **Review.** A reviewer drained all three gates at once, three times. Each time two were drained and one was refused.
+
+**A gap,** found by a tester of the operator's tools. A part that was cut off from the cluster, but not from the operator, still called itself ready, and was counted. So `restart shard0-0` and `drain gate-0` stopped the show, and exited 0.
+Now a peer is not counted if no control replica has answered it for 3 s (`out_of_touch`, in its status), if it is a gate that lacks what players need, or if in 2 s it does not come to the tick at which the part was.
+What ails the part too is not held against its peers, so parts can still be restarted while the venue waits. A call takes 2 s longer while a peer is cut off. A sim node or archive that was cut off under 3 s ago is still counted.
+The tests are `no_drain_or_restart_counts_on_a_part_that_is_cut_off` and `a_peer_whose_ticks_have_stopped_…`.

@@ -30,6 +30,8 @@ const ASKERS: usize = 16;
 const SETTLES_WITHIN: Duration = Duration::from_secs(10);
 /// For operators who have claimed parts at the same moment, to draw lots.
 const RIVALS_SETTLE_WITHIN: Duration = Duration::from_secs(5);
+/// For a part that is in touch, to come to the tick at which its peer was.
+const CATCHES_UP_WITHIN: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const USUAL_HEIGHT_M: f64 = 1.2;
 
@@ -175,13 +177,14 @@ impl Operator {
                 .call(part, &self.token, path)
                 .with_context(|| format!("{part} did not take the call"))
         };
+        let stranded = self.stranded_peers(part);
         let began = Instant::now();
         let claimed = loop {
             let claimed = Instant::now();
             call("/claim")?;
-            let peers =
-                self.ask_all(|other| are_peers(part, other).then(|| self.status(other).ok()).flatten());
-            let all = Vec::from_iter(peers.iter().filter_map(|(&other, status)| {
+            let peers = self.ask_peers(part);
+            let in_touch = peers.iter().filter(|(other, _)| !stranded.contains(other));
+            let all = Vec::from_iter(in_touch.filter_map(|(&other, status)| {
                 Some((other, self.config.parts[&other].machine, status.as_ref()?))
             }));
             let can_spare = |counts| deed.can_spare(part, &all, counts, self.config.layout.replicas);
@@ -193,8 +196,10 @@ impl Operator {
             let have_all_answered =
                 peers.iter().all(|(&other, status)| status.is_some() || !are_peers(part, other));
             if (have_all_answered && !can_spare(|_| true)) || began.elapsed() > RIVALS_SETTLE_WITHIN {
+                let why =
+                    String::from_iter(stranded.iter().map(|other| format!(", and {other} is out of touch")));
                 bail!(
-                    "too few other parts are ready to take over from {part}; add or start one first, and see \
+                    "too few other parts are ready to take over from {part}{why}; add or start one first, and see \
                      `quayside status`"
                 );
             }
@@ -211,6 +216,28 @@ impl Operator {
             "the other parts were too slow to answer; try again"
         );
         call(path)
+    }
+
+    /// Of every part. Only its peers are asked, and it is one of them.
+    fn ask_peers(&self, part: Address) -> BTreeMap<Address, Option<Status>> {
+        self.ask_all(|other| are_peers(part, other).then(|| self.status(other).ok()).flatten())
+    }
+
+    /// Those that answer an operator and may call themselves ready, but could not take over, as they are cut off.
+    fn stranded_peers(&self, part: Address) -> BTreeSet<Address> {
+        let (Ok(own), began) = (self.status(part), Instant::now()) else { return BTreeSet::new() };
+        loop {
+            let (is_late, peers) = (began.elapsed() > CATCHES_UP_WITHIN, self.ask_peers(part));
+            let stands_still = is_late && peers[&part].as_ref().is_some_and(|now| now.tick == own.tick);
+            let others = peers.into_iter().filter_map(|(other, status)| Some((other, status?)));
+            let stranded =
+                others.filter(|(other, it)| *other != part && is_stranded(part, &own, it, stands_still));
+            let stranded = BTreeSet::from_iter(stranded.map(|(other, _)| other));
+            if is_late || stranded.is_empty() {
+                return stranded;
+            }
+            thread::sleep(LOOK_EVERY);
+        }
     }
 
     fn release(&self, part: Address) {
@@ -275,6 +302,14 @@ fn can_agree<'a>(parts: impl Iterator<Item = &'a Peer<'a>> + Clone) -> bool {
     let Some(&(_, first, _)) = sims.next() else { return false };
     let archives = parts.filter(|(part, _, status)| matches!(part, Address::Archive(_)) && status.healthy);
     sims.chain(archives).any(|&(_, machine, _)| machine != first)
+}
+
+/// Whether a peer is worse off than the part was, by `own`, a moment before. What ails the part too is no reason to keep
+/// it, as a restart may be the cure. Nor is a tick, if the part `stands_still` at it, or has ticks only as it is given work.
+fn is_stranded(part: Address, own: &Status, peer: &Status, stands_still: bool) -> bool {
+    let is_cut_off = |it: &Status| it.out_of_touch || it.cut_off.is_some();
+    let keeps_pace = !stands_still && !matches!(part, Address::Sim(_) | Address::Archive(_));
+    is_cut_off(peer) && !is_cut_off(own) || keeps_pace && peer.tick < own.tick
 }
 
 fn are_peers(one: Address, other: Address) -> bool {
@@ -359,6 +394,17 @@ mod tests {
         assert!(!may_restart("sim-1", &["sim-0", "sim-1", "archive-0"], &[]));
         assert!(may_restart("sim-0", &["sim-0", "sim-1", "archive-0"], &[]));
         assert!(!may_restart("sim-0", &all, &[]), "an archive is no sim node");
+    }
+
+    #[test]
+    fn a_peer_whose_ticks_have_stopped_is_not_counted_on_unless_all_have() {
+        let at = |tick| Status { tick: Some(quayside_world::Tick(tick)), ..Status::default() };
+        let [replica, node] = ["shard0-0", "sim-0"].map(|name| name.parse().unwrap());
+        assert!(is_stranded(replica, &at(9), &at(8), false) && !is_stranded(replica, &at(9), &at(9), false));
+        assert!(!is_stranded(replica, &at(9), &at(8), true));
+        assert!(!is_stranded(node, &at(9), &Status::default(), false), "a spare node steps nothing");
+        let cut_off = Status { out_of_touch: true, ..at(9) };
+        assert!(is_stranded(node, &at(9), &cut_off, true) && !is_stranded(node, &cut_off, &cut_off, true));
     }
 
     #[test]

@@ -148,7 +148,7 @@ impl Answer {
             (status.bodies > 0).then(|| format!("{} bodies", status.bodies)),
             (status.players > 0).then(|| format!("{} players", status.players)),
             status.strained.then(|| "strained".to_owned()),
-            status.cut_off.clone(),
+            status.cut_off.clone().or(status.out_of_touch.then(|| "hears no control replica".to_owned())),
             status.alarm.as_ref().map(|alarm| format!("ALARM: {alarm}")),
         ];
         Vec::from_iter(facts.into_iter().flatten()).join(", ")

@@ -1,4 +1,4 @@
-//! `quayside status` names what keeps players out, and a wrong clock is cured with no restart.
+//! `quayside status` names what keeps players out, and a wrong clock is cured with no restart. `operate` heeds it too.
 
 use std::path::Path;
 use std::time::Duration;
@@ -7,11 +7,13 @@ use quayside_client::Client;
 use quayside_cluster::Address;
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Launcher, Signal};
+use quayside_server::monitor::Status;
 use quayside_server::recorder::wall_time;
 use quayside_server::sabotage::Sabotage;
-use quayside_server::{Config, gate, keys};
+use quayside_server::{Config, Operator, gate, keys};
 use quayside_wire::{Area, PlayerId, Ticket};
 
+use crate::operator::operate;
 use crate::{PROGRAM, quayside, take_turn, wait_until};
 
 fn a_fresh_ticket_gets_in(config: &Config) -> bool {
@@ -60,7 +62,7 @@ fn status_names_what_keeps_players_out() {
         launcher.start(part).unwrap();
     }
     status_says("s ahead of this machine's");
-    let operator = quayside_server::Operator::new(config.clone()).unwrap();
+    let operator = Operator::new(config.clone()).unwrap();
     wait_until("all are ready", || {
         named("").into_iter().all(|part| operator.status(part).is_ok_and(|it| it.ready))
     });
@@ -78,4 +80,44 @@ fn status_names_what_keeps_players_out() {
         victims.into_iter().for_each(|part| launcher.kill(part));
         status_says(cause);
     }
+}
+
+#[test]
+fn no_drain_or_restart_counts_on_a_part_that_is_cut_off() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let (home, harms) = (Home(folder.path().to_owned()), folder.path().join("harms"));
+    home.occupy().unwrap();
+    std::fs::create_dir(&harms).unwrap();
+    let size = Size { nodes: 3, gates: 2, gate_threads: Some(2), shards: 1, machines: 3 };
+    let mut config = Config::new(home.config(), size.layout());
+    config.place(size, Ports::local()).unwrap();
+    config.save().unwrap();
+    keys::make_missing(&config).unwrap();
+    let mut launcher = Launcher::new(Path::new(PROGRAM), config.clone(), home).sabotaged(Some(harms.clone()));
+    for &part in config.parts.keys() {
+        Sabotage::default().write(&harms, part).unwrap();
+        launcher.start(part).unwrap();
+    }
+    let operator = Operator::new(config.clone()).unwrap();
+    let is_well = |&part| operator.status(part).is_ok_and(|it| it.ready && it.cut_off.is_none());
+    wait_until("all are ready", || config.parts.keys().all(is_well));
+
+    let cut = |name: &str| {
+        let part = name.parse().unwrap();
+        Sabotage { deaf: true, mute: true, ..Sabotage::default() }.write(&harms, part).unwrap();
+        launcher.signal(part, Signal::USR1);
+        let is_cut = |it: Status| it.out_of_touch;
+        wait_until("it is cut off", || operator.status(part).is_ok_and(is_cut));
+    };
+    for (other, call) in [
+        ("gate-1", "drain gate-0"),
+        ("sim-2", "drain sim-0"),
+        ("shard0-1", "restart shard0-0"),
+        ("control-1", "restart control-0"),
+    ] {
+        cut(other);
+        let refusal = operate(&config, call).expect_err(call);
+        assert!(refusal.contains(&format!("{other} is out of touch")), "{refusal}");
+    }
+    operate(&config, "restart gate-1").unwrap();
 }

@@ -109,6 +109,9 @@ impl Monitor {
     /// Call it with every message that the part receives.
     pub fn overhear(&self, from: Address, message: &Message) {
         self.keep_in_touch(from, message);
+        if matches!(message, Message::TellTime(_)) {
+            self.vitals().answered = Some(Instant::now());
+        }
         self.metrics.messages_received.inc();
         if let (Message::CallReply(reply), Some(relay)) = (message, &self.relay) {
             relay.hear(reply);

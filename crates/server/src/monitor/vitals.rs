@@ -53,6 +53,9 @@ pub struct Status {
     /// For a gate: which of the parts that its players need it is out of touch with, or that they will
     /// refuse its certificate.
     pub cut_off: Option<String>,
+    /// No other control replica has answered it for some seconds.
+    #[serde(default)]
+    pub out_of_touch: bool,
     /// For a log replica: what it last said that it waits for, unless it has got further since.
     pub waits: Option<String>,
     /// The time by which it judges tickets: the median of the control replicas' wall clocks.
@@ -81,6 +84,8 @@ pub(super) struct Vitals {
     pub status: Status,
     /// For a gate.
     pub touch: Option<Connectivity>,
+    /// When a control replica last told it the time, which every part asks each second.
+    pub answered: Option<Instant>,
     pub certificate_ends: Option<Time>,
     pub wall_offset: WallOffset,
     /// Whether the timekeepers' wall clocks are far from the venue's clock, and this machine's from theirs.
@@ -149,6 +154,7 @@ impl Vitals {
             going: self.status.going || self.claims.back().is_some_and(|&ends| Instant::now() < ends),
             awaited_ms: awaited.map(|awaited| awaited.as_micros() as f64 / 1000.0),
             cut_off: self.touch.as_ref().and_then(lack).or(has_expired.then(|| EXPIRED.into())),
+            out_of_touch: self.answered.is_none_or(|answered| answered.elapsed() > OUT_OF_TOUCH),
             ticket_time,
             kept_tick: cluster_state.map(|cluster_state| cluster_state.kept.tick),
             overloaded: cluster_state.is_some_and(|cluster_state| cluster_state.overloaded),

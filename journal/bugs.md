@@ -245,3 +245,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
 - [183](bug-183-prune-on-a-full-store.md): `prune` could not free a store that was full
 - [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate
+- [180](bug-180-restore-writes-the-plaza.md): `restore` into an empty folder wrote the Plaza as its venue
+- [181](bug-181-four-small-answers.md): four small wrong answers of the operator's tools

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use quayside_cluster::protocol::calls::CALLS_REMEMBERED;
+use quayside_cluster::protocol::calls::{CALLS_REMEMBERED, MOST_FOUND};
 use quayside_server::api::replies::{Player, Record};
 use quayside_server::api::{ApiClient, token_hash};
 use quayside_server::{keys, misuse};
@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 #[derive(clap::Subcommand)]
 pub enum Call {
-    /// List the players inside whose name has this in it
+    /// List the players inside whose name has this in it, up to 50
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml find ada")]
     Find { name: String },
     /// Take a player out of the venue. They may join again
@@ -76,16 +76,9 @@ impl Call {
             api.call::<Record>(method, &path, &body.to_string()).map(|record| describe(&record))
         };
         match self {
-            Call::Find { name } => {
-                let found: Vec<Player> = api.call("GET", &format!("players?name={}", escaped(&name)), "")?;
-                let row = |it: &Player| format!("\n{:>20} {:>10}  {}", it.player, it.body, it.name);
-                Ok(format!(
-                    "{:>20} {:>10}  name{}",
-                    "player",
-                    "body",
-                    String::from_iter(found.iter().map(row))
-                ))
-            }
+            Call::Find { name } => api
+                .call::<Vec<_>>("GET", &format!("players?name={}", escaped(&name)), "")
+                .map(|it| table(&it)),
             Call::Remove(Offender { player, reason }) => {
                 act("POST", format!("players/{player}/remove"), json!({ "reason": reason }))
             }
@@ -150,6 +143,12 @@ fn list(records: &[Record], if_none: &str) -> String {
     if records.is_empty() { if_none.into() } else { Vec::from_iter(records.iter().map(describe)).join("\n") }
 }
 
+fn table(found: &[Player]) -> String {
+    let row = |it: &Player| format!("\n{:>20} {:>10}  {}", it.player, it.body, it.name);
+    let more = if found.len() == MOST_FOUND { "\nThere may be more. Give more of the name." } else { "" };
+    format!("{:>20} {:>10}  name{}{more}", "player", "body", String::from_iter(found.iter().map(row)))
+}
+
 fn all_bans(api: &ApiClient) -> anyhow::Result<Vec<Record>> {
     let (mut bans, mut from) = (Vec::new(), Some(0));
     while let Some(first) = from {
@@ -166,4 +165,20 @@ fn metres(text: &str) -> anyhow::Result<f64> {
 
 fn escaped(text: &str) -> String {
     url::form_urlencoded::byte_serialize(text.as_bytes()).collect::<String>().replace("%40", "@")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_that_may_have_been_cut_short_says_so() {
+        let player = json!({ "player": "1", "body": 1, "name": "ada", "since": 1 });
+        let found =
+            |count| serde_json::from_value::<Vec<Player>>(vec![player.clone(); count].into()).unwrap();
+        assert_eq!(
+            [MOST_FOUND - 1, MOST_FOUND].map(|count| table(&found(count)).contains("more")),
+            [false, true]
+        );
+    }
 }

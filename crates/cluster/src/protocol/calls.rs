@@ -24,6 +24,8 @@ pub const MAX_NAME_BYTES: usize = 32;
 pub const MAX_TEXT_BYTES: usize = 200;
 /// The log remembers at least so many of the latest calls. History has them all.
 pub const CALLS_REMEMBERED: usize = 5120;
+/// The players in the answer to one search.
+pub const MOST_FOUND: usize = 50;
 /// A call that was made longer ago is not logged, as the log may have forgotten what has happened since.
 pub const OLDEST_CALL: Duration = Duration::from_secs(25);
 /// A change to the venue that names no version is refused if another is not confirmed yet, or was logged this shortly

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use quayside_rehearsal::replay;
 use quayside_server::archive::{Checkpoints, History, Kind, Opening, StorePlace, StoredFile};
 use quayside_server::files::Files;
-use quayside_server::keys;
 use quayside_server::launcher::Signal;
+use quayside_server::{Config, keys};
 use quayside_wire::{Reason, TicketIssuer};
-use quayside_world::{Body, BodyId, Place, Tick, metres};
+use quayside_world::{Body, BodyId, Place, Tick, Venue, metres};
 
 use crate::operator::operate;
 use crate::stewards::{join, reason};
@@ -184,6 +184,29 @@ fn the_ticks_of_e83258b_are_replayed_restored_and_upgraded_by_the_rules_that_mad
     assert!(succeed(folder, "replay show").contains(r#""mismatches":0"#));
     let opening = History::in_folder(&folder.join("show/history")).unwrap().checkpoint(last_opening(folder));
     assert_eq!(opening.unwrap().checkpoint.digest.to_string(), "85909a82743a65bb");
+}
+
+#[test]
+fn a_restore_into_an_empty_folder_writes_the_worlds_own_venue() {
+    let top = tempfile::tempdir().unwrap();
+    unpack(PIT, top.path());
+    succeed(top.path(), "restore --store show/history --data restored");
+    let history = History::in_folder(&top.path().join("restored/history")).unwrap();
+    let opened = history.checkpoint(history.ticks(Kind::Opening).unwrap().pop().unwrap().0).unwrap();
+    let venue = Config::load(&top.path().join("restored/cluster.toml")).unwrap().venue;
+    assert!(venue == opened.checkpoint.venue && venue != Venue::plaza());
+}
+
+#[test]
+fn new_shards_keep_their_keys_if_those_are_named_from_the_root() {
+    let top = tempfile::tempdir().unwrap();
+    unpack(PIT, top.path());
+    let keys = top.path().join("show/keys");
+    Config { keys: keys.clone(), ..Config::load(&top.path().join("show/cluster.toml")).unwrap() }
+        .save()
+        .unwrap();
+    succeed(top.path(), "upgrade --data show --shards 3");
+    assert!(keys.join("shard2-0.pem").exists());
 }
 
 /// Runs the program with a library in front, which is built from `source`. Tells whether it succeeds, and what it says.

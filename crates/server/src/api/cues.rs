@@ -42,8 +42,7 @@ struct CueTable {
     at_s: f64,
     for_s: Option<f64>,
     topic: String,
-    #[serde(default)]
-    data: Value,
+    data: Option<toml::Value>,
 }
 
 impl NewCue {
@@ -56,6 +55,7 @@ impl NewCue {
 pub fn read_set_list(toml: &str) -> Result<SetList, String> {
     let cue = |CueTable { at_s, for_s, topic, data }| {
         let (at, lasts) = (ticks(at_s)?, for_s.map_or(Ok(u32::MAX), ticks)?);
+        let data = data.map_or(Ok(Value::Null), json)?;
         Ok(ItemCue { at, lasts, topic: topic.into(), data: text(data).into() })
     };
     let item = |ItemTable { title, length_s, cues }| {
@@ -65,6 +65,22 @@ pub fn read_set_list(toml: &str) -> Result<SetList, String> {
     };
     let file: SetListFile = toml::from_str(toml).map_err(|error| error.to_string())?;
     Ok(SetList { items: file.item.into_iter().map(item).collect::<Result<_, String>>()? })
+}
+
+/// JSON has no dates, so those are sent as text.
+fn json(value: toml::Value) -> Result<Value, String> {
+    Ok(match value {
+        toml::Value::String(text) => text.into(),
+        toml::Value::Integer(number) => number.into(),
+        toml::Value::Float(number) if number.is_finite() => number.into(),
+        toml::Value::Float(number) => return Err(format!("data is sent as JSON, which has no {number}")),
+        toml::Value::Boolean(truth) => truth.into(),
+        toml::Value::Datetime(date) => date.to_string().into(),
+        toml::Value::Array(items) => items.into_iter().map(json).collect::<Result<_, _>>()?,
+        toml::Value::Table(table) => {
+            table.into_iter().map(|(key, value)| Ok((key, json(value)?))).collect::<Result<_, String>>()?
+        }
+    })
 }
 
 fn ticks(seconds: f64) -> Result<u32, String> {
@@ -153,6 +169,21 @@ impl Programme {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_date_in_a_set_list_is_sent_as_it_was_written_and_what_json_lacks_is_refused() {
+        let sent = |data| {
+            let list =
+                format!("[[item]]\ntitle = 'a'\nlength_s = 9\ncues = [{{ topic = 't', data = {data} }}]");
+            read_set_list(&list).map(|list| list.items[0].cues[0].data.to_string())
+        };
+        assert_eq!(
+            sent("{ at = [2027-01-06T20:00:00Z, 1.5] }").unwrap(),
+            r#"{"at":["2027-01-06T20:00:00Z",1.5]}"#
+        );
+        assert_eq!(sent("20:00:00").unwrap(), "20:00:00");
+        assert!(sent("{ gain = inf }").is_err());
+    }
 
     #[test]
     fn the_set_list_in_the_documents_is_sound_and_a_misspelt_key_is_named() {

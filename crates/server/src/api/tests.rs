@@ -130,3 +130,17 @@ fn a_search_under_a_key_that_has_been_used_is_recorded_again() {
     let [first, second] = [(); 2].map(|()| make("ada", "GET", "players?name=eve", &[]).1.unwrap().call.id);
     assert_ne!(first, second);
 }
+
+#[test]
+fn a_key_that_is_not_ascii_names_one_call_also_when_the_console_has_passed_it_on() {
+    let request = |key: &[u8]| {
+        let mut request = Request::default();
+        request.headers.insert("idempotency-key", key.try_into().unwrap());
+        request
+    };
+    let id = |key: &[u8]| call_id(Caller::Operator, &request(key));
+    for (key, other) in [("cué".as_bytes(), "cuè".as_bytes()), (b"cu\xe9", b"cu\xe8")] {
+        assert!(id(key) == id(key) && id(key) != id(other));
+        assert_eq!(id(key), id(request(key).idempotency_key().unwrap().as_bytes()));
+    }
+}

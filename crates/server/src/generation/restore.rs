@@ -73,6 +73,12 @@ pub fn restore(
     let new_issuer = (ticket_keys == RestoredKeys::Dropped).then(keys::new_ticket_issuer).transpose()?;
     findings.made_keys.extend(new_issuer.iter().map(|it| it.checker().key_in_file()));
     let last = ending.replayer.world().tick();
+    // A new file gets the world's own venue, by which `up` and `ticket` know its zones.
+    let venue = match config.path.exists() {
+        true => config.venue.clone(),
+        false => ending.replayer.world().venue().clone().with_stage_kept(),
+    };
+    let config = &Config { venue, ..config.clone() };
     let generation = Generation::after(ending, Some(&findings), build)?;
     let lineage = generation.genesis.lineage;
 

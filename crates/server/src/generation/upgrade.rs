@@ -119,6 +119,7 @@ impl Upgrade<'_> {
             reshard(&mut config, shards)?;
             config.save()?;
             keys::make_missing(&config)?;
+            link_new_keys(&config, old, new)?;
             if bundles::folder(&config).exists() {
                 bundles::write_all(&config)?;
             }
@@ -167,6 +168,21 @@ impl Upgrade<'_> {
         }
         Ok(())
     }
+}
+
+/// Keys that are named by a way which leads into the old folder have been made there, and would go with it.
+fn link_new_keys(config: &Config, old: &Home, new: &Home) -> io::Result<()> {
+    let keys = config.keys_folder().canonicalize()?;
+    let Ok(way) = keys.strip_prefix(&old.0) else { return Ok(()) };
+    let kept = new.0.join(way);
+    fs::create_dir_all(&kept)?;
+    for entry in fs::read_dir(&keys)? {
+        let entry = entry?;
+        if entry.file_type()?.is_file() && !kept.join(entry.file_name()).try_exists()? {
+            fs::hard_link(entry.path(), kept.join(entry.file_name()))?;
+        }
+    }
+    Ok(())
 }
 
 /// The end of the old history is written once. It must not go to a folder that stands in for a lost mount.

@@ -63,6 +63,12 @@ impl Request {
         self.headers.get(name)?.to_str().ok()
     }
 
+    /// In ASCII, whatever bytes it was sent in, so that it can be passed on and still be the same key.
+    pub fn idempotency_key(&self) -> Option<String> {
+        let key = self.headers.get("idempotency-key")?;
+        Some(key.to_str().map_or_else(|_| key.as_bytes().escape_ascii().to_string(), String::from))
+    }
+
     /// The token of an `Authorization: Bearer` header, or nothing.
     pub fn bearer(&self) -> &str {
         self.header("authorization").and_then(|it| it.strip_prefix("Bearer ")).unwrap_or_default()

@@ -6,12 +6,11 @@ use quayside_world::{BodyId, Ground, Lattice};
 use super::session_manager::bounds;
 use super::state::{ControlState, Departure};
 use crate::protocol::calls::{
-    Action, CALLS_REMEMBERED, Call, CallError, CallRecord, Caller, Found, Query, Reply, Request, Sanction,
-    Search,
+    Action, CALLS_REMEMBERED, Call, CallError, CallRecord, Caller, Found, MOST_FOUND, Query, Reply, Request,
+    Sanction, Search,
 };
 
 /// In one answer.
-const MOST_PLAYERS: usize = 50;
 const MOST_CALLS: usize = 1000;
 /// For a move, on the thread that seals. An entry full of moves to where nobody can stand must not make a tick late.
 const MOST_PLACES_TRIED: u32 = 1024;
@@ -152,7 +151,7 @@ impl ControlState {
             let name = self.profiles.get(&body).map(|it| it.name.to_string()).unwrap_or_default();
             Some(Found { player: member.session.player, body, name, since: member.since })
         };
-        bodies.into_iter().filter_map(found).take(MOST_PLAYERS).collect()
+        bodies.into_iter().filter_map(found).take(MOST_FOUND).collect()
     }
 
     /// The shortest names first, so that nobody can hide behind many who have longer ones.

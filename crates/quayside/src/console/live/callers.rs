@@ -28,7 +28,7 @@ pub fn forward(operator: &Operator, request: &Request) -> anyhow::Result<Reply> 
     let body = api.as_of(request.made()).forward(
         request.method.as_str(),
         &path,
-        request.header("idempotency-key"),
+        request.idempotency_key().as_deref(),
         &request.body,
     )?;
     Ok(Reply::content(

@@ -6,6 +6,14 @@
 
 **Fix.** It is a problem if every gate that is open hears ticks late, or if gates that serve players on two machines do. One machine's gates are covered by their partners. The alert also fires if every gate is late.
 
-**Tests.** `ticks_are_late_if_every_gate_hears_of_them_late_but_one_gate_is_covered_for`, and one in `alerts.test.yml`.
+The same tester found three cuts under which it exited 0 too:
 
-**Cost.** None.
+| Cut | Why it was missed | Now |
+|---|---|---|
+| Every gate from every sim node, so no player got a final tick | A gate judged itself by the announcements that it heard | It says each second which tick it has whole, and is `cut_off` if that stays a second behind |
+| Every gate from a shard, so no input was answered | A gate without players did not know, and seemed to take players | It is a problem if gates on two machines are cut off, and any of them has players |
+| The archives from the shards (from reading) | No archive complains | It is a problem if archives run, and history is a minute behind |
+
+**Tests.** `a_gate_that_hears_of_final_ticks_and_has_none_to_send_says_so`, `a_gate_that_has_no_players_does_not_hide_…`, `history_that_is_a_minute_behind_…`, `ticks_are_late_if_every_gate_hears_of_them_late_but_one_gate_is_covered_for`, and one in `alerts.test.yml`.
+
+**Cost.** One more event a second in a gate's record, and `archived_tick` in a part's status.

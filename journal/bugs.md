@@ -58,7 +58,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A cut between the control leader and any gate moves the lead | 147 |
 | | A sheet has up to 384 cues, not 128. An ended seat is kept for 41 s, not 10, and a dead gate is sent scenes for 4 s, not 1.5 | 123, 154, 168 |
 | | `up` gives a cluster new ports if another `up` has reserved their block | 169 |
-| | A drain or restart takes 2 s longer while one of the part's peers is cut off | 62 |
+| | A drain or restart takes 2 s longer while one of the part's peers is cut off. An unban takes a second | 62, 182 |
 | Formats | Rules 5, inner protocol 7, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3 or 4, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95, 167 |
 | | A `prune` that cuts within 65 s of history's end keeps those seconds' inputs, in a new kind of file | 165 |
@@ -247,3 +247,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate
 - [180](bug-180-restore-writes-the-plaza.md): `restore` into an empty folder wrote the Plaza as its venue
 - [181](bug-181-four-small-answers.md): four small wrong answers of the operator's tools
+- [182](bug-182-banned-after-an-unban.md): a player was told `Banned` after their unban had been confirmed

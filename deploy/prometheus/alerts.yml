@@ -92,7 +92,7 @@ groups:
         for: 30s
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.part }} is out of touch with the log or the directors"
+          summary: "{{ $labels.part }} is out of touch with the log, the directors or the sim nodes"
           runbook: docs/operating.md#a-part-is-down
 
       - alert: QuaysideArchiveBehind

@@ -164,7 +164,7 @@ fn metres(text: &str) -> anyhow::Result<f64> {
 }
 
 fn escaped(text: &str) -> String {
-    url::form_urlencoded::byte_serialize(text.as_bytes()).collect::<String>().replace("%40", "@")
+    url::form_urlencoded::byte_serialize(text.as_bytes()).collect()
 }
 
 #[cfg(test)]

@@ -268,6 +268,7 @@ impl Part for Backend {
             let (verdicts, _) =
                 std::mem::replace(&mut self.served, (Verdicts::default(), now + TELL_SERVED_EVERY));
             out.note(Event::Served { players: self.players(), verdicts });
+            out.note(Event::Assembled { tick: self.crowd.assembled() });
         }
         let overloaded = self.is_overloaded();
         if let Some(cluster_state) = self.control.cluster_state() {

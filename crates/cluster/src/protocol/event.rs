@@ -76,6 +76,8 @@ pub enum Event {
     DiskRefuses(bool),
     /// A director finds sim nodes on fewer than three machines, so that archives step the venue too; or on enough again.
     FewMachines(bool),
+    /// A gate, each second: the last final tick of which it has every lot's scene, and so can send.
+    Assembled { tick: Tick },
 }
 
 /// The longest of each kind of wait.

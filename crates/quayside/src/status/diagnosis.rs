@@ -16,6 +16,7 @@ const STOPPED_AFTER_MS: f64 = 2000.0;
 /// Tickets last minutes, so a clock that is further off than this refuses fresh ones, or takes expired ones.
 const WRONG_CLOCK: Duration = Duration::from_secs(60);
 const STALE_CHECKPOINT_TICKS: u64 = 10 * TICKS_PER_SECOND;
+const STALE_HISTORY_TICKS: u64 = 60 * TICKS_PER_SECOND;
 
 pub struct Diagnosis<'a> {
     pub config: &'a Config,
@@ -42,9 +43,15 @@ impl Diagnosis<'_> {
         problems.extend(finality.iter().filter_map(|_| self.checkpoint()));
         problems.extend(self.clock());
         // While finality is stopped the gates hear of no tick and the doors are shut, which is no news.
-        problems.extend(self.doors().filter(|_| self.awaited_ms().is_some_and(|ms| ms <= STOPPED_AFTER_MS)));
+        problems.extend(
+            self.doors()
+                .or_else(|| self.cut_off_gates())
+                .filter(|_| self.awaited_ms().is_some_and(|ms| ms <= STOPPED_AFTER_MS)),
+        );
         problems.extend(finality.or_else(|| self.late_at_gates()));
-        problems.extend(self.store());
+        let store = self.store();
+        problems.extend(self.history().filter(|_| store.is_empty()));
+        problems.extend(store);
         problems.extend(self.hole());
         problems
     }
@@ -74,6 +81,19 @@ impl Diagnosis<'_> {
             .map(|(why, parts)| format!("{parts} will not write to the store: {why}"))
             .chain(away)
             .collect()
+    }
+
+    /// Archives that are down are seen to be, but those that are cut off from a shard seem well.
+    fn history(&self) -> Option<String> {
+        self.running(|part| matches!(part, Address::Archive(_))).next()?;
+        let archived = self.running(|_| true).filter_map(|(_, status)| status.archived_tick).max()?;
+        let directors = self.running(|part| matches!(part, Address::Director(_)));
+        let last_final = directors.filter_map(|(_, status)| status.tick).max()?;
+        (last_final > archived + STALE_HISTORY_TICKS).then(|| {
+            format!(
+                "the store has history only up to tick {archived}, and tick {last_final} is final; see the archives' logs"
+            )
+        })
     }
 
     fn hole(&self) -> Option<String> {
@@ -123,6 +143,20 @@ impl Diagnosis<'_> {
                  announced them in time; see to those gates' cores and links"
             )
         })
+    }
+
+    /// A partner covers for one machine's gates. A gate without players may not know what it lacks, and call itself well.
+    fn cut_off_gates(&self) -> Option<String> {
+        let gates = self.running(|part| matches!(part, Address::Gate(_)));
+        let lacking =
+            Vec::from_iter(gates.filter_map(|(gate, it)| Some((it.cut_off.as_ref()?, gate, it.players))));
+        let machines =
+            BTreeSet::from_iter(lacking.iter().map(|(_, gate, _)| self.config.parts[gate].machine));
+        let players: u32 = lacking.iter().map(|&(.., players)| players).sum();
+        let lacks = by_words(lacking.iter().map(|&(lack, gate, _)| (lack, gate)));
+        let lacks = Vec::from_iter(lacks.map(|(lack, gates)| format!("{gates}: {lack}"))).join("; ");
+        (machines.len() > 1 && players > 0)
+            .then(|| format!("gates on several machines are cut off, and have {players} players ({lacks})"))
     }
 
     fn group(&self, group: Group) -> Option<String> {
@@ -268,7 +302,11 @@ mod tests {
     }
 
     fn problems(changes: &[Change]) -> String {
-        let size = Size { nodes: 2, gates: 2, gate_threads: None, shards: 1, machines: 3 };
+        problems_with(2, changes)
+    }
+
+    fn problems_with(gates: u16, changes: &[Change]) -> String {
+        let size = Size { nodes: 2, gates, gate_threads: None, shards: 1, machines: 3 };
         let mut config = Config::new("".into(), size.layout());
         config.place(size, Ports::local()).unwrap();
         config.capacity = Some(100);
@@ -309,6 +347,24 @@ mod tests {
         assert!(problems(&[late("gate")]).contains("heard at gate-0, gate-1 up to 465 ms"));
         assert!(problems(&[late("gate-0"), gone("gate-1")]).contains("heard at gate-0 up"));
         assert_eq!(problems(&[late("gate-0")]), "");
+    }
+
+    #[test]
+    fn a_gate_that_has_no_players_does_not_hide_that_the_others_cannot_serve_theirs() {
+        let cut_off =
+            |gate| -> Change { (gate, |it| (it.cut_off, it.players) = (Some("no answers".into()), 1)) };
+        assert!(problems_with(3, &["gate-0", "gate-1"].map(cut_off)).contains("gate-0, gate-1: no answers"));
+        assert_eq!(problems_with(3, &[cut_off("gate-0")]), "");
+    }
+
+    #[test]
+    fn history_that_is_a_minute_behind_is_a_problem_though_no_archive_complains() {
+        let stored: Change = ("", |it| it.archived_tick = Some(Tick(900)));
+        assert_eq!(problems(&[stored]), "");
+        assert!(
+            problems(&[stored, ("director", |it| it.tick = Some(Tick(2800)))])
+                .contains("only up to tick 900")
+        );
     }
 
     #[test]

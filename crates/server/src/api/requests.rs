@@ -99,9 +99,9 @@ pub fn read(path: &str, request: &Request, caller: Caller) -> Result<calls::Requ
         ("DELETE", ["bans", id]) => Action::Unban { player: player(id)? },
         ("PUT", ["stewards", name]) => {
             let hash = hex::FromHex::from_hex(json::<Appointment>(request)?.token_sha256).map_err(bad)?;
-            Action::Appoint { name: (*name).into(), token: TokenHash(hash) }
+            Action::Appoint { name: steward(name), token: TokenHash(hash) }
         }
-        ("DELETE", ["stewards", name]) => Action::Dismiss { name: (*name).into() },
+        ("DELETE", ["stewards", name]) => Action::Dismiss { name: steward(name) },
         ("PUT", ["doors"]) => Action::Doors { closed: json::<Doors>(request)?.closed },
         ("PUT", ["venue"]) => toml(request, caller, CHANGE_THE_VENUE, read_venue)?,
         ("PUT", ["ticket-keys"]) => {
@@ -120,6 +120,11 @@ pub fn read(path: &str, request: &Request, caller: Caller) -> Result<calls::Requ
         _ => return Err(Reply::text(404, "there is no such call; see /api/v1/openapi.yaml")),
     };
     Ok(calls::Request::Act(action))
+}
+
+/// Of the characters that a name may have, only this one is escaped by those who make URLs.
+fn steward(name: &str) -> String {
+    name.replace("%40", "@")
 }
 
 /// That of the venue which a new one was made from, if the caller says so.

@@ -10,7 +10,7 @@ const OPERATOR: &str = "the operator's token";
 /// No clock of the director's says anything like it.
 const LEADERS_CLOCK: LeaderTime = LeaderTime { term: 5, time: Time(1 << 60) };
 
-/// Makes a call on a log that knows the stewards ada and eve, and refuses all actions but new ticket keys. Returns
+/// Makes a call on a log that knows the stewards ada and eve, and refuses all actions but unbans and new ticket keys. Returns
 /// the status, and the action if the log was sent one.
 fn make(token: &str, method: &str, path: &str, body: &[u8]) -> (u16, Option<CallAttempt>) {
     let sent = Arc::new(Mutex::new(None));
@@ -29,6 +29,7 @@ fn make(token: &str, method: &str, path: &str, body: &[u8]) -> (u16, Option<Call
                 calls::Request::Act(Action::TicketKeys(ref keys)) => {
                     Ok(calls::Reply::TicketKeys(keys.clone()))
                 }
+                calls::Request::Act(Action::Unban { .. }) => Ok(calls::Reply::Me(String::new())),
                 _ => Err(attempt.call.refused.unwrap_or(CallError::NotAllowed)),
             };
             if attempt.call.request.to_log().is_some() {
@@ -143,4 +144,17 @@ fn a_key_that_is_not_ascii_names_one_call_also_when_the_console_has_passed_it_on
         assert!(id(key) == id(key) && id(key) != id(other));
         assert_eq!(id(key), id(request(key).idempotency_key().unwrap().as_bytes()));
     }
+}
+
+#[test]
+fn an_unban_is_confirmed_only_when_no_gate_can_have_a_lease_on_the_ban() {
+    let began = Instant::now();
+    assert_eq!(make("ada", "DELETE", "bans/7", &[]).0, 200);
+    assert!(began.elapsed() >= OLD_LEASES_END_WITHIN);
+}
+
+#[test]
+fn a_stewards_name_may_be_escaped() {
+    let asked = make(OPERATOR, "DELETE", "stewards/ada%40example.com", &[]).1.map(|it| it.call.request);
+    assert_eq!(asked, Some(calls::Request::Act(Action::Dismiss { name: "ada@example.com".into() })));
 }

@@ -164,7 +164,7 @@ fn own_gauges(status: &Status) -> [Reading; 13] {
         ("players", "Players that this gate serves", status.players.into()),
         (
             "cut_off",
-            "1 if this gate is out of touch with the log or the directors",
+            "1 if this gate is out of touch with the log, the directors or the sim nodes",
             status.cut_off.is_some().into(),
         ),
         ("strained", "1 if this gate thins its frames and refuses joins", status.strained.into()),

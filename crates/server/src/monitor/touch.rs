@@ -11,7 +11,7 @@ pub(super) const OUT_OF_TOUCH: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Connectivity {
-    control_heard: Option<Instant>,
+    pub control_heard: Option<Instant>,
     /// By shard: when it was first and last sent inputs since it last answered any.
     unanswered: BTreeMap<Group, (Instant, Instant)>,
 }

@@ -7,7 +7,7 @@ use quayside_cluster::Event;
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::WallOffset;
 use quayside_wire::Time;
-use quayside_world::Tick;
+use quayside_world::{TICKS_PER_SECOND, Tick};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -60,8 +60,9 @@ pub struct Status {
     pub waits: Option<String>,
     /// The time by which it judges tickets: the median of the control replicas' wall clocks.
     pub ticket_time: Option<Time>,
-    /// From the latest cluster state that it has: the kept checkpoint, and why joins are refused, if they are.
+    /// From the latest cluster state that it has: the kept checkpoint, the end of stored history, and why joins are refused, if they are.
     pub kept_tick: Option<Tick>,
+    pub archived_tick: Option<Tick>,
     pub overloaded: bool,
     pub closed: bool,
     /// Why finality has stopped, if this part raised the alarm.
@@ -94,6 +95,8 @@ pub(super) struct Vitals {
     pub turned: Option<(Instant, Option<Time>)>,
     /// For each operator who is about to drain or restart it, when their claim runs out.
     pub claims: VecDeque<Instant>,
+    /// For a gate: for how many seconds in a row it has been a second short of the ticks that it knows to be final.
+    seconds_without_scenes: u32,
     /// When each recent tick became final, and its lag.
     lags: VecDeque<(Time, Duration)>,
     /// Each lot's bodies, and when it was last stepped as its owner.
@@ -112,6 +115,10 @@ impl Vitals {
             Event::Trusted => (self.status.unproven, self.status.waits) = (false, None),
             Event::Waits(ref what) => self.status.waits = Some(what.clone()),
             Event::Served { players, .. } => self.status.players = players,
+            Event::Assembled { tick } => {
+                let is_short = self.status.tick.is_some_and(|heard| heard > tick + TICKS_PER_SECOND);
+                self.seconds_without_scenes = if is_short { self.seconds_without_scenes + 1 } else { 0 };
+            }
             Event::Strained(strained) => self.status.strained = strained,
             Event::Sealed { tick, .. } => (self.status.tick, self.status.waits) = (Some(tick), None),
             Event::Stepped { tick, lot, bodies, owner, .. } => {
@@ -144,7 +151,9 @@ impl Vitals {
         let owned = self.owned.values().filter(|(_, at)| now.since(*at) < OWNING_LASTS);
         let hears_ticks = awaited.is_some_and(|awaited| awaited < OUT_OF_TOUCH);
         let lack = |touch: &Connectivity| {
-            touch.lack(Instant::now()).or((!hears_ticks).then(|| "hears of no final tick".into()))
+            let scenes =
+                (self.seconds_without_scenes > 1).then(|| "gets no final scenes from sim nodes".into());
+            touch.lack(Instant::now()).or((!hears_ticks).then(|| "hears of no final tick".into())).or(scenes)
         };
         let ticket_time = time.map(|_| Time(now.0.saturating_add_signed(self.wall_offset.micros)));
         let has_expired = self.certificate_ends.is_some_and(|ends| ticket_time > Some(ends));
@@ -157,6 +166,7 @@ impl Vitals {
             out_of_touch: self.answered.is_none_or(|answered| answered.elapsed() > OUT_OF_TOUCH),
             ticket_time,
             kept_tick: cluster_state.map(|cluster_state| cluster_state.kept.tick),
+            archived_tick: cluster_state.map(|cluster_state| cluster_state.archived),
             overloaded: cluster_state.is_some_and(|cluster_state| cluster_state.overloaded),
             closed: cluster_state.is_some_and(|cluster_state| cluster_state.closed),
             cpu_s: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))
@@ -220,6 +230,22 @@ mod tests {
                 has_expired
             );
         }
+    }
+
+    #[test]
+    fn a_gate_that_hears_of_final_ticks_and_has_none_to_send_says_so() {
+        let (schedule, now) = (Schedule { tick: Tick(500), starts: Time(1 << 40) }, Instant::now());
+        let mut touch = Connectivity::default();
+        touch.control_heard = Some(now + Duration::from_secs(600));
+        let mut vitals = Vitals { touch: Some(touch), ..Vitals::default() };
+        vitals.turned = Some((now + Duration::from_secs(600), Some(schedule.starts)));
+        vitals.console_cache.overhear(&control_update(1, schedule).into());
+        vitals.note(schedule.starts, &Event::HeardFinal { tick: Tick(500), digest: Default::default() });
+        let lacks = [0, 499, 400, 400, 499].map(|tick| {
+            vitals.note(schedule.starts, &Event::Assembled { tick: Tick(tick) });
+            vitals.status().cut_off.is_some_and(|lack| lack.contains("scenes"))
+        });
+        assert_eq!(lacks, [false, false, false, true, false]);
     }
 
     #[test]

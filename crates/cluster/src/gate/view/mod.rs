@@ -191,6 +191,11 @@ impl CrowdView {
         self.finals.awaited()
     }
 
+    /// The last final tick that has been indexed.
+    pub fn assembled(&self) -> Tick {
+        self.last_final.tick
+    }
+
     /// Whether an announcement seems to have been lost.
     pub fn has_gap(&self) -> bool {
         self.finals.has_gap()

@@ -1,0 +1,11 @@
+# Bug 182: a player was told `Banned` after their unban had been confirmed
+
+**How it showed.** With a gate cut off for 0.4 s around an unban, 24 of 24 joins there were refused, and 2 of 24 with no fault. Found by a tester of the promises.
+
+**Cause.** A gate goes by its own copy of the list while its lease lasts. An unban was confirmed at once.
+
+**Fix.** It is confirmed when every lease that was given without it has ended, as a change of ticket keys is. Since [154](bug-154-an-ended-session-is-forgotten.md) the log judges every hello, so only a standby needs that.
+
+**Test.** `an_unban_is_confirmed_only_when_no_gate_can_have_a_lease_on_the_ban`.
+
+**Cost.** An unban takes a second.

@@ -13,3 +13,5 @@ two minutes that it was tried. On 5f14f23 the story passed. Nothing was lost, an
 The test is `a_brimful_disk_of_any_size_takes_entries_into_its_file_while_that_has_room_for_a_cut`. It checks the sum, and no large disk has been filled.
 
 **Cost.** None.
+
+**Review** of the second fix. `reserve-control-followers` and `reserve-control-majority` passed once each with disks of 600 MB in place of 96, filled to the last byte. They were not run so without the fix. No test was eased.

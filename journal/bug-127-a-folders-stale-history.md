@@ -19,3 +19,5 @@ A `history` that is a symbolic link must still be named, as a copy of the folder
 
 **Third fix.** `prune DIR` follows such a link if the folder has run where it is, and its cluster has the store's claim. A copy has neither. And `replay` says when it reads a store outside the folder, as `restore` does.
 The test is `a_history_that_is_a_link_is_pruned_by_its_clusters_folder_and_not_by_a_copy_of_that`.
+
+**Review** of the third fix, on real processes. `prune` follows the link for the cluster's own folder, and refuses a copy, also one that has run. `replay` of the copy says which store it reads. Both earlier cases still pass. No test was eased.

@@ -17,3 +17,5 @@ if its last files are another world's, or lie beyond this generation's opening, 
 **Since the review.** Such a cluster is still refused, as it may be a trial. But `status` now says that `claim` is the cure, and `claim` no longer calls ticks lost that an outbox may hold: `only_a_later_generation_is_advised_to_claim_the_store`.
 
 **Review of that.** On real processes `status` gives that advice, and after `claim` history goes on and replays. The advice is also given where the earlier generation has gone on in that store, whose later ticks would be passed over. So `claim` now asks for `--same-history` in both cases, as it cannot tell them apart: see [bug 166](bug-166-claim-joins-two-courses.md).
+
+**Review** of the flag. On real processes the first case still passes. The upgraded world is refused by a plain `claim`, and with `--same-history` its history goes on and replays.

@@ -15,3 +15,6 @@
 `a_restore_does_not_guess_whether_both_keys_hold_if_the_file_was_given_the_newer` takes the place of the expected failure, which asked for a guess the other way.
 
 **Review.** On real processes, two keys were accepted, `tickets.pub` was given the newer, and the cluster was restarted. After a `restore` both held.
+
+**Review** of the second fix, on real processes. With no flag `restore --take-over` exits 2 and adds nothing to the store. With `keep` both keys hold, and with `drop` only the newer, each also after a second `restore` with no flag.
+The first case still needs no flag. The test that replaces the expected failure was not run without the fix.

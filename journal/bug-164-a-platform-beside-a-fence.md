@@ -11,3 +11,6 @@ At first the platform was only listed, and still baked as a wall. It was judged 
 **Tests.** `a_platform_is_a_floor_and_a_fence_that_is_flush_with_it_is_a_wall`, which replaces the test of the listing, and `a_platform_of_narrow_boards_is_a_floor_beside_a_flush_fence`.
 
 **Cost.** A pillar of over 80 cm in a wall now has a floor on top, as it would alone. The amphitheatre is baked to the same bytes.
+
+**Review.** The program baked 150 random platforms, each with one to four flush fences at any angle. a00f081 gave 108 of them a wrong floor, and this gives 6. All six are over 1.9 m high, list a problem, and were wrong before too.
+In four of them a point inside the platform is at the ground's height. The test that was replaced asked only for a listing, and the new one asks for the floor.

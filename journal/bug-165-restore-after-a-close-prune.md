@@ -16,3 +16,5 @@
 in a world of e83258b before and after `upgrade`, and through a second prune and restore. `prune-killed` and four more stories of `prune` pass, once each. Nothing was run with a crowd. No test was eased.
 One thing is looser than said above: while every prune cuts close, the newest 33 files of `inputs/` stay, however old they are. Their answers were right.
 Now they go by their age too: `inputs_that_were_set_aside_go_once_they_are_old_though_every_prune_cuts_close`.
+
+**Review** of that. It was read, and deletes only files that end 65 s before the cut. `prune-killed` passed once on real processes. No test was eased.

@@ -27,3 +27,6 @@ It costs the flag after a move in which the store lost its tail, and in [bug 131
 
 **Still open.** A snapshot of a running cluster's machines has both its name and its last start. To refuse that would be to refuse every store that has been rolled back, which is what `claim` is most often for.
 The control group stops for such a store's receipt while its log reaches back that far. The expected failure is `a_snapshot_of_a_running_cluster_cannot_claim_the_store_in_which_that_has_gone_on`.
+
+**Review** of the second fix. On real processes `claim` refuses both the trial and the restored world that showed the bug, and a moved cluster gets its store after 5 starts with no flag. The stories `claim`, `moved-folders` and `backup-is-tried-out` pass.
+The copy of a running cluster was only read. One case of an older test, a moved cluster whose store has lost its tail, now gives the operator's word. Its assertions are as they were.

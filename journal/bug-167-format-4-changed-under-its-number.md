@@ -12,3 +12,5 @@
 
 **Review.** On a world of 749d659, `upgrade` now refuses and names format 4, and `restore` keeps its bans, stewards and keys. Its parts refuse to start, though they advise the `upgrade` that refuses. Worlds of e83258b were upgraded and went on. The changed test covers format 3 as before, and 4 too.
 They now advise `restore`: `a_folder_that_upgrade_would_refuse_is_not_advised_to_be_upgraded`.
+
+**Review** of that. On a real world of 749d659 every part with a disk ends, and the two whose words were read advise `restore`, which succeeds. No test was eased.

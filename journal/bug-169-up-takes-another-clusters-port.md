@@ -10,3 +10,6 @@ Any two clusters on one computer could do that, if their files named the same po
 **Tests.** `a_cluster_that_comes_back_takes_no_port_of_a_part_that_is_down` and `a_cluster_that_comes_back_keeps_its_ports_and_no_other_is_given_them`. With real processes and two parts killed, a second `up` took four of the first's ports, and now takes none.
 
 **Cost.** A cluster whose block another `up` has taken gets new ports, also for its gates, unless it is given `--port`. Parts that are started by hand reserve nothing.
+
+**Review.** On real processes a cluster kept its ports across a restart, and a copy of its folder that was started beside it took none of them. Both were well. The case with killed parts was not run again.
+The tests of old worlds lose only their own moving of ports.

@@ -11,3 +11,7 @@ It claimed the store, its ban went into production's history, and production was
 
 **Cost.** Such a cluster needs `claim` when its disks have really been moved, on each archive's machine if each has a store of its own.
 A copy that is put in the very place of `parts/` still goes on in the store beside it, unless that knows better. That is how disks are moved, and nothing tells a trial from it.
+
+**Review.** The case that showed it passes on real processes, and a copy of a whole folder still needs no `claim`. No test was eased. Two things were wrong with a store on each machine, at this first fix.
+Only an archive that has written has a claim, so a trial's duty passed to one whose store was empty. It wrote there, its `status` exited 0, and its ban was in production's history, twice in two runs.
+And after a real move `claim` failed on the machines, which have no `operator.token`. With that it needed `--same-history`, and called ticks lacking that another machine had. a00f081 went on by itself.

@@ -10,3 +10,5 @@
 **Test.** `a_generation_adds_nothing_to_a_store_in_which_the_next_has_been_opened`.
 
 **Cost.** One more listing with each upload, at the same time as its other requests.
+
+**Review.** The case that showed it was run once on real processes. `status` exits 1 and names the opening, also after the archives restart, and `archived` stands still. The rest was read. No test was eased.

@@ -73,3 +73,10 @@ What it costs, in virtual time with syncs of 1 to 3 ms, from an input's sending 
 |---|---|---|---|
 | All replicas up | 7.5, 11.6 ms | 8.2, 12.0 | 10.1, 14.6 |
 | One down | 7.8, 11.9 | 10.4, 15.0 | 10.4, 14.9 |
+
+**Review** of the fourth fix, on real processes. The power was cut as an acknowledgement arrived, and a majority's disks were put back, with the rest sound, dead or paused, and the other group sometimes paused for 150 ms.
+In 36 rounds, with groups of three and five and with two shards, the group either stopped or had lost nothing. With a replica dead and that pause, a00f081 lost an input or a ban in 6 of 6.
+`two-rewound` passed 13 times and `two-rewound-control` 14. One more run ended before its fault, as the bots got no processor.
+With a minority cut off, paused or dead, and through elections, each of 6,500 inputs had one answer. No added delay could be told, but the disks were in memory and the computer busy. A world of a00f081 opens, replays and upgrades. No test was eased.
+But "no two disks" does not hold once a majority has answered alone. With a replica dead and all of the other group paused, an input was accepted after 0.5 s and a ban confirmed after 1 s, and two old disks then lost them in silence, twice each.
+That loss can be as long as the pause. The backup that stops for its store was only read.

@@ -239,6 +239,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [171](bug-171-a-follower-that-is-steadily-behind.md): one slow link to a control follower made every tick late
 - [172](bug-172-a-song-is-silent-after-upgrade.md): after `upgrade`, a TypeScript client said that no song held while one did
 - [173](bug-173-a-partner-refuses-the-ticket.md): a partner refused the ticket, and the client never asked for another
+- [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
 - [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store
 - [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
 - [179](bug-179-spectators-at-a-gate-that-is-out-of-touch.md): spectators stayed at a gate that heard no final ticks
@@ -248,3 +249,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [180](bug-180-restore-writes-the-plaza.md): `restore` into an empty folder wrote the Plaza as its venue
 - [181](bug-181-four-small-answers.md): four small wrong answers of the operator's tools
 - [182](bug-182-banned-after-an-unban.md): a player was told `Banned` after their unban had been confirmed
+- [184](bug-184-an-archive-fills-its-own-disk.md): while no checkpoint was kept, an archive filled its own disk

@@ -1,6 +1,6 @@
 //! Has a majority of the archives sync each checkpoint, and then proposes it to the log as kept.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,11 @@ const HELD: usize = 2;
 const HELD_FOR_TICKS: u64 = 120 * CHECKPOINT_EVERY;
 /// Each time that happens the limit doubles, up to this many times, in case the disks are simply slower still.
 const MOST_DOUBLINGS: u32 = 3;
+/// An archive can delete no checkpoint until a later one is kept. So once it has stored this many in vain, it is asked
+/// only for those that are held, or that another has stored.
+const MOST_IN_VAIN: usize = 6;
+/// And this often for the newest, since the others may be waiting for it in the same way.
+const TRY_ALL_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Checkpointer {
@@ -32,6 +37,10 @@ pub struct Checkpointer {
     again: Time,
     /// How often the limit has doubled since the archives last kept up.
     doublings: u32,
+    /// The first that each archive has stored beyond the kept one.
+    unkept: BTreeMap<ArchiveId, BTreeSet<Tick>>,
+    /// The one for which every archive is asked, and when to choose the next.
+    trial: (Tick, Time),
 }
 
 impl Checkpointer {
@@ -49,12 +58,15 @@ impl Checkpointer {
 
     pub fn forget_through(&mut self, kept: Tick) {
         self.pending.retain(|(checkpoint, ..)| checkpoint.tick > kept);
+        self.unkept.values_mut().for_each(|ticks| ticks.retain(|&tick| tick > kept));
         if self.pending.is_empty() {
             self.doublings = 0;
         }
     }
 
     pub fn stored(&mut self, archive: ArchiveId, tick: Tick, layout: Layout) {
+        let unkept = self.unkept.entry(archive).or_default();
+        unkept.extend((unkept.len() < MOST_IN_VAIN).then_some(tick));
         let Some((.., holders)) = self.pending.iter_mut().find(|(checkpoint, ..)| checkpoint.tick == tick)
         else {
             return;
@@ -82,14 +94,20 @@ impl Checkpointer {
         };
         self.again = now + AGAIN;
         self.forget_through(kept);
-        for (checkpoint, hashes, holders) in self.pending.iter().rev() {
+        if let Some((newest, ..)) = self.pending.back().filter(|_| now >= self.trial.1) {
+            self.trial = (newest.tick, now + TRY_ALL_EVERY);
+        }
+        for (place, (checkpoint, hashes, holders)) in self.pending.iter().enumerate().rev() {
             let checkpoint = checkpoint.clone();
             if holders.len() >= majority(layout) {
                 let since = tally.announced_from(kept.next()).take_while(|said| said.tick <= checkpoint.tick);
                 let digests = since.map(|said| said.digest).collect();
                 return control.propose(Proposal::Kept { checkpoint, digests, hashes: hashes.clone() }, out);
             }
-            for archive in (0..layout.archives).map(ArchiveId).filter(|archive| !holders.contains(archive)) {
+            let asks_all = place < HELD || !holders.is_empty() || checkpoint.tick == self.trial.0;
+            let has_room = |archive| self.unkept.get(&archive).is_none_or(|it| it.len() < MOST_IN_VAIN);
+            let lacking = (0..layout.archives).map(ArchiveId).filter(|archive| !holders.contains(archive));
+            for archive in lacking.filter(|&archive| asks_all || has_room(archive)) {
                 out.send(
                     Address::Archive(archive),
                     SyncCheckpoint {
@@ -127,6 +145,19 @@ mod tests {
     /// The most seconds that the kept checkpoint is ever old in a show of `seconds`, if each archive takes so many
     /// milliseconds to sync one.
     fn worst_age_of_kept(seconds: u64, save_ms: [u64; 3]) -> u64 {
+        play(seconds, save_ms, |_, _| true).worst_age
+    }
+
+    #[derive(Debug, Default)]
+    struct Outcome {
+        worst_age: u64,
+        last_age: u64,
+        /// On any one disk at once.
+        most_files: usize,
+    }
+
+    /// `is_up` says whether an archive runs in a second of the show.
+    fn play(seconds: u64, save_ms: [u64; 3], is_up: impl Fn(u8, u64) -> bool) -> Outcome {
         let opening = Checkpoint::opening(Venue::plaza());
         let mut cluster_state = ClusterState {
             lineage: Default::default(),
@@ -150,7 +181,7 @@ mod tests {
             [0, 1, 2].map(|id| (Archive::new(LAYOUT, ArchiveId(id), Default::default()), None));
         let bodies = [Body::arrive(BodyId(1), Place::default())];
         let lots = vec![(LotId(0), MemberHash::of([BodyId(1)]), StateSum::of(&bodies))];
-        let mut worst = 0;
+        let (mut outcome, mut disks) = (Outcome::default(), [(); 3].map(|()| BTreeSet::new()));
         for ms in (10..=1000 * seconds).step_by(10) {
             let now = Time(1000 * ms);
             let control_update = ControlUpdate {
@@ -172,7 +203,10 @@ mod tests {
             let mut said = Outbox::<()>::default();
             checkpointer.wake(now, &tally, &control, LAYOUT, &mut said);
             for (id, (archive, saving)) in (0..).map(ArchiveId).zip(&mut archives) {
-                let mut out = Outbox::default();
+                if !is_up(id.0, ms / 1000) {
+                    continue;
+                }
+                let (mut out, disk) = (Outbox::default(), &mut disks[usize::from(id.0)]);
                 to_all
                     .iter()
                     .for_each(|it| archive.handle(now, Address::Sim(NodeId(0)), it.clone(), &mut out));
@@ -180,6 +214,8 @@ mod tests {
                     archive.handle(now, DIRECTOR, keep.clone(), &mut out);
                 }
                 if let Some((_, tick)) = saving.take_if(|(ends, _)| *ends <= ms) {
+                    disk.insert(tick);
+                    outcome.most_files = outcome.most_files.max(disk.len());
                     archive.finish(now, Done::Saved { tick, synced: true }, &mut out);
                 }
                 archive.wake(now, &mut out);
@@ -194,6 +230,7 @@ mod tests {
                         Job::Rebuild(kept) => {
                             archive.finish(now, Done::Loaded(kept.tick, None), &mut Outbox::default())
                         }
+                        Job::DiscardBefore(tick) => disk.retain(|&it| it >= tick),
                         _ => {}
                     }
                 }
@@ -206,9 +243,28 @@ mod tests {
             if let Some((_, Message::Proposal(Proposal::Kept { checkpoint, .. }))) = said.messages.pop() {
                 (cluster_state.kept, cluster_state.version) = (checkpoint, cluster_state.version + 1);
             }
-            worst = worst.max(ms / 1000 - cluster_state.kept.tick.0 / CHECKPOINT_EVERY);
+            outcome.last_age = ms / 1000 - cluster_state.kept.tick.0 / CHECKPOINT_EVERY;
+            outcome.worst_age = outcome.worst_age.max(outcome.last_age);
         }
-        worst
+        outcome
+    }
+
+    /// Bug 184. It can delete none of them, as a director may yet count on any.
+    #[test]
+    fn an_archive_that_is_left_alone_does_not_fill_its_disk_and_keeps_one_as_soon_as_another_is_back() {
+        for away_for in [30, 1190] {
+            let outcome =
+                play(away_for + 13, [50; 3], |id, at| id == 0 || at < 10 || id == 1 && at >= away_for + 10);
+            assert!(outcome.most_files <= 12 + away_for as usize / 45, "{outcome:?}");
+            assert!(outcome.last_age <= 1, "{outcome:?}");
+        }
+    }
+
+    #[test]
+    fn two_that_were_each_left_alone_keep_one_within_a_minute() {
+        let outcome =
+            play(400, [50; 3], |id, at| id == 0 && !(150..335).contains(&at) || id == 1 && at >= 150);
+        assert!(outcome.last_age <= 1, "{outcome:?}");
     }
 
     #[test]

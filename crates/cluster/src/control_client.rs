@@ -7,12 +7,12 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-use crate::log::SEAL_EVENTS_AFTER;
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::control::{ClusterState, Proposal};
 use crate::protocol::cue_sheet::CueSheet;
 use crate::protocol::message::{ControlUpdate, LogEnd, NotLeader, PullControl, Receipt};
 use crate::protocol::tick_events::TickEvents;
+use crate::timeouts::SEAL_EVENTS_AFTER;
 use crate::{Address, Layout, Outbox};
 
 /// The control group seals every tick, so a replica that is silent for two is passed over.

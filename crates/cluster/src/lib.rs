@@ -31,4 +31,4 @@ pub use part::{Outbox, Part, Worker};
 pub use protocol::address::{Address, Layout};
 pub use protocol::event::Event;
 pub use protocol::message::Message;
-pub use timeouts::OLD_LEASES_END_WITHIN;
+pub use timeouts::{OLD_LEASES_END_WITHIN, SEAL_EVENTS_AFTER};

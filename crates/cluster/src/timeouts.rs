@@ -8,6 +8,9 @@ use std::time::Duration;
 use quayside_wire::{FINAL_WITHIN, INPUT_WINDOW, TICK};
 use quayside_world::TICKS_PER_SECOND;
 
+/// From a tick's start to the seal of its events.
+pub const SEAL_EVENTS_AFTER: Duration = Duration::from_millis(100);
+
 // A tick's last inputs: from a gate to the seal.
 
 /// Busy frontends look for packets at the same moments, so the first one's inputs wait this long for the others'.

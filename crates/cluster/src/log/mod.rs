@@ -33,7 +33,7 @@ use crate::{Address, Event, Layout, Message, Outbox, Part};
 pub use consensus::safety::roll_call::STOPPED_FOR_LOSS;
 use consensus::{Consensus, Store, ToApply};
 use control::{Control, Holder};
-pub use control::{IDS_AT_THE_OPENING, MOST_JOINS_IN_A_TICK, Residents, SEAL_EVENTS_AFTER, Secret};
+pub use control::{IDS_AT_THE_OPENING, MOST_JOINS_IN_A_TICK, Residents, Secret};
 pub use disk::{Disk, Done, DurableState, Eviction, HardState, Job, Room, Write};
 pub use genesis::{Genesis, Legacy, Remains};
 use held_replies::HeldReplies;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use quayside_cluster::log::SEAL_EVENTS_AFTER;
+use quayside_cluster::SEAL_EVENTS_AFTER;
 use quayside_cluster::protocol::calls::Action;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{PlayerId, Time};

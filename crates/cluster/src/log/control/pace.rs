@@ -7,9 +7,8 @@ use quayside_world::Tick;
 
 use crate::protocol::address::ShardId;
 use crate::protocol::message::Progress;
+use crate::timeouts::SEAL_EVENTS_AFTER;
 
-/// From a tick's start to the seal of its events.
-pub const SEAL_EVENTS_AFTER: Duration = Duration::from_millis(100);
 /// Tick events are sealed no further than this beyond the slowest shard, so a shard's outage stops the clock.
 const MOST_TICKS_AHEAD: u64 = 45;
 /// Each time that the clock is set back, one tick is sealed past that limit. This leaves room for those.

@@ -242,11 +242,11 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
 - [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store
 - [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
-- [179](bug-179-spectators-at-a-gate-that-is-out-of-touch.md): spectators stayed at a gate that heard no final ticks
-- [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
-- [183](bug-183-prune-on-a-full-store.md): `prune` could not free a store that was full
 - [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate
+- [179](bug-179-spectators-at-a-gate-that-is-out-of-touch.md): spectators stayed at a gate that heard no final ticks
 - [180](bug-180-restore-writes-the-plaza.md): `restore` into an empty folder wrote the Plaza as its venue
 - [181](bug-181-four-small-answers.md): four small wrong answers of the operator's tools
 - [182](bug-182-banned-after-an-unban.md): a player was told `Banned` after their unban had been confirmed
+- [183](bug-183-prune-on-a-full-store.md): `prune` could not free a store that was full
 - [184](bug-184-an-archive-fills-its-own-disk.md): while no checkpoint was kept, an archive filled its own disk
+- [185](bug-185-one-link-to-the-leading-director.md): a gate that could not hear the leading director named no partners

@@ -76,7 +76,7 @@ impl Checkpointer {
         }
     }
 
-    /// Only the leading director does this. The others hold their checkpoints in case they come to lead.
+    /// The leading director does this. The others hold their checkpoints in case it fails to.
     pub fn wake<Job>(
         &mut self,
         now: Time,
@@ -95,7 +95,9 @@ impl Checkpointer {
         self.again = now + AGAIN;
         self.forget_through(kept);
         if let Some((newest, ..)) = self.pending.back().filter(|_| now >= self.trial.1) {
-            self.trial = (newest.tick, now + TRY_ALL_EVERY);
+            // By the clock, so that all directors choose the same.
+            let every = TRY_ALL_EVERY.as_micros() as u64;
+            self.trial = (newest.tick, Time((now.0 + 1).next_multiple_of(every)));
         }
         for (place, (checkpoint, hashes, holders)) in self.pending.iter().enumerate().rev() {
             let checkpoint = checkpoint.clone();

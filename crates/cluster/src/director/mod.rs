@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quayside_wire::Time;
-use quayside_world::Tick;
+use quayside_world::{TICKS_PER_SECOND, Tick};
 
 use self::checkpointer::Checkpointer;
 use self::contact::LogContact;
@@ -49,6 +49,8 @@ const ROUND: Duration = Duration::from_millis(10);
 /// A report that has not come this long after its window closed may have been lost.
 const ASK_FOR_REPORTS_AFTER: Duration = Duration::from_millis(45);
 const ASK_FOR_REPORTS_EVERY: Duration = Duration::from_millis(30);
+/// A standby has checkpoints kept too once the last is this old, as the leader may not reach the archives.
+const STANDBYS_KEEP_AFTER_TICKS: u64 = 5 * TICKS_PER_SECOND;
 /// The most announcements that are sent again for one request.
 const MOST_RESENT_ANNOUNCEMENTS: usize = 64;
 
@@ -247,8 +249,11 @@ impl Director {
     fn lead_or_stand_by(&mut self, now: Time, cluster_state: &ClusterState, out: &mut Outbox<PlanInput>) {
         let fit = !self.draining && !self.trouble.is_grave(now);
         let since = self.contact.unbroken_since(now, self.control.last_tick_events());
-        if let Some(tally) = self.tally.as_ref().filter(|_| self.leads) {
+        let is_overdue = self.last_final() > cluster_state.kept.tick + STANDBYS_KEEP_AFTER_TICKS;
+        if let Some(tally) = self.tally.as_ref().filter(|_| self.leads || is_overdue) {
             self.checkpointer.wake(now, tally, &self.control, self.layout, out);
+        }
+        if self.leads && self.tally.is_some() {
             // Nodes that fall silent together with the log may be well, and this director deaf.
             let hears = self.contact.silence(now) < SHORTEST_FATAL_SILENCE;
             if hears && since.is_some_and(|since| now.since(since) >= SETTLE_AFTER_BLACKOUT) {
@@ -344,8 +349,8 @@ impl Part for Director {
             }
             (Address::Gate(gate), Message::Subscribe(subscribe)) => {
                 self.gates.hear(now, gate, subscribe.load);
+                out.send(from, self.gates.partners_of(gate));
                 if self.leads {
-                    out.send(from, self.gates.partners_of(gate));
                     self.gates.relieve(now, gate).into_iter().for_each(|relief| out.send(from, relief));
                 }
                 let recent = last_final.next() - MOST_RESENT_ANNOUNCEMENTS as u64;

@@ -14,7 +14,7 @@ use super::sessions::SanctionFeed;
 use super::view::{CrowdView, Snapshot};
 use crate::control_client::ControlClient;
 use crate::hails::Hails;
-use crate::protocol::address::{GateId, MachineId};
+use crate::protocol::address::{DirectorId, GateId, MachineId};
 use crate::protocol::calls::Sanctions;
 use crate::protocol::control::ClusterState;
 use crate::protocol::event::Verdicts;
@@ -24,6 +24,8 @@ use crate::{Address, Event, Layout, Message, Part};
 
 /// When an announcement seems to have been lost.
 const SUBSCRIBE_AGAIN: Duration = Duration::from_millis(30);
+/// A standby director is heeded if the one that last named this gate's partners has been silent for so long.
+const ANOTHER_NAMES_PARTNERS_AFTER: Duration = Duration::from_secs(1);
 const TELL_SERVED_EVERY: Duration = Duration::from_secs(1);
 
 /// From the backend to every frontend. None is lost, and they come in order.
@@ -83,6 +85,8 @@ pub struct Backend {
     crowd: CrowdView,
     batcher: Batcher,
     peers: Peers,
+    /// By whom, and when. Directors that hear different gates name different partners, so only one is heeded.
+    partners_named: Option<(DirectorId, Time)>,
     hails: Hails,
     sanctions: SanctionFeed,
     frontends: Vec<Status>,
@@ -100,6 +104,7 @@ impl Backend {
             control: ControlClient::new(layout, me.id.index()).with_cues(),
             me,
             peers: Peers::default(),
+            partners_named: None,
             hails: Hails::default(),
             sanctions: SanctionFeed::default(),
             crowd: CrowdView::default(),
@@ -240,7 +245,14 @@ impl Part for Backend {
                 let lease = self.sanctions.hear_position(&position, self.layout);
                 self.updates.extend(lease.map(Update::BanLease));
             }
-            (_, Message::Partners(partners)) => self.peers.set_regulars(partners.gates),
+            (Address::Director(director), Message::Partners(partners)) => {
+                let leads = self.control.cluster_state().is_some_and(|it| it.director == director);
+                let is_heeded = |(last, at)| last == director || now.since(at) > ANOTHER_NAMES_PARTNERS_AFTER;
+                if leads || self.partners_named.is_none_or(is_heeded) {
+                    self.partners_named = Some((director, now));
+                    self.peers.set_regulars(partners.gates);
+                }
+            }
             (_, Message::Relief(relief)) => {
                 self.peers.expect_movers(now, &relief);
                 self.wake_peers(now, out);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::placement::Sizing;
-use quayside_cluster::protocol::address::GateId;
+use quayside_cluster::protocol::address::{DirectorId, GateId};
 use quayside_world::{Place, Venue};
 use rayon::prelude::*;
 
@@ -253,4 +253,14 @@ fn a_far_player_on_a_lower_budget_catches_up_after_both_of_their_gates_are_drain
     let shows = shows(1, |_| crowded(steady(304, faults.clone())));
     assert_final_state_was_on_time("catching up", &shows);
     assert!(shows[0].received.most_bits_in_a_second <= 200_000, "{:?}", shows[0].received);
+}
+
+/// Bug 185.
+#[test]
+fn a_gate_that_has_never_heard_the_leading_director_has_partners_all_the_same() {
+    let faults = |seed| {
+        let deaf = strike(0, Harm::DeafTo(Address::Director(DirectorId(0))), 0, 0, 9000);
+        vec![deaf, strike(seed, Harm::Pause, 0, 6000, 500)]
+    };
+    assert_final_state_was_on_time("a pause", &shows(3, |seed| steady(seed, faults(seed))));
 }

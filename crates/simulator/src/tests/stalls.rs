@@ -380,3 +380,16 @@ fn a_control_follower_that_is_steadily_behind_makes_no_tick_late_and_closes_no_d
         }
     }
 }
+
+/// Bug 185. One archive is down, and the leading director does not hear another.
+#[test]
+fn checkpoints_are_kept_while_any_director_reaches_most_of_the_archives() {
+    let archive = |id| Address::Archive(ArchiveId(id));
+    let faults = vec![
+        fault(Harm::Kill, Victim::Part(archive(2)), 2, 14),
+        fault(Harm::DeafTo(archive(1)), director(0), 2, 14),
+    ];
+    let (length, most_unkept_ticks) = (seconds(17), 10 * TICKS_PER_SECOND);
+    let shows = shows(2, |calm| Script { faults: faults.clone(), length, most_unkept_ticks, ..calm });
+    stand_still_for_at_most(ms(500), &shows);
+}

@@ -28,7 +28,7 @@ pub struct Load {
     pub address: Option<String>,
 }
 
-/// The leading director's reply to [`Subscribe`]: spread your players' second connections over these gates.
+/// A director's reply to [`Subscribe`]: spread your players' second connections over these gates.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Partners {
     pub gates: Vec<GateId>,

@@ -164,6 +164,18 @@ impl<'a> Soup<'a> {
         Some(Hit { distance, normal: face.normal().normalize_or_zero(), node: face.node })
     }
 
+    /// How many more faces are met from behind than from the front, on a level way from a point to the end of the scene.
+    /// If solids are closed, it is how many of them the point is in.
+    pub fn depth(&self, from: Vector3, toward: Vector2) -> i32 {
+        let ray = Ray::new(from, toward.extend(0.0));
+        let near = self.tree.leaves(|node| node.aabb().intersects_local_ray(&ray, f64::MAX));
+        let met = near.map(|nth| &self.faces[nth as usize]).filter(|face| {
+            let [a, b, c] = face.corners;
+            Triangle::new(a, b, c).cast_local_ray(&ray, f64::MAX, false).is_some()
+        });
+        met.map(|face| if face.normal().dot(ray.dir) > 0.0 { 1 } else { -1 }).sum()
+    }
+
     fn near(&self, least: Vector2, most: Vector2, mut visit: impl FnMut(&Face)) {
         let column = Aabb::new(least.extend(f64::MIN), most.extend(f64::MAX));
         self.tree.intersect_aabb(&column).for_each(|nth| visit(&self.faces[nth as usize]));

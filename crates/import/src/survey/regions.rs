@@ -133,7 +133,8 @@ impl Regions {
 }
 
 /// For a region whose ceiling is a single skin. It is the inside of a solid if its walls face the same way as that
-/// skin, all out or (in a mesh that is inside out) all in, unless it is nearly all the ground that there is.
+/// skin, all out or (in a mesh that is inside out) all in, unless it is nearly all the ground that there is. In a
+/// small region its own walls count even if another solid overlaps it, and hides them.
 fn is_room(site: &Site, lookouts: &[usize], share_of_ground: f64) -> bool {
     let largest = &site.ledges[lookouts[0]];
     let winding = largest.winding.unwrap_or(0);
@@ -147,7 +148,9 @@ fn is_room(site: &Site, lookouts: &[usize], share_of_ground: f64) -> bool {
                 .soup
                 .look(eye, toward, f64::MAX, winding > 0)
                 .map(|hit| hit.normal.truncate().dot(toward) > 0.0);
-            solid_votes += if faces_out == Some(winding > 0) { 1 } else { -1 };
+            let is_past_another =
+                || winding > 0 && share_of_ground <= 0.5 && site.soup.depth(eye, toward) > 0;
+            solid_votes += if faces_out == Some(winding > 0) || is_past_another() { 1 } else { -1 };
         }
     }
     solid_votes < 0 || largest.faces_up && share_of_ground > if winding > 0 { 0.9 } else { 0.5 }

@@ -415,3 +415,13 @@ fn a_platform_of_narrow_boards_is_a_floor_beside_a_flush_fence() {
     let site = Site::yard(rects.map(|(rect, top)| Shape::cuboid(rect, 0.0, top)));
     site.assert_floors(&[([10.1, 11.0], Some(1.2)), ([11.9, 12.4], Some(1.25)), ([20.0, 11.01], None)]);
 }
+
+/// Seen from within one, the side of another looks like the wall of a room.
+#[test]
+fn solids_that_overlap_are_stood_on_and_not_in() {
+    let drum = |at, radius, top| Shape::cylinder(at, radius, 16, 0.0, top);
+    let tower = Shape::cuboid([11.0, 8.0, 15.0, 18.0], 0.0, 6.0);
+    let site = Site::yard([drum([17.0, 18.0], 3.0, 2.0), drum([12.0, 16.0], 5.0, 2.0), tower]);
+    site.assert_floors(&[([15.5, 13.7], Some(2.0)), ([13.0, 13.0], Some(6.0))]);
+    assert!(site.0.problems.iter().all(|it| it.what.contains("gap")), "{:#?}", site.0.problems);
+}

@@ -250,3 +250,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [183](bug-183-prune-on-a-full-store.md): `prune` could not free a store that was full
 - [184](bug-184-an-archive-fills-its-own-disk.md): while no checkpoint was kept, an archive filled its own disk
 - [185](bug-185-one-link-to-the-leading-director.md): a gate that could not hear the leading director named no partners
+- [186](bug-186-a-power-cut-undoes-keys.md): a power cut just after `keys` or `restore` undid the last file that it wrote
+- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap

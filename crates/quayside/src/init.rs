@@ -1,4 +1,3 @@
-use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -6,6 +5,7 @@ use anyhow::Context;
 use quayside_rehearsal::scenario::Scenario;
 use quayside_server::archive::StorePlace;
 use quayside_server::config::{Ports, Size};
+use quayside_server::files::Files;
 use quayside_server::launcher::Home;
 use quayside_server::{Config, Misuse, bundles, keys, misuse};
 
@@ -46,7 +46,8 @@ impl Options {
         if config.path.exists() {
             return Err(misuse!("{file} exists; edit it, or give --out another folder").into());
         }
-        fs::create_dir_all(&self.out)
+        Files::real()
+            .create_dir_all(&self.out)
             .with_context(|| misuse!("cannot make {folder}; give --out another folder"))?;
         config.save()?;
         keys::make_missing(&config)?;

@@ -10,6 +10,7 @@ use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
 
+use crate::files::Files;
 use crate::gate::certificate;
 use crate::keys::{PUBLIC_FILES, write_secret};
 use crate::{Config, misuse};
@@ -57,7 +58,7 @@ fn write(config: &Config, machine: MachineId, bundle: &Path) -> anyhow::Result<(
     // All are read first: a key that the cluster's folder lacks may have its last copy here.
     let read = |name: String| Ok((fs::read(from.join(&name))?, to.join(name)));
     let copies = names.into_iter().map(read).collect::<std::io::Result<Vec<_>>>()?;
-    fs::create_dir_all(&to)?;
+    Files::real().create_dir_all(&to)?;
     // A part that has moved leaves no key behind. Whatever else an operator has put here may be the only copy.
     for entry in fs::read_dir(&to)? {
         let name = entry?.file_name();

@@ -4,7 +4,7 @@
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -18,6 +18,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
 
+use crate::files::Files;
 use crate::monitor::access::{Verifier, viewer_token};
 use crate::{Config, misuse};
 
@@ -41,8 +42,7 @@ const MAKE_KEYS: &str =
 
 /// Makes whichever keys the cluster lacks, and leaves the others as they are.
 pub fn make_missing(config: &Config) -> anyhow::Result<()> {
-    let folder = config.keys_folder();
-    fs::create_dir_all(&folder).with_context(|| misuse!("cannot make the folder {}", folder.display()))?;
+    let folder = make_folder(config)?;
     let issuer = authority(&folder)?;
     for (&part, post) in &config.parts {
         let path = folder.join(format!("{part}.pem"));
@@ -59,6 +59,16 @@ pub fn make_missing(config: &Config) -> anyhow::Result<()> {
     derive_from_operator_token(config)?;
     make_ticket_keys(&folder)?;
     crate::gate::certificate::renew(&folder)
+}
+
+/// One that is there is not touched, as it may be mounted only for reading.
+fn make_folder(config: &Config) -> anyhow::Result<PathBuf> {
+    let folder = config.keys_folder();
+    if !folder.is_dir() {
+        let made = Files::real().create_dir_all(&folder);
+        made.with_context(|| misuse!("cannot make the folder {}", folder.display()))?;
+    }
+    Ok(folder)
 }
 
 fn make_operator_token(folder: &Path) -> anyhow::Result<()> {
@@ -128,8 +138,7 @@ pub(crate) fn new_ticket_issuer() -> anyhow::Result<TicketIssuer> {
 
 /// For a folder that has no keys yet, before [`make_missing`].
 pub fn keep_ticket_issuer(config: &Config, issuer: &TicketIssuer) -> anyhow::Result<()> {
-    let folder = config.keys_folder();
-    fs::create_dir_all(&folder).with_context(|| misuse!("cannot make the folder {}", folder.display()))?;
+    let folder = make_folder(config)?;
     write_secret(&folder.join(TICKET_ISSUER), issuer.to_pem().as_bytes())
 }
 
@@ -186,8 +195,8 @@ fn authority(folder: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
     Ok(Issuer::new(params, key))
 }
 
-/// Writes a file that only its owner can read, and that is either whole or absent after a power cut.
-/// It never replaces one.
+/// Writes a file that only its owner can read, and that is either whole or absent after a power cut, and there once
+/// this has returned. It never replaces one.
 pub fn write_secret(path: &Path, secret: &[u8]) -> anyhow::Result<()> {
     let draft = path.with_extension("draft");
     let write = || {
@@ -197,7 +206,8 @@ pub fn write_secret(path: &Path, secret: &[u8]) -> anyhow::Result<()> {
         file.write_all(secret)?;
         file.sync_data()?;
         let linked = fs::hard_link(&draft, path);
-        fs::remove_file(&draft).and(linked)
+        fs::remove_file(&draft).and(linked)?;
+        Files::real().sync_name(path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

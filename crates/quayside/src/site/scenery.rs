@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use quayside_server::files::Files;
 use quayside_world::fnv1a;
 
 use super::{Reply, Request, Route};
@@ -16,8 +17,8 @@ impl Scenery {
     }
 
     pub fn keep(&self, glb: &[u8]) -> std::io::Result<()> {
-        fs::create_dir_all(&self.0)?;
-        fs::write(self.file(fnv1a(glb)), glb)
+        Files::real().create_dir_all(&self.0)?;
+        Files::real().replace(&self.file(fnv1a(glb)), glb)
     }
 
     fn file(&self, hash: u32) -> PathBuf {

@@ -209,6 +209,20 @@ fn new_shards_keep_their_keys_if_those_are_named_from_the_root() {
     assert!(keys.join("shard2-0.pem").exists());
 }
 
+#[test]
+fn a_power_cut_undoes_nothing_that_init_keys_or_restore_has_done() {
+    let top = tempfile::tempdir().unwrap();
+    unpack(PIT, top.path());
+    for line in [
+        "init --hosts a,b,c --nodes 3 --out far/away",
+        "keys --config far/away/cluster.toml",
+        "restore --store show/history --data new/show",
+    ] {
+        let (succeeds, said) = with_fault(top.path(), "tests/fixtures/unsynced.c", &[], line);
+        assert!(succeeds, "{line}: {said}");
+    }
+}
+
 /// Runs the program with a library in front, which is built from `source`. Tells whether it succeeds, and what it says.
 fn with_fault(folder: &Path, source: &str, settings: &[(&str, &str)], line: &str) -> (bool, String) {
     let (source, library) = (Path::new(env!("CARGO_MANIFEST_DIR")).join(source), folder.join("fault.so"));

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::plan::{Ports, Size};
 use crate::archive::StorePlace;
+use crate::files::Files;
 use crate::{Misuse, misuse};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -91,7 +92,7 @@ impl Config {
         let draft = self.path.with_extension("draft");
         fs::write(&draft, toml::to_string(self)?)?;
         fs::File::open(&draft)?.sync_data()?;
-        Ok(fs::rename(draft, &self.path)?)
+        Ok(Files::real().rename(&draft, &self.path)?)
     }
 
     pub fn post(&self, part: Address) -> Result<&Post, Misuse> {

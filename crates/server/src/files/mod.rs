@@ -103,6 +103,11 @@ impl Files {
         self.0.sync_dir(parent(to))
     }
 
+    /// For a name that was made in some other way.
+    pub fn sync_name(&self, path: &Path) -> io::Result<()> {
+        self.0.sync_dir(parent(path))
+    }
+
     /// Not synced: the file may be back after a power cut.
     pub fn remove(&self, path: &Path) -> io::Result<()> {
         self.0.remove(path)

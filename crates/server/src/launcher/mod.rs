@@ -16,6 +16,7 @@ pub use rustix::process::Signal;
 
 pub use self::child::{Child, Usage};
 pub use self::supervise::{Interrupt, Supervisor};
+use crate::files::Files;
 use crate::{Config, misuse, process};
 
 const STOP_WITHIN: Duration = Duration::from_secs(3);
@@ -56,7 +57,7 @@ impl Home {
     /// Makes the folder if need be, and keeps other launchers out of it for as long as the file is open.
     pub fn occupy(&self) -> anyhow::Result<File> {
         let name = self.0.display();
-        let lock = fs::create_dir_all(self.logs()).and_then(|()| File::open(&self.0));
+        let lock = Files::real().create_dir_all(&self.logs()).and_then(|()| File::open(&self.0));
         let lock = lock.with_context(|| misuse!("cannot use {name}; name a folder that you can write to"))?;
         lock.try_lock()
             .map_err(|_| misuse!("a cluster is running in {name}; stop it, or name another folder"))?;

@@ -379,10 +379,11 @@ export class Client {
     const isRefused = event.kind === "ended" && event.reason === "BadTicket";
     if (isRefused && this.#renew && this.#renewal.onRefused(performance.now()))
       return this.#stepOut(Infinity);
+    // First, so that a subscriber who leaves is known to be outside.
+    if (event.kind === "turnedAway") this.#stepOut(performance.now() + event.retryMs);
     this.#publish(event);
     if (event.kind === "turnedAway" && this.#isLeaving) this.#end(event.reason);
-    if (event.kind === "turnedAway")
-      (this.#stepOut(performance.now() + event.retryMs), this.#abandonInputs());
+    if (event.kind === "turnedAway") this.#abandonInputs();
     if (event.kind === "left") this.#end("Gone");
     if (event.kind === "ended") this.#end(event.reason);
   }

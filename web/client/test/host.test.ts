@@ -165,3 +165,11 @@ test("a player who leaves while they are being turned away has left", async () =
     await Promise.all([client.leave(), pass(1_000)]);
   }
 });
+
+test("a leave from within the news of being turned away resolves", async () => {
+  const client = new Client(ADMISSION, Object.assign(new Gates(20), { isFull: true }));
+  const left = new Promise((resolve) =>
+    client.subscribe(({ kind }) => kind === "turnedAway" && resolve(client.leave())),
+  );
+  await Promise.all([left, pass(2_000)]);
+});

@@ -4,8 +4,10 @@
 
 **Cause.** The gate went on sending provisional frames. Players leave such a gate because their partner covers for it. A spectator has no partner, and is sent no final scenes whose absence they could notice.
 
-**Fix.** A gate whose newest final tick is a second old sends its spectators `Move`, if it knows of a steady gate. So does one that has never heard of a final tick, as it knows of no other gate. Clients change only to a gate that says `Ready`, which it does only while it hears final ticks.
+**Fix.** A gate whose newest final tick is a second old sends its spectators `Move`. So does one that has never heard of a final tick. Clients change only to a gate that says `Ready`, which it does only while it hears final ticks.
 
-**Test.** `a_gate_that_hears_no_final_ticks_sends_its_spectators_on_unless_the_whole_venue_waits`. It was not run without the fix.
+**Test.** `a_gate_that_hears_no_final_ticks_sends_its_spectators_on_though_it_hears_no_other_gate`. It was not run without the fix.
 
-**Cost.** A spectator who comes to a gate before its first final tick changes gate once.
+**Cost.** A spectator who comes to a gate before its first final tick changes gate once. So does every spectator after the whole venue has waited for 0.7 s.
+
+**What failed.** At first it did so only if it knew of a steady gate. A tester cut it from the other gates too, and its spectators stayed.

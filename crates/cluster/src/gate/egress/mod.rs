@@ -326,9 +326,8 @@ impl SendRound {
                 }
                 Duty::Spectate => {
                     sender.send_frame(player, false);
-                    // A gate that has never heard of a tick knows of no other gate either.
                     let has_none = sender.show.snapshots.finals_from(None).next().is_none();
-                    if has_none || self.is_long_overdue && partners.has_a_refuge() {
+                    if has_none || self.is_long_overdue {
                         sent_on += u32::from(send_a_spectator_away(now, player, sender.outgoing));
                     }
                 }

@@ -108,12 +108,12 @@ fn a_gate_says_that_it_is_steady_only_once_it_has_been_in_time_for_a_second() {
 
 /// Bug 179. A spectator has no partner and is sent no final scenes, so their client sees nothing wrong.
 #[test]
-fn a_gate_that_hears_no_final_ticks_sends_its_spectators_on_unless_the_whole_venue_waits() {
+fn a_gate_that_hears_no_final_ticks_sends_its_spectators_on_though_it_hears_no_other_gate() {
     let mut rig = gate_with_players();
     come(&mut rig, 101, 1);
     rig.announce_after = |_| ms(60_000);
-    run_beside(&mut rig, &[], ms(2000));
+    run_beside(&mut rig, &[1, 2], ms(500));
     assert_eq!(first_move(&rig, 101), None);
-    run_beside(&mut rig, &[1, 2], ms(200));
+    rig.run(ms(500));
     assert!(first_move(&rig, 101).is_some(), "the spectator was not asked to move");
 }

@@ -252,3 +252,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [185](bug-185-one-link-to-the-leading-director.md): a gate that could not hear the leading director named no partners
 - [186](bug-186-a-power-cut-undoes-keys.md): a power cut just after `keys` or `restore` undid the last file that it wrote
 - [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap
+- [187](bug-187-spectators-of-an-empty-venue.md): spectators of an empty venue changed gate every 0.6 s
+- [188](bug-188-a-leave-on-being-turned-away.md): `leave()` rejected if it was called on the news of being turned away

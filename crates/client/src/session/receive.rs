@@ -205,7 +205,7 @@ impl Session {
             return;
         }
         if !matches!(self.line, Line::Greeting { .. }) {
-            self.watch.on_frame(now, provisional, self.unanswered() == 0);
+            self.watch.on_frame(now, first.map(|(tick, _)| tick), provisional, self.unanswered() == 0);
             if frame.scenes().any(|scene| scene.is_final()) {
                 self.watch.on_final(now);
             }

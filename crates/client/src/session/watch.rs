@@ -77,6 +77,8 @@ pub struct Watch {
     final_at: Duration,
     /// When any gate last sent a frame.
     served: Option<Duration>,
+    /// The latest tick that any gate's frame has begun with.
+    newest: Tick,
 }
 
 impl Watch {
@@ -85,6 +87,7 @@ impl Watch {
             tried: self.tried.saturating_add(1),
             answered: word_due,
             served: self.served,
+            newest: self.newest,
             ..Watch::default()
         };
     }
@@ -123,16 +126,24 @@ impl Watch {
         (self.heard, self.excused_until) = (Some(now), until);
     }
 
-    /// A frame that others have overtaken is no sign of life: its gate may have died since.
-    pub fn on_frame(&mut self, now: Duration, provisional: Option<Tick>, all_answered: bool) {
+    /// A frame that others have overtaken is no sign of life: its gate may have died since. `first` is the tick
+    /// of its first scene. If that is no news, the whole venue may be waiting.
+    pub fn on_frame(
+        &mut self,
+        now: Duration,
+        first: Option<Tick>,
+        provisional: Option<Tick>,
+        all_answered: bool,
+    ) {
         if provisional.is_some_and(|tick| tick < std::mem::replace(&mut self.shown, tick)) {
             return;
         }
         (self.heard, self.served) = (Some(now), Some(now));
         self.shown_at = provisional.map_or(self.shown_at, |_| now);
-        if all_answered {
+        if all_answered && first.is_none_or(|tick| tick > self.newest) {
             self.tried = 0;
         }
+        self.newest = self.newest.max(first.unwrap_or_default());
     }
 
     /// Between the welcome and the reading of the clock.
@@ -205,11 +216,24 @@ impl Watch {
 mod tests {
     use super::*;
 
+    /// Bug 187. While the venue waits, each new gate sends the last frame that it has.
+    #[test]
+    fn a_frame_with_no_new_tick_does_not_end_the_backing_off() {
+        let (mut watch, ms) = (Watch::default(), Duration::from_millis);
+        let mut patience = |tick| {
+            watch.on_new_gate(ms(0));
+            watch.on_frame(ms(0), Some(Tick(tick)), None, true);
+            watch.in_play(ms(100), None).give_up
+        };
+        let waits = [300, 300, 300, 300, 300, 301].map(&mut patience);
+        assert!(waits[4] >= waits[0] * 4 && waits[5] == waits[0], "{waits:?}");
+    }
+
     #[test]
     fn a_frame_that_has_been_overtaken_does_not_put_off_the_change_of_gate() {
         let (mut watch, ms) = (Watch::default(), Duration::from_millis);
         let mut give_up_after = |at_ms, tick| {
-            watch.on_frame(ms(at_ms), Some(Tick(tick)), true);
+            watch.on_frame(ms(at_ms), None, Some(Tick(tick)), true);
             watch.in_play(ms(100), None).give_up
         };
         assert_eq!(give_up_after(1000, 300), ms(1600));

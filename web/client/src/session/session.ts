@@ -516,7 +516,8 @@ export class Session {
     const [first] = sections;
     const provisional = first?.section === "Own" ? first.tick : undefined;
     if (this.#line.is !== "greeting") {
-      this.#watch.onFrame(now, provisional, this.#isAnswered);
+      const tick = first?.section === "Grid" ? undefined : first?.tick;
+      this.#watch.onFrame(now, tick, provisional, this.#isAnswered);
       if (sections.some((it) => it.section === "Final")) this.#watch.onFinal(now);
       if (this.#finals.arePatchy) this.#watch.onLosses(now);
     }

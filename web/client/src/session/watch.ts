@@ -49,6 +49,8 @@ export class Watch {
   #finalAt = 0;
   /** When any gate last sent a frame. */
   #served: number | undefined;
+  /** The latest tick that any gate's frame has begun with. */
+  #newest = 0;
 
   onNewGate(wordDue: number): void {
     [this.#tried, this.#answered, this.#welcomed, this.heard] = [this.#tried + 1, wordDue, 0, undefined];
@@ -84,14 +86,23 @@ export class Watch {
     [this.heard, this.#excusedUntil] = [now, until];
   }
 
-  /** A frame that others have overtaken is no sign of life: its gate may have died since. */
-  onFrame(now: number, provisional: number | undefined, allAnswered: boolean): void {
+  /**
+   * A frame that others have overtaken is no sign of life: its gate may have died since. `first` is the tick of its
+   * first scene. If that is no news, the whole venue may be waiting.
+   */
+  onFrame(
+    now: number,
+    first: number | undefined,
+    provisional: number | undefined,
+    allAnswered: boolean,
+  ): void {
     const before = this.#shown;
     this.#shown = provisional ?? before;
     if (this.#shown < before) return;
     this.heard = this.#served = now;
     if (provisional !== undefined) this.#shownAt = now;
-    if (allAnswered) this.#tried = 0;
+    if (allAnswered && (first ?? Infinity) > this.#newest) this.#tried = 0;
+    this.#newest = Math.max(this.#newest, first ?? 0);
   }
 
   /** Between the welcome and the reading of the clock. */

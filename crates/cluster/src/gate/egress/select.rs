@@ -67,6 +67,8 @@ pub struct ShownBodies {
     far_in: u8,
     /// The serial of the last provisional view that the player was shown.
     pub shown: u64,
+    /// The last tick in which a spectator was shown that nobody is in the venue.
+    shown_empty: Tick,
     /// From then on their own provisional state goes with their final ticks, however short of room they are.
     pub own_due: Time,
     pub next_final: Option<Tick>,
@@ -159,6 +161,16 @@ impl Visible<'_> {
     ) {
         let is_narrow = player.traffic.is_narrow();
         player.sight.paired_in = self.round;
+        // No lot of an empty venue sends a scene, and a client leaves a gate that sends no frames.
+        let newest = self.snapshots.finals_from(None).next();
+        let last_shown = player.sight.shown_empty.max(self.snapshots.provisional(self.round).tick);
+        if let Some(empty) =
+            newest.filter(|it| it.tick > last_shown && it.everyone.scenes().iter().all(|lot| lot.is_empty()))
+        {
+            player.sight.shown_empty = empty.tick;
+            player.sight.shown = self.snapshots.provisional(self.round).serial;
+            return frame.add_nobody(empty.tick);
+        }
         for round in (self.round - u64::from(is_narrow)).through(self.round) {
             let view = self.snapshots.provisional(round);
             if view.serial <= player.sight.shown {

@@ -333,3 +333,22 @@ fn a_session_that_was_refused_for_a_ban_stays_ended_once_the_ban_is_lifted() {
     assert_eq!(rig.closes[0], (ConnectionId(1), Reason::Banned));
     assert_eq!(rig.gate.players(), 0, "it was told that it had ended");
 }
+
+/// Bug 187. No lot sends a scene, and a client leaves a gate that sends it no frame for 600 ms.
+#[test]
+fn a_spectator_of_an_empty_venue_is_sent_frames_for_as_long_as_ticks_become_final() {
+    let mut crowd = Crowd::scattered(1, 1, &[(3, [2.0, 2.0, 9.0, 9.0])]);
+    crowd.homes.clear();
+    let mut rig = Rig::new(crowd, 1);
+    rig.predict_after = |_| ms(60_000);
+    rig.run(ms(1000));
+    come(&mut rig, 1, 1);
+    let frames_in_a_second = |rig: &mut Rig| {
+        rig.packets.clear();
+        rig.run(ms(1000));
+        rig.heard(1).filter(|(_, it)| matches!(it, Down::Frame(_))).count()
+    };
+    assert!(frames_in_a_second(&mut rig) >= 25);
+    rig.announce_after = |_| ms(60_000);
+    assert!(frames_in_a_second(&mut rig) <= 1);
+}

@@ -34,6 +34,8 @@ pub(crate) struct Relay {
     has_room: Condvar,
     /// A recent reading of the venue's clock.
     clock: Mutex<Option<(Instant, Time)>>,
+    /// How long a visit may take, the reading of its request included.
+    pub(super) patience: Duration,
 }
 
 /// There is no answer: the log is silent, too many wait for it, this very call already does, or its caller has gone.
@@ -60,6 +62,7 @@ impl Relay {
             waiting: Mutex::default(),
             has_room: Condvar::new(),
             clock: Mutex::default(),
+            patience: LONGEST_WAIT,
         }
     }
 
@@ -74,7 +77,7 @@ impl Relay {
         request: &'a Request,
     ) -> Result<Result<Visit<'a>, CallError>, Silence> {
         let asked = Instant::now();
-        let (gives_up, heard) = (asked + LONGEST_WAIT, (asked, LeaderTime::default()));
+        let (gives_up, heard) = (asked + self.patience, (asked, LeaderTime::default()));
         let mut visit = Visit { name: String::new(), caller, relay: self, request, gives_up, heard, asked };
         Ok(match visit.ask(Query::Me)? {
             Ok(Reply::Me(name)) => Ok(Visit { name, ..visit }),

@@ -13,10 +13,21 @@ const LEADERS_CLOCK: LeaderTime = LeaderTime { term: 5, time: Time(1 << 60) };
 /// Makes a call on a log that knows the stewards ada and eve, and refuses all actions but unbans and new ticket keys. Returns
 /// the status, and the action if the log was sent one.
 fn make(token: &str, method: &str, path: &str, body: &[u8]) -> (u16, Option<CallAttempt>) {
+    // A starved computer can take seconds to read a large body, and a director rightly gives up on that.
+    make_with(|relay| relay.patience = Duration::from_secs(600), token, method, path, body)
+}
+
+fn make_with(
+    adjust: fn(&mut Relay),
+    token: &str,
+    method: &str,
+    path: &str,
+    body: &[u8],
+) -> (u16, Option<CallAttempt>) {
     let sent = Arc::new(Mutex::new(None));
     let relay = Arc::new_cyclic(|relay: &Weak<Relay>| {
         let (relay, sent) = (relay.clone(), sent.clone());
-        Relay::new(move |attempt| {
+        let mut made = Relay::new(move |attempt| {
             let known =
                 [Caller::Operator, Caller::Steward(token_hash("ada")), Caller::Steward(token_hash("eve"))];
             let (id, at) = (attempt.call.id, LEADERS_CLOCK);
@@ -36,7 +47,9 @@ fn make(token: &str, method: &str, path: &str, body: &[u8]) -> (u16, Option<Call
                 *sent.lock().unwrap() = Some(attempt);
             }
             relay.upgrade().unwrap().hear(&CallReply { id, result, at });
-        })
+        });
+        adjust(&mut made);
+        made
     });
     let (path, query) = path.split_once('?').unwrap_or((path, ""));
     let (method, path) = (method.parse().unwrap(), format!("{PREFIX}{path}"));
@@ -113,7 +126,7 @@ fn the_deepest_toml_does_not_end_the_process() {
 
 #[test]
 fn an_actions_deadline_is_on_the_leaders_clock_and_ends_before_the_director_gives_up() {
-    let deadline = put(OPERATOR, "bans/7", "").conditions.deadline.unwrap();
+    let deadline = make_with(|_| {}, OPERATOR, "PUT", "bans/7", &[]).1.unwrap().conditions.deadline.unwrap();
     assert!(LEADERS_CLOCK.is_before(deadline));
     assert!(deadline.is_before(LEADERS_CLOCK.after(relay::LONGEST_WAIT - Duration::from_millis(250))));
 }

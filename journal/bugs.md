@@ -251,6 +251,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [184](bug-184-an-archive-fills-its-own-disk.md): while no checkpoint was kept, an archive filled its own disk
 - [185](bug-185-one-link-to-the-leading-director.md): a gate that could not hear the leading director named no partners
 - [186](bug-186-a-power-cut-undoes-keys.md): a power cut just after `keys` or `restore` undid the last file that it wrote
-- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap
 - [187](bug-187-spectators-of-an-empty-venue.md): spectators of an empty venue changed gate every 0.6 s
 - [188](bug-188-a-leave-on-being-turned-away.md): `leave()` rejected if it was called on the news of being turned away
+- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap
+- [192](bug-192-an-invitation-loses-a-large-number.md): the page dropped an invitation's friend if their number was 2^53 or more, or 0

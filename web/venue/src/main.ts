@@ -16,7 +16,7 @@ const query = new URLSearchParams(location.search);
 const [visit, canvas] = [visitIn(query), document.querySelector("canvas")!];
 
 const link = new Link(() => askForAdmission(visit), Number(query.get("delay")));
-const world = new World(new Directory(link, visit.beside ? [String(visit.beside)] : []));
+const world = new World(new Directory(link, visit.beside === undefined ? [] : [String(visit.beside)]));
 const music = new Music(world.show, (tick) => link.timeOf(tick));
 const controls = new Controls(canvas, (wish) => (world.intend(wish, link.tick), link.act(wish)));
 const [status, menu, tags] = [new Status(), new Menu(link, world, music, visit), new Tags(world)];

@@ -6,7 +6,8 @@ use quayside_server::recorder::wall_time;
 use quayside_server::{Config, keys};
 use quayside_wire::{Area, PlayerId, Profile, Ticket, TicketIssuer};
 use quayside_world::{Bounds, Place, PlayerRole, Venue};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
+use serde_json::Value;
 
 use super::{Reply, Request, Route};
 use crate::admission::WayIn;
@@ -35,7 +36,14 @@ struct Visitor {
     name: String,
     look: String,
     /// A friend's number as a player.
+    #[serde(deserialize_with = "number_or_text")]
     beside: Option<u64>,
+}
+
+/// The page sends a large number as text.
+fn number_or_text<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    let text = |given| if let Value::String(text) = given { text } else { given.to_string() };
+    Option::deserialize(from)?.map(|given| text(given).parse().map_err(de::Error::custom)).transpose()
 }
 
 impl BoxOffice {

@@ -5,20 +5,24 @@ export interface Visit {
   role: string;
   name: string;
   look: string;
-  /** A friend's number as a player. */
-  beside: number | undefined;
+  /** A friend's number as a player. One that JSON's numbers would round is text. */
+  beside: number | string | undefined;
   area: number[] | undefined;
 }
 
 export function visitIn(query: URLSearchParams): Visit {
-  const beside = Number(query.get("beside"));
   return {
     role: query.get("role") ?? "fan",
     name: query.get("name") ?? "",
     look: query.get("look") ?? "",
-    beside: Number.isSafeInteger(beside) && beside > 0 ? beside : undefined,
+    beside: playerIn(query.get("beside") ?? ""),
     area: query.get("area")?.split(",").map(Number),
   };
+}
+
+function playerIn(text: string): number | string | undefined {
+  if (!/^\d+$/.test(text) || BigInt(text) >= 2n ** 64n) return undefined;
+  return Number.isSafeInteger(Number(text)) ? Number(text) : String(BigInt(text));
 }
 
 /** The login service has said what is wrong with the visit, so asking again will not help. */

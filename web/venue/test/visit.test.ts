@@ -1,0 +1,10 @@
+import { expect, test } from "vitest";
+import { visitIn } from "../src/net/visit.js";
+
+const beside = (text: string) => visitIn(new URLSearchParams({ beside: text })).beside;
+
+test("an invitation keeps its friend's number, whatever its size", () => {
+  const large = ["76561198012345679", "18446744073709551615"];
+  expect(["0", "42", ...large].map(beside)).toEqual([0, 42, ...large]);
+  expect(["", "-1", "1.5", "me", "18446744073709551616"].map(beside)).toEqual(Array(5).fill(undefined));
+});

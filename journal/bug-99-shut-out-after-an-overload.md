@@ -11,3 +11,10 @@
 **Cost.** Such a player gets no answer meanwhile. One who heeds `retry_after` never has so many endings.
 
 **Review.** Read only. Refusals for a full or closed venue, or for a crowded gate, still count.
+
+## The same seed, and a wrong oracle
+
+Under other deals that seed failed again, with a player who was not playing 20 s after the healing. Its faults were played with fresh deals until one failed, and that was traced. The overload ended after 11 s, as the lanes had 20 s to catch up.
+The player was welcomed three times in the next 9 s, and the first two times left at once, by the simulator's own whim. The venue had done all that it was asked.
+
+So a simulated player no longer leaves by whim between the healing and being served. Each must still have an input accepted, and be shown it in both lanes, within the same 20 s. Until the healing every show is as it was.

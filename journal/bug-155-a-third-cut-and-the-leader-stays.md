@@ -12,3 +12,15 @@
 
 **Review.** On real processes the first case passed. Five cuts 4 s apart, and three more with one replica down, cost 0.7 s each. Without the fix six of those eight lasted as long as the cut.
 With each replica cut from another gate the lead moved once and then stayed, so one gate had no answers, as before. The control group and a gate that lies were not tried.
+
+## A leader that is cut off from its first moment
+
+**How it showed.** Found by a tester of the core, on real processes. One leader had given way for a cut that then healed. Its successor died, and a replica that could not hear the gate was elected. It kept the lead, and ended the intents of that gate's players.
+
+**Cause.** It never had its 2 s of hearing everyone. And it called those players silent after 500 ms, when a handover takes over 400.
+
+**Fix.** Only a leader that was handed the lead by one that missed a caller needs those 2 s. And for up to 800 ms while a leader is about to give way, it ends no intent of a player whose gates it does not hear.
+
+**Test.** `an_intent_holds_though_the_replica_that_is_elected_cannot_hear_its_gate`.
+
+**Cost.** If each replica misses somebody, each election is followed by one needless handover.

@@ -48,6 +48,7 @@ pub struct Liveness {
     /// Its last seal when it began to.
     listens_after: Tick,
     holds_seals: bool,
+    is_giving_way: bool,
     /// The last seal after which it has held the next. It does so once, or leaders that come and go might never seal.
     held_after: Option<Tick>,
     /// The control group's last seal at the last scan.
@@ -103,6 +104,11 @@ impl Liveness {
         open.sealed < open.control_sealed && self.schedules[0].is_some_and(is_overdue)
     }
 
+    /// Its successor hears a gate that it does not, so it leaves those whom it is not sure of to that one.
+    pub fn note_giving_way(&mut self, is_giving_way: bool) {
+        self.is_giving_way = is_giving_way;
+    }
+
     /// Whether those ticks must wait, as it has yet to hear who was silent in them.
     pub fn holds_seals(&self, now: Time) -> bool {
         self.holds_seals && now < self.listens_until
@@ -124,6 +130,7 @@ impl Liveness {
         // Nobody can then be seated, and no tick is stepped. So a body whose player is not known waits.
         let control_is_away =
             self.schedules[0].is_none_or(|it| now > it.window_closes(open.control_sealed.next()));
+        let listens = listens || self.is_giving_way;
         let may_be_named = listens && self.since.is_some_and(|since| now < since + NAMED_WITHIN);
         let (mut silent, mut has_doubts) = (Vec::new(), false);
         for (body, _) in accounts.iter().filter(|(_, account)| account.active && !account.closed) {

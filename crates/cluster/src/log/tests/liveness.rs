@@ -5,12 +5,12 @@ use std::time::Duration;
 use quayside_wire::{Answer, PlayerId, Refusal, Time};
 use quayside_world::{BodyId, Input, InputNumber, Intent, Stance, Tick};
 
-use super::rig::Rig;
+use super::rig::{Fate, Rig};
 use super::witness::Player;
 use super::{SHARD, ms, seconds};
 use crate::Address;
 use crate::protocol::address::{GateId, Group};
-use crate::protocol::message::{ControlUpdate, Heard, Submit};
+use crate::protocol::message::{ControlUpdate, Heard, RaftKind, Submit};
 
 fn running_player() -> (Rig, BodyId) {
     let mut rig = Rig::small(1);
@@ -154,6 +154,38 @@ fn an_intent_holds_in_every_tick_of_such_an_outage_in_which_its_player_was_heard
     for (pauses, fail) in [(false, 2), (false, 3), (true, 2), (true, 3)] {
         assert_eq!(walk_through_an_outage(seconds(12), seconds(6), pauses, fail), None);
         assert_eq!(walk_through_an_outage(seconds(3), seconds(6), pauses, fail), Some(0));
+    }
+}
+
+#[test]
+fn an_intent_holds_though_the_replica_that_is_elected_cannot_hear_its_gate() {
+    for after in (0..200).step_by(50) {
+        let (mut rig, body) = running_player();
+        let hear = |rig: &mut Rig, span: Duration, but: &[Address]| {
+            for _ in 0..span.as_millis() / 200 {
+                let heard = Heard { bodies: vec![(body, PlayerId(0), 0)], ..Heard::default() };
+                let hearers = rig.layout.replicas_of(SHARD).filter(|it| !but.contains(it));
+                rig.arrive(hearers.map(|to| (Address::Gate(GateId(7)), to, heard.clone().into())).collect());
+                rig.run_for(ms(200));
+            }
+        };
+        hear(&mut rig, seconds(3), &[]);
+        let first = rig.leader(SHARD).unwrap();
+        hear(&mut rig, seconds(2), &[first]);
+        let second = rig.leader(SHARD).unwrap();
+        let third = rig.followers(SHARD).into_iter().find(|&it| it != first).unwrap();
+        hear(&mut rig, seconds(3), &[third]);
+        rig.run_for(ms(after));
+        // So that the third is elected.
+        rig.censor(
+            move |from, _, kind| {
+                if from == first && kind == Some(RaftKind::PreVote) { Fate::Lost } else { Fate::Sent }
+            },
+        );
+        rig.kill(second);
+        hear(&mut rig, seconds(4), &[third]);
+        assert_eq!(rig.elections.iter().rev().nth(1).map(|it| it.1), Some(third), "it kept the lead");
+        assert_eq!((rig.leader(SHARD), rig.lapses()), (Some(first), vec![]));
     }
 }
 

@@ -81,6 +81,8 @@ pub struct Election {
     pub peers: Vec<PeerReplica>,
     pub draining: bool,
     pub transfer_began: Time,
+    /// The leader that has handed over to this replica, with its term, until another has led.
+    pub handed_by: Option<(ReplicaId, u64)>,
     /// The last tick that this replica could seal, by what it has heard from the other groups.
     pub may_seal: Tick,
     heartbeats: u64,
@@ -98,6 +100,7 @@ impl Election {
         Election {
             preferred_leader,
             given_back: 0,
+            handed_by: None,
             last_leader: None,
             last_term: 0,
             heard_leader: Time::default(),

@@ -84,6 +84,11 @@ impl Consensus {
                 let (ballot, led) = ((self.raft.term(), self.raft.vote()), self.term_led());
                 self.raft.receive(from, envelope);
                 self.note_step(now, from, term, ballot, led.is_some());
+                match kind {
+                    RaftKind::TimeoutNow => self.election.handed_by = Some((from, term)),
+                    RaftKind::Heartbeat => _ = self.election.handed_by.take_if(|(_, handed)| term > *handed),
+                    _ => {}
+                }
                 if kind == RaftKind::PreVote {
                     self.hear_pre_vote(now, from, term, LogEnd { term: log_term, index });
                 }

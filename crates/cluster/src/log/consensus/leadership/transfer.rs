@@ -110,13 +110,16 @@ impl Consensus {
     }
 
     /// A follower that is being called by a gate or a director whom this replica does not hear. One that has itself
-    /// lately missed a caller will do only if this cut is a new one. Otherwise the lead would go round and round.
+    /// lately missed a caller will do only if this cut is a new one, or this replica was not given the lead for such a cut.
+    /// Otherwise the lead would go round and round.
     fn follower_with_unheard_callers(&mut self, now: Time) -> Option<ReplicaId> {
         let misses_any = self.raft.others().any(|other| self.misses_callers_of(now, other));
         self.leader_term.has_served |=
             self.leader_term.hearing_callers.extend(now, !misses_any) > SERVED_AFTER;
+        let predecessor = self.election.handed_by.and_then(|(it, _)| self.election.peers[it.index()].fitness);
+        let is_new_cut = self.leader_term.has_served || !predecessor.is_some_and(|it| it.missed_callers);
         let successor = self.best_follower(now, |other| {
-            let may_try_again = self.leader_term.has_served && self.hears_other_groups(other);
+            let may_try_again = is_new_cut && self.hears_other_groups(other);
             self.misses_callers_of(now, other) && (self.hears_all(other) || may_try_again)
         });
         if self.leader_term.missing_callers.extend(now, successor.is_some()) <= CALLERS_PATIENCE {
@@ -124,6 +127,11 @@ impl Consensus {
         }
         self.callers.note_cut_off(now);
         successor
+    }
+
+    /// Whether this leader is about to hand over to a follower that hears a caller whom it does not.
+    pub fn is_giving_way(&self, now: Time) -> bool {
+        self.leader_term.missing_callers.0.is_some_and(|since| now < since + 2 * CALLERS_PATIENCE)
     }
 
     fn misses_callers_of(&self, now: Time, other: ReplicaId) -> bool {

@@ -1,4 +1,4 @@
-# Bug 176: a backup that was tried out with production's `cluster.toml` took over production's store
+# Bug 176: a backup that was tried out with production's `cluster.toml` took over production's store (partly open)
 
 **How it showed.** Found by a tester of the operators' commands. The cluster's file was in one folder, with the default `store = "history"`, and the disks in another. A copy of the disks was run with the same file.
 It claimed the store, its ban went into production's history, and production was refused its store from then on.
@@ -9,9 +9,15 @@ It claimed the store, its ban went into production's history, and production was
 
 **Test.** `a_copy_of_the_disks_alone_does_not_take_the_store_beside_the_clusters_file`.
 
-**Cost.** Such a cluster needs `claim` when its disks have really been moved, on each archive's machine if each has a store of its own.
+**Cost.** Such a cluster needs `claim --data DIR` on each archive's machine when its disks have really been moved.
 A copy that is put in the very place of `parts/` still goes on in the store beside it, unless that knows better. That is how disks are moved, and nothing tells a trial from it.
 
 **Review.** The case that showed it passes on real processes, and a copy of a whole folder still needs no `claim`. No test was eased. Two things were wrong with a store on each machine, at this first fix.
 Only an archive that has written has a claim, so a trial's duty passed to one whose store was empty. It wrote there, its `status` exited 0, and its ban was in production's history, twice in two runs.
 And after a real move `claim` failed on the machines, which have no `operator.token`. With that it needed `--same-history`, and called ticks lacking that another machine had. a00f081 went on by itself.
+
+**Since the review.** An unclaimed store is refused too, by a cluster whose lineage shows that it has been copied. `claim --data DIR` needs no token, as it reads the lineage from the archive's folder.
+The test is `nor_one_machines_store_that_is_still_empty_until_an_operator_says_that_the_disks_have_moved`.
+
+**Still open.** A later generation's lineage forgets its first start after 32, and with it its first name. Its trial is then refused an unclaimed store only in its first run.
+The expected failure is `nor_does_a_trial_of_a_later_generation_that_has_started_often`.

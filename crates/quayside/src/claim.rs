@@ -2,7 +2,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use quayside_server::archive::{History, StorePlace};
+use quayside_cluster::protocol::lineage::Lineage;
+use quayside_server::archive::{History, Sharing, StorePlace};
+use quayside_server::launcher::Home;
+use quayside_server::membership::Stamp;
 use quayside_server::{Config, Operator, misuse};
 
 /// For the archives to compare their ticks with the last that the store has.
@@ -25,11 +28,17 @@ pub struct Options {
     /// No other cluster has added to the store's history since this one parted from it, though nothing shows that
     #[arg(long)]
     same_history: bool,
+    /// As for `run`, after those disks have been moved: gives the store beside FILE to the archive in DIR. It needs no token
+    #[arg(long, value_name = "DIR", conflicts_with = "same_history")]
+    data: Option<PathBuf>,
 }
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let config = Config::load(&self.config)?;
+        if let Some(data) = self.data {
+            return claim_on_this_machine(&config, &Home(data));
+        }
         let (place, operator) = (StorePlace::of(&config)?, Operator::new(config)?);
         let (found, history) = (operator.cluster_state()?, History::create(&place)?);
         let (ours, cannot) = (&found.lineage, |error| misuse!("cannot claim {place}: {error}"));
@@ -60,4 +69,19 @@ impl Options {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn claim_on_this_machine(config: &Config, home: &Home) -> anyhow::Result<ExitCode> {
+    let place = StorePlace::of(config)?;
+    anyhow::ensure!(
+        Sharing::of(config, &place) != Sharing::Shared,
+        misuse!("{place} is not beside the cluster's file; leave out --data")
+    );
+    let lineage_of = |archive| Stamp::lineage_in_place(&home.disk(archive), config.parts[&archive].host());
+    let ours = config.layout.archives().filter_map(lineage_of).find(Lineage::is_named).ok_or_else(|| {
+        misuse!("no archive has run in {} where it now is; start the cluster first", home.0.display())
+    })?;
+    History::create(&place)?.rename_claim(&ours).map_err(|error| misuse!("cannot claim {place}: {error}"))?;
+    println!("{place} is now claimed by {ours}.");
+    Ok(ExitCode::SUCCESS)
 }

@@ -86,6 +86,13 @@ impl Lineage {
         nth <= self.starts && self.start(nth).is_none_or(|own| own == start)
     }
 
+    /// Whether its cluster has taken a new name on finding its folders copied or moved. After the first generation that is
+    /// forgotten with the first start.
+    pub fn has_been_copied(&self) -> bool {
+        let first = if self.generation == 1 { Some(self.world.0) } else { self.start(1).map(|it| it.0) };
+        first.is_some_and(|first| first != self.cluster.0)
+    }
+
     pub fn last_start(&self) -> StartId {
         self.latest[self.starts as usize % REMEMBERED]
     }

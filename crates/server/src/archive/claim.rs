@@ -114,6 +114,30 @@ impl History {
         self.add_claim(ours, archived).map(|()| last)
     }
 
+    /// On an operator's word: these are the live cluster's disks, and this is one archive's own store. No hole is accepted, and
+    /// the archive still writes only what goes on from the store's history.
+    pub fn rename_claim(&self, ours: &Lineage) -> Result<(), HistoryError> {
+        let claim = match self.claim()? {
+            Some(claim) if claim.world != ours.world || claim.generation > ours.generation => {
+                return Err(claim.refuse(ours));
+            }
+            Some(claim) if claim.generation == ours.generation => {
+                Claim { number: claim.number + 1, cluster: ours.cluster, ..claim }
+            }
+            None if self.is_empty()? => Claim::after(None, ours),
+            earlier => {
+                let world = self.last_stretch()?.header.world;
+                if world != ours.world {
+                    return Err(HistoryError::Claimed(format!(
+                        "the store holds world {world}, and this is {ours}"
+                    )));
+                }
+                Claim::after(earlier.as_ref(), ours)
+            }
+        };
+        self.put(&[claim.file()])
+    }
+
     /// The store's last tick, and why its history may not be this cluster's. Fails if it is not.
     fn weigh_for(&self, ours: &Lineage, archived: Tick) -> Result<(Tick, Option<String>), HistoryError> {
         let earlier = self.sound_claim()?;

@@ -283,11 +283,23 @@ impl Uploader {
         let (ours, opens) = (&upload.lineage, before == Some(Kind::Opening));
         let is_earlier = |claim: &Claim| match self.sharing {
             Sharing::Shared => opens && claim.generation < ours.generation,
-            _ if self.is_copied_with_its_store => claim.generation <= ours.generation,
-            Sharing::Private | Sharing::Scattered => claim.generation < ours.generation,
+            Sharing::Private | Sharing::Scattered => claim.generation <= ours.generation,
         };
+        // The original may have had no cause yet to claim this archive's store.
+        let is_originals = self.sharing != Sharing::Shared
+            && !self.is_copied_with_its_store
+            && (self.copy_of.is_some()
+                || ours.has_been_copied()
+                || claim.is_some_and(|claim| claim.generation == ours.generation));
         match claim {
             Some(claim) if claim.is_of(ours) => Ok(false),
+            _ if is_originals && claim.is_none_or(|claim| claim.world == ours.world && is_earlier(claim)) => {
+                Err(HistoryError::Claimed(format!(
+                    "this is {ours}, whose disks are copies, and the store beside the cluster's file may be the original's. \
+                     Give a trial a `store` of its own. Then, or if the original has gone for good, run `quayside claim \
+                     --config FILE --data DIR` on each archive's machine"
+                )))
+            }
             Some(claim) if claim.world == ours.world && is_earlier(claim) => Ok(true),
             Some(claim) => Err(claim.refuse(ours)),
             None if opens || (ours.generation > 1 && self.sharing == Sharing::Scattered) => Ok(true),

@@ -80,3 +80,6 @@ In 36 rounds, with groups of three and five and with two shards, the group eithe
 With a minority cut off, paused or dead, and through elections, each of 6,500 inputs had one answer. No added delay could be told, but the disks were in memory and the computer busy. A world of a00f081 opens, replays and upgrades. No test was eased.
 But "no two disks" does not hold once a majority has answered alone. With a replica dead and all of the other group paused, an input was accepted after 0.5 s and a ban confirmed after 1 s, and two old disks then lost them in silence, twice each.
 That loss can be as long as the pause. The backup that stops for its store was only read.
+
+**Since the review.** A call is never confirmed alone: `a_bare_majority_confirms_no_call_until_it_reaches_another_disk`. It takes effect, and its caller is told only that no answer has come.
+Players are still answered, as the two older tests demand. `a_shard_says_so_if_the_disks_go_back_of_a_bare_majority_that_has_answered_alone` is expected to fail.

@@ -17,7 +17,8 @@ use crate::{Address, Message, Outbox};
 const WAIT_FOR_THE_LAST_REPLICA: Duration = Duration::from_millis(3);
 /// After this long any disk beyond the majority is enough. The other groups may have no majority.
 const ANY_DISK_AFTER: Duration = Duration::from_millis(50);
-/// A majority that can reach no other disk at all still owes its replies.
+/// A majority that can reach no other disk at all still owes players their replies. A call's is dropped: its director asks
+/// again, and tells the caller if no answer comes.
 const ALONE_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
@@ -60,9 +61,10 @@ impl HeldReplies {
             held.entry <= by_a_group
                 || (held.entry.index <= by_all && (is_overdue || !held.confirms_a_call()))
                 || (held.entry <= by_one && is_overdue)
-                || now >= held.since + ALONE_AFTER
+                || (now >= held.since + ALONE_AFTER && !held.confirms_a_call())
         };
         out.messages.extend(self.0.extract_if(.., may_leave).map(|held| (held.to, held.message)));
+        self.0.retain(|held| now < held.since + ALONE_AFTER);
     }
 
     /// The last entry whose mark the other groups should sync now, if there is one.

@@ -207,6 +207,35 @@ fn an_input_is_accepted_only_once_a_follower_that_lags_has_it_or_another_group_k
     rig.assert_a_fresh_loss_shows(&[leader, follower], |rig| rig.accepted() > before);
 }
 
+#[test]
+fn a_bare_majority_confirms_no_call_until_it_reaches_another_disk() {
+    let (mut rig, shard) = show::<3>();
+    rig.bare_majority(Group::Control);
+    shard.iter().for_each(|&replica| rig.node(replica).paused = true);
+    let call = Call::by_operator(1, Action::Note("a fire on the stage".into()));
+    rig.witness.call(call.clone());
+    rig.run_for(seconds(2));
+    assert_eq!(rig.witness.calls_confirmed, 0);
+
+    rig.node(shard[1]).paused = false;
+    rig.witness.call(call);
+    rig.run_for(ms(100));
+    assert_eq!(rig.witness.calls_confirmed, 1);
+}
+
+/// Bug 22, as far as it is left. A majority answers players even if it can reach nobody else.
+#[test]
+#[should_panic(expected = "nothing was said")]
+fn a_shard_says_so_if_the_disks_go_back_of_a_bare_majority_that_has_answered_alone() {
+    let (mut rig, _) = show::<3>();
+    rig.witness.chatter = 0.0;
+    rig.run_for(ms(100));
+    let (victims, before) = (rig.bare_majority(SHARD), rig.accepted());
+    rig.layout.replicas_of(Group::Control).for_each(|replica| rig.node(replica).paused = true);
+    rig.witness.chatter = 0.3;
+    rig.assert_a_fresh_loss_shows(&victims, |rig| rig.accepted() > before);
+}
+
 /// Bug 22, as far as it is left. No other disk has been written since.
 #[test]
 #[should_panic(expected = "nothing was said")]

@@ -15,6 +15,7 @@ pub struct Disk {
     /// A fault has at some time made it lose what was synced.
     pub damaged: bool,
     full_checkpoints: BTreeMap<Tick, FullCheckpoint>,
+    discarded_before: Tick,
     /// That of the last to be saved.
     receipt: Option<Receipt>,
 }
@@ -72,6 +73,11 @@ impl Disk {
         (self.log.entries().len(), self.full_checkpoints.len())
     }
 
+    /// Whether it has this checkpoint, or is done with that tick.
+    pub fn covers(&self, checkpoint: Tick) -> bool {
+        checkpoint < self.discarded_before || self.full_checkpoints.contains_key(&checkpoint)
+    }
+
     /// `on_the_way` is the upload that this archive has started to send.
     pub fn archive(&mut self, job: Job, on_the_way: &mut Option<Arc<Upload>>, store: &mut Store) -> Done {
         match job {
@@ -85,6 +91,7 @@ impl Disk {
             Job::Rebuild(checkpoint) => Done::Loaded(checkpoint.tick, store.rebuild(checkpoint)),
             Job::DiscardBefore(tick) => {
                 self.full_checkpoints = self.full_checkpoints.split_off(&tick);
+                self.discarded_before = self.discarded_before.max(tick);
                 Done::Discarded
             }
             Job::Ship(upload) => {

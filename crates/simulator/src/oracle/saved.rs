@@ -5,9 +5,10 @@
 
 use quayside_cluster::log::MemoryDisk;
 use quayside_cluster::protocol::message::LogIndex;
-use quayside_world::{BodyId, InputNumber};
+use quayside_world::{BodyId, InputNumber, Tick};
 
 use super::{Breach, promise};
+use crate::disks::Disk;
 
 /// `disks` are the shard's. None stands for one that a fault has damaged, and that may have held the input.
 pub fn check(disks: &[Option<&MemoryDisk>], body: BodyId, number: InputNumber) -> Result<(), Breach> {
@@ -33,5 +34,12 @@ pub fn check_handed_out(disks: &[Option<&MemoryDisk>], LogIndex(index): LogIndex
     let alike = terms().map(|term| terms().filter(|&other| other == term).count()).max().unwrap_or(0);
     let holders = disks.len() - readable().count() + alike;
     promise!(5, index == 0 || 2 * holders > disks.len(), "entry {index} was handed out from {holders} disks");
+    Ok(())
+}
+
+/// A director proposes that this checkpoint is kept, after which the log may drop what led to it. `disks` are the archives'.
+pub fn check_kept(disks: &[Option<&Disk>], tick: Tick) -> Result<(), Breach> {
+    let holders = disks.iter().filter(|disk| disk.is_none_or(|disk| disk.covers(tick))).count();
+    promise!(10, 2 * holders > disks.len(), "the checkpoint of tick {tick} was kept on {holders} disks");
     Ok(())
 }

@@ -9,3 +9,6 @@
 **Test.** `a_leading_director_behind_a_slow_line_closes_no_door`. Without the fix the doors were shut for 8.7 s at 80 ms.
 
 **Cost.** One more field in that heartbeat, in inner protocol 8.
+
+**Review.** The script that showed it passes: 27 of 27 joins were admitted. The doors also stayed open with the leader 50, 200 and 400 ms away, with two directors slow, and with its whole machine 80 ms away.
+In one of three such spells, beside other load, 6 of 180 ticks were late. With all three directors slow, ticks were late and the doors were shut, as they should be. The change was read, and eases no test. Its own test was not run.

@@ -9,3 +9,6 @@
 **Test.** `a_control_follower_that_is_steadily_behind_makes_no_tick_late_and_closes_no_door`, with a new harm that slows one link. Without the fix a tick took 473 ms.
 
 **Cost.** Up to ten more pulls a second from each part that is behind, or whose clock is fast. A part whose clock is slow notices that much later.
+
+**Review.** The script that showed it passes, with no late tick in 541. So it does at 100 ms, and at 160 ms with six nodes. No tick was late with 200 ms between any two of three machines.
+The change was read, and eases no test. Its own test was not run. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** "a song holds though the ending that it replaced, for the same tick, is forgotten and then moved". It fails without the fix.
 
 **Cost.** None.
+
+**Review.** The script that showed it passes, and the test fails without the fix. The change was read, and nothing was found. The page was not tried in a browser.

@@ -11,3 +11,7 @@
 **Cost.** A spectator who comes to a gate before its first final tick changes gate once. So does every spectator after the whole venue has waited for 0.7 s.
 
 **What failed.** At first it did so only if it knew of a steady gate. A tester cut it from the other gates too, and its spectators stayed.
+
+**Review.** Of the first form: the script that showed it passes. A gate with spectators alone sends them on, once each, and in a cluster of one gate they stay. At a cold start they come back, and change gate at most once more.
+One gap was found: a gate that is cut from the other gates as well as the directors knows of no steady one, and kept six of six spectators.
+Spectators of an empty venue, and everyone in a venue-wide wait, were seen to change gate every 0.6 s. They do so without this fix too (bug 187). The change was read, and its test was not run.

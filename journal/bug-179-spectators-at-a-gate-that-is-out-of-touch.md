@@ -15,3 +15,4 @@
 **Review.** Of the first form: the script that showed it passes. A gate with spectators alone sends them on, once each, and in a cluster of one gate they stay. At a cold start they come back, and change gate at most once more.
 One gap was found: a gate that is cut from the other gates as well as the directors knows of no steady one, and kept six of six spectators.
 Spectators of an empty venue, and everyone in a venue-wide wait, were seen to change gate every 0.6 s. They do so without this fix too (bug 187). The change was read, and its test was not run.
+With the gap mended, that case passes. After a venue-wide wait spectators change gate once more, as the cost says, and then stay; so they do in an empty venue and with one gate.

@@ -9,3 +9,6 @@
 **Test.** `a_spectator_of_an_empty_venue_is_sent_frames_for_as_long_as_ticks_become_final`, and `a_frame_with_no_new_tick_does_not_end_the_backing_off`. They were not run without the fix. TypeScript's half has no test of its own.
 
 **Cost.** After a wait of some seconds, an idle player whose gate is dead too takes up to 2.4 s to leave it, as one with an unanswered input always did.
+
+**Review.** The script that showed it passes: 30 frames a second and no change of gate, before the first body and after the last. In a wait of 15 s TypeScript clients changed gate 8 or 9 times, against 16 to 23.
+The Rust client's backing off was only read, and the tests were not run.

@@ -9,3 +9,5 @@
 **Test.** "a leave from within the news of being turned away resolves". It fails without the fix.
 
 **Cost.** None.
+
+**Review.** The script that showed it passes, three times of three. Nothing else was tried.

@@ -27,3 +27,13 @@ That costs 5 kbit/s, which a gate bills whenever it bills a partner. Under 200 k
 From 28.7 s, just after the lines turn bad and the stalled players wake, 39 ticks reached a player up to 4.6 s late. 83 were skipped in all, each by at most three players. On 3eedaac it was 40 and 63.
 Acknowledgements took 78 ms at p99, against 50, for the same seconds, and 99.895% of the inputs from 300 ms and more were accepted, against 99.9. No answer was wrong. The cause has not been traced.
 The rehearsal is an expected failure in `audit/quick.txt`, now for the skipped ticks.
+
+**The late ticks, traced.** With 200 players, of whom more stall, every late or skipped tick belonged to a player who had been stalled while their gate died and started again. Their partner covered until 2 s after the
+restart, "by when they have moved". But they woke only then, and on a line 700 ms long took 1.3 s more to reach the partner. The 33 to 40 ticks in between came only by `Missed`, on a line that was using up that allowance.
+
+**Fix.** A partner knows which life of the gate each player came with. If that life has ended, or the gate is gone, it sends that player every final tick until it has heard them in five different seconds (`egress::cover::Orphanhood`).
+And a gate no longer sends a tick again for a question that has crossed the last copy on the way. It can tell, as the question names the newest tick that the player had. A player whose line has just grown longer asks too soon, and paid for each copy.
+
+**Tests.** `so_are_those_whose_gate_died_and_started_again_while_they_were_stalled` in the simulator, and `a_tick_is_not_sent_a_third_time_for_a_question_that_has_crossed_it_on_the_way`.
+
+**Cost.** A stalled player is sent final ticks until their seat is closed, for up to 30 s. One who has come back to the restarted gate keeps their former partner for about 5 s more.

@@ -179,7 +179,7 @@ impl Frontend {
                 }
             }
             Up::Watch(watch) => egress.hear_watch(player, arrived, watch),
-            Up::Missed(missed) => player.sight.missed = missed,
+            Up::Missed(missed) => player.sight.hear_missed(missed),
             Up::Hush { attempt } if attempt == player.attempt => player.hush(),
             Up::Partnered { serial, state } => {
                 player.hear_partnered(serial, state, context.announcements.latest().next())

@@ -7,7 +7,7 @@ use super::meters::PlayerMeter;
 use super::outgoing::{Outgoing, Outlet};
 use super::seat::SeatAttempt;
 use crate::gate::cues::CueCursor;
-use crate::gate::egress::{BandwidthBudget, Friends, ShownBodies, Viewer};
+use crate::gate::egress::{BandwidthBudget, Friends, Orphanhood, ShownBodies, Viewer};
 use crate::gate::ingress::{LastHeard, RecentAnswers};
 use crate::gate::sessions::{Duty, Matchmaker};
 use crate::protocol::ids::{Epoch, SessionKey};
@@ -50,6 +50,7 @@ pub struct Player {
     pub next_pair: Time,
     /// And the last tick that its partner has undertaken to send in those.
     pub cover_through: Tick,
+    pub orphanhood: Orphanhood,
     pub friends: Friends,
     /// A look-up has found no room, and is to have it first.
     pub venue_waits_until: Time,
@@ -88,6 +89,7 @@ impl Player {
             traffic: BandwidthBudget::new(now, outlet.carrier),
             next_pair: Time::default(),
             cover_through: Tick(0),
+            orphanhood: Orphanhood::default(),
             meter: PlayerMeter::default(),
             warnings: TokenBucket::default(),
             replies: TokenBucket::default(),

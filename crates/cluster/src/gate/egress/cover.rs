@@ -1,12 +1,51 @@
 //! Sending final ticks to another gate's players, when [`Peers`](crate::gate::peers::Peers) has decided to. It
 //! does not wait for this gate's own next round.
 
+use std::time::Duration;
+
 use quayside_wire::Time;
 use quayside_world::Tick;
 
 use crate::gate::connections::Player;
-use crate::gate::peers::PeerTable;
+use crate::gate::peers::{PeerState, PeerTable};
 use crate::gate::sessions::Duty;
+
+/// An orphan is covered until they have been heard in so many different seconds. Even on a bad line they have moved by then.
+const ORPHANS_MOVE_WITHIN: u8 = 5;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A player is an *orphan* if their gate has started again, or is gone, since they chose this partner. What that gate says
+/// it has sent then leaves them out. Only their own time counts: one whose program has stalled does not change gate.
+#[derive(Debug, Default)]
+pub struct Orphanhood {
+    /// Which of their gate's lives knows them, once that is known.
+    life: Option<Tick>,
+    /// While they are one: the first tick that they may lack, in how many seconds they have been heard, and when last.
+    since: Option<Tick>,
+    heard: (u8, Time),
+}
+
+impl Orphanhood {
+    pub fn under(gate: Option<&PeerState>) -> Orphanhood {
+        Orphanhood { life: gate.and_then(|gate| gate.life), ..Orphanhood::default() }
+    }
+
+    pub fn holds(&self) -> bool {
+        self.since.is_some()
+    }
+
+    fn review(&mut self, gate: Option<&PeerState>, heard: Time) {
+        let life = gate.and_then(|gate| gate.life);
+        if std::mem::replace(&mut self.life, life).is_some_and(|known| Some(known) != life) {
+            self.since.get_or_insert(gate.map_or(Tick::OPENING, |gate| gate.sent.next()));
+            self.heard = (0, heard);
+        }
+        if self.holds() && heard >= self.heard.1 + SECOND {
+            self.heard = (self.heard.0 + 1, heard);
+            self.since.take_if(|_| self.heard.0 == ORPHANS_MOVE_WITHIN);
+        }
+    }
+}
 
 /// A pass through all players, a slice at a time.
 #[derive(Debug, Default)]
@@ -17,17 +56,21 @@ pub struct CoverPass {
     is_due: bool,
     /// When a player who has had to wait can be sent the rest.
     again_at: Option<Time>,
+    /// It has met one since the last final tick, and they are owed every tick.
+    pub has_orphans: bool,
 }
 
 impl CoverPass {
     pub fn note_table(&mut self, old: &PeerTable, new: &PeerTable) {
         self.is_due |=
             new.iter().any(|peer| peer.we_cover != old.get(peer.gate).and_then(|it| it.we_cover.clone()));
+        self.is_due |= old.iter().any(|peer| peer.life != new.get(peer.gate).and_then(|it| it.life));
     }
 
     /// A tick may be indexed only after it was found to be overdue.
     pub fn note_final(&mut self, tick: Tick, peers: &PeerTable) {
         self.is_due |= peers.iter().any(|peer| peer.we_cover.as_ref().is_some_and(|run| run.contains(&tick)));
+        self.is_due |= std::mem::take(&mut self.has_orphans);
     }
 
     pub fn next_wake(&self) -> Time {
@@ -72,14 +115,18 @@ pub fn extras(player: &Player, peers: &PeerTable) -> Extras {
     peers.get(gate).map_or(Extras::default(), |peer| Extras {
         whole_crowd: peer.stands_still
             && player.viewer.as_ref().is_some_and(|it| it.lost_touch_by(peer.heard)),
-        grid: peer.is_silent && !player.traffic.is_low(),
+        grid: (peer.is_silent || player.orphanhood.holds()) && !player.traffic.is_low(),
     })
 }
 
 /// Points the player at the first tick that they are to be covered for, and returns the last.
-pub fn aim(player: &mut Player, peers: &PeerTable) -> Option<Tick> {
+pub fn aim(player: &mut Player, peers: &PeerTable, newest: Tick) -> Option<Tick> {
     let Duty::Cover(gate) = player.duty else { return None };
-    let run = peers.get(gate)?.we_cover.as_ref()?;
+    player.orphanhood.review(peers.get(gate), player.heard.arrived());
+    let run = match player.orphanhood.since {
+        Some(since) => since..=newest,
+        None => peers.get(gate)?.we_cover.clone()?,
+    };
     let next = player.sight.next_final.unwrap_or_default();
     // Their own gate takes all of an earlier run to have been sent.
     if next <= player.cover_through && player.cover_through.next() < *run.start() {

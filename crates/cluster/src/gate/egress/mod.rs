@@ -23,6 +23,7 @@ use quayside_wire::{Schedule, TICK, Time, Watch};
 use quayside_world::Tick;
 
 pub use self::bandwidth::{BandwidthBudget, MAY_BUNCH_BY};
+pub use self::cover::Orphanhood;
 use self::cover::{CoverPass, Extras};
 pub use self::followed::Friends;
 use self::frame::FrameBuilder;
@@ -234,14 +235,18 @@ impl Egress {
             found: &mut self.found,
             outgoing,
         };
+        let (newest, mut has_orphans) = (*seen, false);
         self.cover.advance(now, players.slots(), slice, |slot| {
             let player = players.at(Slot(slot as u32))?;
-            let last = cover::aim(player, &partners.peers)?;
+            let last = cover::aim(player, &partners.peers, newest);
+            has_orphans |= player.is_covered_only() && player.orphanhood.holds();
+            let last = last?;
             sender.extras = cover::extras(player, &partners.peers);
             sender.send_finals(player, last);
             sender.extras = Extras::default();
             Some(if player.traffic.is_low() { player.next_pair } else { now })
         });
+        self.cover.has_orphans |= has_orphans;
         if let Some(round) = &mut self.under_way {
             self.sent_on += round.send_slice(slice, is_behind, &mut sender, players, partners);
         }

@@ -1,5 +1,7 @@
 //! Choosing whom one player sees in one frame.
 
+use std::collections::VecDeque;
+
 use quayside_wire::{
     FAR_EVERY, FARTHER, Missed, NEAREST, Record, STEPS_PER_METRE, Schedule, TICK, Tier, Time,
 };
@@ -77,6 +79,8 @@ pub struct ShownBodies {
     pub sent_on: Time,
     /// The earlier final ticks that the player has asked for, or that the gate had passed over.
     pub missed: Missed,
+    /// Those that may be on their way to the player, each with the newest final tick that they had been sent by then.
+    resent: VecDeque<(Tick, Tick)>,
     /// On a narrow line, the round of the last frame.
     paired_in: Tick,
     /// For how many frames in a row provisional state has been left out to catch up.
@@ -93,6 +97,19 @@ impl ShownBodies {
         if self.next_final.is_some_and(|next| tick < next) {
             self.missed.add(tick);
         }
+    }
+
+    /// A player whose line has grown longer asks again before a reply could have come. That must not use up their allowance.
+    pub fn hear_missed(&mut self, mut missed: Missed) {
+        self.resent.retain(|&(_, beside)| beside > missed.newest);
+        let newest = missed.newest;
+        self.resent.iter().filter(|(tick, _)| *tick < newest).for_each(|&(tick, _)| missed.receive(tick));
+        self.missed = missed;
+    }
+
+    fn note_resent(&mut self, tick: Tick) {
+        self.resent.drain(..self.resent.len().saturating_sub(Missed::REACH as usize));
+        self.resent.extend(self.next_final.map(|next| (tick, next - 1)));
     }
 
     pub fn is_gone(&self) -> bool {
@@ -276,6 +293,7 @@ impl Visible<'_> {
                 return player.sight.missed.add(view.tick);
             }
             player.meter.missed.spend(self.now, 1);
+            player.sight.note_resent(view.tick);
             add_final_scene(player.body, &mut player.sight.finals.clone(), view, frame, found);
         }
     }

@@ -40,6 +40,7 @@ use super::connections::{
 };
 use super::context::Context;
 use super::cues::CueCursor;
+use super::egress::Orphanhood;
 use crate::Layout;
 use crate::protocol::address::GateId;
 use crate::protocol::calls::Sanctions;
@@ -469,6 +470,9 @@ impl Sessions {
         if let Purpose::Resume { last_input } = purpose {
             player.traffic.take_over(context.now);
             player.answers.resume_at(last_input);
+        }
+        if let Duty::Cover(gate) = player.duty {
+            player.orphanhood = Orphanhood::under(self.partners.peers.get(gate));
         }
         if purpose == Purpose::Join {
             // Not by the clock, which during an outage runs far ahead of the ticks.

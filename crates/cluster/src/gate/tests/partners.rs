@@ -7,6 +7,7 @@ use quayside_wire::{
 };
 use quayside_world::{InputNumber, Tick};
 
+use super::frames::final_ticks;
 use super::rig::{Rig, SCHEDULE, hello, ms, ticket};
 use super::small_venue;
 use crate::gate::{Carrier, ConnectionId};
@@ -115,6 +116,24 @@ fn a_player_is_sent_the_final_ticks_that_they_ask_for_in_the_packets_that_they_g
 }
 
 /// A download in the house makes a gate skip frames for some seconds, and the player learns of it later still.
+#[test]
+fn a_tick_is_not_sent_a_third_time_for_a_question_that_has_crossed_it_on_the_way() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.run(ms(2000));
+    let newest = |rig: &Rig| final_ticks(rig, 1).into_iter().max().unwrap();
+    let (long_ago, lacking) = (newest(&rig) - 20, newest(&rig) - 21);
+    rig.packets.clear();
+    let ask = |rig: &mut Rig, newest: Tick| {
+        rig.say(1, Seat(0), Up::Missed(Missed::of(newest, 1 << (newest.since(lacking) - 1))));
+        rig.run(ms(200));
+        final_ticks(rig, 1).into_iter().filter(|&tick| tick == lacking).count()
+    };
+    assert_eq!([0, 6, 12].map(|later| ask(&mut rig, long_ago + later)), [1; 3]);
+    let since_it_was_lost = newest(&rig);
+    assert_eq!(ask(&mut rig, since_it_was_lost), 2);
+}
+
 #[test]
 fn a_final_tick_can_still_be_had_after_eight_seconds() {
     let mut rig = small_venue();

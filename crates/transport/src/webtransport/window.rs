@@ -50,6 +50,10 @@ pub struct FreshWindow {
     probe: Probe,
     /// When a packet last left that was neither the trickle nor a bare acknowledgement.
     last_filled: Option<Instant>,
+    /// About how many bytes are on their way.
+    in_flight: u64,
+    /// When a packet last left into a window that was not half full, and its round trip once that is known.
+    last_light: Option<(Instant, Option<Duration>)>,
 }
 
 /// What the acknowledgement that is being read has covered so far.
@@ -86,11 +90,20 @@ impl FreshWindow {
     /// Until one has been measured.
     const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(800);
     /// The most that is allowed for.
-    const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(2);
+    const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(5);
     /// A path that is no more than this much longer is not what has filled the window.
     const LEAST_GROWTH: Duration = Duration::from_millis(50);
     /// After a probe has found the queue to be our own.
     const PROBE_REST: Duration = Duration::from_secs(3);
+
+    /// A path that grows all at once has been probed already, by the last packet before the window was half full. That is judged
+    /// once a packet is back that was `sent` as it filled, or later: a queue of our own has then reached the `full` round trip.
+    fn has_jumped(&mut self, sent: Instant, round_trip: Duration) -> bool {
+        let (Probe::Draining { full, .. } | Probe::Sent { full, .. }) = self.probe else { return false };
+        let held = Duration::from_millis(MAX_ACK_DELAY_MS.into());
+        let light = self.last_light.take_if(|_| Some(sent) >= self.last_filled).and_then(|(_, took)| took);
+        light.is_some_and(|light| light > held + full.max(round_trip) * 3 / 4)
+    }
 
     fn whole(&self) -> u64 {
         let in_flight_ms = (self.least_round_trip + Self::SLACK).as_millis() as u64;
@@ -107,6 +120,8 @@ impl Default for FreshWindow {
             acked: None,
             probe: Probe::Resting { until: None },
             last_filled: None,
+            in_flight: 0,
+            last_light: None,
         }
     }
 }
@@ -128,6 +143,10 @@ impl Controller for FreshWindow {
         if !is_trickle {
             self.last_filled = Some(now);
         }
+        self.in_flight += bytes;
+        if self.in_flight <= self.whole() / 2 && matches!(self.probe, Probe::Resting { .. }) {
+            self.last_light = Some((now, None));
+        }
         if let Probe::Draining { full, since } = self.probe
             && (!is_trickle || now >= since + full)
         {
@@ -141,6 +160,7 @@ impl Controller for FreshWindow {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _app_limited: bool, _: &RttEstimator) {
         let round_trip = now.saturating_duration_since(sent);
         self.least_round_trip = self.least_round_trip.min(round_trip);
+        self.last_light.iter_mut().filter(|(at, _)| *at == sent).for_each(|it| it.1 = Some(round_trip));
         let (most, delay) =
             (&self.gauges.most_delay_ms, (round_trip - self.least_round_trip).as_millis() as u32);
         most.store(delay.max(most.load(Ordering::Relaxed)), Ordering::Relaxed);
@@ -151,6 +171,11 @@ impl Controller for FreshWindow {
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _app_limited: bool, _largest: Option<u64>) {
         let Some(Acked { bytes, round_trip }) = self.acked.take() else { return };
         let allowed = round_trip.min(Self::LONGEST_ROUND_TRIP);
+        self.in_flight = in_flight;
+        if self.has_jumped(now - round_trip, round_trip) {
+            (self.least_round_trip, self.probe) = (allowed, Probe::Resting { until: None });
+            return;
+        }
         match self.probe {
             Probe::Resting { until } => {
                 let was_full = in_flight + bytes + u64::from(PACKET_BYTES) >= self.whole();

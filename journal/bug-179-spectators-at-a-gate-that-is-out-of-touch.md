@@ -16,3 +16,5 @@
 One gap was found: a gate that is cut from the other gates as well as the directors knows of no steady one, and kept six of six spectators.
 Spectators of an empty venue, and everyone in a venue-wide wait, were seen to change gate every 0.6 s. They do so without this fix too (bug 187). The change was read, and its test was not run.
 With the gap mended, that case passes. After a venue-wide wait spectators change gate once more, as the cost says, and then stay; so they do in an empty venue and with one gate.
+
+**Until they have moved,** such a gate still said `NotFinalYet` of final ticks, to players too. It now says `TryAgain` if a partner has heard of that tick, and of three more than it has itself: `a_gate_that_hears_of_no_final_ticks_does_not_deny_those_that_its_partners_have_heard_of`.

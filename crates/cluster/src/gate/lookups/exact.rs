@@ -11,6 +11,7 @@ use crate::Address;
 use crate::gate::Out;
 use crate::gate::connections::{Connections, Outgoing, Player};
 use crate::gate::context::Context;
+use crate::gate::peers::{PeerState, PeerTable};
 use crate::protocol::address::NodeId;
 use crate::protocol::assignment::Assignment;
 use crate::protocol::ids::LotId;
@@ -22,6 +23,8 @@ const ASK_AGAIN_AT: u8 = 4;
 const GIVE_UP_AT: u8 = 16;
 /// Each query costs every owner a little of its final lane's time.
 const MOST_OPEN: usize = 256;
+/// A gate that has heard of so many fewer final ticks than another is cut off, and cannot say what is final.
+const CUT_OFF_BY: u64 = 3;
 
 #[derive(Debug)]
 struct PendingQuery {
@@ -58,6 +61,7 @@ impl Queries {
         now: Time,
         (tick, body): (Tick, BodyId),
         context: &Context,
+        peers: &PeerTable,
         player: &mut Player,
         outgoing: &mut Outgoing,
     ) {
@@ -68,7 +72,11 @@ impl Queries {
                 }
                 Finding::TryAgain
             }
-            _ if tick > context.announcements.latest() => Finding::NotFinalYet,
+            _ if tick > context.announcements.latest() => {
+                let is_cut_off =
+                    |peer: &PeerState| peer.heard >= tick.max(context.announcements.latest() + CUT_OFF_BY);
+                if peers.iter().any(is_cut_off) { Finding::TryAgain } else { Finding::NotFinalYet }
+            }
             _ if tick < context.announcements.latest() - KEPT_TICKS => Finding::NoLongerKept,
             (Some(_), Some([])) => Finding::Absent,
             (Some(_), Some(lots)) if self.open.len() < MOST_OPEN => {

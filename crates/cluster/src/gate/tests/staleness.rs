@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Down, Seat, Time};
+use quayside_wire::{Down, Finding, Seat, Time, Up};
+use quayside_world::BodyId;
 
 use super::crowd::Crowd;
 use super::rig::{Rig, SCHEDULE, ms};
@@ -116,4 +117,17 @@ fn a_gate_that_hears_no_final_ticks_sends_its_spectators_on_though_it_hears_no_o
     assert_eq!(first_move(&rig, 101), None);
     rig.run(ms(500));
     assert!(first_move(&rig, 101).is_some(), "the spectator was not asked to move");
+}
+
+#[test]
+fn a_gate_that_hears_of_no_final_ticks_does_not_deny_those_that_its_partners_have_heard_of() {
+    let mut rig = gate_with_players();
+    rig.lose = Box::new(|_, message| matches!(message, Message::Announcement(_)));
+    run_beside(&mut rig, &[], ms(600));
+    for (tick, finding) in [(rig.tick() - 15, Finding::TryAgain), (rig.tick() + 9, Finding::NotFinalYet)] {
+        rig.say(1, Seat(0), Up::AskExact { tick, body: BodyId(1) });
+        rig.run(ms(10));
+        let said = Down::Exact { tick, body: BodyId(1), finding };
+        assert!(rig.heard(1).any(|(_, message)| message == said), "{said:?}");
+    }
 }

@@ -32,7 +32,7 @@ const NARROW: usize = 18_000;
 /// What only fills a packet leaves this much for the next frame's nearest and farther. On a narrow line it is for two ticks
 /// of the nearest, the grid, and the answers that cannot wait for them.
 const KEPT_FOR_A_FRAME: [usize; 2] = [650, 1_000];
-/// About what those take of each slot. After a lean part of the last second, little room comes free for them.
+/// About what those take of each slot in a dense crowd. After a lean part of the last second, little room comes free for them.
 const PAIR_A_SLOT: usize = 160;
 /// What a gate that the player is moving from may still send: a long round trip's answers.
 const FROM_THE_OLD_GATE: usize = 1_000;
@@ -105,6 +105,8 @@ pub struct BandwidthBudget {
     for_pongs: usize,
     /// Of the room that there is, this much will be needed for final ticks.
     held_back: usize,
+    /// What the nearest have lately taken of each slot on a narrow line, and a quarter more.
+    pair_a_slot: usize,
 }
 
 impl BandwidthBudget {
@@ -126,6 +128,7 @@ impl BandwidthBudget {
             last_pong: Time::default(),
             for_pongs: 0,
             held_back: 0,
+            pair_a_slot: PAIR_A_SLOT,
             slots: [0; SLOTS as usize],
             latest_slot: 0,
             sum: 0,
@@ -190,6 +193,13 @@ impl BandwidthBudget {
     pub fn note_pong(&mut self, now: Time, bytes: usize) {
         let gap = now.0.saturating_sub(std::mem::replace(&mut self.last_pong, now).0);
         self.for_pongs = (bytes as u64 * 1_000_000 / gap.max(1)).min(MOST_FOR_PONGS) as usize;
+    }
+
+    /// Two ticks of what a player is always owed have taken so many bytes. To leave room for a dense crowd's would leave
+    /// none of the lowest budget, however few are near.
+    pub fn note_pair(&mut self, bytes: usize) {
+        let each = bytes * SLOT_MICROS as usize / (2 * TICK).as_micros() as usize;
+        self.pair_a_slot = (each + each / 4).clamp(self.pair_a_slot.saturating_sub(1), PAIR_A_SLOT);
     }
 
     pub fn leave_room_for_a_partner(&mut self) {
@@ -284,7 +294,7 @@ impl BandwidthBudget {
         let mut then = headroom + gone.take(SLOTS as usize).sum::<usize>();
         // While two gates send, the next second's final ticks have been allowed for already.
         if self.is_narrow() && !self.is_shared(now) {
-            then = then.saturating_sub(self.shortfall(2 * ticks as u64, PAIR_A_SLOT));
+            then = then.saturating_sub(self.shortfall(2 * ticks as u64, self.pair_a_slot));
         }
         self.left_of_burst(now)
             .min(then)

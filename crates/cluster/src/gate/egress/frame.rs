@@ -112,6 +112,12 @@ impl FrameBuilder {
         self.full.len() + self.writer.bytes()
     }
 
+    /// It holds two ticks of the nearest, in both lanes.
+    pub fn note_pair(&self, player: &mut Player) {
+        let beside = player.outlet.carrier.overhead() + ANSWER_BYTES + 2 * Self::grid_bytes_a_tick();
+        player.traffic.note_pair(self.bytes() + beside);
+    }
+
     /// Whether the body is among the player's nearest in their latest provisional state.
     pub fn has_provisional(&self, body: BodyId) -> bool {
         self.provisional.iter().any(|held| held.body() == body)

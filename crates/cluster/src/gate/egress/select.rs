@@ -160,6 +160,7 @@ impl Visible<'_> {
         let views = [self.round - 1, self.round].map(|round| self.snapshots.provisional(round));
         let nears = views.map(|view| choose_near(view, player, frame, found));
         self.choose_finals(player, 2, MOST_FINALS, frame, found);
+        frame.note_pair(player);
         for (nth, (view, near)) in views.into_iter().zip(nears).enumerate() {
             let most = frame.spare_room() / (views.len() - nth);
             near.into_iter()

@@ -349,3 +349,20 @@ fn final_ticks_that_a_download_has_cost_are_sent_again_though_the_pace_has_been_
         110,
     );
 }
+
+#[test]
+fn the_lowest_budget_on_a_stream_has_room_for_the_whole_of_a_small_crowd() {
+    for bodies in [9, 40] {
+        let crowd = Crowd::scattered(1, 1, &[(bodies, [2.0, 2.0, 20.0, 20.0])]);
+        let standing = crowd.at(Tick(1));
+        let mut rig =
+            Rig::new(Crowd { motion: Some(std::rc::Rc::new(move |_| standing.clone())), ..crowd }, 1);
+        let mut viewers = [Viewer::new(&mut rig, 1, Line::default())];
+        rig.gate.frontends[0].opened(rig.now, crate::gate::ConnectionId(1), crate::gate::Carrier::Stream);
+        viewers[0].session.set_budget(100);
+        watch(&mut rig, &mut viewers, ms(12_000), 1000);
+        let (slices, most) =
+            (viewers[0].session.crowd().unwrap().latest().count(), viewers[0].seen.most_kbit());
+        assert!(slices >= bodies.min(30) && most <= 100, "of {bodies}: {slices} slices, in {most} kbit");
+    }
+}

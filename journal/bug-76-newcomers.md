@@ -19,8 +19,8 @@ The director sees later what its referrals of newcomers have done. The inner pro
 
 **What failed.** At first a newcomer who was banned meanwhile was still told of their partner, as was anyone at a gate without its ban lease. The simulator's stewards found that. Holding back only the welcome would have hidden the late ticks from the check, and not mended them.
 
-**Still open.** A player who has changed gate has a body already, so nothing can be held. If the new gate fails before they have reached its partner, ticks are late as they were: `a_gates_death_costs_a_player_who_has_just_come_to_it_no_final_tick` is expected to fail.
-After a move the old gate could cover until then. That takes a third connection which lasts for seconds, in every client, and has not been built. Simply keeping the hushed gate would double every final tick for 1.5 s more at each drain, at the whole crowd's expense: it would have to become the new gate's partner. After a player's own line has dropped there is no gate that could.
+**Open at first.** A player who has changed gate has a body already, so nothing can be held. If the new gate fails before they have reached its partner, ticks are late as they were: `a_gates_death_costs_a_player_who_has_just_come_to_it_no_final_tick` was expected to fail.
+After a move the old gate could cover until then. That takes a third connection which lasts for seconds, in every client, and had not been built. Simply keeping the hushed gate would double every final tick for 1.5 s more at each drain, at the whole crowd's expense: it would have to become the new gate's partner. After a player's own line has dropped there is no gate that could.
 
 **Review.** A reviewer found two new faults, and both are fixed.
 
@@ -32,3 +32,16 @@ Partners that are dead, hidden or draining, bans and closed doors were only read
 
 The simulator's seeds also showed newcomers who sat out the whole 5 s after an overload. Each call to a partner that they had hung up, on being turned away, had doubled their wait before the next. A newcomer now dials a
 newly named partner at once (`a_newcomer_who_has_been_turned_away_many_times_dials_their_partner_at_once`).
+
+**A move, and a change of partners.** What was still open above is now built. The client keeps its old connection until it has reached its new partner (`session::old_seat`).
+
+- On the new gate's welcome it sends the old one `Cover`, a new message. The old gate then stops sending every tick, and is the new one's partner. The new gate bills it only while it has not just heard that it is quiet, so a drain takes nothing more from the whole crowd.
+- A partner that has been replaced, as when it drains or the player is sent on, is kept in the same way.
+
+**Tests.** `a_gates_death_costs_a_player_who_has_just_come_to_it_no_final_tick` passes, and so does `nor_does_its_death_or_pause_at_any_moment_of_a_move_or_a_change_of_partners`.
+
+**Cost.** A third connection for two to four round trips, for which a draining gate waits. `Cover` is new in the players' protocol: an older gate closes that seat for it, as the player used to.
+Whoever drives a `Session` has two more connection actions, and `receive_from_old_gate`.
+
+**What is left.** A player who has fled a dead gate, or whose own line has dropped, has no third gate, and is uncovered for two or three round trips. That would take three connections all the time. `nor_does_that_of_a_gate_that_they_have_just_fled_to` is expected to fail.
+A mover is uncovered too if the packet with their first welcome is lost, as the partner's name is in it.

@@ -59,10 +59,11 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A sheet has up to 384 cues, not 128. An ended seat is kept for 41 s, not 10, and a dead gate is sent scenes for 4 s, not 1.5 | 123, 154, 168 |
 | | `up` gives a cluster new ports if another `up` has reserved their block | 169 |
 | | A drain or restart takes 2 s longer while one of the part's peers is cut off. An unban takes a second | 62, 182 |
+| | A player who changes gate or partner has three connections for two to four round trips, and a draining gate waits for that | 76, 168 |
 | Formats | Rules 5, inner protocol 7, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3 or 4, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95, 167 |
 | | A `prune` that cuts within 65 s of history's end keeps those seconds' inputs, in a new kind of file | 165 |
-| | The players' protocol is still 2. `Missed` has a longer form. A client may ask for checked fine pieces, bodies' sizes, notes on who came and went, and cues' places | 35, 40, 83, 85, 91 |
+| | The players' protocol is still 2. `Missed` has a longer form, and `Cover` is new. A client may ask for checked fine pieces, bodies' sizes, notes on who came and went, and cues' places | 35, 40, 76, 83, 85, 91 |
 
 ## The pages
 
@@ -233,7 +234,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [165](bug-165-restore-after-a-close-prune.md): after a close `prune`, `restore` forgot the answers from before the cut
 - [166](bug-166-claim-joins-two-courses.md): `claim` gave a copy a store that held another course (partly open)
 - [167](bug-167-format-4-changed-under-its-number.md): `upgrade` called a world up to date that this program could not read
-- [168](bug-168-a-frayed-gate.md): a gate lost its scenes just as its players changed partners (partly open)
+- [168](bug-168-a-frayed-gate.md): a gate lost its scenes just as its players changed partners
 - [169](bug-169-up-takes-another-clusters-port.md): `up` took a port of another cluster's part that was down
 - [170](bug-170-a-slow-director-shuts-the-doors.md): a leading director behind a slow line shut the doors of an idle venue
 - [171](bug-171-a-follower-that-is-steadily-behind.md): one slow link to a control follower made every tick late

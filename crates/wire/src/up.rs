@@ -57,6 +57,11 @@ pub enum Up<'a> {
     Hush {
         attempt: u32,
     },
+    /// The player has moved to `gate`, and has yet to reach its partner. This seat is to be one until they hang up. No reply.
+    Cover {
+        attempt: u32,
+        gate: u16,
+    },
     /// How far the player has got with the partner of this `serial`, having hung up on any earlier one. If it is not
     /// the latest, the reply is `Partner`.
     Partnered {
@@ -157,6 +162,7 @@ const HUSH: u8 = 9;
 const PARTNERED: u8 = 10;
 const WATCH: u8 = 11;
 const MISSED: u8 = 12;
+const COVER: u8 = 13;
 
 impl<'a> Up<'a> {
     /// Appends this message to a packet.
@@ -182,6 +188,10 @@ impl<'a> Up<'a> {
             Up::Watch(watch) => enclose(WATCH, seat, out, |out| watch.put(out)),
             Up::Missed(missed) => enclose(MISSED, seat, out, |out| missed.put(out)),
             Up::Hush { attempt } => enclose(HUSH, seat, out, |out| attempt.put(out)),
+            Up::Cover { attempt, gate } => enclose(COVER, seat, out, |out| {
+                attempt.put(out);
+                gate.put(out);
+            }),
             Up::Partnered { serial, state } => enclose(PARTNERED, seat, out, |out| {
                 serial.put(out);
                 state.put(out);
@@ -225,6 +235,7 @@ impl<'a> Up<'a> {
             WATCH => Up::Watch(from.get()?),
             MISSED => Up::Missed(from.get()?),
             HUSH => Up::Hush { attempt: from.get()? },
+            COVER => Up::Cover { attempt: from.get()?, gate: from.get()? },
             PARTNERED => Up::Partnered { serial: from.get()?, state: from.get()? },
             kind if CueUp::KINDS.contains(&kind) => Up::Cue(CueUp::read(kind, &mut from)?),
             kind if WhoUp::KINDS.contains(&kind) => Up::Who(WhoUp::read(kind, &mut from)?),

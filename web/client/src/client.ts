@@ -357,7 +357,10 @@ export class Client {
   #receive(from: ConnectionRole, packet: Uint8Array): void {
     // A packet that cannot be read counts as lost. A gate that sends only such is left for being silent.
     const [session, messages] = [this.#session, attempt(() => decode(packet)) ?? []];
-    const events = session[from === "standby" ? "receiveFromStandby" : "receive"](micros(), messages);
+    const receive = (
+      { present: "receive", standby: "receiveFromStandby", old: "receiveFromOldGate" } as const
+    )[from];
+    const events = session[receive](micros(), messages);
     events.forEach((it) => this.#handle(it));
     this.#turn();
   }
@@ -367,7 +370,6 @@ export class Client {
     if (event.kind === "crowd") this.crowd.add(event.showing);
     if (event.kind === "venue") this.#venue = event;
     if (event.kind === "seated") {
-      this.#board.hangUp("old");
       this.#renewal.onSeated();
       if (!event.resumed) this.#abandonInputs();
       const { gate, transport } = this.#board.calls.present!;

@@ -43,7 +43,8 @@ function call(session: Session, now: number, verb: string, [role = "", ...rest]:
       return Buffer.from(encode(session[method](now))).toString("hex");
     }
     case "receive": {
-      const method = role === "standby" ? "receiveFromStandby" : "receive";
+      const method =
+        role === "present" ? "receive" : role === "old" ? "receiveFromOldGate" : "receiveFromStandby";
       return session[method](now, decode(Buffer.from(rest[0]!, "hex")))
         .map(name)
         .join(" ");

@@ -143,6 +143,10 @@ impl Dialler {
             ConnectionAction::Dial => self.call(now, ConnectionRole::Present),
             ConnectionAction::DialStandby => self.call(now, ConnectionRole::Standby),
             ConnectionAction::DropStandby => self.hang_up(ConnectionRole::Standby),
+            ConnectionAction::RetireStandby => {
+                self.change_role(now, ConnectionRole::Standby, ConnectionRole::Old)
+            }
+            ConnectionAction::DropOld => self.hang_up(ConnectionRole::Old),
             ConnectionAction::Switch => {
                 self.change_role(now, ConnectionRole::Standby, ConnectionRole::Present)
             }

@@ -210,7 +210,12 @@ impl Driver {
                     ConnectionRole::Standby => {
                         shared.session.receive_from_standby(now, &packet, |event| events.push(event))
                     }
-                    _ => shared.session.receive(now, &packet, |event| events.push(event)),
+                    ConnectionRole::Old => {
+                        shared.session.receive_from_old_gate(now, &packet, |event| events.push(event))
+                    }
+                    ConnectionRole::Present => {
+                        shared.session.receive(now, &packet, |event| events.push(event))
+                    }
                 };
                 if let Err(malformed) = read {
                     self.dialler.last_failure = malformed.to_string();
@@ -223,7 +228,6 @@ impl Driver {
     fn on_event(&mut self, shared: &mut Shared, now: Duration, id: ConnectionId, event: Event<'_>) {
         match event {
             Event::Joined(_) | Event::Resumed => {
-                self.dialler.hang_up(ConnectionRole::Old);
                 self.renewal.on_seated();
                 // A later message of the same packet may have ended the session.
                 let Some(body) = shared.session.body() else { return };

@@ -5,12 +5,10 @@ use std::time::Duration;
 use quayside_wire::{Down, Malformed, PartnerState, Purpose, Reason, Seat, TICK, Up, VERSION, envelopes};
 
 use super::inputs::Inputs;
+use super::old_seat::{Duty, OldSeat};
 use super::standby::{Kind, open_line_kept_until};
 use super::watch::{Deadlines, WORD_WITHIN};
 use super::{AT_ONCE, Event, KEEPALIVE_AFTER, Line, NEVER, Session, Wish};
-
-/// The new gate's first frame follows the hello by two of these or more, so one `Hush` may be lost.
-const HUSH_EVERY: Duration = Duration::from_millis(20);
 
 /// Beyond the usual patience with a silent gate. From 300 ms away, that still leaves time for P7.
 const COVERED_GRACE: Duration = Duration::from_millis(200);
@@ -27,18 +25,12 @@ pub enum ConnectionAction {
     DropStandby,
     /// Hang up the present connection. The standby becomes the present one.
     Switch,
-    /// The same, but the present one becomes the old one, which is kept until [`Event::Resumed`]. The
-    /// player thus moves without a late input.
-    ///
-    /// [`Event::Resumed`]: super::Event::Resumed
+    /// The same, but the present one becomes the old one, in place of any that there was. The player thus moves without a
+    /// late input, and is covered until they have a partner again.
     Move,
-}
-
-/// The seat that the player is moving from.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct OldSeat {
-    attempt: u32,
-    hush_due: Duration,
+    /// The standby becomes the old one, in place of any that there was.
+    RetireStandby,
+    DropOld,
 }
 
 impl Session {
@@ -48,12 +40,17 @@ impl Session {
         let round_trip = self.round_trip();
         // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
         let is_overdue = self.standby.call.is_some_and(|call| call.word_due(now, round_trip) <= now);
+        // Not so a partner that is still being dialled as the old seat covers. It would be hung up, and is the nearest to ready.
+        let is_dialled = self.covering_seat().is_some() && self.standby.naming.is_dialling();
         // A gate that only fails to answer goes on sending final ticks until another has taken over.
         let is_heard =
             self.is_seated() && self.watch.heard().is_some_and(|heard| now < heard + STILL_HEARD_FOR);
         let connection_action = match connection_action {
-            ConnectionAction::Switch if is_overdue => ConnectionAction::Dial,
+            ConnectionAction::Switch if is_overdue && !is_dialled => ConnectionAction::Dial,
             ConnectionAction::Switch if is_heard => ConnectionAction::Move,
+            ConnectionAction::DropStandby if self.is_seated() && self.standby.is_replaced() => {
+                ConnectionAction::RetireStandby
+            }
             other => other,
         };
         match connection_action {
@@ -63,13 +60,20 @@ impl Session {
             }
             ConnectionAction::DialStandby => self.standby.dial(now),
             ConnectionAction::DropStandby => self.standby_disconnected(),
+            ConnectionAction::RetireStandby => {
+                self.standby_disconnected();
+                self.old_seat = Some(OldSeat::of_partner());
+            }
+            ConnectionAction::DropOld => self.old_seat = None,
             ConnectionAction::Switch | ConnectionAction::Move => {
                 let has_raced = matches!(self.line, Line::Greeting { .. });
                 let call = self.standby.take(now, has_raced).expect("there is a standby to change to");
                 if connection_action == ConnectionAction::Move {
                     // A partner starts at its next round, so the old gate is left one more.
                     let hush_due = if call.is_seated() { now + TICK } else { now };
-                    self.old_seat = Some(OldSeat { attempt: self.attempt, hush_due });
+                    // The partner of an earlier gate would take that one for the gate which covers.
+                    let may_cover = call.kind == Kind::AnyGate || call.watches;
+                    self.old_seat = Some(OldSeat::of_gate(self.attempt, hush_due, may_cover));
                 }
                 self.greet(now, call.word_due(now, round_trip));
                 if let (Line::Greeting { takes_inputs, .. }, Some(inputs)) =
@@ -213,60 +217,119 @@ impl Session {
                 Some(Down::Left { .. }) => self.standby.on_refused(),
                 Some(Down::Frame(frame)) => {
                     self.standby.on_frame(now);
-                    self.finals.on_frame(now, frame);
                     let heard = self.watch.heard().filter(|_| self.is_seated());
                     if heard.is_some_and(|heard| self.viewing.on_covered(now, heard)) {
                         self.standby.ask_at_once(now);
                     }
-                    if self.inputs.is_some() {
-                        tell(Event::Frame(frame));
-                    }
+                    self.hear_cover(now, Down::Frame(frame), &mut tell);
                 }
-                Some(Down::Crowd(packet)) => self.viewing.on_partners_packet(packet),
-                Some(Down::Cue(message)) if self.inputs.is_some() => self.cues.hear(now, message, &mut tell),
-                Some(Down::Answers(body, answers)) => {
-                    for (number, answer) in answers {
-                        let inputs = self.inputs.as_mut().filter(|inputs| inputs.body == body);
-                        let input = inputs.and_then(|inputs| inputs.answer(now, number, answer));
-                        if let Some((input, acted)) = input {
-                            self.clock.on_verdict(now, acted, answer);
-                            tell(Event::Answered { input, answer });
-                        }
-                    }
-                }
-                _ => {}
+                Some(message) => self.hear_cover(now, message, &mut tell),
+                None => {}
             }
         }
         Ok(())
+    }
+
+    /// Until the new gate's welcome the old one is heard as the player's own, and after that as a partner.
+    pub fn receive_from_old_gate<'a>(
+        &mut self,
+        now: Duration,
+        packet: &'a [u8],
+        mut tell: impl FnMut(Event<'a>),
+    ) -> Result<(), Malformed> {
+        if self.old_seat.is_some_and(|old| old.duty == Duty::Hushed) {
+            // Its pong would pass for the new gate's first word.
+            for envelope in envelopes(packet) {
+                let envelope = envelope?;
+                if !matches!(Down::decode(envelope)?, Some(Down::Pong(_))) {
+                    self.receive(now, envelope.bytes, &mut tell)?;
+                }
+            }
+            return Ok(());
+        }
+        for envelope in envelopes(packet) {
+            match Down::decode(envelope?)? {
+                Some(Down::Close(_) | Down::Left { .. }) => self.end_old_seat(),
+                Some(message) => self.hear_cover(now, message, &mut tell),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn hear_cover<'a>(&mut self, now: Duration, message: Down<'a>, tell: &mut impl FnMut(Event<'a>)) {
+        match message {
+            Down::Frame(frame) => {
+                self.finals.on_frame(now, frame);
+                if self.inputs.is_some() {
+                    tell(Event::Frame(frame));
+                }
+            }
+            Down::Crowd(packet) => self.viewing.on_partners_packet(packet),
+            Down::Cue(message) if self.inputs.is_some() => self.cues.hear(now, message, tell),
+            Down::Answers(body, answers) => {
+                for (number, answer) in answers {
+                    let inputs = self.inputs.as_mut().filter(|inputs| inputs.body == body);
+                    let input = inputs.and_then(|inputs| inputs.answer(now, number, answer));
+                    if let Some((input, acted)) = input {
+                        self.clock.on_verdict(now, acted, answer);
+                        tell(Event::Answered { input, answer });
+                    }
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Appends a packet for the old connection, if one is due: see [`ConnectionAction::Move`].
     pub fn transmit_to_old_gate(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
         let (round_trip, due) = (self.round_trip(), self.next_to_old_gate());
         let Some(old) = self.old_seat.as_mut().filter(|_| due <= now) else { return false };
-        if old.hush_due <= now {
-            old.hush_due = now + HUSH_EVERY;
-            Up::Hush { attempt: old.attempt }.encode(seat, out);
+        old.write(now, seat, out);
+        match (old.duty, &mut self.inputs) {
+            (Duty::Hushed, Some(inputs)) if inputs.due() <= now => {
+                inputs.write(now, round_trip, false, seat, out)
+            }
+            (Duty::Covers, Some(inputs)) => inputs.write_copies(now, seat, out),
+            _ => {}
         }
-        let inputs = self.inputs.iter_mut().filter(|inputs| inputs.due() <= now);
-        inputs.for_each(|inputs| inputs.write(now, round_trip, false, seat, out));
         !out.is_empty()
     }
 
     pub(super) fn next_to_old_gate(&self) -> Duration {
-        let inputs = self.inputs.as_ref().map_or(NEVER, Inputs::due);
-        self.old_seat.map_or(NEVER, |old| old.hush_due.min(inputs))
+        match (self.old_seat, self.covering_seat(), &self.inputs) {
+            (_, Some(old), Some(inputs)) => old.due().min(inputs.copies_due()),
+            (Some(old), _, Some(inputs)) if old.duty == Duty::Hushed => old.due().min(inputs.due()),
+            _ => NEVER,
+        }
+    }
+
+    /// The old seat, if it covers and is still needed: the player has yet to reach their partner, or has lost their gate meanwhile.
+    pub(super) fn covering_seat(&self) -> Option<OldSeat> {
+        let is_needed = self.standby.naming.is_dialling() || !self.is_seated();
+        self.old_seat.filter(|old| old.duty == Duty::Covers && is_needed)
+    }
+
+    pub(super) fn end_old_seat(&mut self) {
+        self.old_seat.iter_mut().for_each(|old| old.duty = Duty::Over);
     }
 
     /// What may have to be done, and from when. Of two that are due, the first goes first.
     pub(super) fn connection_actions(&self) -> impl Iterator<Item = (Duration, ConnectionAction)> {
+        let is_over =
+            self.old_seat.is_some_and(|old| old.duty != Duty::Hushed) && self.covering_seat().is_none();
+        let drop_old = (if is_over { Duration::ZERO } else { NEVER }, ConnectionAction::DropOld);
         let Deadlines { doubt, give_up } = self.deadlines();
         let wants_gate = give_up != NEVER;
         let Some(call) = self.standby.call else {
             let needed = self.asked_to_move.unwrap_or(doubt);
             let dial_standby = if wants_gate { self.standby.dial_due(needed) } else { NEVER };
-            return [(give_up, ConnectionAction::Dial), (dial_standby, ConnectionAction::DialStandby)]
-                .into_iter();
+            return [
+                drop_old,
+                (give_up, ConnectionAction::Dial),
+                (dial_standby, ConnectionAction::DialStandby),
+            ]
+            .into_iter();
         };
         let served = self.watch.heard().filter(|_| self.is_seated() && self.asked_to_move.is_none());
         let drop = if wants_gate { self.standby.drop_due(self.round_trip(), served) } else { Duration::ZERO };
@@ -317,7 +380,7 @@ impl Session {
         } else {
             (drop, ConnectionAction::DropStandby)
         };
-        [first, change].into_iter()
+        [drop_old, first, change].into_iter()
     }
 
     fn deadlines(&self) -> Deadlines {

@@ -8,6 +8,7 @@ mod finals;
 mod holding;
 mod inputs;
 mod offset;
+mod old_seat;
 mod partner;
 mod questions;
 mod receive;
@@ -29,11 +30,11 @@ use quayside_world::{BodyId, Intent, Place, Tick};
 
 use self::clock::Clock;
 pub use self::connection_actions::ConnectionAction;
-use self::connection_actions::OldSeat;
 use self::cues::Cues;
 use self::finals::Finals;
 use self::inputs::Inputs;
 pub use self::inputs::{Acted, CannotAct};
+use self::old_seat::OldSeat;
 use self::questions::Questions;
 pub use self::receive::Event;
 use self::standby::Standby;
@@ -364,7 +365,7 @@ impl Session {
                 Up::Hello { version: VERSION, attempt, session, purpose, ticket }.encode(seat, out);
                 // With a join, it asks for a partner first.
                 if self.inputs.is_none() {
-                    self.standby.naming.report(self.standby.has_former_partner(), seat, out);
+                    self.report(seat, out);
                 }
             }
             Line::Seated => self.write_play(now, seat, out),
@@ -381,7 +382,7 @@ impl Session {
         }
         let has_pinged = self.write_ping(now, tardiness, seat, out);
         if self.is_seated() && (has_pinged || self.report_due() == AT_ONCE) {
-            self.standby.naming.report(self.standby.has_former_partner(), seat, out);
+            self.report(seat, out);
         }
         let is_asked = matches!(self.line, Line::Seated) || out.len() > start;
         let unwatched = out.len();
@@ -453,8 +454,18 @@ impl Session {
         }
     }
 
+    fn report(&mut self, seat: Seat, out: &mut Vec<u8>) {
+        let has_another = self.has_another();
+        self.standby.naming.report(has_another, seat, out);
+    }
+
+    /// Whether the gate must be told that another may be sending. It knows that of a partner which it has just replaced.
+    fn has_another(&self) -> bool {
+        self.standby.has_former_partner() || self.covering_seat().is_some_and(|old| old.was_own())
+    }
+
     fn report_due(&self) -> Duration {
-        if self.standby.naming.is_news() && !self.standby.has_former_partner() { AT_ONCE } else { NEVER }
+        if self.standby.naming.is_news(self.has_another()) { AT_ONCE } else { NEVER }
     }
 
     fn leave_due(&self) -> Duration {

@@ -13,6 +13,8 @@ pub struct Naming {
     state: PartnerState,
     /// The gate has not been told of the latest change.
     is_news: bool,
+    /// It was last told that the player has a former gate or partner.
+    has_told_of_former: bool,
 }
 
 impl Naming {
@@ -43,14 +45,14 @@ impl Naming {
         }
     }
 
-    pub fn is_news(&self) -> bool {
-        self.is_news
+    pub fn is_news(&self, has_former: bool) -> bool {
+        self.is_news && !(has_former && self.has_told_of_former)
     }
 
-    /// While the player `has_former` partner, the gate must go on leaving room for it, so the new name is not confirmed.
+    /// While the player `has_former` gate or partner, the gate must go on leaving room for it, so the new name is not confirmed.
     pub fn report(&mut self, has_former: bool, seat: Seat, out: &mut Vec<u8>) {
         let (serial, state) = if has_former { (0, PartnerState::Ready) } else { (self.serial, self.state) };
-        self.is_news &= has_former;
+        (self.is_news, self.has_told_of_former) = (self.is_news && has_former, has_former);
         Up::Partnered { serial, state }.encode(seat, out);
     }
 }

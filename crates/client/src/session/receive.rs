@@ -20,7 +20,7 @@ const SETTLE_WITHIN: Duration = Duration::from_secs(60);
 pub enum Event<'a> {
     /// The player has a body, and can act from its tick `since` on.
     Joined(Welcome),
-    /// The player is back with the same body, through a new connection. The old one can be dropped.
+    /// The player is back with the same body, through a new connection.
     Resumed,
     /// [`Session::join`] tries again.
     TurnedAway {
@@ -160,6 +160,7 @@ impl Session {
                 self.questions.on_venue_part(part).map(Event::Venue).into_iter().for_each(tell)
             }
             Down::Partner(partner) if partner.attempt == self.attempt => {
+                self.old_seat.iter_mut().for_each(|old| old.on_named(partner.gate));
                 self.standby.on_named(now, partner, self.is_joining())
             }
             Down::Move { .. } if self.is_joining() => _ = self.asked_to_move.get_or_insert(now),
@@ -268,7 +269,8 @@ impl Session {
             return;
         }
         let welcome = **welcome;
-        (self.line, self.old_seat) = (Line::Seated, None);
+        self.line = Line::Seated;
+        self.old_seat.iter_mut().for_each(|old| old.on_welcome(now));
         self.watch.on_welcome(now);
         self.who.iter_mut().for_each(|who| who.on_new_gate());
         self.viewing.on_welcome();
@@ -303,7 +305,8 @@ impl Session {
             self.wish = Wish::Settle { reason, until: now + SETTLE_WITHIN };
         }
         if matches!(self.line, Line::Greeting { .. }) {
-            (self.line, self.old_seat) = (Line::Seated, None);
+            self.line = Line::Seated;
+            self.end_old_seat();
             self.watch.on_welcome(now);
             self.inputs.iter_mut().for_each(|inputs| inputs.resume(now));
         }
@@ -318,7 +321,8 @@ impl Session {
     }
 
     fn go_out<'a>(&mut self, event: Event<'a>, tell: &mut impl FnMut(Event<'a>)) {
-        (self.wish, self.old_seat) = (Wish::StayOut, None);
+        self.wish = Wish::StayOut;
+        self.end_old_seat();
         // After any other ending the session stands, and joining again resumes it.
         if !matches!(event, Event::Ended { reason, .. } if !reason.ends_the_session()) {
             self.id.0 = self.id.0.wrapping_add(1);

@@ -69,6 +69,8 @@ pub struct Call {
     /// It has been refused, or another partner has been named.
     is_over: bool,
     pub kind: Kind,
+    /// The present gate has named it, and it has not refused. So it would cover for that gate, though it has been replaced.
+    pub watches: bool,
     /// When it last sent a frame.
     covered: Option<Duration>,
 }
@@ -134,13 +136,17 @@ impl Standby {
             }
             self.disown();
             let is_named = self.naming.address().is_some();
-            self.call.iter_mut().for_each(|call| call.is_over |= is_named || call.kind != Kind::AnyGate);
+            self.call.iter_mut().for_each(|call| {
+                // A gate that has none to offer may only be cut off from its partner, and then needs it all the more.
+                call.is_over |= is_named || (call.kind != Kind::AnyGate && !call.watches)
+            });
         }
     }
 
     /// Its partner is kept, as it may be covering, until the new gate names another.
     pub fn on_new_gate(&mut self) {
         self.naming = Naming::default();
+        self.call.iter_mut().for_each(|call| call.watches = false);
         self.disown();
     }
 
@@ -153,6 +159,12 @@ impl Standby {
 
     pub fn has_former_partner(&self) -> bool {
         self.call.is_some_and(|call| call.kind == Kind::FormerPartner)
+    }
+
+    /// Whether it could cover while its successor is dialled.
+    pub fn is_replaced(&self) -> bool {
+        let could_cover = |call: Call| call.kind == Kind::FormerPartner && call.watches && call.is_seated();
+        self.call.is_some_and(could_cover) && self.naming.is_dialling()
     }
 
     pub fn takes_copies(&self) -> bool {
@@ -187,6 +199,7 @@ impl Standby {
             is_open,
             is_over,
             kind,
+            watches: kind == Kind::Partner,
             covered,
         });
         self.rests_until = now + REST * (1 << self.tries.min(MOST_DOUBLINGS));
@@ -252,7 +265,9 @@ impl Standby {
     }
 
     pub fn on_refused(&mut self) {
-        self.call.iter_mut().for_each(|call| (call.is_over, call.covered) = (true, None));
+        self.call
+            .iter_mut()
+            .for_each(|call| (call.is_over, call.watches, call.covered) = (true, false, None));
     }
 
     pub fn on_frame(&mut self, now: Duration) {

@@ -181,10 +181,15 @@ impl Frontend {
             Up::Watch(watch) => egress.hear_watch(player, arrived, watch),
             Up::Missed(missed) => player.sight.hear_missed(missed),
             Up::Hush { attempt } if attempt == player.attempt => player.hush(),
+            Up::Cover { attempt, gate } if attempt == player.attempt => {
+                sessions.demote(own, GateId(gate), connections)
+            }
             Up::Partnered { serial, state } => {
                 player.hear_partnered(serial, state, context.announcements.latest().next())
             }
-            Up::AskExact { tick, body } => lookups.exact.ask(now, (tick, body), context, player, outgoing),
+            Up::AskExact { tick, body } => {
+                lookups.exact.ask(now, (tick, body), context, &sessions.partners.peers, player, outgoing)
+            }
             Up::Who(_) if !context.may_serve() => {}
             Up::Who(question) => lookups.people.hear_player(now, question, player, outgoing),
             Up::AskVenue { offset } => {
@@ -194,7 +199,8 @@ impl Frontend {
                     .for_each(|config| lookups::send_venue(now, offset, config, player, outgoing));
             }
             Up::Cue(message) => cues.hear(now, message, &egress.snapshots().cues, player, outgoing),
-            Up::Hush { .. } | Up::Hello { .. } | Up::StandBy { .. } | Up::Ping { .. } | Up::Bye { .. } => {}
+            Up::Hush { .. } | Up::Cover { .. } => {}
+            Up::Hello { .. } | Up::StandBy { .. } | Up::Ping { .. } | Up::Bye { .. } => {}
         }
     }
 

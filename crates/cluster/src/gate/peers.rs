@@ -76,6 +76,8 @@ pub struct PeerState {
     pub is_steady: bool,
     /// It has told of none for as long as its players wait.
     pub is_silent: bool,
+    /// Its heartbeats come, whatever they say.
+    pub is_heard: bool,
 }
 
 impl PeerTable {
@@ -319,6 +321,7 @@ impl Peer {
             quiet_until: quiet_from.map_or(Time::default(), |heard| heard + QUIET_FOR),
             stands_still: (self.went_on + STILL_AFTER..self.went_on + ORPHANS_MOVE_WITHIN).contains(&now),
             is_steady: self.last.is_steady && self.heard.is_some_and(|heard| now < heard + LONGEST_LAPSE),
+            is_heard: self.heard.is_some_and(|heard| now < heard + LOST_AFTER),
             is_silent: now >= self.went_on + PLAYERS_WAIT_FOR,
         }
     }

@@ -218,9 +218,8 @@ fn a_gate_that_loses_some_sim_nodes_and_some_gates_costs_no_final_tick() {
     assert_final_state_was_on_time("frayed", &shows(seeds(6), |seed| steady(seed, faults(seed))));
 }
 
-/// Bug 168, as far as it is open. The gate cannot hear its players' partners either, and so has them change.
+/// The gate cannot hear its players' partners either, and has no others to offer.
 #[test]
-#[should_panic(expected = "ticks were late")]
 fn nor_does_one_that_has_lost_every_node_of_a_lot() {
     let frayed = |seed| steady(seed, vec![strike(seed, Harm::FraySimsAndGates, 1, 5000, 4000)]);
     let shows = shows(8, |nth| frayed(52 + nth));

@@ -10,9 +10,11 @@ const STILL_HEARD_FOR = 550 * MS;
 
 /**
  * Something to do to the player's connections. With `switch` and `move` the standby becomes the present one.
- * After a `move` the old one is kept until the player is seated, so that no input is late.
+ * With `move` the present one becomes the old one, so that no input is late and the player is covered until they have
+ * a partner again. With `retireStandby` the standby does.
  */
-export type ConnectionAction = "dial" | "dialStandby" | "dropStandby" | "switch" | "move";
+export type ConnectionAction =
+  "dial" | "dialStandby" | "dropStandby" | "switch" | "move" | "retireStandby" | "dropOld";
 
 /** The present connection. One that is `unused` is there, and the player wants nothing of it. */
 export type Line =
@@ -33,6 +35,8 @@ export interface SessionStatus extends Deadlines {
   /** When the present gate was last heard, and when it first asked the player to move. */
   heard: number | undefined;
   askedToMove: number | undefined;
+  hasNeedlessOldSeat: boolean;
+  isOldSeatCovering: boolean;
   hasBody: boolean;
   isJoining: boolean;
   blindFrom: number;
@@ -45,17 +49,15 @@ export interface SessionStatus extends Deadlines {
 export function connectionActions(standing: SessionStatus): [number, ConnectionAction][] {
   const { line, standby, heard, askedToMove, roundTrip, doubt, giveUp } = standing;
   const wantsGate = giveUp !== NEVER;
+  const dropOld: [number, ConnectionAction] = [standing.hasNeedlessOldSeat ? 0 : NEVER, "dropOld"];
   if (!standby.call) {
     const dialStandby = wantsGate ? standby.dialDue(askedToMove ?? doubt) : NEVER;
-    return [
-      [giveUp, "dial"],
-      [dialStandby, "dialStandby"],
-    ];
+    return [dropOld, [giveUp, "dial"], [dialStandby, "dialStandby"]];
   }
   const served = line.is === "seated" && askedToMove === undefined ? heard : undefined;
   const drop = wantsGate ? standby.dropDue(roundTrip, served) : 0;
   const redial = standby.redialDue(roundTrip, standing.cutOffSince);
-  return [redial < drop ? [redial, "dialStandby"] : [drop, "dropStandby"], change(standing)];
+  return [dropOld, redial < drop ? [redial, "dialStandby"] : [drop, "dropStandby"], change(standing)];
 }
 
 export function dueConnectionAction(
@@ -64,10 +66,14 @@ export function dueConnectionAction(
   handshakeTrips: number,
 ): ConnectionAction | undefined {
   const connectionAction = connectionActions(standing).find(([due]) => due <= now)?.[1];
-  if (connectionAction !== "switch") return connectionAction;
   const { line, standby, heard = -Infinity, roundTrip } = standing;
+  if (connectionAction === "dropStandby" && line.is === "seated" && standby.isReplaced)
+    return "retireStandby";
+  if (connectionAction !== "switch") return connectionAction;
   // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
-  if (standby.call!.wordDue(now, roundTrip, handshakeTrips) <= now) return "dial";
+  // Not so a partner that is still being dialled as the old seat covers. It would be hung up, and is the nearest to ready.
+  const isDialled = standing.isOldSeatCovering && standby.naming.isDialling;
+  if (standby.call!.wordDue(now, roundTrip, handshakeTrips) <= now && !isDialled) return "dial";
   // A gate that only fails to answer goes on sending final ticks until another has taken over.
   return line.is === "seated" && now < heard + STILL_HEARD_FOR ? "move" : "switch";
 }

@@ -8,7 +8,9 @@ export class Naming {
   /** The present gate's number, which the partner needs to know whom to watch. */
   gate = 0;
   /** The gate has not been told of the latest change. */
-  isNews = false;
+  #isNews = false;
+  /** It was last told that the player has a former gate or partner. */
+  #hasToldOfFormer = false;
   /** Of the latest name from the present gate, or 0. */
   #serial = 0;
   /** Empty if the gate has no partner to offer. */
@@ -29,18 +31,22 @@ export class Naming {
   hear({ serial, gate, address }: Partner): boolean {
     const isNew = serial > this.#serial;
     if (isNew) [this.#serial, this.gate, this.#address, this.#state] = [serial, gate, address, "Dialling"];
-    this.isNews = true;
+    [this.#isNews, this.#hasToldOfFormer] = [true, this.#hasToldOfFormer && !isNew];
     return isNew;
   }
 
   advance(state: PartnerState): void {
     if (PARTNER_STATES.indexOf(state) > PARTNER_STATES.indexOf(this.#state))
-      [this.#state, this.isNews] = [state, true];
+      [this.#state, this.#isNews] = [state, true];
   }
 
-  /** While the player has a former partner, the gate must go on leaving room for it, so the new name is not confirmed. */
+  isNews(hasFormer: boolean): boolean {
+    return this.#isNews && !(hasFormer && this.#hasToldOfFormer);
+  }
+
+  /** While the player has a former gate or partner, the gate must go on leaving room for it, so the new name is not confirmed. */
   report(hasFormer: boolean): Up {
-    this.isNews &&= hasFormer;
+    [this.#isNews, this.#hasToldOfFormer] = [this.#isNews && hasFormer, hasFormer];
     const [serial, state] = hasFormer ? ([0, "Ready"] as const) : [this.#serial, this.#state];
     return { kind: "Partnered", serial, state };
   }

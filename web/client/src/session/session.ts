@@ -17,6 +17,7 @@ import {
 } from "./connection-actions.js";
 import { Finals } from "./finals.js";
 import { Inputs } from "./inputs.js";
+import { OldSeat } from "./old-seat.js";
 import { Questions } from "./questions.js";
 import { ASK_AGAIN_AFTER, openLineKeptUntil, Standby } from "./standby.js";
 import { AT_ONCE, divide, MS, NEVER, type Platform } from "./units.js";
@@ -25,7 +26,6 @@ import { type Deadlines, Watch, WORD_WITHIN } from "./watch.js";
 import { Who, type WhoEvent } from "./who.js";
 
 const TICK = divide(1000 * MS, TICKS_PER_SECOND);
-const HUSH_EVERY = 20 * MS;
 const PING_EVERY = 1500 * MS;
 /** A far player has to notice soon when they no longer are. */
 const FAR_PING_EVERY = 300 * MS;
@@ -88,7 +88,7 @@ export class Session {
   #pingDue = NEVER;
   #lastSent = 0;
   #askedToMove: number | undefined;
-  #oldSeat: { attempt: number; hushDue: number } | undefined;
+  #oldSeat: OldSeat | undefined;
   #inputs: Inputs | undefined;
   /** The session and body of the last welcome, whose `#finals` these are. */
   #welcomed: { id: bigint; body: number } | undefined;
@@ -168,12 +168,16 @@ export class Session {
       standby.giveHeadStart(now);
     }
     if (connectionAction === "dialStandby") standby.dial(now);
-    if (connectionAction === "dropStandby") standby.hangUp();
+    if (connectionAction === "dropStandby" || connectionAction === "retireStandby") standby.hangUp();
+    if (connectionAction === "retireStandby") this.#oldSeat = OldSeat.ofPartner();
+    if (connectionAction === "dropOld") this.#oldSeat = undefined;
     if (connectionAction === "switch" || connectionAction === "move") {
       const call = standby.take(now, this.#line.is === "greeting");
+      // The partner of an earlier gate would take that one for the gate which covers.
+      const mayCover = call.kind === "anyGate" || call.watches;
       // A partner starts at its next round, so the old gate is left one more.
       if (connectionAction === "move")
-        this.#oldSeat = { attempt: this.#attempt, hushDue: now + (call.isSeated ? TICK : 0) };
+        this.#oldSeat = OldSeat.ofGate(this.#attempt, now + (call.isSeated ? TICK : 0), mayCover);
       const takesInputs = call.isSeated && this.#inputs !== undefined;
       this.#greet(now, call.wordDue(now, roundTrip, handshakeTrips), takesInputs);
       if (takesInputs) this.#inputs!.resume(now);
@@ -206,7 +210,7 @@ export class Session {
         this.#hello(lastInput === undefined ? { purpose: "Join" } : { purpose: "Resume", lastInput }),
       );
       // With a join, it asks for a partner first.
-      if (!this.#inputs) messages.push(standby.naming.report(standby.hasFormerPartner));
+      if (!this.#inputs) messages.push(standby.naming.report(this.#hasAnother));
     } else if (line.is === "greeting" && line.takesInputs) {
       // In a packet of their own, as a hello may fill one.
       messages.push(...(this.#inputs?.take(now, this.roundTrip, false) ?? []));
@@ -216,7 +220,7 @@ export class Session {
     const ping = this.#ping(now, due === AT_ONCE ? 0 : now - due - this.platform.pumpEvery);
     if (ping) messages.push(ping);
     if (this.isSeated && (ping || this.#reportDue === AT_ONCE))
-      messages.push(standby.naming.report(standby.hasFormerPartner));
+      messages.push(standby.naming.report(this.#hasAnother));
     const isFull = messages.some((it) => it.kind === "Inputs" && it.inputs.length > INPUTS_BESIDE_A_WATCH);
     if (!isFull && (this.isSeated || messages.length > 0))
       messages.push(...this.viewing.take(now, this.#attempt, messages.length > 0));
@@ -251,16 +255,14 @@ export class Session {
   }
 
   transmitToOldGate(now: number): Up[] {
-    const old = this.#oldSeat;
-    if (!old) return [];
-    const inputs =
-      this.#inputs && this.#inputs.due <= now ? this.#inputs.take(now, this.roundTrip, false) : [];
-    if (now < old.hushDue) return inputs;
-    old.hushDue = now + HUSH_EVERY;
-    return [{ kind: "Hush", attempt: old.attempt }, ...inputs];
+    const [old, inputs] = [this.#oldSeat, this.#inputs];
+    if (!old || now < this.#nextToOldGate) return [];
+    const told = old.takeDue(now);
+    if (old.duty === "covers") return [...told, ...inputs!.takeCopies(now)];
+    return inputs!.due <= now ? [...told, ...inputs!.take(now, this.roundTrip, false)] : told;
   }
 
-  /** Takes one packet from the present gate, or the old one. */
+  /** Takes one packet from the present gate. */
   receive(now: number, messages: Down[]): Event[] {
     const [events, wish] = [messages.flatMap((it) => this.#hear(now, it)), this.#wish];
     events.push(...this.who.expire(now));
@@ -271,7 +273,7 @@ export class Session {
   /** A partner's frames and answers are told like any others. They say nothing of the player's own gate or clock. */
   receiveFromStandby(now: number, messages: Down[]): Event[] {
     return messages.flatMap((message): Event[] => {
-      const [{ kind }, inputs] = [message, this.#inputs];
+      const { kind } = message;
       if (kind === "Ready") this.standby.onStandingBy(now);
       if (kind === "Welcome" || kind === "Pong") this.standby.onReady(now);
       if (message.kind === "Welcome" && this.#isJoining && message.attempt === this.#attempt) {
@@ -282,21 +284,52 @@ export class Session {
       if (message.kind === "Close" && message.reason === "BadTicket") this.standby.wantsNewTicket = true;
       if (message.kind === "Frame") {
         this.standby.onFrame(now);
-        this.#finals.onFrame(now, message.sections);
         const heard = this.#line.is === "seated" ? this.#watch.heard : undefined;
         if (heard !== undefined && this.viewing.onCovered(now, heard)) this.standby.askAtOnce(now);
-        return inputs ? [{ kind: "frame", sections: message.sections }] : [];
       }
-      if (message.kind === "Crowd")
-        return this.viewing.onPartnersPacket(message).map((showing) => ({ kind: "crowd", showing }));
-      if (message.kind === "Cues" && inputs) return this.#cues.hear(now, message);
-      if (message.kind !== "Answers" || !inputs || message.body !== inputs.body) return [];
-      return message.answers.flatMap((answer): Event[] => {
-        const acted = inputs.answer(now, answer);
-        if (acted !== undefined) this.#clock.onVerdict(now, acted, answer);
-        return acted === undefined ? [] : [{ kind: "answer", ...answer }];
-      });
+      return this.#hearCover(now, message);
     });
+  }
+
+  /** Until the new gate's welcome the old one is heard as the player's own, and after that as a partner. */
+  receiveFromOldGate(now: number, messages: Down[]): Event[] {
+    // Its pong would pass for the new gate's first word.
+    const heeded = messages.filter(({ kind }) => kind !== "Pong");
+    if (this.#oldSeat?.duty === "hushed") return heeded.length > 0 ? this.receive(now, heeded) : [];
+    if (messages.some(({ kind }) => kind === "Close" || kind === "Left")) this.#endOldSeat();
+    return messages.flatMap((message) => this.#hearCover(now, message));
+  }
+
+  #hearCover(now: number, message: Down): Event[] {
+    const inputs = this.#inputs;
+    if (message.kind === "Frame") {
+      this.#finals.onFrame(now, message.sections);
+      return inputs ? [{ kind: "frame", sections: message.sections }] : [];
+    }
+    if (message.kind === "Crowd")
+      return this.viewing.onPartnersPacket(message).map((showing) => ({ kind: "crowd", showing }));
+    if (message.kind === "Cues" && inputs) return this.#cues.hear(now, message);
+    if (message.kind !== "Answers" || !inputs || message.body !== inputs.body) return [];
+    return message.answers.flatMap((answer): Event[] => {
+      const acted = inputs.answer(now, answer);
+      if (acted !== undefined) this.#clock.onVerdict(now, acted, answer);
+      return acted === undefined ? [] : [{ kind: "answer", ...answer }];
+    });
+  }
+
+  #endOldSeat(): void {
+    if (this.#oldSeat) this.#oldSeat.duty = "over";
+  }
+
+  /** The old seat, if it covers and is still needed: the player has yet to reach their partner, or has lost their gate meanwhile. */
+  get #coveringSeat(): OldSeat | undefined {
+    const isNeeded = this.standby.naming.isDialling || !this.isSeated;
+    return this.#oldSeat?.duty === "covers" && isNeeded ? this.#oldSeat : undefined;
+  }
+
+  /** Whether the gate must be told that another may be sending. It knows that of a partner which it has just replaced. */
+  get #hasAnother(): boolean {
+    return this.standby.hasFormerPartner || !!this.#coveringSeat?.wasOwn;
   }
 
   get #isAnswered(): boolean {
@@ -318,6 +351,8 @@ export class Session {
       standby,
       askedToMove,
       roundTrip,
+      hasNeedlessOldSeat: !!this.#oldSeat && this.#oldSeat.duty !== "hushed" && !this.#coveringSeat,
+      isOldSeatCovering: !!this.#coveringSeat,
       hasBody: !!this.#inputs,
       isJoining: this.#isJoining,
     };
@@ -361,7 +396,10 @@ export class Session {
   }
 
   get #nextToOldGate(): number {
-    return this.#oldSeat ? Math.min(this.#oldSeat.hushDue, this.#inputs?.due ?? NEVER) : NEVER;
+    const [old, inputs] = [this.#oldSeat, this.#inputs];
+    if (!old || !inputs) return NEVER;
+    if (this.#coveringSeat) return Math.min(old.due, inputs.copiesDue);
+    return old.duty === "hushed" ? Math.min(old.due, inputs.due) : NEVER;
   }
 
   get #keepaliveDue(): number {
@@ -378,7 +416,7 @@ export class Session {
   }
 
   get #reportDue(): number {
-    return this.standby.naming.isNews && !this.standby.hasFormerPartner ? AT_ONCE : NEVER;
+    return this.standby.naming.isNews(this.#hasAnother) ? AT_ONCE : NEVER;
   }
 
   get #leaveDue(): number {
@@ -481,7 +519,9 @@ export class Session {
         return venue ? [{ kind: "venue", venue }] : [];
       }
       case "Partner":
-        if (isOurs) this.standby.onNamed(now, message, this.#isJoining);
+        if (!isOurs) return [];
+        this.#oldSeat?.onNamed(message.gate);
+        this.standby.onNamed(now, message, this.#isJoining);
         return [];
       case "Move":
         if (this.#isJoining) this.#askedToMove ??= now;
@@ -557,6 +597,7 @@ export class Session {
       this.#cues.abandon();
       this.#inputs = new Inputs(welcome, this.platform.pumpEvery);
     }
+    this.#oldSeat?.onWelcome(now);
     this.#takeSeat(now);
     this.viewing.onWelcome();
     this.#seeLeaveThrough(now);
@@ -564,7 +605,7 @@ export class Session {
   }
 
   #takeSeat(now: number): void {
-    [this.#line, this.#oldSeat] = [{ is: "seated" }, undefined];
+    this.#line = { is: "seated" };
     this.#watch.onWelcome(now);
     this.#inputs!.resume(now);
   }
@@ -581,7 +622,10 @@ export class Session {
     } else if (END_A_SESSION.includes(reason) && !this.#isAnswered) {
       // The gate that has said so still answers the inputs of a session that is over.
       if (this.#wish.to !== "settle") this.#wish = { to: "settle", ended, until: now + SETTLE_WITHIN };
-      if (this.#line.is === "greeting") this.#takeSeat(now);
+      if (this.#line.is === "greeting") {
+        this.#endOldSeat();
+        this.#takeSeat(now);
+      }
     } else {
       return this.#goOut(ended);
     }
@@ -589,7 +633,8 @@ export class Session {
   }
 
   #goOut(event: Event): Event[] {
-    [this.#wish, this.#oldSeat] = [{ to: "stayOut" }, undefined];
+    this.#wish = { to: "stayOut" };
+    this.#endOldSeat();
     if (event.kind !== "ended" || END_A_SESSION.includes(event.reason)) {
       [this.id, this.#inputs] = [BigInt.asUintN(64, this.id + 1n), undefined];
       this.#cues.abandon();

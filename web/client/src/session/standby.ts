@@ -45,13 +45,15 @@ export class Call {
   isOver = false;
   /** Until when it is believed to be covering for the player's own gate. */
   coversUntil = 0;
+  /** The present gate has named it, and it has not refused. So it would cover for that gate, though it has been replaced. */
+  watches: boolean;
 
   /** A former partner is that of an earlier gate, or one that has been replaced. */
   constructor(
     readonly dialled: number,
     public kind: "anyGate" | "partner" | "formerPartner",
   ) {
-    this.askDue = dialled;
+    [this.askDue, this.watches] = [dialled, kind === "partner"];
   }
 
   /** Whether its gate has welcomed the player. */
@@ -97,6 +99,11 @@ export class Standby {
     return this.call?.kind === "formerPartner";
   }
 
+  /** Whether it could cover while its successor is dialled. */
+  get isReplaced(): boolean {
+    return this.hasFormerPartner && this.call!.watches && this.call!.isSeated && this.naming.isDialling;
+  }
+
   get takesCopies(): boolean {
     return this.call?.isSeated ?? false;
   }
@@ -116,12 +123,15 @@ export class Standby {
     if (!this.naming.hear(partner)) return;
     if (isJoining) [this.#tries, this.#restsUntil] = [0, Math.min(this.#restsUntil, now + REST)];
     this.#disown();
-    if (this.call && (this.naming.address || this.call.kind !== "anyGate")) this.call.isOver = true;
+    // A gate that has none to offer may only be cut off from its partner, and then needs it all the more.
+    if (this.call && (this.naming.address || (this.call.kind !== "anyGate" && !this.call.watches)))
+      this.call.isOver = true;
   }
 
   /** Its partner is kept, as it may be covering, until the new gate names another. */
   onNewGate(): void {
     this.naming = new Naming();
+    if (this.call) this.call.watches = false;
     this.#disown();
   }
 
@@ -199,7 +209,7 @@ export class Standby {
   }
 
   onRefused(): void {
-    if (this.call) [this.call.isOver, this.call.coversUntil] = [true, 0];
+    if (this.call) [this.call.isOver, this.call.watches, this.call.coversUntil] = [true, false, 0];
   }
 
   onFrame(now: number): void {

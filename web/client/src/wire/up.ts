@@ -28,6 +28,7 @@ export type Up =
   | { kind: "AskExact"; tick: number; body: number }
   | { kind: "AskVenue"; offset: number }
   | { kind: "Bye" | "Hush"; attempt: number }
+  | { kind: "Cover"; attempt: number; gate: number }
   | { kind: "Partnered"; serial: number; state: PartnerState }
   /** Bit `n` of `lacks` stands for the final tick `newest - 1 - n`. */
   | { kind: "Missed"; newest: number; lacks: bigint }
@@ -47,6 +48,7 @@ const KINDS = {
   Partnered: 10,
   Watch: 11,
   Missed: 12,
+  Cover: 13,
   ...SHOW_KINDS,
 };
 
@@ -79,6 +81,8 @@ function contents(message: Up): number[] {
     case "Bye":
     case "Hush":
       return unsigned(4, message.attempt);
+    case "Cover":
+      return [...unsigned(4, message.attempt), ...unsigned(2, message.gate)];
     case "Partnered":
       return [...unsigned(4, message.serial), PARTNER_STATES.indexOf(message.state)];
     case "Missed":

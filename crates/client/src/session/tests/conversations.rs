@@ -113,6 +113,9 @@ fn converse(seed: u64) -> String {
         stage.act();
         stage.play(ms(rng.u64(500..5_000)), [0, 2, 10, 30][rng.usize(..4)]);
         stage.session.call(stage.now, "join", Session::join);
+        if seed % 8 == 3 {
+            stage.rename_partner(["partner:1", "partner:2", ""][stage.now.as_millis() as usize % 3]);
+        }
         trouble(&mut stage, &mut rng);
     }
     stage.session.record.take().unwrap()
@@ -121,7 +124,8 @@ fn converse(seed: u64) -> String {
 #[test]
 fn are_recorded_for_the_typescript_session() {
     let record = String::from_iter((0..CONVERSATIONS + CONCERTS).map(converse));
-    let connection_actions = ["Dial\n", "DialStandby", "DropStandby", "Switch", "Move"];
+    let connection_actions =
+        ["Dial\n", "DialStandby", "DropStandby", "Switch", "Move", "RetireStandby", "DropOld"];
     for word in connection_actions.into_iter().chain([
         "resumed",
         "left",

@@ -86,6 +86,7 @@ impl Recorder {
         let mut events = Vec::new();
         match ROLES[role] {
             "standby" => self.session.receive_from_standby(now, packet, |it| events.push(it)).unwrap(),
+            "old" => self.session.receive_from_old_gate(now, packet, |it| events.push(it)).unwrap(),
             _ => self.session.receive(now, packet, |it| events.push(it)).unwrap(),
         }
         if self.record.is_some() {

@@ -241,6 +241,18 @@ impl Stage {
         self.session.receive_on(self.now, 0, &packet).iter().any(|it| matches!(it, Event::Ended { .. }))
     }
 
+    /// The gate names another partner, or says that it has none to offer.
+    pub fn rename_partner(&mut self, address: &str) {
+        let Some(Call { attempt, named, .. }) = self.roles[0].map(|call| &mut self.calls[call]) else {
+            return;
+        };
+        *named += 1;
+        let mut packet = Vec::new();
+        Down::Partner(Partner { attempt: *attempt, serial: *named, gate: 1, address })
+            .encode(Seat(0), &mut packet);
+        self.session.receive_on(self.now, 0, &packet);
+    }
+
     /// The gate says that the log is behind.
     pub fn tell_of_backlog(&mut self, for_ms: u16) {
         let mut packet = Vec::new();
@@ -301,6 +313,8 @@ impl Stage {
                 ConnectionAction::DropStandby => [present, None, old],
                 ConnectionAction::Switch => [standby, None, old],
                 ConnectionAction::Move => [standby, None, present],
+                ConnectionAction::RetireStandby => [present, None, standby],
+                ConnectionAction::DropOld => [present, standby, None],
             };
             self.gates_used += u32::from(self.roles[0] != present);
         }
@@ -338,7 +352,6 @@ impl Stage {
                     self.frames.push(self.now);
                     self.finals.extend(frame.scenes().filter(|it| it.is_final()).map(|it| it.tick));
                 }
-                Event::Resumed => self.roles[2] = None,
                 Event::Exact { finding, .. } => self.findings.push(finding),
                 Event::Left(_) => self.left = true,
                 Event::Ended { reason, .. } => self.ended = Some(reason),

@@ -51,6 +51,8 @@ pub struct Player {
     /// And the last tick that its partner has undertaken to send in those.
     pub cover_through: Tick,
     pub orphanhood: Orphanhood,
+    /// This was their own gate, and only covers until they have a partner.
+    pub has_moved_on: bool,
     pub friends: Friends,
     /// A look-up has found no room, and is to have it first.
     pub venue_waits_until: Time,
@@ -90,6 +92,7 @@ impl Player {
             next_pair: Time::default(),
             cover_through: Tick(0),
             orphanhood: Orphanhood::default(),
+            has_moved_on: false,
             meter: PlayerMeter::default(),
             warnings: TokenBucket::default(),
             replies: TokenBucket::default(),

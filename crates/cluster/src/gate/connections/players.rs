@@ -10,6 +10,7 @@ use super::player::Player;
 use super::seat::SeatAttempt;
 use crate::gate::ingress::LastHeard;
 use crate::gate::sessions::{Duty, Partnership};
+use crate::protocol::address::GateId;
 use crate::protocol::ids::SessionKey;
 
 /// Spectators are known by the last so many numbers, which bodies never reach.
@@ -59,8 +60,22 @@ impl Players {
     /// Makes this the own gate of a player whose partner it was.
     pub fn promote(&mut self, body: BodyId) {
         let duty = &mut self.get(body).expect("a seat's player is in").duty;
-        let was = std::mem::replace(duty, Duty::Serve(Partnership::taking_over()));
-        self.covered -= usize::from(matches!(was, Duty::Cover(_)));
+        if let Duty::Cover(former) = *duty {
+            *duty = Duty::Serve(Partnership::taking_over(former));
+            self.covered -= 1;
+        }
+    }
+
+    /// Makes this the partner of a player who has moved from it to `gate`. Returns them, unless it has no final ticks for them
+    /// or is their partner already.
+    pub fn demote(&mut self, body: BodyId, gate: GateId) -> Option<&mut Player> {
+        let duty = &mut self.get(body).expect("a seat's player is in").duty;
+        if !matches!(duty, Duty::Serve(_) | Duty::Hushed { sends_finals: true }) {
+            return None;
+        }
+        *duty = Duty::Cover(gate);
+        self.covered += 1;
+        self.get(body)
     }
 
     /// Every slot that has been in use, by number. Unlike [`Players::order`], sorting does not disturb it.

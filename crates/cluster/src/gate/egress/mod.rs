@@ -238,6 +238,9 @@ impl Egress {
         let (newest, mut has_orphans) = (*seen, false);
         self.cover.advance(now, players.slots(), slice, |slot| {
             let player = players.at(Slot(slot as u32))?;
+            if player.has_moved_on && player.is_covered_only() {
+                sender.skip_backlog(player);
+            }
             let last = cover::aim(player, &partners.peers, newest);
             has_orphans |= player.is_covered_only() && player.orphanhood.holds();
             let last = last?;
@@ -295,7 +298,14 @@ impl SendRound {
         while frames < most && self.next_slot < self.slots {
             let slot = players.order()[self.next_slot];
             self.next_slot += 1;
-            let Some(player) = players.at(slot).filter(|player| !player.is_covered_only()) else { continue };
+            let Some(player) = players.at(slot) else { continue };
+            if player.is_covered_only() {
+                // They may come here in the midst of it, and their gate's last second is then far from evenly spent.
+                if self.has_backlog && self.is_long_overdue {
+                    player.traffic.expect_a_backlog(now, true);
+                }
+                continue;
+            }
             frames += 1;
             if self.missed > 0 {
                 FrameBuilder::owe_grid_for(player, self.missed);
@@ -337,9 +347,7 @@ impl SendRound {
                     }
                 }
                 Duty::Hushed { sends_finals: true } => {
-                    // A backlog is the new gate's to send. From both it would pass the ceiling.
-                    let fresh = sender.show.schedule.tick_at(now - HUSHED_SENDS_WITHIN).next();
-                    player.sight.next_final = player.sight.next_final.max(Some(fresh));
+                    sender.skip_backlog(player);
                     sender.send_finals(player, Tick(u64::MAX));
                 }
                 _ => {}
@@ -397,6 +405,12 @@ impl Sender<'_> {
             now,
             if is_short { FrameBuilder::cover_bytes(player) + partners } else { 0 },
         );
+    }
+
+    /// For one who has moved on. A backlog is the new gate's to send. From both it would pass the ceiling.
+    fn skip_backlog(&self, player: &mut Player) {
+        let fresh = self.show.schedule.tick_at(self.show.now - HUSHED_SENDS_WITHIN).next();
+        player.sight.next_final = player.sight.next_final.max(Some(fresh));
     }
 
     /// Returns whether the player's traffic had room for the frame.

@@ -157,6 +157,14 @@ impl Sessions {
         }
     }
 
+    /// The player has moved to `gate`, and this one covers for that until they have reached its partner.
+    pub fn demote(&mut self, body: BodyId, gate: GateId, connections: &mut Connections) {
+        if let Some(player) = connections.players.demote(body, gate) {
+            player.has_moved_on = true;
+            player.orphanhood = Orphanhood::under(self.partners.peers.get(gate));
+        }
+    }
+
     pub fn pair(&mut self, now: Time, context: &Context, connections: &mut Connections) {
         self.pending.pair(now, &self.bans, &mut self.partners, &mut self.referrals, context, connections);
     }

@@ -85,7 +85,7 @@ impl Pairing {
         if self.partnership.names() == 0 && now < self.held_until {
             self.referral = referrals.refer_newcomer(now);
             let peer = self.referral.as_ref().and_then(|relief| partners.peers.get(relief.gate));
-            peer.into_iter().for_each(|peer| self.partnership.name(Some(peer)));
+            peer.into_iter().for_each(|peer| self.partnership.name(Some(peer), &partners.peers));
         }
         if self.partnership.wants_another(&partners.peers) {
             self.referral = None;

@@ -38,6 +38,14 @@ pub struct Bill {
     pub told: usize,
 }
 
+/// Another gate that covers for this one until the player has reached their new partner. Its heartbeats tell when it does.
+#[derive(Clone, Copy, Debug)]
+enum Former {
+    /// They have come from it. They keep it only for as long as they do not confirm the new name.
+    Gate(GateId),
+    Partner(GateId),
+}
+
 /// A player's partner, as their own gate knows it.
 #[derive(Debug, Default)]
 pub struct Partnership {
@@ -56,6 +64,7 @@ pub struct Partnership {
     has_another: bool,
     /// The same, for one who may know nothing of partners and so never say that they no longer are.
     has_another_until: Time,
+    former: Option<Former>,
     /// Counts down the rounds in which the name is told.
     telling: u8,
     /// The last tick that the partner has said it sent, and how many ticks have been billed that it has not told of.
@@ -65,8 +74,9 @@ pub struct Partnership {
 
 impl Partnership {
     /// For a player who has come from another gate, which may still be sending.
-    pub fn taking_over() -> Partnership {
-        Partnership { has_another: true, is_understood: true, ..Partnership::default() }
+    pub fn taking_over(from: GateId) -> Partnership {
+        let former = Some(Former::Gate(from));
+        Partnership { has_another: true, former, is_understood: true, ..Partnership::default() }
     }
 
     /// The same, for one whose partner this gate was not.
@@ -96,9 +106,15 @@ impl Partnership {
         !self.peer(peers).is_some_and(|peer| peer.address.is_some() && self.holds_with(peer))
     }
 
-    pub fn name(&mut self, peer: Option<&PeerState>) {
+    pub fn name(&mut self, peer: Option<&PeerState>, peers: &PeerTable) {
         if !peer.is_some_and(|peer| self.holds_with(peer)) {
             self.has_another |= self.is_in_use();
+            if self.is_ready() {
+                // One that is not heard and still sends is kept as the standby, of which the player tells.
+                self.former = self.peer(peers).filter(|it| it.is_heard).map(|it| Former::Partner(it.gate));
+            } else if self.serial > 0 && self.former.take_if(|it| matches!(it, Former::Gate(_))).is_some() {
+                self.has_another = true;
+            }
             (self.gate, self.life) = (peer.map(|it| it.gate), peer.and_then(|it| it.life));
             (self.serial, self.state) = (self.serial + 1, None);
         }
@@ -111,7 +127,10 @@ impl Partnership {
         self.is_understood = true;
         if serial != self.serial {
             if self.state.is_none() {
-                self.has_another |= state == PartnerState::Ready;
+                // They say so only after the welcome, on which the gate that they come from has stopped sending every tick.
+                if state == PartnerState::Ready {
+                    self.has_another = !matches!(self.former, Some(Former::Gate(_)));
+                }
                 self.telling = self.telling.max(ROUNDS_BETWEEN_TELLINGS);
             }
             return;
@@ -120,6 +139,8 @@ impl Partnership {
         if Some(state) > self.state {
             (self.state, self.ready_from) = (Some(state), next_final);
         }
+        let is_dialling = self.gate.is_some() && state == PartnerState::Dialling;
+        self.former.take_if(|it| matches!(it, Former::Gate(_)) || !is_dialling);
         (self.has_another, self.telling) = (self.gate.is_none() && state == PartnerState::Ready, 0);
     }
 
@@ -139,17 +160,22 @@ impl Partnership {
     /// Whether another gate may be sending the player final ticks, for which their traffic must have room.
     #[inline]
     pub fn may_be_covered(&self, now: Time, peers: &PeerTable) -> bool {
-        let may_step_in = || self.peer(peers).is_none_or(|peer| now >= peer.quiet_until);
+        let may_step_in = |gate| peers.get(gate).is_none_or(|peer| now >= peer.quiet_until);
         // The player's word that they are dialling it may have been lost.
-        let is_named = self.gate.is_some() && self.state != Some(PartnerState::Unreachable);
-        self.has_another || now < self.has_another_until || (is_named && may_step_in())
+        let named = self.gate.filter(|_| self.state != Some(PartnerState::Unreachable));
+        let former = self.former.map(|(Former::Gate(gate) | Former::Partner(gate))| gate);
+        self.has_another || now < self.has_another_until || named.into_iter().chain(former).any(may_step_in)
     }
 
     /// How many ticks of the partner's to count against the player's traffic, in a round that comes so many `ticks` after
     /// the last: all of those if the player `may_be_covered`, and any more that the partner has told of.
     #[inline]
     pub fn bill(&mut self, ticks: u64, may_be_covered: bool, peers: &PeerTable) -> Bill {
-        let run = self.peer(peers).filter(|_| self.is_in_use()).and_then(|peer| peer.it_covered.as_ref());
+        let partner = match self.former {
+            Some(Former::Partner(gate)) => peers.get(gate),
+            _ => self.peer(peers).filter(|_| self.is_in_use()),
+        };
+        let run = partner.and_then(|peer| peer.it_covered.as_ref());
         let told = run.filter(|run| *run.end() > self.billed_through).map_or(0, |run| {
             let first = self.billed_through.next().max(*run.start()).max(self.ready_from);
             self.billed_through = *run.end();
@@ -225,7 +251,7 @@ impl Matchmaker {
         let gate = others.clone().nth(self.dealt % others.count().max(1)).or(fit.clone().next());
         let is_news = gate.is_some() || partnership.gate.is_some();
         if is_news {
-            partnership.name(gate);
+            partnership.name(gate, &self.peers);
         }
         is_news
     }

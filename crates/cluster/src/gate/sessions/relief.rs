@@ -117,7 +117,7 @@ fn send_on(
 ) -> bool {
     let Duty::Serve(partnership) = &mut player.duty else { return false };
     if let Some(peer) = partners.peers.get(gate).filter(|peer| peer.address.is_some()) {
-        partnership.name(Some(peer));
+        partnership.name(Some(peer), &partners.peers);
     }
     player.tell_partner(now, partners, outgoing);
     player.traffic.expect_a_move(now);

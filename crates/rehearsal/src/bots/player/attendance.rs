@@ -235,7 +235,7 @@ impl Player {
         let watch = &mut thread_state.watch;
         self.heed_ban(now, watch);
         match event {
-            Event::Joined(_) | Event::Resumed => self.settle_in(now, thread_state),
+            Event::Joined(_) | Event::Resumed => self.attendance.tries = 0,
             Event::TurnedAway { reason: why, .. } => {
                 self.note_body_lost(now, BreachKind::ThrownOut, &format!("was turned away: {why:?}"), watch);
                 watch.record().refused_joins.push(RefusedJoin {

@@ -104,6 +104,11 @@ impl Player {
                 hang_up(&mut self.standby, board);
                 return Ok(());
             }
+            ConnectionAction::RetireStandby | ConnectionAction::DropOld => {
+                let retired = self.standby.take_if(|_| connection_action == ConnectionAction::RetireStandby);
+                self.replace_old_call(now, retired, thread_state);
+                return Ok(());
+            }
             ConnectionAction::Dial => {
                 let scripted = self.attendance.outage.is_some_and(|outage| outage.scripted);
                 // Half come back through another gate, which has to give the same answers.
@@ -245,9 +250,8 @@ impl Player {
         }
     }
 
-    pub(super) fn settle_in(&mut self, now: Time, thread_state: &mut ThreadState) {
-        self.attendance.tries = 0;
-        if let Some(old) = self.old_call.take() {
+    fn replace_old_call(&mut self, now: Time, next: Option<Call>, thread_state: &mut ThreadState) {
+        if let Some(old) = std::mem::replace(&mut self.old_call, next) {
             // The old gate is given up only after all that is on its way there.
             thread_state.schedule(
                 now + self.link.up.longest(),

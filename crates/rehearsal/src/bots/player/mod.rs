@@ -63,7 +63,7 @@ pub struct Player {
     link: EmulatedLink,
     call: Option<Call>,
     standby: Option<Call>,
-    /// While it moves to another gate, the one that still serves it.
+    /// While it changes gate or partner, the one that it had.
     old_call: Option<Call>,
     /// What a stall is holding back.
     held: Option<Box<Slot<Due>>>,

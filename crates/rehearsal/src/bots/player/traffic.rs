@@ -88,7 +88,8 @@ impl Player {
         for (body, inputs) in envelopes(packet).flatten().filter_map(Up::inputs) {
             let numbers = inputs.map(|input| input.number);
             if body == witness.body() && has_gone {
-                let to_partner = is_on(self.standby, connection_seat);
+                let to_partner = is_on(self.standby, connection_seat)
+                    || (is_on(self.old_call, connection_seat) && self.session.is_seated());
                 if !to_partner {
                     witness.input_tracker.gate = connection_seat.gate;
                 }
@@ -205,9 +206,10 @@ impl Player {
             () if is_on(self.standby, connection_seat) => {
                 self.session.receive_from_standby(uptime(now), packet, tell)
             }
-            () if is_on(self.call, connection_seat) || is_on(self.old_call, connection_seat) => {
-                self.session.receive(uptime(arrived), packet, tell)
+            () if is_on(self.old_call, connection_seat) => {
+                self.session.receive_from_old_gate(uptime(arrived), packet, tell)
             }
+            () if is_on(self.call, connection_seat) => self.session.receive(uptime(arrived), packet, tell),
             () => return,
         };
         read.expect("only what could be read was passed on");

@@ -154,6 +154,7 @@ fn up(message: Up) -> Value {
             json!({ "kind": "Missed", "newest": wide(it.newest.0), "lacks": lacks })
         }
         Up::Hush { attempt } => json!({ "kind": "Hush", "attempt": attempt }),
+        Up::Cover { attempt, gate } => json!({ "kind": "Cover", "attempt": attempt, "gate": gate }),
         Up::Partnered { serial, state } => {
             json!({ "kind": "Partnered", "serial": serial, "state": format!("{state:?}") })
         }

@@ -73,6 +73,7 @@ pub fn up() -> Examples {
         one("missed", Up::Missed(crate::Missed::of(TICK, 1 << 63 | 6))),
         one("missed long ago", Up::Missed(crate::Missed { newest: TICK, lacks: [6, 0, 1, 1 << 63] })),
         one("hush", Up::Hush { attempt: 2 }),
+        one("cover", Up::Cover { attempt: 2, gate: 7 }),
         one("partnered", Up::Partnered { serial: 3, state: PartnerState::Ready }),
         ("two seats in one packet", shared),
     ]

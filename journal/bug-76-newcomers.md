@@ -38,6 +38,9 @@ newly named partner at once (`a_newcomer_who_has_been_turned_away_many_times_dia
 - On the new gate's welcome it sends the old one `Cover`, a new message. The old gate then stops sending every tick, and is the new one's partner. The new gate bills it only while it has not just heard that it is quiet, so a drain takes nothing more from the whole crowd.
 - A partner that has been replaced, as when it drains or the player is sent on, is kept in the same way.
 
+The new deal of the simulator's seeds showed three more faults, which are mended too. A pong from the old gate passed for the new one's first word, and cut the patience with it short. A mover whose pong was lost waited another round trip for a partner that was already
+sending them frames. And one who moved while a backlog was rushing in was sent 232 kbit of 200, as the new gate took the old one's last second to have been evenly spent.
+
 **Tests.** `a_gates_death_costs_a_player_who_has_just_come_to_it_no_final_tick` passes, and so does `nor_does_its_death_or_pause_at_any_moment_of_a_move_or_a_change_of_partners`.
 
 **Cost.** A third connection for two to four round trips, for which a draining gate waits. `Cover` is new in the players' protocol: an older gate closes that seat for it, as the player used to.

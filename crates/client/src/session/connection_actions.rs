@@ -335,7 +335,7 @@ impl Session {
         let drop = if wants_gate { self.standby.drop_due(self.round_trip(), served) } else { Duration::ZERO };
         let change = match (&self.line, call.ready) {
             // A gate that is leaving still serves, so there is time to hear that the other is sound.
-            (Line::Seated, ready) if self.asked_to_move.is_some_and(|asked| ready > Some(asked)) => {
+            (Line::Seated, _) if self.asked_to_move.is_some_and(|asked| call.is_sound_after(asked)) => {
                 (Duration::ZERO, ConnectionAction::Move)
             }
             // A newcomer who is sent on joins there.

@@ -94,6 +94,11 @@ impl Call {
         self.kind == Kind::Partner && self.covered.is_some()
     }
 
+    /// Whether it has shown since then that it is fit to move to. A partner's frames show that sooner than a pong, which may be lost.
+    pub fn is_sound_after(&self, then: Duration) -> bool {
+        self.ready.is_some_and(|ready| ready > then || (self.has_covered() && self.covered > Some(then)))
+    }
+
     /// Whether it is the present gate's partner, and has seen no need to.
     pub fn is_at_ease(&self) -> bool {
         self.kind == Kind::Partner && self.covered.is_none()

@@ -82,7 +82,7 @@ function change(standing: SessionStatus): [number, ConnectionAction] {
   const { line, standby, heard, askedToMove = NEVER, blindFrom, doubt, giveUp } = standing;
   const { ready, awaits, isOpen, coversUntil, hasCovered, isAtEase } = standby.call!;
   // A gate that is leaving still serves, so there is time to hear that the other is sound.
-  if (line.is === "seated" && ready !== undefined && ready > askedToMove) return [0, "move"];
+  if (line.is === "seated" && standby.call!.isSoundAfter(askedToMove)) return [0, "move"];
   // A newcomer who is sent on joins there.
   if (standing.isJoining && askedToMove < NEVER && ready === undefined && awaits !== undefined)
     return [0, "switch"];

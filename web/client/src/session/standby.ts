@@ -71,6 +71,12 @@ export class Call {
     return this.kind === "partner" && this.coversUntil === 0;
   }
 
+  /** Whether it has shown since then that it is fit to move to. A partner's frames show that sooner than a pong, which may be lost. */
+  isSoundAfter(then: number): boolean {
+    if (this.ready === undefined) return false;
+    return this.ready > then || (this.hasCovered && this.coversUntil - COVERS_FOR > then);
+  }
+
   /** When a sound gate should have replied to something that is sent `now`. */
   wordDue(now: number, roundTrip: number, handshakeTrips: number): number {
     return (this.isOpen ? now : this.dialled + handshakeTrips * roundTrip) + roundTrip + WORD_WITHIN;

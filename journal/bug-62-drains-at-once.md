@@ -18,3 +18,6 @@ A restart is refused for the last gate, sim node or director that is ready, and 
 Now a peer is not counted if no control replica has answered it for 3 s (`out_of_touch`, in its status), if it is a gate that lacks what players need, or if in 2 s it does not come to the tick at which the part was.
 What ails the part too is not held against its peers, so parts can still be restarted while the venue waits. A call takes 2 s longer while a peer is cut off. A sim node or archive that was cut off under 3 s ago is still counted.
 The tests are `no_drain_or_restart_counts_on_a_part_that_is_cut_off` and `a_peer_whose_ticks_have_stopped_…`.
+
+**Review.** That fix at first refused to drain or restart any log's leader, and still counted a follower that was cut only from its fellows: a follower's status had no tick. Now it has, from a new event, `Followed`.
+The tests are `the_leader_of_a_sound_group_can_be_restarted`, and the first case of the test above.

@@ -14,7 +14,7 @@ use quayside_cluster::protocol::calls::{CallError, venue_version};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::message::{CheckpointPart, Survey};
 use quayside_wire::Time;
-use quayside_world::{Block, Venue, units};
+use quayside_world::{Block, TICKS_PER_SECOND, Venue, units};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -32,6 +32,7 @@ const SETTLES_WITHIN: Duration = Duration::from_secs(10);
 const RIVALS_SETTLE_WITHIN: Duration = Duration::from_secs(5);
 /// For a part that is in touch, to come to the tick at which its peer was.
 const CATCHES_UP_WITHIN: Duration = Duration::from_secs(2);
+const FAR_BEHIND_TICKS: u64 = 2 * TICKS_PER_SECOND;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const USUAL_HEIGHT_M: f64 = 1.2;
 
@@ -305,11 +306,15 @@ fn can_agree<'a>(parts: impl Iterator<Item = &'a Peer<'a>> + Clone) -> bool {
 }
 
 /// Whether a peer is worse off than the part was, by `own`, a moment before. What ails the part too is no reason to keep
-/// it, as a restart may be the cure. Nor is a tick, if the part `stands_still` at it, or has ticks only as it is given work.
+/// it, as a restart may be the cure. Nor are a few ticks, if the part `stands_still`, nor any if it has ticks only as it is given work.
 fn is_stranded(part: Address, own: &Status, peer: &Status, stands_still: bool) -> bool {
     let is_cut_off = |it: &Status| it.out_of_touch || it.cut_off.is_some();
-    let keeps_pace = !stands_still && !matches!(part, Address::Sim(_) | Address::Archive(_));
-    is_cut_off(peer) && !is_cut_off(own) || keeps_pace && peer.tick < own.tick
+    let is_behind = match stands_still {
+        true => peer.tick.is_some_and(|tick| Some(tick + FAR_BEHIND_TICKS) < own.tick),
+        false => peer.tick < own.tick,
+    };
+    is_cut_off(peer) && !is_cut_off(own)
+        || is_behind && !matches!(part, Address::Sim(_) | Address::Archive(_))
 }
 
 fn are_peers(one: Address, other: Address) -> bool {
@@ -401,7 +406,7 @@ mod tests {
         let at = |tick| Status { tick: Some(quayside_world::Tick(tick)), ..Status::default() };
         let [replica, node] = ["shard0-0", "sim-0"].map(|name| name.parse().unwrap());
         assert!(is_stranded(replica, &at(9), &at(8), false) && !is_stranded(replica, &at(9), &at(9), false));
-        assert!(!is_stranded(replica, &at(9), &at(8), true));
+        assert!(!is_stranded(replica, &at(9), &at(8), true) && is_stranded(replica, &at(99), &at(8), true));
         assert!(!is_stranded(node, &at(9), &Status::default(), false), "a spare node steps nothing");
         let cut_off = Status { out_of_touch: true, ..at(9) };
         assert!(is_stranded(node, &at(9), &cut_off, true) && !is_stranded(node, &cut_off, &cut_off, true));

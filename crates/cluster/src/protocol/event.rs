@@ -78,6 +78,16 @@ pub enum Event {
     FewMachines(bool),
     /// A gate, each second: the last final tick of which it has every lot's scene, and so can send.
     Assembled { tick: Tick },
+    /// A log replica that does not lead, a few times a second: it has applied the seal of this tick.
+    Followed { tick: Tick },
+}
+
+impl Event {
+    /// For a follower that has applied the seals after `before`, through `tick`.
+    pub(crate) fn followed(before: Tick, tick: Tick) -> Option<Event> {
+        const EVERY_TICKS: u64 = 8;
+        (before.0 / EVERY_TICKS < tick.0 / EVERY_TICKS).then_some(Event::Followed { tick })
+    }
 }
 
 /// The longest of each kind of wait.

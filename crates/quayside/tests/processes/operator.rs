@@ -185,3 +185,18 @@ fn drains_and_restarts_that_would_stop_the_show_are_refused_also_when_they_come_
         assert!(operate(config, "restart control-1").is_err());
     });
 }
+
+#[test]
+fn the_leader_of_a_sound_group_can_be_restarted() {
+    with_nodes(3, async |up| {
+        let operator = operator(up);
+        for group in ["control", "shard0"] {
+            let replicas = up.config.parts.keys().filter(|part| part.to_string().starts_with(group));
+            let leads = |part: &&Address| operator.status(**part).is_ok_and(|it| it.leads);
+            // On a busy computer a follower may really be behind, or not yet trusted.
+            wait_until("its leader leaves", || {
+                replicas.clone().find(leads).is_some_and(|&leader| operator.restart(leader).is_ok())
+            });
+        }
+    });
+}

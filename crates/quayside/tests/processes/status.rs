@@ -7,7 +7,6 @@ use quayside_client::Client;
 use quayside_cluster::Address;
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Launcher, Signal};
-use quayside_server::monitor::Status;
 use quayside_server::recorder::wall_time;
 use quayside_server::sabotage::Sabotage;
 use quayside_server::{Config, Operator, gate, keys};
@@ -102,22 +101,29 @@ fn no_drain_or_restart_counts_on_a_part_that_is_cut_off() {
     let is_well = |&part| operator.status(part).is_ok_and(|it| it.ready && it.cut_off.is_none());
     wait_until("all are ready", || config.parts.keys().all(is_well));
 
-    let cut = |name: &str| {
-        let part = name.parse().unwrap();
-        Sabotage { deaf: true, mute: true, ..Sabotage::default() }.write(&harms, part).unwrap();
+    let cut = |part, spared| {
+        Sabotage { deaf: true, mute: true, spared, ..Sabotage::default() }.write(&harms, part).unwrap();
         launcher.signal(part, Signal::USR1);
-        let is_cut = |it: Status| it.out_of_touch;
-        wait_until("it is cut off", || operator.status(part).is_ok_and(is_cut));
     };
-    for (other, call) in [
-        ("gate-1", "drain gate-0"),
-        ("sim-2", "drain sim-0"),
-        ("shard0-1", "restart shard0-0"),
-        ("control-1", "restart control-0"),
-    ] {
-        cut(other);
+    let status = |name: &str| operator.status(name.parse().unwrap()).unwrap_or_default();
+    let assert_is_refused = |call: &str, other: &str| {
         let refusal = operate(&config, call).expect_err(call);
         assert!(refusal.contains(&format!("{other} is out of touch")), "{refusal}");
+    };
+    // This one is cut only from its fellows.
+    let strangers = config.parts.keys().copied().filter(|part| !part.to_string().starts_with("shard0"));
+    wait_until("it follows", || status("shard0-1").tick.is_some());
+    cut("shard0-1".parse().unwrap(), strangers.collect());
+    wait_until("it is behind", || {
+        status("shard0-1").tick.is_some_and(|it| Some(it + 90) < status("shard0-0").tick)
+    });
+    assert_is_refused("restart shard0-0", "shard0-1");
+    for (other, call) in
+        [("gate-1", "drain gate-0"), ("sim-2", "drain sim-0"), ("control-1", "restart control-0")]
+    {
+        cut(other.parse().unwrap(), Vec::new());
+        wait_until("it is cut off", || status(other).out_of_touch);
+        assert_is_refused(call, other);
     }
     operate(&config, "restart gate-1").unwrap();
 }

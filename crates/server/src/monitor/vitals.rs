@@ -37,7 +37,7 @@ pub struct Status {
     pub going: bool,
     /// It leads its Raft group, or places the islands.
     pub leads: bool,
-    /// The last that it sealed, stepped, announced or heard to be final, whichever is its job.
+    /// The last that it sealed or saw sealed, stepped, announced or heard to be final, whichever is its job.
     pub tick: Option<Tick>,
     /// For a director or a gate: the worst finality lag of the last few seconds, counting the tick that it
     /// is still waiting for.
@@ -121,6 +121,7 @@ impl Vitals {
             }
             Event::Strained(strained) => self.status.strained = strained,
             Event::Sealed { tick, .. } => (self.status.tick, self.status.waits) = (Some(tick), None),
+            Event::Followed { tick } => self.status.tick = Some(tick),
             Event::Stepped { tick, lot, bodies, owner, .. } => {
                 self.status.tick = Some(tick);
                 self.owned.insert(lot, (if owner { bodies } else { 0 }, now));

@@ -20,3 +20,6 @@ That gives them no more way to write to the log than any ticket does at closed d
 **Tests.** `a_session_that_was_told_of_a_ban_stays_ended_once_that_is_lifted_and_a_new_one_is_let_in` in the log, and `a_session_that_was_refused_for_a_ban_stays_ended_once_the_ban_is_lifted` in the gate.
 
 **Cost.** A banned player is told so only after a commit, and not while the venue waits. They are served nothing meanwhile. Their refusals count towards `TooOften`.
+
+**Review,** of the ban. On real processes, fans and spectators who had been told `Banned` were told so again after the unban, and a new session was let in. Before the fix they were welcomed. Sessions that had left, or been removed or replaced, kept that ending through a ban.
+The cost was seen too: a banned player who began 135 sessions in a few seconds got no answer from the 129th on, nor just after the unban. The gate's rig now knows of bans, so its test of a banned spectator no longer shows what the gate does alone.

@@ -24,3 +24,6 @@ With each replica cut from another gate the lead moved once and then stayed, so 
 **Test.** `an_intent_holds_though_the_replica_that_is_elected_cannot_hear_its_gate`.
 
 **Cost.** If each replica misses somebody, each election is followed by one needless handover.
+
+**Review.** On real processes the case failed without the fix and passed twice with it. With each replica cut from another gate, the lead moved twice, and once more after each election or restart, and did not go round.
+With two gates cut from the leader, silent players stopped within 52 ticks and the others walked on. The control group and five replicas were not tried.

@@ -23,3 +23,7 @@ In the gate: `they_are_told_until_the_tick_of_its_lapse_is_final`.
 
 **Still open.** If every gate that heard the player fails too, as in a power cut, a restarted leader has nobody to ask. It cannot tell that body from one whose player waits at a gate that cannot yet check tickets, so it gives each 1.9 s from when the venue runs again.
 To stop them all at once would break the other half of P6. To know would take every packet's time in the log. `so_it_does_if_its_gates_fail_too` is expected to fail.
+
+**Review.** On real processes the first case passed: the body stood within 53 ticks. Then six walkers fell silent around a fault, while three were heard. Faults: the leader killed, paused or cut off, its machine, two or all three replicas, two machines, and both logs.
+No silent one walked for over 52 ticks, where before the fix one did for 152. After one fault ticks were in time again within 0.4 s, and after a lost majority within 0.9 s of its return (0.4 s before the fix). No hold stalled, also in two runs of random faults.
+Those who were heard walked on, except in the case that is in [bug 12's review](bug-12-heard-without-a-seat.md). Two of the gate's tests now expect more reports, and the log's test has a gate that repeats itself; the limit of 60 ticks is as it was. A power cut and a large crowd were not tried.

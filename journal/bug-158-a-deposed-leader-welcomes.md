@@ -16,3 +16,5 @@ Endings never change, and are told at once.
 
 **Review,** of the first fix. On real processes, resumes were answered within 0.2 s with no fault, and with the shard, the directors or the control leader dead, as before. 48 sessions left while the leader was paused, and resumed as it woke: all were told `Left`.
 So were 24 before the fix, so that run shows only that nothing is broken. The bug itself was not seen there.
+
+**Review,** of the second fix. It was read, and nothing found. On real processes a resume took 30 ms, as before: with no fault, with a follower paused, with the leader dead, and while the venue waited. With the whole shard and a control replica dead it took 0.5 s, which by reading is [bug 22](bug-22-most-disks-are-old.md)'s hold. The bug itself was not staged.

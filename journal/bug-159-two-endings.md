@@ -15,3 +15,5 @@ Any of them can tell, so a ban needs no leader. The leader also tells a leave at
 **What failed.** Telling the leave to those gates was the first fix. A seat that is under 3 s old may be in no roll, and a reply may be lost.
 
 **Review,** of the first fix. On real processes, ten spectators with seats at two gates left, and came again at once. Before the fix all ten old seats were told `Replaced`. With it they were told `Left`, in two runs, and no new session was ended. Fans were told `Left` both before and after.
+
+**Review,** of the second fix. On real processes, 36 sessions with seats at two gates left within 60 ms of a ban, a removal or a takeover. Before the fix 7 were told two endings, and with it none. The gate's rig answers its question with no delay, which a real log does not.

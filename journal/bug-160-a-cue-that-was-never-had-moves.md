@@ -14,3 +14,6 @@
 The protocol's page says so. A client of e83258b ignores all numbers that it has passed anyway. The test is `a_cue_that_ended_before_a_takeover_is_not_told_after_an_upgrade`, in each client.
 
 **Review.** The script that showed it was run again, with an upgrade and a restore on real processes. A fan, a performer and a spectator were told `cueMoved` of the four cues that they had, and not of the two that had ended before they came.
+
+**Review,** of the takeover. On real processes with the TypeScript client, a session took a body over after two cues had ended, and the world was upgraded. The client from before the fix told `cueMoved` of both, and the new one of neither. It lost no other cue. The Rust client was only read.
+The gate's expected failure for this case has gone, though a gate still sends those cues: the clients' tests stand in its place.

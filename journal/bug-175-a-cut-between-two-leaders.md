@@ -9,3 +9,6 @@
 **Test.** `a_takeover_and_a_leave_go_through_while_the_link_between_two_leaders_is_cut_either_way`.
 
 **Cost.** A shard that is that slow gets each inquiry three times. A field in both messages, in inner protocol 8. A shard's replica may now send its own leader an inquiry.
+
+**Review.** On real processes the first case passed, and takeovers took at most 0.2 s with the link cut either way. A link that is only slow was not mended: in a busy venue late findings keep coming straight back, so no follower is asked to pass anything on.
+With 1.5 s each way and 25 takeovers a second, most waited 3 s.

@@ -23,3 +23,5 @@ Nor does its client hold any proof: a spectator was sent nothing that was signed
 The tests are `only_just_after_an_upgrade_from_e83258b_...` and `a_spectator_from_before_the_log_recorded_them_...`.
 A third reviewer only read this, and found nothing.
 A fourth only read the change for an overload, and found nothing.
+
+A fifth only read that the 90 s do not run in an overload, and found nothing.

@@ -18,3 +18,5 @@ Under other deals that seed failed again, with a player who was not playing 20 s
 The player was welcomed three times in the next 9 s, and the first two times left at once, by the simulator's own whim. The venue had done all that it was asked.
 
 So a simulated player no longer leaves by whim between the healing and being served. Each must still have an input accepted, and be shown it in both lanes, within the same 20 s. Until the healing every show is as it was.
+
+**Review** of that change, by reading. It acts only after the healing, and the 20 s and what counts as served are as they were. A player who is not yet served can no longer leave and come back in that time, so that is tried less; nor can they get out of a stuck session that way. The failing deal was not played again.

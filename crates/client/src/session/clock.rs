@@ -19,6 +19,8 @@ const QUICK_FRAME_COUNTS_FOR: Duration = Duration::from_millis(300);
 pub struct Sample {
     pub up: i64,
     pub down: i64,
+    /// When it left and when its pong came, by the player's clock.
+    under_way: (i64, i64),
     /// For how long it lay at the gate before it was read.
     wait: i64,
     /// How long after it was due the session's owner asked for it.
@@ -72,6 +74,8 @@ pub struct Clock {
     queued_up: usize,
     /// The quickest round trip ever, and of how many.
     floor: Option<(i64, usize)>,
+    /// When the last pong came that was far quicker than the others.
+    too_quick: Option<Duration>,
     /// Since when inputs that were answered promptly have all been refused as late.
     late_since: Option<Duration>,
     /// That has gone on for too long, so what is known must be wrong.
@@ -100,6 +104,7 @@ impl Clock {
     const PROMPT_WITHIN: Duration = Duration::from_millis(500);
     /// A newcomer who may be far waits up to this long to be sure, or their first inputs would be late.
     const SURE_WITHIN: Duration = Duration::from_millis(1_500);
+    const BORNE_OUT_WITHIN: Duration = Duration::from_secs(5);
     const MOST_FOR_A_BUSY_GATE_US: i64 = 66_000;
 
     pub fn estimate(&self) -> Option<&Estimate> {
@@ -187,8 +192,12 @@ impl Clock {
         let wait = (micros(pong.sent.0) - micros(pong.received.0)).max(0);
         let tardy = self.tardy.iter().find(|&&(echo, _)| echo == pong.echo);
         let tardiness = tardy.map_or(0, |it| micros(it.1.as_micros() as u64));
-        let sample = Sample { up, down, wait, tardiness, skew: 0 };
+        let under_way = (micros(pong.echo), micros(now.as_micros() as u64));
+        let sample = Sample { up, down, under_way, wait, tardiness, skew: 0 };
 
+        if self.may_span_a_stop(now, sample) {
+            return;
+        }
         if self.starts_afresh {
             *self =
                 Clock { estimate: self.estimate, tardy: std::mem::take(&mut self.tardy), ..Clock::default() };
@@ -222,6 +231,17 @@ impl Clock {
         if self.estimate.is_some() || now >= *self.first_heard.get_or_insert(now) + first_after {
             self.estimate = Some(self.reckon(offset, is_far));
         }
+    }
+
+    /// One such ping would make a far player seem near for many seconds. So it takes a second, sent after the first came back.
+    fn may_span_a_stop(&mut self, now: Duration, sample: Sample) -> bool {
+        let is_too_quick = |it: &Sample| sample.round_trip() < it.round_trip() - 2 * LEAST_JITTER_US;
+        if !self.is_far() || !self.samples.iter().all(is_too_quick) {
+            return false;
+        }
+        let first = self.too_quick.filter(|&first| now < first + Self::BORNE_OUT_WITHIN).unwrap_or(now);
+        self.too_quick = Some(first);
+        sample.under_way.0 <= micros(first.as_micros() as u64)
     }
 
     /// Pings that waited for the handshake all come back together. Their wait would pass for jitter, and a far player
@@ -288,6 +308,15 @@ impl Clock {
         if skew < 0 || skew > 4 * busy { skew } else { 0 }
     }
 
+    /// The quickest that two pings have shown, one after the other. If the player's clock stops for a moment, all that are
+    /// under way seem quicker than any can be.
+    fn sure_round_trip(&self) -> i64 {
+        let quickest = self.samples.iter().min_by_key(|it| it.round_trip()).expect("there is a sample");
+        let (left, came) = quickest.under_way;
+        let others = self.samples.iter().filter(|it| it.under_way.1 < left || came < it.under_way.0);
+        others.map(|it| it.round_trip()).min().unwrap_or(quickest.round_trip())
+    }
+
     fn follow_offset(&mut self, now: Duration) -> i64 {
         let least = |trip: fn(Sample) -> i64| {
             self.samples.iter().copied().map(trip).min().expect("there is a sample")
@@ -296,7 +325,7 @@ impl Clock {
         let trips = Trips {
             up: least(|it| it.up),
             down: least(|it| it.down),
-            round_trip: least(Sample::round_trip),
+            round_trip: self.sure_round_trip(),
             are_few: self.samples.iter().filter(|it| it.skew != 0).count() > Self::KEPT / 4,
         };
         let now = micros(now.as_micros() as u64);
@@ -333,4 +362,30 @@ impl Clock {
 /// Cut off far beyond any real time, and where no sum of a few overflows.
 fn micros(time: u64) -> i64 {
     time.min(1 << 56) as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::{Schedule, Terms};
+    use quayside_world::Tick;
+
+    use super::*;
+
+    /// A ping is under way as the player's clock stops, and so seems to have been quicker than any can be.
+    #[test]
+    fn a_far_players_clock_is_put_right_after_it_has_stopped_for_less_than_a_round_trip() {
+        let terms = Terms { version: 1, schedule: Schedule { tick: Tick(1), starts: Time(0) }, venue: 0 };
+        for (way_ms, stop_ms) in [(280, 250), (200, 150), (280, 400), (200, 50)] {
+            let own = |ms: u64| Duration::from_millis(ms - ms.saturating_sub(30_100).min(stop_ms));
+            let venues = |ms: u64| Time(1 << 50) + Duration::from_millis(ms);
+            let mut clock = Clock::default();
+            for sent in (0..40_000).step_by(300) {
+                let (echo, at_gate) = (clock.ping(own(sent), Duration::ZERO), venues(sent + way_ms));
+                clock.learn(own(sent + 2 * way_ms), &Pong { echo, received: at_gate, sent: at_gate, terms });
+                assert!(sent < 20_000 || way_ms < 250 || clock.is_far(), "it seems near after {stop_ms} ms");
+            }
+            let error = clock.estimate().unwrap().venue_time(own(41_000)).0.abs_diff(venues(41_000).0);
+            assert!(error < 2_000, "it is {error} µs wrong, after {stop_ms} ms at {way_ms}");
+        }
+    }
 }

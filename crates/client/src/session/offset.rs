@@ -17,7 +17,7 @@ const MOST_DRIFT_ONE_IN: i64 = 2_000;
 pub struct Trips {
     pub up: i64,
     pub down: i64,
-    /// The quickest of one ping.
+    /// The quickest of one ping, if another has borne it out.
     pub round_trip: i64,
     /// So many of the others met a queue that these may be the best of only a few.
     pub are_few: bool,

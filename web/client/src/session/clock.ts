@@ -7,6 +7,8 @@ import { divide, MS } from "./units.js";
 export interface Sample {
   up: number;
   down: number;
+  /** When it left and when its pong came, by the player's clock. */
+  underWay: [number, number];
   /** For how long it lay at the gate before it was read. */
   wait: number;
   /** How long after it was due the player's program came round to it. */
@@ -16,6 +18,7 @@ export interface Sample {
 }
 
 const KEPT = 16;
+const BORNE_OUT_WITHIN = 5_000 * MS;
 /** For how long pongs are heard first. The first few may have been held up, and would put the clock ahead. */
 const FIRST_AFTER = 150 * MS;
 /** So many pongs cannot come in that time unless their pings were held up. */
@@ -70,6 +73,8 @@ export class Clock {
   #lateSince: number | undefined;
   /** That has gone on for too long, so what is known must be wrong. */
   #startsAfresh = false;
+  /** When the last pong came that was far quicker than the others. */
+  #tooQuick = -Infinity;
 
   get isSettled(): boolean {
     return this.#recent.length >= ENOUGH && !this.#distance!.isInDoubt && !this.#offset.isInDoubt;
@@ -128,7 +133,8 @@ export class Clock {
   learn(asked: number, received: number, sent: number, now: number): void {
     const tardiness = this.#tardy.find((it) => it.asked === asked)?.tardiness ?? 0;
     const [up, down, wait] = [received - asked, now - sent, Math.max(0, sent - received)];
-    const sample = { up, down, wait, tardiness, skew: 0 };
+    const sample: Sample = { up, down, underWay: [asked, now], wait, tardiness, skew: 0 };
+    if (this.#maySpanAStop(now, sample)) return;
     if (this.#startsAfresh) this.#forget();
     if (!this.path && now >= (this.#firstHeard ?? Infinity) + FIRST_AFTER) this.#forgetTheHandshake();
     // One sample's way up and another's way down make a round trip too. If that is quicker than any can be, one of
@@ -153,6 +159,14 @@ export class Clock {
     if (this.path || now >= (this.#firstHeard ??= now) + firstAfter) this.path = this.#reckon();
   }
 
+  /** One such ping would make a far player seem near for many seconds. So it takes a second, sent after the first came back. */
+  #maySpanAStop(now: number, sample: Sample): boolean {
+    const isTooQuick = roundTrip(sample) < least(this.#samples, roundTrip) - 2 * LEAST_JITTER;
+    if (!this.path?.isFar || !isTooQuick) return false;
+    if (now >= this.#tooQuick + BORNE_OUT_WITHIN) this.#tooQuick = now;
+    return sample.underWay[0] <= this.#tooQuick;
+  }
+
   /**
    * Pings that waited for the handshake all come back together. Their wait would pass for jitter, and a far player
    * would take seconds longer to be sure of being far.
@@ -169,7 +183,7 @@ export class Clock {
   #forget(): void {
     [this.#samples, this.#recent, this.#distance, this.#offset] = [[], [], undefined, new Offset()];
     [this.#nearUntil, this.#queuedUp, this.#floor] = [0, 0, { trip: Infinity, count: 0 }];
-    [this.#lateSince, this.#startsAfresh] = [undefined, false];
+    [this.#lateSince, this.#startsAfresh, this.#tooQuick] = [undefined, false, -Infinity];
   }
 
   /** The least that a round trip can take, now that this sample has come. */
@@ -209,7 +223,7 @@ export class Clock {
     const trips = {
       up: least(samples, wayUp),
       down: least(samples, wayDown),
-      roundTrip: least(samples, roundTrip),
+      roundTrip: sureRoundTrip(samples),
       areFew: samples.filter((it) => it.skew !== 0).length > KEPT / 4,
     };
     if (samples.length <= ENOUGH) this.#offset.measure(now, trips);
@@ -241,6 +255,17 @@ const evenedDown = (sample: Sample) => sample.down + sample.skew;
 
 function least(samples: Sample[], trip: (sample: Sample) => number): number {
   return Math.min(...samples.map(trip));
+}
+
+/**
+ * The quickest that two pings have shown, one after the other. If the player's clock stops for a moment, all that are
+ * under way seem quicker than any can be.
+ */
+function sureRoundTrip(samples: Sample[]): number {
+  const quickest = samples.reduce((best, it) => (roundTrip(it) < roundTrip(best) ? it : best));
+  const [left, came] = quickest.underWay;
+  const others = samples.filter(({ underWay }) => underWay[1] < left || came < underWay[0]);
+  return others.length > 0 ? least(others, roundTrip) : roundTrip(quickest);
 }
 
 function longest(samples: Sample[], delay: "wait" | "tardiness"): number {

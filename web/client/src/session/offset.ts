@@ -11,7 +11,7 @@ const MOST_DRIFT_ONE_IN = 2_000;
 export interface Trips {
   up: number;
   down: number;
-  /** The quickest of one ping. */
+  /** The quickest of one ping, if another has borne it out. */
   roundTrip: number;
   /** So many of the others met a queue that these may be the best of only a few. */
   areFew: boolean;

@@ -1,0 +1,14 @@
+# Bug 189: after a short stop of a far player's clock, their venue clock stayed wrong
+
+**How it showed.** Found by a tester of the clients, on real processes. A player 200 ms or more away whose monotonic clock lost 100 to 400 ms, as a paused virtual machine's does, stayed behind by half of that for good.
+
+**Cause.** A far player always has a ping under way. Its round trip read short by the stop, and was kept for ever as the shortest. Every true one then passed for a queue, during which the offset is held.
+
+**Fix.** In both clients, a round trip counts as the shortest only as far as a ping that was not under way at the same time bears it out.
+A far player leaves out a ping that is 30 ms quicker than all the others, unless it bears out an earlier one.
+
+**Test.** `a_far_players_clock_is_put_right_after_it_has_stopped_for_less_than_a_round_trip`, and the recorded conversations for TypeScript.
+
+**Cost.** The shortest round trip is now about the second quickest, and a far player's pings show a shorter path one round trip later. The clock can still be wrong for the 16 pings after such a stop.
+
+**What failed.** With only the first half, the clock was right within 3 s, but the player took themselves for near, and had about 100 inputs refused as late where they had had 28.

@@ -49,3 +49,6 @@ A second reviewer found that the limit at opening did more harm than good (see a
 
 **Review** of the index of piles. `terraces.toml` passed all 25 guards, and its 1,050 ticks replayed, whole and in four pieces. In 40 random piles of 60 blocks, 800,000 places had the same floor and landing with the index as without, and a crowd that pressed on twelve of them got into none.
 Making the index took time as the square of a pile, 108 ms for 4,000 blocks, which has been mended since.
+
+**Review** of the searches. The program from before them played two shows of 200 bots, who pressed, jumped and shoved among 250 blocks thrown in a heap, 150 steps of 2 mm and closed zones of 15 and 100 corners. One was on the amphitheatre's terrain, and each lost a quarter of its blocks twice.
+The new program replayed all 3,660 ticks to the same digests. Rules 4, very fine terrain and the table of times were not tried.

@@ -21,3 +21,6 @@ The test is `nor_one_machines_store_that_is_still_empty_until_an_operator_says_t
 
 **Still open.** A later generation's lineage forgets its first start after 32, and with it its first name. Its trial is then refused an unclaimed store only in its first run.
 The expected failure is `nor_does_a_trial_of_a_later_generation_that_has_started_often`.
+
+**Second review,** on real processes, with a store on each machine. A trial wrote nothing in three starts, and its `status` exited 1. After a real move `claim --data` worked with no token, each archive then stored history, and that replayed. A real `upgrade` still needs no `claim`. No test was eased.
+One more gap was found, three times in three runs. A copy that had been upgraded without `--take-over`, and was run with production's files, took that store as a later generation. Neither `status` complained, and `replay` of the stores found a fork.

@@ -17,3 +17,6 @@ The same tester found three cuts under which it exited 0 too:
 **Tests.** `a_gate_that_hears_of_final_ticks_and_has_none_to_send_says_so`, `a_gate_that_has_no_players_does_not_hide_…`, `history_that_is_a_minute_behind_…`, `ticks_are_late_if_every_gate_hears_of_them_late_but_one_gate_is_covered_for`, and one in `alerts.test.yml`.
 
 **Cost.** One more event a second in a gate's record, and `archived_tick` in a part's status.
+
+**Review,** on real processes. The slow links and both cuts of the gates now give exit 1, and so do archives that have been cut from the shard for 70 s. There was no false alarm in a venue that was empty for two minutes, with two gates drained, or after a stop, an `upgrade` or a `restore`. The alert was only read. No test was eased.
+One gap was found, twice in two runs. With 200 ms each way between gates and sim nodes alone, no player got a final tick in under 733 ms, and `status` exited 0: scenes counted as missing only when they were a second behind.

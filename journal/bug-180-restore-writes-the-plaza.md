@@ -9,3 +9,5 @@
 **Test.** `a_restore_into_an_empty_folder_writes_the_worlds_own_venue`.
 
 **Cost.** None.
+
+**Review.** The case that showed it passes on real processes, and so does the amphitheatre, with its terrain. A venue that had been changed was not tried. No test was eased, and nothing was found.

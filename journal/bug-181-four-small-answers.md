@@ -10,3 +10,5 @@ All were found by a tester of those tools, and need no fault. The fixes cost not
 | `upgrade --shards` exited 0, and the new shards had no keys | `keys` was an absolute path, so they were made in the old folder, which is removed | They are linked into the new one | `new_shards_keep_their_keys_…` |
 
 A fifth was found by reading: `/stewards/ada%40example.com` was refused as a bad name. It is now read as `ada@example.com` (`a_stewards_name_may_be_escaped`).
+
+**Review.** The four cases pass on real processes. The fifth, and the key's way through the console, were only read. No test was eased, and nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `an_unban_is_confirmed_only_when_no_gate_can_have_a_lease_on_the_ban`.
 
 **Cost.** An unban takes a second.
+
+**Review.** The case that showed it was played again on real processes: all 42 joins and resumes were welcomed, at a gate that was cut off, paused or sound. No test was eased, and nothing was found.

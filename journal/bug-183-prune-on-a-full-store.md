@@ -9,3 +9,6 @@
 **Test.** `a_store_that_is_full_can_be_pruned`.
 
 **Cost.** None. It still fails if those checkpoints free too little, as when there is none before the cut. A running cluster may take the room first: then stop its archives, and prune again.
+
+**Review,** on a real store that was full, with the cluster stopped. Of 100 s of history, `--older-than 80s` freed 17 files, and the rest replayed and restored. No test was eased.
+A gap was found, twice in two runs. A cut within history's last 65 s filled the room that it had made with those seconds' inputs, and failed. The earlier checkpoints were then gone, so `80s` deleted nothing either. The store still replayed and restored.

@@ -9,3 +9,5 @@
 **Test.** `a_power_cut_undoes_nothing_that_init_keys_or_restore_has_done` notes every name that the program makes, and fails if its folder is not synced afterwards.
 
 **Cost.** One more sync for each key.
+
+**Review.** The case that showed it passes on a real ext4 that is shut down without a flush: nothing that `restore` or `keys` wrote was gone or old. `init` and the scenery were only read. No test was eased, and nothing was found.

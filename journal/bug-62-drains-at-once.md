@@ -21,3 +21,6 @@ The tests are `no_drain_or_restart_counts_on_a_part_that_is_cut_off` and `a_peer
 
 **Review.** That fix at first refused to drain or restart any log's leader, and still counted a follower that was cut only from its fellows: a follower's status had no tick. Now it has, from a new event, `Followed`.
 The tests are `the_leader_of_a_sound_group_can_be_restarted`, and the first case of the test above.
+
+**Review** of the gap's fix, on real processes. Both cases that showed it are refused. But at first every leader of a sound log was refused too, as only leaders had a tick, and a follower that was cut only from its fellows was still counted, so that a restart stopped the show.
+Since followers have a tick, both of those pass. So did 34 drains and restarts of every kind of part, with players and without, four of them while the control group had no majority. No older test was eased.

@@ -242,7 +242,6 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [173](bug-173-a-partner-refuses-the-ticket.md): a partner refused the ticket, and the client never asked for another
 - [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
 - [174](bug-174-no-crowd-on-100-kbit.md): on a budget of 100 kbit a player was sent none of the whole crowd
-- [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store
 - [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store (partly open)
 - [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
 - [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate

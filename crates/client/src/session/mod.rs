@@ -244,6 +244,7 @@ impl Session {
     /// Asks for [`Event::Venue`], now and whenever the venue changes.
     pub fn follow_venue(&mut self) {
         self.questions.follow_venue();
+        self.terms.into_iter().for_each(|terms| self.questions.on_venue_tag(terms.venue));
     }
 
     /// Gives a cue, as a performer. Returns the key of the [`Event::CueJudged`] that will follow.

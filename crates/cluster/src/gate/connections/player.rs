@@ -56,6 +56,8 @@ pub struct Player {
     pub friends: Friends,
     /// A look-up has found no room, and is to have it first.
     pub venue_waits_until: Time,
+    /// Since when they have asked for a part of the venue in vain.
+    pub venue_asked: Option<Time>,
     pub cues: CueCursor,
     pub viewer: Option<Box<Viewer>>,
     /// It came before they had a seat, and asks for the whole crowd. Their first frame takes it up.
@@ -101,6 +103,7 @@ impl Player {
             sight: ShownBodies::default(),
             friends: Friends::default(),
             venue_waits_until: Time::default(),
+            venue_asked: None,
             cues: CueCursor::of_mover(admitted.since),
             role: admitted.role,
             viewer: None,

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{TICK, Time, Watch};
+use quayside_wire::{TICK, Time, VENUE_PART_BYTES, Watch};
 
 use crate::gate::connections::Carrier;
 
@@ -58,6 +58,8 @@ const KEPT_FOR_TWO_GATES: usize = 400;
 const MOST_FOR_PONGS: u64 = 700;
 /// This much is left for a backlog: all the ticks that a partner still has, one to a frame, and a page of cues.
 const KEPT_FOR_A_BACKLOG: usize = 5_000;
+/// A part of the venue, in a packet of its own.
+const KEPT_FOR_THE_VENUE: usize = VENUE_PART_BYTES + 120;
 const NEWCOMER_GREETS_FOR: Duration = Duration::from_millis(1_500);
 /// What can be done without leaves this much more.
 const KEPT_FREE_FOR_A_PARTNER: u16 = 650;
@@ -100,6 +102,8 @@ pub struct BandwidthBudget {
     backlog_until: Time,
     /// And until then final ticks leave room for that too.
     rush_until: Time,
+    /// Until then a part of the venue waits for room.
+    venue_until: Time,
     /// When the last pong went, and what they take in a second at that rate.
     last_pong: Time,
     for_pongs: usize,
@@ -125,6 +129,7 @@ impl BandwidthBudget {
             covered_until: Time::default(),
             backlog_until: Time::default(),
             rush_until: Time::default(),
+            venue_until: Time::default(),
             last_pong: Time::default(),
             for_pongs: 0,
             held_back: 0,
@@ -200,6 +205,10 @@ impl BandwidthBudget {
     pub fn note_pair(&mut self, bytes: usize) {
         let each = bytes * SLOT_MICROS as usize / (2 * TICK).as_micros() as usize;
         self.pair_a_slot = (each + each / 4).clamp(self.pair_a_slot.saturating_sub(1), PAIR_A_SLOT);
+    }
+
+    pub fn keep_for_the_venue(&mut self, until: Time) {
+        self.venue_until = until;
     }
 
     pub fn leave_room_for_a_partner(&mut self) {
@@ -336,7 +345,8 @@ impl BandwidthBudget {
         let for_two_gates =
             if self.is_tight() && self.is_shared(now) { KEPT_FOR_TWO_GATES + self.for_pongs } else { 0 };
         let for_a_backlog = if now < self.backlog_until { KEPT_FOR_A_BACKLOG } else { 0 };
-        self.room_for_cues(now).saturating_sub(for_two_gates + for_a_backlog)
+        let for_the_venue = if now < self.venue_until { KEPT_FOR_THE_VENUE } else { 0 };
+        self.room_for_cues(now).saturating_sub(for_two_gates + for_a_backlog + for_the_venue)
     }
 
     /// The same for cues, to which provisional state gives way.

@@ -42,6 +42,7 @@ pub struct Seen {
     pub packets: Vec<(Time, usize)>,
     /// In frames, keys, deltas and the fine layer.
     pub bytes: [usize; 4],
+    pub has_the_venue: bool,
 }
 
 pub struct Viewer {
@@ -168,6 +169,7 @@ impl Viewer {
                 continue;
             }
             let _ = self.session.receive(uptime(now), &packet, |event| {
+                self.seen.has_the_venue |= matches!(event, Event::Venue(_));
                 let Event::Frame(frame) = event else { return };
                 for scene in frame.scenes().filter(|scene| scene.tier.is_nearest()) {
                     let ages = if matches!(scene.tier, Tier::Own { .. }) {

@@ -312,3 +312,23 @@ fn long_names_are_told_to_a_player_at_100_kbit_who_is_fetching_a_large_venue() {
     }
     assert!(open.is_empty() && parts > 0, "{} are not told, and {parts} parts came", open.len());
 }
+
+#[test]
+fn the_venue_reaches_a_busy_player_at_100_kbit_whose_frames_leave_no_room() {
+    let mut crowd = Crowd { performers: 16, ..Crowd::scattered(1, 1, &[(400, [2.0, 2.0, 80.0, 80.0])]) };
+    crowd.venue.blocks = vec![Block { rect: Bounds::from_metres([0.0, 0.0, 1.0, 1.0]), height: 1 }; 60];
+    let mut rig = Rig::new(crowd, 2);
+    let mut viewers = [super::audience::Viewer::new(&mut rig, 100, Default::default())];
+    rig.gate.frontends[0].opened(rig.now, crate::gate::ConnectionId(100), crate::gate::Carrier::Stream);
+    viewers[0].is_busy = true;
+    viewers[0].session.set_budget(100);
+    super::audience::watch(&mut rig, &mut viewers, ms(1000), 1000);
+    rig.say(100, Seat(0), Up::Partnered { serial: 0, state: quayside_wire::PartnerState::Dialling });
+    super::audience::watch(&mut rig, &mut viewers, ms(3000), 1000);
+    viewers[0].seen = Default::default();
+    viewers[0].session.follow_venue();
+    super::audience::watch(&mut rig, &mut viewers, ms(8000), 1000);
+    let seen = &viewers[0].seen;
+    assert!(seen.has_the_venue && seen.most_kbit() <= 100, "in {} kbit", seen.most_kbit());
+    assert!(seen.finals.len() >= 238 && seen.finals.values().all(|&age| age <= ms(500)));
+}

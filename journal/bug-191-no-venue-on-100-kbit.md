@@ -1,0 +1,11 @@
+# Bug 191: on 100 kbit a busy player was not told of a new barrier
+
+**How it showed.** Found by a tester of the clients. In a moving crowd with 16 performers, at 100 kbit and 30 inputs a second, the venue took 11 s or more to come, and two of six players had not got it in 50 s.
+
+**Cause.** A part of the venue went only if there was room to spare as the question came. Frames took all of it.
+
+**Fix.** Once a player has asked in vain for 2 s, provisional state leaves room for a part. The test also found that a Rust `Session` which was told to follow the venue only after its welcome ignored every part, as it had not kept the venue's tag.
+
+**Test.** `the_venue_reaches_a_busy_player_at_100_kbit_whose_frames_leave_no_room`. On real processes all six players then had it within 4.8 s, in at most 94 kbit/s.
+
+**Cost.** Such a player loses a few provisional frames for each kilobyte of the venue, and gets about a kilobyte in 2.5 s.

@@ -34,6 +34,8 @@ restart, "by when they have moved". But they woke only then, and on a line 700 m
 **Fix.** A partner knows which life of the gate each player came with. If that life has ended, or the gate is gone, it sends that player every final tick until it has heard them in five different seconds (`egress::cover::Orphanhood`).
 And a gate no longer sends a tick again for a question that has crossed the last copy on the way. It can tell, as the question names the newest tick that the player had. A player whose line has just grown longer asks too soon, and paid for each copy.
 
+The simulator's test then showed a second cause. A player whose answer was lost just before their program stalled woke to an input that was seconds overdue, and hung up on a sound gate. In both clients the gate's time now runs from the waking, after a stall of 2 s or more.
+
 **Tests.** `so_are_those_whose_gate_died_and_started_again_while_they_were_stalled` in the simulator, and `a_tick_is_not_sent_a_third_time_for_a_question_that_has_crossed_it_on_the_way`.
 
 **Cost.** A stalled player is sent final ticks until their seat is closed, for up to 30 s. One who has come back to the restarted gate keeps their former partner for about 5 s more.

@@ -15,6 +15,9 @@ const COVERED_GRACE: Duration = Duration::from_millis(200);
 /// Nearly as long as a gate may be silent. A bad line often loses a few frames in a row.
 const STILL_HEARD_FOR: Duration = Duration::from_millis(550);
 
+/// A session that has not even pinged for this long has not been run, which is no fault of its gate.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+
 /// Something to do to the player's connections. Each dial should be to a gate that is not in use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectionAction {
@@ -36,6 +39,9 @@ pub enum ConnectionAction {
 impl Session {
     /// The next connection action that is due, which the session takes to be done.
     pub fn connection_action(&mut self, now: Duration) -> Option<ConnectionAction> {
+        if now >= self.last_sent + STALLED_AFTER {
+            self.watch.on_own_stall(now);
+        }
         let (_, connection_action) = self.connection_actions().find(|&(due, _)| due <= now)?;
         let round_trip = self.round_trip();
         // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.

@@ -117,6 +117,11 @@ impl Watch {
         (self.heard, self.final_at) = (Some(self.shown_at), self.shown_at);
     }
 
+    /// What has no answer is only now sent again.
+    pub fn on_own_stall(&mut self, now: Duration) {
+        self.welcomed = now;
+    }
+
     /// Being turned away is an answer too.
     pub fn on_answer(&mut self, now: Duration) {
         *self = Watch { tried: 0, answered: now, welcomed: Duration::ZERO, heard: Some(now), ..*self };

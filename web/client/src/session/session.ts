@@ -26,6 +26,8 @@ import { type Deadlines, Watch, WORD_WITHIN } from "./watch.js";
 import { Who, type WhoEvent } from "./who.js";
 
 const TICK = divide(1000 * MS, TICKS_PER_SECOND);
+/** A session that has not even pinged for this long has not been run, which is no fault of its gate. */
+const STALLED_AFTER = 2000 * MS;
 const PING_EVERY = 1500 * MS;
 /** A far player has to notice soon when they no longer are. */
 const FAR_PING_EVERY = 300 * MS;
@@ -162,6 +164,7 @@ export class Session {
   /** The next connection action that is due, which the session takes to be done. */
   connectionAction(now: number): ConnectionAction | undefined {
     const [{ standby, roundTrip }, { handshakeTrips }] = [this, this.platform];
+    if (now >= this.#lastSent + STALLED_AFTER) this.#watch.onOwnStall(now);
     const connectionAction = dueConnectionAction(now, this.#standing, handshakeTrips);
     if (connectionAction === "dial") {
       this.#greet(now, now + (handshakeTrips + 1) * roundTrip + WORD_WITHIN);

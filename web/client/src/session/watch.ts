@@ -72,6 +72,11 @@ export class Watch {
     this.#answered = answerDue;
   }
 
+  /** What has no answer is only now sent again. */
+  onOwnStall(now: number): void {
+    this.#welcomed = now;
+  }
+
   onWelcome(now: number): void {
     this.#shownAt = this.#finalAt = now + FIRST_FRAME_WITHIN - SILENT.giveUp;
     [this.#answered, this.#welcomed, this.heard] = [now, now, this.#shownAt];

@@ -20,3 +20,6 @@ The same tester found three cuts under which it exited 0 too:
 
 **Review,** on real processes. The slow links and both cuts of the gates now give exit 1, and so do archives that have been cut from the shard for 70 s. There was no false alarm in a venue that was empty for two minutes, with two gates drained, or after a stop, an `upgrade` or a `restore`. The alert was only read. No test was eased.
 One gap was found, twice in two runs. With 200 ms each way between gates and sim nodes alone, no player got a final tick in under 733 ms, and `status` exited 0: scenes counted as missing only when they were a second behind.
+
+**Since then.** With slow links between only the gates and the sim nodes, digests came in time and scenes after 733 ms, and `status` exited 0. A gate's worst lag now counts a tick that it cannot send after 500 ms, if it finds one in two seconds in a row
+(`a_gate_whose_scenes_keep_coming_late_…`). The alert does not see that.

@@ -20,6 +20,8 @@ const HUNG_AFTER: Duration = Duration::from_secs(3);
 const LATELY: Duration = Duration::from_secs(5);
 const EXPIRED: &str =
     "its certificate has expired; renew it, or run `quayside keys`, and start the gate again";
+/// A tick that a player is sent later than this is late, whenever its digest came (P4).
+const SCENES_ARE_LATE_AFTER: Duration = Duration::from_millis(500);
 const OWNING_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,7 +42,7 @@ pub struct Status {
     /// The last that it sealed or saw sealed, stepped, announced or heard to be final, whichever is its job.
     pub tick: Option<Tick>,
     /// For a director or a gate: the worst finality lag of the last few seconds, counting the tick that it
-    /// is still waiting for.
+    /// is still waiting for, and at a gate scenes that keep coming too late to be sent in time.
     pub worst_lag_ms: Option<f64>,
     /// For a director or a gate: how long ago the tick that it is waiting for started.
     pub awaited_ms: Option<f64>,
@@ -97,6 +99,8 @@ pub(super) struct Vitals {
     pub claims: VecDeque<Instant>,
     /// For a gate: for how many seconds in a row it has been a second short of the ticks that it knows to be final.
     seconds_without_scenes: u32,
+    /// For a gate, in each of the last two seconds: the age of the first tick that it could not yet send.
+    scenes_awaited: [Duration; 2],
     /// When each recent tick became final, and its lag.
     lags: VecDeque<(Time, Duration)>,
     /// Each lot's bodies, and when it was last stepped as its owner.
@@ -118,6 +122,7 @@ impl Vitals {
             Event::Assembled { tick } => {
                 let is_short = self.status.tick.is_some_and(|heard| heard > tick + TICKS_PER_SECOND);
                 self.seconds_without_scenes = if is_short { self.seconds_without_scenes + 1 } else { 0 };
+                self.scenes_awaited = [self.scenes_awaited[1], self.age_of(tick.next(), now)?];
             }
             Event::Strained(strained) => self.status.strained = strained,
             Event::Sealed { tick, .. } => (self.status.tick, self.status.waits) = (Some(tick), None),
@@ -147,8 +152,9 @@ impl Vitals {
         let Some((turned, time)) = self.turned else { return self.status.clone() };
         let (healthy, now) = (turned.elapsed() < HUNG_AFTER, self.now());
         let awaited = self.status.tick.and_then(|tick| self.age_of(tick.next(), now));
-        let worst =
-            self.lags.iter().map(|&(_, lag)| lag).max().map(|worst| worst.max(awaited.unwrap_or_default()));
+        let scenes = self.scenes_awaited.into_iter().min().filter(|&age| age > SCENES_ARE_LATE_AFTER);
+        let worst = self.lags.iter().map(|&(_, lag)| lag).max();
+        let worst = worst.map(|worst| worst.max(awaited.max(scenes).unwrap_or_default()));
         let owned = self.owned.values().filter(|(_, at)| now.since(*at) < OWNING_LASTS);
         let hears_ticks = awaited.is_some_and(|awaited| awaited < OUT_OF_TOUCH);
         let lack = |touch: &Connectivity| {
@@ -247,6 +253,22 @@ mod tests {
             vitals.status().cut_off.is_some_and(|lack| lack.contains("scenes"))
         });
         assert_eq!(lacks, [false, false, false, true, false]);
+    }
+
+    #[test]
+    fn a_gate_whose_scenes_keep_coming_late_is_late_though_it_hears_the_digests_in_time() {
+        let schedule = Schedule { tick: Tick(1), starts: Time(1 << 40) };
+        let now = schedule.start_of(Tick(500)) + Duration::from_millis(310);
+        // In the future, so that no time passes.
+        let turned = Some((Instant::now() + Duration::from_secs(600), Some(now)));
+        let mut vitals = Vitals { turned, ..Vitals::default() };
+        vitals.console_cache.overhear(&control_update(1, schedule).into());
+        vitals.note(now, &Event::HeardFinal { tick: Tick(500), digest: Default::default() });
+        let is_late = [0, 499, 488, 488, 499].map(|tick| {
+            vitals.note(now, &Event::Assembled { tick: Tick(tick) });
+            vitals.status().worst_lag_ms > Some(400.0)
+        });
+        assert_eq!(is_late, [false, false, false, true, false]);
     }
 
     #[test]

@@ -60,7 +60,10 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `up` gives a cluster new ports if another `up` has reserved their block | 169 |
 | | A drain or restart takes 2 s longer while one of the part's peers is cut off. An unban takes a second | 62, 182 |
 | | A player who changes gate or partner has three connections for two to four round trips, and a draining gate waits for that | 76, 168 |
-| Formats | Rules 5, inner protocol 7, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
+| | A part that is behind asks a second control replica, up to ten times a second. Every director tells a gate its partners | 171, 185 |
+| | Spectators change gate once after the whole venue has waited for 0.7 s. An idle player then takes up to 2.4 s to leave a dead gate | 179, 187 |
+| | An archive's disk needs room for 40 checkpoints. Two archives that were each left alone take up to a minute to keep one | 184 |
+| Formats | Rules 5, inner protocol 8, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3 or 4, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95, 167 |
 | | A `prune` that cuts within 65 s of history's end keeps those seconds' inputs, in a new kind of file | 165 |
 | | The players' protocol is still 2. `Missed` has a longer form, and `Cover` is new. A client may ask for checked fine pieces, bodies' sizes, notes on who came and went, and cues' places | 35, 40, 76, 83, 85, 91 |

@@ -40,3 +40,8 @@ A second reviewer read whether this lets anyone pass the lead round. Reports go 
 
 **Review.** On real processes all 15 held keys, from 15 to 280 ms away, walked on through the cut. That was the TypeScript client; the Rust one was only read.
 Another case was found, which is older than this fix. A shard's leader and one follower that are cut off together for 4 s are still a majority, and end the intents of players whom the third replica hears.
+
+## A shard's majority that is cut off together
+
+Found by a reviewer, on real processes. A leader and one follower lost all links but the one between them, and logged a lapse for every moving body. A leader that hears neither the control group nor any gate now listens on, until half a second after that ends
+(`a_shard_that_hears_neither_a_gate_nor_the_control_group_ends_no_intent`). If every gate has really died with the control group, intents end up to half a second later than they did.

@@ -18,7 +18,7 @@ use super::seats::Seats;
 use super::sessions::is_id_available;
 use super::state::{ControlEntry, ControlState, Departure};
 use crate::log::Job;
-use crate::protocol::address::{Group, ReplicaId, ShardId};
+use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::finality::HORIZON;
 use crate::protocol::ids::{Epoch, SessionKey};
 use crate::protocol::message::{Findings, Inquiry, SessionEnd, SessionReply, SessionRequest};
@@ -30,7 +30,7 @@ const MOST_WAITING: usize = 1 << 16;
 pub const MOST_JOINS_IN_A_TICK: usize = 512;
 const MOST_LEAVES_IN_A_TICK: usize = 2048;
 const INQUIRE_EVERY: Duration = Duration::from_millis(50);
-/// After so long with no answer from a shard's leader, the link to it may be cut.
+/// After so long with no answer about a body, the link to its shard's leader may be cut or slow.
 const PASS_ON_AFTER: Duration = Duration::from_millis(40);
 const MOST_IN_AN_INQUIRY: usize = 4096;
 /// A session whose input numbers would begin above this gets a new body. So each session has a year's worth of
@@ -70,8 +70,8 @@ pub struct SessionManager {
     /// As of the last tick.
     is_full: bool,
     next_inquiry: Time,
-    /// Since when each shard has been asked, if its leader has not answered directly.
-    unanswered_since: BTreeMap<ShardId, Time>,
+    /// When the shards were first asked about each of the bodies in the last inquiries.
+    first_asked: FxHashMap<BodyId, Time>,
     replies: BTreeMap<Address, SessionReply>,
 }
 
@@ -402,10 +402,17 @@ impl SessionManager {
         for &body in self.presence.missed.iter().take(most) {
             inquiries[layout.shard_of(body).index()].missed.push(body);
         }
+        let asked_before = std::mem::take(&mut self.first_asked);
         for (shard, inquiry) in
             layout.shards().zip(inquiries).filter(|(_, asked)| *asked != Inquiry::default())
         {
-            let since = *self.unanswered_since.entry(shard).or_insert(now);
+            let fenced = inquiry.fence.iter().map(|(body, _)| body);
+            let mut since = now;
+            for &body in inquiry.close.iter().chain(fenced).chain(&inquiry.missed) {
+                let first = asked_before.get(&body).copied().unwrap_or(now);
+                self.first_asked.insert(body, first);
+                since = since.min(first);
+            }
             let inquiry = Inquiry { cut_off: (now >= since + PASS_ON_AFTER).then_some(me), ..inquiry };
             layout.replicas_of(Group::Shard(shard)).for_each(|replica| out.send(replica, inquiry.clone()));
         }
@@ -413,10 +420,7 @@ impl SessionManager {
         self.next_inquiry
     }
 
-    pub fn hear(&mut self, from: Address, findings: Findings, state: &ControlState) {
-        if let (Address::Log(Group::Shard(shard), _), None) = (from, findings.cut_off) {
-            self.unanswered_since.remove(&shard);
-        }
+    pub fn hear(&mut self, findings: Findings, state: &ControlState) {
         self.closed.extend(findings.closed.into_iter().filter(|(body, _)| state.leaving.contains(body)));
         findings.missed.into_iter().for_each(|(body, too)| self.presence.hear_shard(body, too));
         for (body, epoch, last_input) in findings.fenced {

@@ -124,12 +124,16 @@ impl Liveness {
             (self.listens_until, self.listens_after, self.holds_seals) =
                 (now + LISTEN_FOR, open.sealed, false);
         }
-        let listens = now < self.listens_until;
-        self.next_scan = (now + SCAN_EVERY).min(if listens { self.listens_until } else { Time::NEVER });
-        self.scanned_for = open.control_sealed;
         // Nobody can then be seated, and no tick is stepped. So a body whose player is not known waits.
         let control_is_away =
             self.schedules[0].is_none_or(|it| now > it.window_closes(open.control_sealed.next()));
+        // It may be this group that is cut off. It can seal nothing meanwhile, so it loses nothing by listening on.
+        if control_is_away && self.reporters.have_all_gone_quiet(now) {
+            (self.listens_until, self.listens_after) = (now + LISTEN_FOR, open.sealed);
+        }
+        let listens = now < self.listens_until;
+        self.next_scan = (now + SCAN_EVERY).min(if listens { self.listens_until } else { Time::NEVER });
+        self.scanned_for = open.control_sealed;
         let listens = listens || self.is_giving_way;
         let may_be_named = listens && self.since.is_some_and(|since| now < since + NAMED_WITHIN);
         let (mut silent, mut has_doubts) = (Vec::new(), false);

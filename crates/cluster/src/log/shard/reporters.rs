@@ -37,6 +37,14 @@ impl Reporters {
         now >= reporter.steady_from
     }
 
+    pub fn have_all_gone_quiet(&self, now: Time) -> bool {
+        self.0
+            .values()
+            .map(|reporter| reporter.last_report)
+            .max()
+            .is_some_and(|last| now >= last + LISTEN_FOR)
+    }
+
     /// Whether to listen for longer would change nothing about a player who seems silent, or who does not.
     pub fn are_sure(&self, now: Time, reports: &Reports, seems_silent: bool) -> bool {
         reports.0.iter().map(|report| &self.0[&report.thread]).all(|reporter| {

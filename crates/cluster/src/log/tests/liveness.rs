@@ -190,6 +190,19 @@ fn an_intent_holds_though_the_replica_that_is_elected_cannot_hear_its_gate() {
 }
 
 #[test]
+fn a_shard_that_hears_neither_a_gate_nor_the_control_group_ends_no_intent() {
+    let (mut rig, body) = running_player();
+    rig.hear_for(seconds(1), ms(200), 0, body);
+    let control = Vec::from_iter(rig.layout.replicas_of(Group::Control));
+    control.iter().for_each(|&replica| rig.node(replica).paused = true);
+    rig.run_for(seconds(4));
+    control.iter().for_each(|&replica| rig.heal(replica));
+    rig.run_for(ms(150));
+    rig.hear_for(seconds(3), ms(200), 0, body);
+    assert_eq!(rig.lapses(), []);
+}
+
+#[test]
 fn an_intent_ends_though_no_gate_lived_to_tell_of_its_player_and_every_replica_restarts() {
     let (mut rig, _) = running_player();
     rig.addresses().into_iter().for_each(|address| rig.kill(address));

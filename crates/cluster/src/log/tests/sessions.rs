@@ -667,6 +667,20 @@ fn a_takeover_and_a_leave_go_through_while_the_link_between_two_leaders_is_cut_e
 }
 
 #[test]
+fn so_does_a_takeover_while_that_link_brings_only_old_findings() {
+    let (mut rig, _) = quiet_venue(9);
+    let [control, shard] = [Group::Control, SHARD].map(|group| rig.leader(group).unwrap());
+    rig.cut = Some((control, shard));
+    rig.witness.sessions.remove(&PLAYER);
+    rig.witness.players.insert(PLAYER, Player::Joining);
+    for _ in 0..50 {
+        rig.arrive(vec![(shard, control, Findings::default().into())]);
+        rig.run_for(ms(10));
+    }
+    assert_eq!(rig.witness.admitted(0).epoch, Epoch(1));
+}
+
+#[test]
 fn a_leave_is_told_at_once_to_every_gate_that_seats_the_player() {
     let (mut rig, first) = quiet_venue(9);
     let leader = rig.leader(Group::Control).unwrap();

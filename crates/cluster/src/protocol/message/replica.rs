@@ -193,7 +193,7 @@ pub struct Inquiry {
     pub fence: Vec<(BodyId, Epoch)>,
     /// No gate has named these to the control group for long. Has any to the shard?
     pub missed: Vec<BodyId>,
-    /// The replica that asks, if it has lately had no answer from the shard's leader itself. Followers then pass it on.
+    /// The replica that asks, if it has been kept waiting. Followers then pass it on.
     pub cut_off: Option<ReplicaId>,
 }
 

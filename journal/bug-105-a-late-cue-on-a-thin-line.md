@@ -35,3 +35,5 @@ Now a page that is not confirmed within 500 ms counts as lost, and all from ther
 **Review.** On ten quiet cores `thin-lines` passed, before that last change. The lost page was found on real processes, where half a second of loss did the same at the full budget, and 749d659 did not.
 With the change, four or seven long cues a second were all in time at 140 to 300 kbit, and four at 100. Seven at 100 kbit take nearly all of the quarter that cues may have, and after a loss 24 of 70 were up to 0.6 s late.
 The simulator's test first held its shows at 100 kbit to 100, and was eased when one reached 100.2. It now allows 102, and the same shows held to 100 are an expected failure of bug 148.
+
+**Still open.** Those seven a second at 100 kbit: `nor_do_they_at_100_kbit` is expected to fail. Letting cues that press take more than a quarter has not been tried. That budget is already passed now and then while two gates send (bug 148).

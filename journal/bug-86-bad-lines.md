@@ -1,4 +1,4 @@
-# Bug 86: final ticks on a line that turns bad (open)
+# Bug 86: final ticks on a line that turns bad (partly open)
 
 **How it showed.** In `far-side.toml`, while lines are 400 ms longer and lose three packets in ten, 37 ticks were late at a player, 153 were skipped, and a grid took 8.4 s. In the simulator one show in six had ticks up to 8.9 s late.
 
@@ -23,10 +23,9 @@ That fits both ends, but no run has confirmed it.
 **The grid.** A partner now adds the grid to its frames once the player's gate has been silent for 500 ms, for as long as that lasts: `a_partner_sends_the_coarse_grid_for_as_long_as_the_players_gate_is_silent`.
 That costs 5 kbit/s, which a gate bills whenever it bills a partner. Under 200 kbit there is no room for it, and the grid waits for the change of gate.
 
-**Review, and what is still open.** The rehearsal was void on a starved computer, and was then played once on ten quiet cores, on b875fcfd. The grid is mended: the worst gap was 1.2 s. **The late ticks are not.**
+**Review, and what is still open.** The rehearsal was void on a starved computer, and was then played once on ten quiet cores, on b875fcfd. The grid is mended: the worst gap was 1.2 s. **The late ticks were not.**
 From 28.7 s, just after the lines turn bad and the stalled players wake, 39 ticks reached a player up to 4.6 s late. 83 were skipped in all, each by at most three players. On 3eedaac it was 40 and 63.
-Acknowledgements took 78 ms at p99, against 50, for the same seconds, and 99.895% of the inputs from 300 ms and more were accepted, against 99.9. No answer was wrong. The cause has not been traced.
-The rehearsal is an expected failure in `audit/quick.txt`, now for the skipped ticks.
+Acknowledgements took 78 ms at p99, against 50, for the same seconds, and 99.895% of the inputs from 300 ms and more were accepted, against 99.9. No answer was wrong. 
 
 **The late ticks, traced.** With 200 players, of whom more stall, every late or skipped tick belonged to a player who had been stalled while their gate died and started again. Their partner covered until 2 s after the
 restart, "by when they have moved". But they woke only then, and on a line 700 ms long took 1.3 s more to reach the partner. The 33 to 40 ticks in between came only by `Missed`, on a line that was using up that allowance.
@@ -39,3 +38,9 @@ The simulator's test then showed a second cause. A player whose answer was lost 
 **Tests.** `so_are_those_whose_gate_died_and_started_again_while_they_were_stalled` in the simulator, and `a_tick_is_not_sent_a_third_time_for_a_question_that_has_crossed_it_on_the_way`.
 
 **Cost.** A stalled player is sent final ticks until their seat is closed, for up to 30 s. One who has come back to the restarted gate keeps their former partner for about 5 s more.
+
+**On real processes.** `far-side.toml` was cut to 120 to 200 players on four gates, with four times the share that stalls and three times the share whose lines turn bad. Before the fix 40 ticks were up to 3.8 s late and 177 were skipped, and after it none was either.
+The computer was busy, so both runs were void, and the whole scenario could not be judged at all.
+
+**Still open.** Acknowledgements miss their guard in the seconds of the bad line, and those of 35 s took 7.5 s at p99. So do the whole crowd's guards in the smaller scenario, before and after. The slow answers are probably to the stalled players' backlog of 240 inputs, whose repeats count against their rate. That has not been traced.
+The rehearsal is an expected failure in `audit/quick.txt`, for the acknowledgements.

@@ -155,7 +155,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [83](bug-83-a-download-costs-final-ticks.md): a download cost a third of all final ticks
 - [84](bug-84-the-ceiling.md): traffic passed the ceiling, or a lower budget
 - [85](bug-85-the-worst-frame.md): the whole crowd's worst frame
-- [86](bug-86-bad-lines.md): final ticks on a line that turns bad (open)
+- [86](bug-86-bad-lines.md): final ticks on a line that turns bad (partly open)
 - [87](bug-87-a-far-browser-is-slow-to-return.md): a far browser was not back within 2 s of its line
 - [88](bug-88-handshakes-hold-up-answers.md): strangers' handshakes held up honest answers
 - [89](bug-89-reading-past-a-wait.md): one pull read a whole wait, on the thread that syncs

@@ -149,10 +149,15 @@ fn a_latecomer_is_sent_the_cues_that_hold_in_pages_until_they_reply() {
 }
 
 /// The player is 300 ms away, and takes a page only if it goes on from what they have, as the clients do.
-#[test]
-fn long_cues_that_keep_coming_do_not_keep_a_lost_page_from_being_sent_again() {
+fn lose_a_page_among_long_cues(lower_budget_kbit: Option<u16>) {
     let (mut rig, mut book) = (small_venue(), CueBook::default());
     rig.admit([1]);
+    if let Some(budget_kbit) = lower_budget_kbit {
+        let (wants_crowd, camera, receipt, holdings) = Default::default();
+        let watch =
+            Watch { attempt: 1, budget_kbit, wants_crowd, knows: Knows::ALL, camera, receipt, holdings };
+        rig.say(1, Seat(0), Up::Watch(watch));
+    }
     let (mut heard, mut replies, mut late) = (CueNumber(0), VecDeque::from([None; 9]), 0);
     for nth in 0..300 {
         if nth % 4 == 0 {
@@ -180,6 +185,18 @@ fn long_cues_that_keep_coming_do_not_keep_a_lost_page_from_being_sent_again() {
             .for_each(|it| rig.say(1, Seat(0), Up::Cue(CueUp::Heard(it))));
     }
     assert!(late == 0 && heard.0 + 4 > book.sheet().last().0, "{late} were late, and it has {heard:?}");
+}
+
+#[test]
+fn long_cues_that_keep_coming_do_not_keep_a_lost_page_from_being_sent_again() {
+    lose_a_page_among_long_cues(None);
+}
+
+/// What is left of bug 105: they take all of the quarter that cues may have, so nothing is left to catch up with.
+#[test]
+#[should_panic(expected = "were late")]
+fn nor_do_they_at_100_kbit() {
+    lose_a_page_among_long_cues(Some(100));
 }
 
 #[test]

@@ -12,3 +12,5 @@
 
 **Review,** on a real store that was full, with the cluster stopped. Of 100 s of history, `--older-than 80s` freed 17 files, and the rest replayed and restored. No test was eased.
 A gap was found, twice in two runs. A cut within history's last 65 s filled the room that it had made with those seconds' inputs, and failed. The earlier checkpoints were then gone, so `80s` deleted nothing either. The store still replayed and restored.
+
+**Since the review.** It first cuts at the last checkpoint that owes no inputs, which frees the segments too: `so_it_can_close_to_its_end`. If the inputs do not fit even then, it deletes them again and exits 1, and the room stays. A history of under 65 s has no such checkpoint, and is too small to make room.

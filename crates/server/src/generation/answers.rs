@@ -31,18 +31,21 @@ pub(super) fn last_entries(
     Ok(entries)
 }
 
-/// Comes before the opening of a cut at this tick is stored.
+/// Comes before the opening of a cut at this tick is stored. If the store does not take them all, they leave it no fuller.
 pub(super) fn set_aside(history: &History, stretches: &[Stretch], cut: Tick) -> Result<(), HistoryError> {
     if !are_owed(stretches, cut) {
         return Ok(());
     }
-    let there = history.ticks(Kind::Inputs)?;
+    let (there, mut written) = (history.ticks(Kind::Inputs)?, Vec::new());
     for read in last_segments(history, stretches, ANSWERED_TICKS) {
         let (stretch, segment) = read?;
         let Some(entry) = segment.entries.iter().find(|it| !it.inputs.is_empty()) else { continue };
         let last = Tick(entry.tick_events.tick.0.next_multiple_of(SEGMENT_TICKS));
         if last <= cut && there.iter().all(|it| it.0 != last) {
-            history.put(&[StoredFile::inputs(&stretch.header, last, segment)])?;
+            if let Err(error) = history.put(&[StoredFile::inputs(&stretch.header, last, segment)]) {
+                return history.delete(written).and(Err(error));
+            }
+            written.push(Kind::Inputs.name(last));
         }
     }
     Ok(())
@@ -74,7 +77,7 @@ pub(super) fn spent(
 }
 
 /// Whether any answers from before the cut are.
-fn are_owed(stretches: &[Stretch], cut: Tick) -> bool {
+pub(super) fn are_owed(stretches: &[Stretch], cut: Tick) -> bool {
     stretches.iter().map(|it| it.last.max(cut).since(it.start.0.max(cut))).sum::<u64>() < ANSWERED_TICKS
 }
 

@@ -386,35 +386,35 @@ mod tests {
         assert_eq!(history.ticks(Kind::Inputs).unwrap(), []);
     }
 
-    /// It takes no file until this one has been deleted.
-    struct FullWith(PathBuf, Files);
+    /// Until this file has been deleted, it takes none in this folder.
+    struct FullWith(PathBuf, PathBuf, Files);
 
     impl FileSystem for FullWith {
         fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn File>> {
-            if access == Access::Create && self.0.exists() {
+            if access == Access::Create && self.0.exists() && path.starts_with(&self.1) {
                 return Err(io::ErrorKind::StorageFull.into());
             }
-            self.1.system().open(path, access)
+            self.2.system().open(path, access)
         }
 
         fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-            self.1.system().rename(from, to)
+            self.2.system().rename(from, to)
         }
 
         fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
-            self.1.system().link(from, to)
+            self.2.system().link(from, to)
         }
 
         fn remove(&self, path: &Path) -> io::Result<()> {
-            self.1.system().remove(path)
+            self.2.system().remove(path)
         }
 
         fn create_dir(&self, path: &Path) -> io::Result<()> {
-            self.1.system().create_dir(path)
+            self.2.system().create_dir(path)
         }
 
         fn sync_dir(&self, path: &Path) -> io::Result<()> {
-            self.1.system().sync_dir(path)
+            self.2.system().sync_dir(path)
         }
     }
 
@@ -424,13 +424,49 @@ mod tests {
         let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
         (0..4).for_each(|_| play(&history, &mut head));
         let oldest = folder.path().join(Kind::Checkpoint.name(Tick(HISTORY_CHECKPOINT_EVERY)));
-        let full = FolderStore::open(Files::over(FullWith(oldest, Files::real())), folder.path()).unwrap();
+        let full = FolderStore::open(
+            Files::over(FullWith(oldest, folder.path().into(), Files::real())),
+            folder.path(),
+        )
+        .unwrap();
         let pruned = prune(&History::over_folder(full).unwrap(), Time::NEVER, None).unwrap();
         assert_eq!(pruned.begins_after, head.stored() - HISTORY_CHECKPOINT_EVERY);
 
         let mut archived = Archived::open(&history).unwrap();
         archived.read(&history).unwrap();
         assert_eq!((archived.last, archived.passed_over), (head.stored(), None));
+    }
+
+    /// The checkpoints make room for an opening, but the last minute's inputs need that of old segments.
+    #[test]
+    fn so_it_can_close_to_its_end() {
+        let folder = tempfile::tempdir().unwrap();
+        let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
+        (0..10).for_each(|_| play(&history, &mut head));
+        let [checkpoint, segment] =
+            [Kind::Checkpoint.name(Tick(HISTORY_CHECKPOINT_EVERY)), Kind::Segment.name(Tick(SEGMENT_TICKS))]
+                .map(|name| folder.path().join(name));
+        let for_inputs =
+            Files::over(FullWith(segment, folder.path().join(Kind::Inputs.folder()), Files::real()));
+        let files = Files::over(FullWith(checkpoint, folder.path().into(), for_inputs));
+        let full = History::over_folder(FolderStore::open(files, folder.path()).unwrap()).unwrap();
+        assert_eq!(
+            prune(&full, Time::NEVER, None).unwrap().begins_after,
+            head.stored() - HISTORY_CHECKPOINT_EVERY
+        );
+    }
+
+    #[test]
+    fn a_close_cut_that_does_not_fit_even_then_leaves_the_room_that_has_been_made() {
+        let folder = tempfile::tempdir().unwrap();
+        let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
+        (0..10).for_each(|_| play(&history, &mut head));
+        let fills_it = folder.path().join(Kind::Inputs.name(Tick(2400)));
+        let files = Files::over(FullWith(fills_it, folder.path().into(), Files::real()));
+        let full = History::over_folder(FolderStore::open(files, folder.path()).unwrap()).unwrap();
+        assert!(prune(&full, Time::NEVER, None).is_err());
+        assert_eq!(history.ticks(Kind::Inputs).unwrap(), []);
+        assert_eq!(history.last_stretch().unwrap().start.0, Tick(900));
     }
 
     #[test]

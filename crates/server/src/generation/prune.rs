@@ -21,11 +21,15 @@ pub struct Pruned {
 /// Keeps every tick that started after `before`, by the venue's clock or by the store's dates, and the checkpoint that they follow.
 /// With this machine's uptime it also keeps whatever only those clocks say is older.
 pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pruned, HistoryError> {
-    let ((stretches, mut damage), young) =
-        (history.readable_stretches()?, first_young(history, before, now)?);
+    let young = first_young(history, before, now)?;
     let unproven = now.map(|now| first_unproven(history, before, now)).transpose()?.flatten();
     let is_in_doubt = unproven.is_some_and(|unproven| young.is_none_or(|young| unproven < young));
     let young = if is_in_doubt { unproven } else { young };
+    Ok(Pruned { is_in_doubt, ..prune_before(history, before, young)? })
+}
+
+fn prune_before(history: &History, before: Time, young: Option<Tick>) -> Result<Pruned, HistoryError> {
+    let (stretches, mut damage) = history.readable_stretches()?;
     let (mut begins_after, mut made_room) = (stretches[0].start.0, Vec::new());
     for stretch in stretches.iter().rev().filter(|stretch| stretch.is_replayable()) {
         let Some(tick) = choose_cut(history, stretch, before, young)? else { continue };
@@ -33,6 +37,20 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
         let cut = || answers::set_aside(history, &stretches, tick).and_then(|()| history.put(&opening));
         match cut() {
             Err(HistoryError::Store(_)) => {
+                // A close cut needs room for inputs too. One that owes none makes that.
+                let owes_none = |it: &Tick| *it < tick && !answers::are_owed(&stretches, *it);
+                let earlier = history.checkpoints()?.into_iter().map(|(tick, _)| tick).rfind(owes_none);
+                if let Some(earlier) = earlier.filter(|_| answers::are_owed(&stretches, tick)) {
+                    let first = prune_before(history, before, Some(earlier.next()))?;
+                    if first.begins_after > begins_after {
+                        let rest = prune_before(history, before, young)?;
+                        return Ok(Pruned {
+                            files: first.files + rest.files,
+                            bytes: first.bytes + rest.bytes,
+                            ..rest
+                        });
+                    }
+                }
                 made_room = make_room(history, tick)?;
                 cut()?
             }
@@ -44,7 +62,7 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
     // Nothing has shown that what lies before a rotten opening is old enough.
     damage.map_or(Ok(()), Err)?;
     let mut pruned =
-        Pruned { begins_after, files: made_room.len(), bytes: made_room.iter().sum(), is_in_doubt };
+        Pruned { begins_after, files: made_room.len(), bytes: made_room.iter().sum(), is_in_doubt: false };
     for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening, Kind::Inputs] {
         let is_old =
             |&(tick, _): &(Tick, u64)| tick < begins_after || (tick == begins_after && kind == Kind::Segment);

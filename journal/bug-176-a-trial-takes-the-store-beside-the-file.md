@@ -24,3 +24,6 @@ The expected failure is `nor_does_a_trial_of_a_later_generation_that_has_started
 
 **Second review,** on real processes, with a store on each machine. A trial wrote nothing in three starts, and its `status` exited 1. After a real move `claim --data` worked with no token, each archive then stored history, and that replayed. A real `upgrade` still needs no `claim`. No test was eased.
 One more gap was found, three times in three runs. A copy that had been upgraded without `--take-over`, and was run with production's files, took that store as a later generation. Neither `status` complained, and `replay` of the stores found a fork.
+
+`nor_does_a_copy_that_has_been_upgraded_as_a_trial` is expected to fail too: a new generation's folders do not say that they were made from copies. No fix has been tried.
+`upgrade` and `restore` could note in the archives' folders that they ran without `--take-over`, and such an archive could wait for `claim --data`.

@@ -243,8 +243,8 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [171](bug-171-a-follower-that-is-steadily-behind.md): one slow link to a control follower made every tick late
 - [172](bug-172-a-song-is-silent-after-upgrade.md): after `upgrade`, a TypeScript client said that no song held while one did
 - [173](bug-173-a-partner-refuses-the-ticket.md): a partner refused the ticket, and the client never asked for another
-- [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
 - [174](bug-174-no-crowd-on-100-kbit.md): on a budget of 100 kbit a player was sent none of the whole crowd
+- [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
 - [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store (partly open)
 - [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
 - [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate
@@ -262,3 +262,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap
 - [191](bug-191-no-venue-on-100-kbit.md): on 100 kbit a busy player was not told of a new barrier
 - [192](bug-192-an-invitation-loses-a-large-number.md): the page dropped an invitation's friend if their number was 2^53 or more, or 0
+- [193](bug-193-the-audit-and-a-twins-answer.md): the audit's checker crashed when a session got the answer to its twin's question

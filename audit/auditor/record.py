@@ -54,6 +54,13 @@ class Record:
         self.ahead = [(span, int(statistics.median(a for _, a in pongs))) for span, pongs in quickest.items()] or [(0, 0)]
 
 
+def asked_by_twins(path):
+    """A gate answers the player, so a session that has just taken over may get the answer to its twin's last question."""
+    packets = (entry for tape in path.parent.glob("twin-*.tape") for entry in read_tape(tape))
+    messages = ((time, player, *message) for time, player, _, sent, packet in packets if sent for message in wire.split(packet))
+    return {(player, *struct.unpack("<QI", contents)): time for time, player, kind, contents in messages if kind == wire.ASK_EXACT}
+
+
 class TapeReader:
     def __init__(self):
         self.record, self.bodies, self.asked, self.seen = Record(), {}, {}, defaultdict(set)
@@ -96,7 +103,8 @@ class TapeReader:
                     record.strays.append((player, body, number))
         elif kind == wire.EXACT:
             tick, body, *rest = wire.read_exact(contents)
-            record.exacts.append(Exact(self.asked[player, tick, body], time, gate, tick, body, *rest))
+            asked = self.asked.get((player, tick, body)) or asked_by_twins(self.path)[player, tick, body]
+            record.exacts.append(Exact(asked, time, gate, tick, body, *rest))
         elif kind == wire.PONG:
             trip, ahead, terms = wire.read_pong(contents, time)
             record.pongs.append((time, trip, ahead))
@@ -135,6 +143,7 @@ class TapeReader:
         self.seen[scene.tick].update(VIEW.pack(*view) for view in views)
 
     def read(self, path):
+        self.path = path
         for time, player, gate, sent, packet in read_tape(path):
             if not sent:
                 self.record.traffic[player, time // SECOND] += len(packet)

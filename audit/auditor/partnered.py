@@ -9,11 +9,13 @@ from .player import PATIENCE, Phase, Player
 from .switcher import Line
 from .wire import MS, SECOND, now
 
+KEPT_AFTER_COVERING = 400 * MS
+
 
 class Partnered(Player):
     def __init__(self, *arguments):
         super().__init__(*arguments, leaves=False, latecomer=False)
-        self.line = self.old = self.partner = self.earlier_partner = self.sent_to = None
+        self.line = self.old = self.partner = self.earlier_partner = self.sent_to = self.offer = None
         self.attempts, self.serial, self.state, self.copied = itertools.count(1), 0, wire.DIALLING, set()
         self.heard, self.until, self.failures, self.served = 0, 0, 0, True
 
@@ -27,6 +29,8 @@ class Partnered(Player):
                 self.old = None
             if self.line.link:
                 await self.turn(phase())
+            if self.offer:
+                await self.change_partner()
             if self.welcomed and self.partner:
                 await self.keep_the_partner()
             await asyncio.sleep(1 / 30)
@@ -47,7 +51,7 @@ class Partnered(Player):
         for line in filter(None, (self.old, self.earlier_partner)):
             line.abort()
         self.old, self.line = self.line, self.partner if promoted else Line(self, gate)
-        self.earlier_partner, self.sent_to = None if promoted else self.partner, None
+        self.earlier_partner, self.sent_to, self.offer = None if promoted else self.partner, None, None
         self.gate, self.partner, self.serial, self.state = self.line.gate, None, 0, wire.DIALLING
         self.attempt, self.welcomed, self.heard, self.until, self.due = next(self.attempts), False, now(), 2**63, {}
 
@@ -58,7 +62,7 @@ class Partnered(Player):
     async def keep_the_partner(self):
         if self.partner.ended() or now() > self.partner.heard + 3 * SECOND:
             self.stands(wire.GIVEN_UP)
-        if self.every("report", 0.5):
+        if not self.offer and self.every("report", 0.5):
             await self.send(wire.partnered(self.serial, self.state))
         if self.state == wire.DIALLING and self.partner.link and self.every("greet", 0.3):
             await self.partner.send(wire.hello(self.partner_attempt, self.ticket, session=self.session, partner_of=self.named))
@@ -81,6 +85,8 @@ class Partnered(Player):
         await self.line.send(packet)
 
     def hear_on(self, line, kind, contents):
+        if kind == wire.FRAME:
+            line.framed = now()
         if line is self.line and kind == wire.PARTNER:
             self.be_given(*struct.unpack_from("<IIH", contents), contents[10:].decode())
         elif line is self.line and kind == wire.MOVE:
@@ -94,9 +100,18 @@ class Partnered(Player):
 
     def be_given(self, attempt, serial, named, address):
         if attempt == self.attempt and serial > self.serial:
-            for line in filter(None, (self.partner, self.earlier_partner)):
-                line.abort()
-            self.earlier_partner = None
-            self.serial, self.named, self.partner_attempt, self.state = serial, named, next(self.attempts), wire.DIALLING
-            self.partner = Line(self, self.venue.publics().index(address)) if address else None
-            self.due["report"] = self.due["greet"] = 0
+            self.serial, self.offer, self.due["report"] = serial, (named, address), 0
+
+    async def change_partner(self):
+        """One that is covering stays until it has sent no frame for 400 ms: the gate that named another may be failing."""
+        earlier = [line for line in (self.partner, self.earlier_partner) if line]
+        if any(not line.ended() and now() < line.framed + KEPT_AFTER_COVERING for line in earlier):
+            if self.every("report", 0.5):
+                await self.send(wire.partnered(0, wire.WELCOMED))
+            return
+        for line in earlier:
+            line.abort()
+        (self.named, address), self.offer, self.earlier_partner = self.offer, None, None
+        self.partner_attempt, self.state = next(self.attempts), wire.DIALLING
+        self.partner = Line(self, self.venue.publics().index(address)) if address else None
+        self.due["report"] = self.due["greet"] = 0

@@ -13,7 +13,7 @@ class Line:
     """A connection to one gate, which is dialled in the background."""
 
     def __init__(self, player, gate):
-        self.player, self.gate, self.link, self.ready, self.heard = player, gate, None, False, now()
+        self.player, self.gate, self.link, self.ready, self.heard, self.framed = player, gate, None, False, now(), 0
         self.dialling = asyncio.create_task(self.dial())
 
     async def dial(self):

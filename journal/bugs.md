@@ -263,3 +263,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [191](bug-191-no-venue-on-100-kbit.md): on 100 kbit a busy player was not told of a new barrier
 - [192](bug-192-an-invitation-loses-a-large-number.md): the page dropped an invitation's friend if their number was 2^53 or more, or 0
 - [193](bug-193-the-audit-and-a-twins-answer.md): the audit's checker crashed when a session got the answer to its twin's question
+- [194](bug-194-far-inputs-while-a-gate-fails.md): far players on lossy lines lose too many inputs while their gate fails (open)
+- [195](bug-195-a-whole-crowd-that-moshes.md): a far crowd that all moshes is drawn just too far out (open)

@@ -11,3 +11,5 @@ With the cues, one that died, paused or drained gave 100.3 to 101.1 in four show
 **What is left to try.** A client that hears both gates could tell its partner to stop. That is a new message.
 
 **Test.** `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other` is expected to fail.
+
+**Review.** Read only. `so_it_does_when_a_gate_dies_pauses_or_drains_amid_long_cues` now looks at up to 90 shows, beginning with the nine that it had, and holds each to the same 100 kbit. `and_at_a_concert_whose_gate_dies_pauses_slows_or_drains` is unchanged.

@@ -17,3 +17,5 @@ A gate with no other partner goes on billing a dead one until the player gives i
 
 **Review of the longer sending.** The frayed gate was not tried on real processes. A gate that is paused now wakes to more scenes, so one was paused 26 times for 2 to 6 s, with up to about 200 players. It had the newest final tick within 1.1 s in all but one.
 That one took 6.3 s, while two clusters shared three busy cores. It did not come again in eight more pauses of the same length, and was not explained. Before the fix the longest of 23 took 1.0 s.
+
+**Review of the kept partner.** The change was read. With two gates, each was paused for 2.5 s, three times in all: no final tick was late, and no connection was left over. The frayed gate itself has still not been tried on real processes.

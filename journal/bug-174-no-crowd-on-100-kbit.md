@@ -9,3 +9,5 @@
 **Test.** `the_lowest_budget_on_a_stream_has_room_for_the_whole_of_a_small_crowd`.
 
 **Cost.** When such a player's frames suddenly grow, provisional state may be short of room for up to a second. The ceiling and final ticks have their own accounts.
+
+**Review.** The script that showed it now passes on real processes: five of five players on 100 to 150 kbit had all 30 slices. Amid 260 moving bodies, through drains and deaths of gates, budgets of 100 held, at 89 kbit or less.

@@ -9,3 +9,6 @@
 **Test.** `the_venue_reaches_a_busy_player_at_100_kbit_whose_frames_leave_no_room`. On real processes all six players then had it within 4.8 s, in at most 94 kbit/s.
 
 **Cost.** Such a player loses a few provisional frames for each kilobyte of the venue, and gets about a kilobyte in 2.5 s.
+
+**Review.** On real processes all six players had the venue within 6.4 s, in at most 93 kbit/s, and no final tick was late. Without the fix none had it in 8 s. The cost is more than is said above, as the room is taken from answers too.
+During the fetch six of ten players had acknowledgements of 67 to 101 ms at p99, against a guard of 50. Without the fix one of six did. Provisional state had gaps of up to 14 ticks, where it had 6.

@@ -9,3 +9,5 @@
 **Test.** "an invitation keeps its friend's number, whatever its size". It fails without the fix.
 
 **Cost.** An operator's own `/api/admission` may now be sent text in `beside`, where it was sent nothing.
+
+**Review.** The script that showed it now passes in Chromium, for 0, 42, and numbers up to 2^64 - 1. The box office was only read.

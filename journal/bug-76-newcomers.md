@@ -48,3 +48,9 @@ Whoever drives a `Session` has two more connection actions, and `receive_from_ol
 
 **What is left.** A player who has fled a dead gate, or whose own line has dropped, has no third gate, and is uncovered for two or three round trips. That would take three connections all the time. `nor_does_that_of_a_gate_that_they_have_just_fled_to` is expected to fail.
 A mover is uncovered too if the packet with their first welcome is lost, as the partner's name is in it.
+
+**Review of the move.** On real processes, with TypeScript clients 135 ms away, a gate was drained and the one that its players came to was killed or paused within 0.5 s: 18 times, with four or eight gates, five times amid 260 moving bodies.
+Of 56 such movers 54 were sent every final tick within 500 ms, and two by 521 ms, in a round that was slow for others too. None was skipped, and each of 22,000 inputs was accepted, and answered once. Movers with clients of e83258b and a00f0813 waited 0.9 to 2.1 s, as they did before.
+Nobody had more than three connections. Budgets of 100 to 200 kbit held, but the crowd was too small to press the ceiling of 300. A gate of a00f0813 closes the old seat as `Malformed`, and the client plays on.
+`Cover` did nothing for a stranger, a standby, a spectator, or another attempt or seat. A ban, a removal and a newer session each ended a seat that covered. `Cover` and `Hello` by turns have a ticket checked up to 100 times a second, where other hellos are held to 10:
+70 tickets that did so took a gate from 11 to 31% of a core, and no honest input was refused. The Rust client was only read, and the audit never sends `Cover`.

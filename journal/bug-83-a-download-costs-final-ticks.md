@@ -25,3 +25,5 @@ The later fix was also only read. A sudden queue of 2.5 s now has an expected fa
 **A longer one.** The window now allows for round trips of up to 5 s. And a path that grows all at once needs no probe, as it has had one: the last packet that left before the window was half full. If that took three quarters as long as the packet that filled it, and
 an acknowledgement's wait more, the queue is not the gate's. That saves the second round trip. `nor_one_of_two_and_a_half` passes, and none is lost up to 3.5 s. At 4 s, 13 are: `nor_one_of_four_seconds` is expected to fail.
 A queue that builds up over 3 s has to be probed again and again, and costs 1 tick at 2.5 s and 39 at 3 s. That model still charges for the repeats that [bug 86](bug-86-bad-lines.md) has since spared. This was not tried on real processes.
+
+**Review of that.** Read only. The expected failure at 2.5 s became a passing test with its body unchanged.

@@ -44,3 +44,6 @@ The computer was busy, so both runs were void, and the whole scenario could not 
 
 **Still open.** Acknowledgements miss their guard in the seconds of the bad line, and those of 35 s took 7.5 s at p99. So do the whole crowd's guards in the smaller scenario, before and after. The slow answers are probably to the stalled players' backlog of 240 inputs, whose repeats count against their rate. That has not been traced.
 The rehearsal is an expected failure in `audit/quick.txt`, for the acknowledgements.
+
+**Review of the orphans.** On real processes a gate was killed, and started again, while the program of nine near players stood still for 8 s. With the gates of a00f0813 each of six orphans lacked 26 to 29 final ticks 6 s after waking. With the fix none of six lacked any, or had to ask.
+If what has come meanwhile reaches the client only 135 ms after it wakes, the fix did not help: four players still lacked 40 to 46 after a stall of 6 s. A client excuses its own pause for 100 ms, so it has probably hung up by then. That delay was made in the stalled program itself, and was not tried on a line. `far-side.toml` was not run.

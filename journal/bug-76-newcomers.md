@@ -54,3 +54,4 @@ Of 56 such movers 54 were sent every final tick within 500 ms, and two by 521 ms
 Nobody had more than three connections. Budgets of 100 to 200 kbit held, but the crowd was too small to press the ceiling of 300. A gate of a00f0813 closes the old seat as `Malformed`, and the client plays on.
 `Cover` did nothing for a stranger, a standby, a spectator, or another attempt or seat. A ban, a removal and a newer session each ended a seat that covered. `Cover` and `Hello` by turns have a ticket checked up to 100 times a second, where other hellos are held to 10:
 70 tickets that did so took a gate from 11 to 31% of a core, and no honest input was refused. The Rust client was only read, and the audit never sends `Cover`.
+In five more rounds, amid 1,800 bodies with everything on three cores, the budgets held too. In one of them three players, of whom one had not just come to that gate, had a tick 600 to 750 ms old. That may have been the load, and was not traced.

@@ -93,14 +93,14 @@ fn most_looks(venue: Venue) -> u64 {
 fn a_move_beside_steps_of_a_millimetre_looks_at_few_of_them() {
     for rise in [0.005, 0.2, 3.0] {
         let [few, many] = [40, 400].map(|count| most_looks(stairs(count, rise)));
-        assert!(many < 2 * few, "{many} looks, against {few}");
+        assert!(many < 2 * few && many < 100, "{many} looks, against {few}");
     }
 }
 
 #[test]
 fn a_move_beside_a_zone_of_500_corners_looks_at_few_edges() {
     let [few, many] = [48, 500].map(|corners| most_looks(round_stage(corners)));
-    assert!(many < 2 * few, "{many} looks, against {few}");
+    assert!(many < 2 * few && many < 250, "{many} looks, against {few}");
 }
 
 #[test]

@@ -249,8 +249,11 @@ fn the_shards_are_told_of_a_player_whose_resume_waits_or_is_refused_for_a_drain(
             let hello = Up::Hello { version: VERSION, attempt: 2, session: SessionId(0), purpose, ticket };
             rig.say(connection, Seat(0), hello);
         }
-        rig.run(ms(3000));
-        assert_eq!(BTreeSet::from_iter(rig.caller_reports.drain(..)), [PlayerId(1)].into());
+        // The hello is reported at once, and again until the tick of its lapse is final.
+        for span in [1000, 2000] {
+            rig.run(ms(span));
+            assert_eq!(BTreeSet::from_iter(rig.caller_reports.drain(..)), [PlayerId(1)].into());
+        }
         rig.say(1, Seat(0), Up::Ping { echo: 0 });
         rig.run(ms(1000));
         assert_eq!(rig.caller_reports.is_empty(), drains, "only an open connection is heard");

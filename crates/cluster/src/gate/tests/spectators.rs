@@ -128,6 +128,23 @@ fn a_spectator_who_is_removed_may_come_back_and_one_who_is_banned_may_not() {
     );
 }
 
+/// The log says no more than that they are banned, so this is the gate's own doing.
+#[test]
+fn a_banned_spectator_is_served_no_more_while_the_log_tells_no_ending() {
+    let mut rig = small_venue();
+    come(&mut rig, 1, 1);
+    rig.lose = Box::new(|_, it| matches!(it, crate::Message::Endings(_) | crate::Message::SessionReply(_)));
+    let sanctions = vec![(PlayerId(PLAYER.into()), Sanction::Banned(rig.tick()))];
+    let news = Sanctions { after: Some(0), sanctions, count: 1 };
+    rig.tell(Address::Log(Group::Control, ReplicaId(0)), news.into());
+    rig.run(ms(1));
+    rig.packets.clear();
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+    rig.say(2, Seat(0), Up::StandBy { ticket: &ticket() });
+    rig.run(ms(500));
+    assert_eq!((rig.heard(1).count(), &rig.closes[..]), (0, &[(ConnectionId(2), Reason::Banned)][..]));
+}
+
 #[test]
 fn a_banned_spectator_is_sent_nothing_more_and_can_neither_resume_nor_stand_by_until_they_are_unbanned() {
     let mut rig = small_venue();

@@ -107,6 +107,7 @@ fn walk_through_an_outage(heard_on: Duration, lasts: Duration, pauses: bool, fai
     let restart = Some(rig.witness.cluster_state().schedule).filter(|&it| it != schedule);
     let last = schedule.tick_at(last).min(restart.map_or(Tick(u64::MAX), |it| it.tick));
     assert!(rig.lapses().iter().all(|&lapse| lapse >= last), "it stopped in a tick in which it was heard");
+    assert!(rig.lapses().len() <= 1, "it lapsed in {:?}", rig.lapses());
     rig.lapses().first().map(|lapse| lapse.since(last))
 }
 

@@ -588,6 +588,22 @@ fn a_resume_waits_for_no_entry_even_while_the_venue_waits() {
     assert_eq!(rig.witness.seats_given, given + 1);
 }
 
+/// Its reply is then held for another group's disk, or for as long as any is (bug 22).
+#[test]
+fn nor_does_it_while_a_control_replica_is_dead_too() {
+    for (dead, within) in [(2, ms(51)), (3, ms(501))] {
+        let (mut rig, first) = quiet_venue(9);
+        Vec::from_iter(rig.layout.replicas_of(SHARD).take(dead)).into_iter().for_each(|it| rig.kill(it));
+        rig.kill(rig.followers(Group::Control)[0]);
+        rig.run_for(seconds(3));
+        let (given, leader) = (rig.witness.seats_given, rig.leader(Group::Control).unwrap());
+        let request = SessionRequest { resumes: vec![first.session], ..SessionRequest::default() };
+        rig.arrive(vec![(Address::Gate(GateId(0)), leader, request.into())]);
+        rig.run_for(within);
+        assert_eq!(rig.witness.seats_given, given + 1, "with {dead} of the shard dead");
+    }
+}
+
 fn leave_while_the_leader_is_paused(after: Duration) {
     let (mut rig, first) = quiet_venue(9);
     let sleeper = rig.leader(Group::Control).unwrap();

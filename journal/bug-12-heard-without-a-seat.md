@@ -45,3 +45,5 @@ Another case was found, which is older than this fix. A shard's leader and one f
 
 Found by a reviewer, on real processes. A leader and one follower lost all links but the one between them, and logged a lapse for every moving body. A leader that hears neither the control group nor any gate now listens on, until half a second after that ends
 (`a_shard_that_hears_neither_a_gate_nor_the_control_group_ends_no_intent`). If every gate has really died with the control group, intents end up to half a second later than they did.
+
+**Review** of that, on real processes. With two replicas cut off together for 2, 4 and 7 s, all who were heard walked on, and the silent stopped within 51 ticks. Nothing was found.

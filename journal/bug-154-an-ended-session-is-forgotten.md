@@ -23,3 +23,5 @@ That gives them no more way to write to the log than any ticket does at closed d
 
 **Review,** of the ban. On real processes, fans and spectators who had been told `Banned` were told so again after the unban, and a new session was let in. Before the fix they were welcomed. Sessions that had left, or been removed or replaced, kept that ending through a ban.
 The cost was seen too: a banned player who began 135 sessions in a few seconds got no answer from the 129th on, nor just after the unban. The gate's rig now knows of bans, so its test of a banned spectator no longer shows what the gate does alone.
+
+What the gate does alone is now shown by `a_banned_spectator_is_served_no_more_while_the_log_tells_no_ending`.

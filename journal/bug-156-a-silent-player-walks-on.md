@@ -27,3 +27,5 @@ To stop them all at once would break the other half of P6. To know would take ev
 **Review.** On real processes the first case passed: the body stood within 53 ticks. Then six walkers fell silent around a fault, while three were heard. Faults: the leader killed, paused or cut off, its machine, two or all three replicas, two machines, and both logs.
 No silent one walked for over 52 ticks, where before the fix one did for 152. After one fault ticks were in time again within 0.4 s, and after a lost majority within 0.9 s of its return (0.4 s before the fix). No hold stalled, also in two runs of random faults.
 Those who were heard walked on, except in the case that is in [bug 12's review](bug-12-heard-without-a-seat.md). Two of the gate's tests now expect more reports, and the log's test has a gate that repeats itself; the limit of 60 ticks is as it was. A power cut and a large crowd were not tried.
+
+**Review** of the tests. Two checks had been lost, and are back: that an intent ends only once in an outage, and that a waiting resume is reported within a second. Both pass.

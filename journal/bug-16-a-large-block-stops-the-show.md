@@ -52,3 +52,5 @@ Making the index took time as the square of a pile, 108 ms for 4,000 blocks, whi
 
 **Review** of the searches. The program from before them played two shows of 200 bots, who pressed, jumped and shoved among 250 blocks thrown in a heap, 150 steps of 2 mm and closed zones of 15 and 100 corners. One was on the amphitheatre's terrain, and each lost a quarter of its blocks twice.
 The new program replayed all 3,660 ticks to the same digests. Rules 4, very fine terrain and the table of times were not tried.
+
+**Review** of the tests. The expected failure that went had a fixed limit, and those in its place only compared two sizes. They now have fixed limits too: 100 and 250 looks for a body in a whole tick, where it takes 66 and 174. The old limit, of 64 edges, was for one move.

@@ -14,3 +14,5 @@
 With 1.5 s each way and 25 takeovers a second, most waited 3 s.
 
 **A slow link.** A reviewer delayed that link by 1.5 s in a busy venue, and takeovers waited 3 s: late findings kept coming, and each counted as an answer. The 40 ms now count for each body (`so_does_a_takeover_while_that_link_brings_only_old_findings`).
+
+**Review** of that, on real processes. With 1.5 s or 3 s each way, or the link cut, none of 275 takeovers in each run took over 0.1 s. Nothing was found.

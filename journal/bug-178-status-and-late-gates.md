@@ -23,3 +23,5 @@ One gap was found, twice in two runs. With 200 ms each way between gates and sim
 
 **Since then.** With slow links between only the gates and the sim nodes, digests came in time and scenes after 733 ms, and `status` exited 0. A gate's worst lag now counts a tick that it cannot send after 500 ms, if it finds one in two seconds in a row
 (`a_gate_whose_scenes_keep_coming_late_…`). The alert does not see that.
+
+**Review** of that, on real processes. With 200 and 600 ms each way `status` exited 1, five times of five. With no delay it exited 0, except once the busy computer had made ticks late at the director too.

@@ -11,3 +11,6 @@
 **Cost.** An unban takes a second.
 
 **Review.** The case that showed it was played again on real processes: all 42 joins and resumes were welcomed, at a gate that was cut off, paused or sound. No test was eased, and nothing was found.
+
+**Second review,** on real processes. Unbans do not wait for each other: 24 callers made 24 a second. The audit's `calls-race-players` makes 4,000, and passes, but in about four minutes where one was planned. By reading, only a standby still needs the second.
+One gap was found, twice in two runs. An unban waits in one of a director's 48 turns, beyond a steward's share. With 150 going at once, the operator's calls there took 2.1 s, and its `/status` over 0.5 s. As many bans do not do that.

@@ -9,3 +9,6 @@
 **Test.** `solids_that_overlap_are_stood_on_and_not_in`. The tester's first 800 scenes now have every floor that was tried right.
 
 **Cost.** A small building with no door, that is one closed shell with walls inside, is now a solid. The amphitheatre is baked to the same bytes.
+
+**Review.** In 115 more random scenes every floor that was tried was right. Twelve rooms with a door kept their floors.
+The cost is wider than it says: a room with no door can also become a solid, with no listing, if a shell or a fence that faces outward lies round the whole scene. Three of twelve did.

@@ -83,3 +83,6 @@ That loss can be as long as the pause. The backup that stops for its store was o
 
 **Since the review.** A call is never confirmed alone: `a_bare_majority_confirms_no_call_until_it_reaches_another_disk`. It takes effect, and its caller is told only that no answer has come.
 Players are still answered, as the two older tests demand. `a_shard_says_so_if_the_disks_go_back_of_a_bare_majority_that_has_answered_alone` is expected to fail.
+
+**Review** of that, on real processes. The ban that had been lost was now confirmed only when the shard woke, and the group stopped for its old disks, twice in two rounds. Calls were confirmed with the whole shard dead, or with a control replica and two of the shard's dead.
+But with a control replica dead, every call also got 503 while the shard was 300 ms away each way, or while its only replica had restarted. The bans took effect, and a00f081 confirmed them. By reading, a reply is dropped before so slow a mark comes, and a replica that has restarted alone tells none.

@@ -19,11 +19,24 @@ And after a real move `claim` failed on the machines, which have no `operator.to
 **Since the review.** An unclaimed store is refused too, by a cluster whose lineage shows that it has been copied. `claim --data DIR` needs no token, as it reads the lineage from the archive's folder.
 The test is `nor_one_machines_store_that_is_still_empty_until_an_operator_says_that_the_disks_have_moved`.
 
-**Still open.** A later generation's lineage forgets its first start after 32, and with it its first name. Its trial is then refused an unclaimed store only in its first run.
-The expected failure is `nor_does_a_trial_of_a_later_generation_that_has_started_often`.
+**What that left.** A later generation's lineage forgets its first start after 32, and with it its first name. Its trial was then refused an unclaimed store only in its first run.
 
 **Second review,** on real processes, with a store on each machine. A trial wrote nothing in three starts, and its `status` exited 1. After a real move `claim --data` worked with no token, each archive then stored history, and that replayed. A real `upgrade` still needs no `claim`. No test was eased.
 One more gap was found, three times in three runs. A copy that had been upgraded without `--take-over`, and was run with production's files, took that store as a later generation. Neither `status` complained, and `replay` of the stores found a fork.
 
-`nor_does_a_copy_that_has_been_upgraded_as_a_trial` is expected to fail too: a new generation's folders do not say that they were made from copies. No fix has been tried.
-`upgrade` and `restore` could note in the archives' folders that they ran without `--take-over`, and such an archive could wait for `claim --data`.
+**The fix of both.** Each folder's stamp keeps the name that it first knew its cluster by. An archive whose cluster has another gives no file to an unclaimed store beside the cluster's file, nor to an earlier generation's,
+unless its `parts/` is there too, or the store has been given this generation's opening. `restore` without `--take-over` stamps a name that no cluster has. So does `upgrade` without it, if the folders are copies, or have ever been.
+The outbox is held back by the same rule, and `claim --data` refuses a store that has gone past the opening in it. The stamp's new field is optional, so the format is the same, and folders of a00f081 open.
+
+**Tests.** `nor_does_a_copy_that_has_been_upgraded_as_a_trial` and `nor_does_a_trial_of_a_later_generation_that_has_started_often` were expected to fail. They had no stamp in the archive's folder, and now have one.
+New are `folders_that_were_made_as_a_trial_say_so_through_runs_and_upgrades_until_they_take_over` and `a_trial_is_not_given_a_store_in_which_the_original_has_gone_past_its_opening`.
+
+**Its cost.** With a store beside each machine's file and the disks elsewhere, a real `restore` without `--take-over` looks just like a trial, as does an `upgrade` of gathered or once moved folders without it.
+Their history waits in the live log for `claim --data` on each archive's machine, and `status` says so. The documented ways need no new step: those give `--take-over`, or name a store that all reach.
+
+**Still open.** A folder knows only the names that it has seen. So in either kind of trial, an archive that has lost its folder or its stamp still takes the store. The expected failure is `nor_does_its_archive_that_has_lost_its_folder`.
+Refusing every such archive would cost a real cluster a `claim` for each disk that is replaced. The cure is to keep the first name in the lineage, which changes the log's format.
+A new generation that an earlier build made as a trial does not say so.
+
+**On real processes.** A trial upgrade, a trial restore and a trial with 37 starts each wrote to production's stores before this fix, and wrote nothing after it. A real `upgrade`, in place or with `--take-over`, went on unasked.
+So did a `restore` with `--take-over` or a shared store, and a generation of a00f081. The others went on after `claim --data`, and their history replayed. This fix has had no review yet.

@@ -40,7 +40,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |
 | | A mistaken `claim` for a backup that is seconds old holds up production's archives for 15 s | 126 |
 | | `claim` needs `--same-history` for a store that was another cluster's or generation's, and ends before this one's history | 131, 166 |
-| | Disks that are moved need `claim` for a store beside the cluster's file too, unless they are in `parts/` there | 176 |
+| | Disks that are moved need `claim` for a store beside the cluster's file too, unless they are in `parts/` there. So do those that `restore`, or `upgrade` of copies, made without `--take-over` | 176 |
 | | `restore` needs `--older-key` if history ends in the middle of a rotation, and the file has the newer key | 150 |
 | | In a folder, `prune` counts no stop across a reboot without `--trust-clocks` | 6 |
 | | `restore`, `upgrade` and `prune` refuse while a file that they ask for is out of reach | 151 |

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use quayside_cluster::protocol::lineage::Lineage;
-use quayside_server::archive::{History, Sharing, StorePlace};
+use quayside_server::archive::{History, Outbox, Sharing, StorePlace};
 use quayside_server::launcher::Home;
 use quayside_server::membership::Stamp;
 use quayside_server::{Config, Operator, misuse};
@@ -28,7 +28,7 @@ pub struct Options {
     /// No other cluster has added to the store's history since this one parted from it, though nothing shows that
     #[arg(long)]
     same_history: bool,
-    /// As for `run`, after those disks have been moved: gives the store beside FILE to the archive in DIR. It needs no token
+    /// As for `run`, after those disks have been moved, or made without --take-over: gives the store beside FILE to the archive in DIR. It needs no token
     #[arg(long, value_name = "DIR", conflicts_with = "same_history")]
     data: Option<PathBuf>,
 }
@@ -81,7 +81,11 @@ fn claim_on_this_machine(config: &Config, home: &Home) -> anyhow::Result<ExitCod
     let ours = config.layout.archives().filter_map(lineage_of).find(Lineage::is_named).ok_or_else(|| {
         misuse!("no archive has run in {} where it now is; start the cluster first", home.0.display())
     })?;
-    History::create(&place)?.rename_claim(&ours).map_err(|error| misuse!("cannot claim {place}: {error}"))?;
+    let (history, cannot) = (History::create(&place)?, |error| misuse!("cannot claim {place}: {error}"));
+    for archive in config.layout.archives() {
+        Outbox::of(&home.disk(archive)).check_follows(&history, &ours).map_err(cannot)?;
+    }
+    history.rename_claim(&ours).map_err(cannot)?;
     println!("{place} is now claimed by {ours}.");
     Ok(ExitCode::SUCCESS)
 }

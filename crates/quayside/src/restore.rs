@@ -118,6 +118,12 @@ impl Options {
                  part. For a real show, copy {name}/history to an empty store that all of them reach, and name that \
                  in `store`, before you start."
             );
+            if !self.take_over {
+                println!(
+                    "If you keep those stores, and a machine's parts/ is not beside its cluster.toml, its archive waits for \
+                     `quayside claim --config FILE --data DIR`, as this may be a trial."
+                );
+            }
         }
         if !had_keys {
             println!("It has new keys. To keep your tickets, put your own keys/ there in their place.");

@@ -12,6 +12,7 @@ use quayside_server::archive::{Checkpoints, History, Kind, decode_full_checkpoin
 use quayside_server::files::Files;
 use quayside_server::launcher::{Home, Launcher, Signal};
 use quayside_server::log::EngineDisk;
+use quayside_server::membership::Stamp;
 use quayside_server::{Config, Operator};
 use quayside_world::Tick;
 
@@ -228,6 +229,30 @@ fn a_world_that_is_restored_for_several_machines_says_where_its_store_is_and_can
     wait_until("history is stored", || stored() > 0);
     drop(machines);
     succeed(folder, "restore --store new/history --data again");
+}
+
+/// Bug 176.
+#[test]
+fn folders_that_were_made_as_a_trial_say_so_through_runs_and_upgrades_until_they_take_over() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let folder = top.path();
+    let is_a_trial_after = |line: &str, name: &str| {
+        succeed(folder, &format!("{line} --data {name}"));
+        let archive = folder.join(name).join("parts/archive-0");
+        Stamp::first_name_in(&archive) != Stamp::lineage_in(&archive).map(|it| it.cluster)
+    };
+    run_with_a_ban(folder, 1);
+    copy(&folder.join("show"), &folder.join("copy"));
+    assert!(is_a_trial_after("restore --store show/history", "drill"));
+    assert!(!is_a_trial_after("upgrade --anew", "show"));
+    assert!(is_a_trial_after("upgrade --anew", "copy"));
+
+    fs::remove_dir_all(folder.join("show")).unwrap();
+    fs::rename(folder.join("copy"), folder.join("show")).unwrap();
+    run_with_a_ban(folder, 2);
+    assert!(is_a_trial_after("upgrade --anew", "show"));
+    assert!(!is_a_trial_after("upgrade --anew --take-over", "show"));
+    assert!(!is_a_trial_after("restore --store show/history --take-over", "heir"));
 }
 
 /// Too little is missing for the seals or the store to show it.

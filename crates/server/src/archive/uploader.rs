@@ -20,6 +20,7 @@ use super::{Claim, History, HistoryError, Segment, StorePlace, unless_lost};
 use crate::Config;
 use crate::files::Files;
 use crate::launcher::Home;
+use crate::membership::Stamp;
 
 /// What was shipped lately is kept, to mend a store that is rolled back: ten minutes, or this much.
 const MOST_RECENT_UPLOADS: usize = 300;
@@ -58,6 +59,8 @@ pub struct Uploader {
     build: String,
     /// The cluster that this one's folders were copied from.
     copy_of: Option<ClusterId>,
+    /// The name that the archive's folder first knew its cluster by.
+    first_name: Option<ClusterId>,
     /// Whether a copy of the archive's folder comes with a copy of the store.
     is_copied_with_its_store: bool,
     /// Consecutive, oldest first.
@@ -92,6 +95,7 @@ impl Uploader {
             sharing,
             build: build.into(),
             copy_of: None,
+            first_name: None,
             is_copied_with_its_store: sharing != Sharing::Shared,
             recent,
             accepted,
@@ -112,7 +116,8 @@ impl Uploader {
         let real = |path: &Path| Path::new(".").join(path).canonicalize().ok();
         let is_at_home =
             real(&Home(config.beside("")).disk(archive)).is_some_and(|it| Some(it) == real(folder));
-        Uploader { is_copied_with_its_store: self.is_copied_with_its_store && is_at_home, ..self }
+        let is_copied_with_its_store = self.is_copied_with_its_store && is_at_home;
+        Uploader { is_copied_with_its_store, first_name: Stamp::first_name_in(folder), ..self }
     }
 
     /// Until a copy's first leader has logged its start, the cluster state has the original's name, and so would pass
@@ -131,9 +136,10 @@ impl Uploader {
             return Ok(());
         }
         let files = outbox.files().map_err(|error| outbox.failed(error))?;
-        let opens = files.iter().filter_map(|file| Kind::Opening.tick_of(&file.name)).max();
         let claim = history.claim()?;
-        if let Some(opens) = opens.filter(|_| !claim.as_ref().is_some_and(|claim| claim.is_of(ours))) {
+        if let Some(opens) =
+            last_opening(&files).filter(|_| !claim.as_ref().is_some_and(|claim| claim.is_of(ours)))
+        {
             let may_follow = |claim: &Claim| match self.sharing {
                 Sharing::Shared => claim.generation < ours.generation && outbox.0.join(TAKES_OVER).exists(),
                 Sharing::Private | Sharing::Scattered => claim.generation <= ours.generation,
@@ -145,6 +151,11 @@ impl Uploader {
                 // A copy of this cluster has been here, and may have gone on.
                 Some(claim)
                     if claim.generation == ours.generation && history.not_yet_stored(&files)?.is_empty() => {}
+                _ if self.may_be_the_originals(claim.as_ref(), ours, false)
+                    && !history.not_yet_stored(&files)?.is_empty() =>
+                {
+                    return Err(left_to_the_original(ours));
+                }
                 _ => must_end_before(history, ours, opens)?,
             }
         }
@@ -285,20 +296,11 @@ impl Uploader {
             Sharing::Shared => opens && claim.generation < ours.generation,
             Sharing::Private | Sharing::Scattered => claim.generation <= ours.generation,
         };
-        // The original may have had no cause yet to claim this archive's store.
-        let is_originals = self.sharing != Sharing::Shared
-            && !self.is_copied_with_its_store
-            && (self.copy_of.is_some()
-                || ours.has_been_copied()
-                || claim.is_some_and(|claim| claim.generation == ours.generation));
+        let is_originals = self.may_be_the_originals(claim, ours, opens);
         match claim {
             Some(claim) if claim.is_of(ours) => Ok(false),
             _ if is_originals && claim.is_none_or(|claim| claim.world == ours.world && is_earlier(claim)) => {
-                Err(HistoryError::Claimed(format!(
-                    "this is {ours}, whose disks are copies, and the store beside the cluster's file may be the original's. \
-                     Give a trial a `store` of its own. Then, or if the original has gone for good, run `quayside claim \
-                     --config FILE --data DIR` on each archive's machine"
-                )))
+                Err(left_to_the_original(ours))
             }
             Some(claim) if claim.world == ours.world && is_earlier(claim) => Ok(true),
             Some(claim) => Err(claim.refuse(ours)),
@@ -306,6 +308,17 @@ impl Uploader {
             None if self.may_begin(upload) => must_be_empty(history, ours).map(|()| true),
             None => Err(HistoryError::Hole("the claim that this cluster had on the store".into())),
         }
+    }
+
+    /// The original may have had no cause yet to claim this archive's store. One that `opens` with this generation has been
+    /// given to it.
+    fn may_be_the_originals(&self, claim: Option<&Claim>, ours: &Lineage, opens: bool) -> bool {
+        self.sharing != Sharing::Shared
+            && !self.is_copied_with_its_store
+            && (self.copy_of.is_some()
+                || ours.has_been_copied()
+                || (!opens && self.first_name.is_some_and(|name| name != ours.cluster))
+                || claim.is_some_and(|claim| claim.generation == ours.generation))
     }
 
     fn mend(&self, history: &History, missing: Tick) -> Result<(), HistoryError> {
@@ -323,6 +336,18 @@ impl Uploader {
     fn recent_bytes(&self) -> usize {
         self.recent.iter().flat_map(|shipment| &shipment.files).map(|file| file.bytes.len()).sum()
     }
+}
+
+fn left_to_the_original(ours: &Lineage) -> HistoryError {
+    HistoryError::Claimed(format!(
+        "this is {ours}, whose disks are copies or were made without --take-over, and the store beside the cluster's file \
+         may be the original's. Give a trial a `store` of its own. Then, or if the original has gone for good, run \
+         `quayside claim --config FILE --data DIR` on each archive's machine"
+    ))
+}
+
+fn last_opening(files: &[StoredFile]) -> Option<Tick> {
+    files.iter().filter_map(|file| Kind::Opening.tick_of(&file.name)).max()
 }
 
 /// Readers go by the last opening, so they would never come to what an earlier generation adds, claim or no claim.
@@ -413,6 +438,17 @@ impl Outbox {
             .collect::<io::Result<Vec<_>>>()?;
         files.sort_by_key(|file| file.name.starts_with(Kind::Opening.folder()));
         Ok(files)
+    }
+
+    /// Comes before an operator's claim, as a store that is ours is given the outbox unasked.
+    pub fn check_follows(&self, history: &History, ours: &Lineage) -> Result<(), HistoryError> {
+        let files = self.files().map_err(|error| self.failed(error))?;
+        match last_opening(&files) {
+            Some(opens) if !history.not_yet_stored(&files)?.is_empty() => {
+                must_end_before(history, ours, opens)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn deliver(&self, history: &History) -> Result<(), HistoryError> {

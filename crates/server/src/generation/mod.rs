@@ -105,13 +105,14 @@ impl Generation {
         self.genesis.full_checkpoint.checkpoint.tick
     }
 
-    /// Makes the folder of every part that has a disk, in `parts`.
-    fn prepare_disks(&self, config: &Config, parts: &Path) -> anyhow::Result<()> {
+    /// Makes the folder of every part that has a disk, in `parts`. Those that may be a trial's say so.
+    fn prepare_disks(&self, config: &Config, parts: &Path, may_be_a_trial: bool) -> anyhow::Result<()> {
         let (files, now) = (Files::real(), wall_time());
+        let stamp = if may_be_a_trial { Stamp::of_a_trial } else { Stamp::new }(self.genesis.lineage);
         for &part in config.parts.keys().filter(|part| part.has_disk()) {
             let folder = parts.join(part.to_string());
             files.create_dir_all(&folder)?;
-            Stamp::new(self.genesis.lineage).write(&files, &folder)?;
+            stamp.write(&files, &folder)?;
             match part {
                 Address::Log(group, _) => {
                     owner::claim(&files, part, config.layout, &folder)?;

@@ -96,7 +96,7 @@ pub fn restore(
         )
         .into());
     }
-    generation.prepare_disks(config, &draft)?;
+    generation.prepare_disks(config, &draft, !take_over)?;
     // Each machine will have a store of its own, which only its archive can give the opening.
     if Sharing::of(config, &StorePlace::of(config)?) == Sharing::Scattered {
         let fill = |archive: Address| Outbox::of(&draft.join(archive.to_string())).fill(&generation.files);

@@ -97,6 +97,9 @@ impl Upgrade<'_> {
         if is_shared {
             self.check_claim(&store, stopped.lineage, old, &config)?;
         }
+        let may_be_a_trial = !self.take_over
+            && (may_be_copies(stopped.lineage, old, &config)
+                || stopped.lineage.is_some_and(|ours| may_have_run_as_a_trial(&ours, old, &config)));
         let (ending, mut files, head) = stopped.read(&store, &scratch)?;
         fs::remove_dir_all(scratch)?;
         let account = ending.account.clone();
@@ -124,7 +127,7 @@ impl Upgrade<'_> {
                 bundles::write_all(&config)?;
             }
         }
-        generation.prepare_disks(&config, &new.disks())?;
+        generation.prepare_disks(&config, &new.disks(), may_be_a_trial)?;
         config.layout.archives().try_for_each(|archive| Outbox::of(&new.disk(archive)).fill(&files))?;
         if is_shared {
             config
@@ -156,9 +159,7 @@ impl Upgrade<'_> {
         }) {
             return Err(misuse!("{}", claim.refuse(&named)).into());
         }
-        // Nothing tells a folder of the first format from its copies.
-        let is_copy = |part| ours.is_none() || Stamp::is_copy(&old.disk(part), config.parts[&part].host());
-        if !self.take_over && config.layout.replicas_of(Group::Control).any(is_copy) {
+        if !self.take_over && may_be_copies(ours, old, config) {
             return Err(misuse!(
                 "these folders may be copies, and the store {} is outside them. If they are the live cluster's, \
                  add --take-over. For a trial, give them a `store` of their own",
@@ -168,6 +169,18 @@ impl Upgrade<'_> {
         }
         Ok(())
     }
+}
+
+/// Nothing tells a folder of the first format from its copies.
+fn may_be_copies(ours: Option<Lineage>, old: &Home, config: &Config) -> bool {
+    let is_copy = |part| Stamp::is_copy(&old.disk(part), config.parts[&part].host());
+    ours.is_none() || config.layout.replicas_of(Group::Control).any(is_copy)
+}
+
+/// A copy that has run, or has been upgraded, no longer looks like one.
+fn may_have_run_as_a_trial(ours: &Lineage, old: &Home, config: &Config) -> bool {
+    let mut first_names = config.parts.keys().filter_map(|&part| Stamp::first_name_in(&old.disk(part)));
+    ours.has_been_copied() || first_names.any(|name| name != ours.cluster)
 }
 
 /// Keys that are named by a way which leads into the old folder have been made there, and would go with it.

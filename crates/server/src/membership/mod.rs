@@ -72,6 +72,8 @@ pub(crate) struct Membership {
     contradiction: Option<(LineageMismatch, Lineage)>,
     /// See [`Stamp::stamped`].
     stamped: Vec<u64>,
+    /// See [`Stamp::first_name`].
+    first_name: Option<ClusterId>,
     /// How many starts each replica of this world and course has, by its latest hello. None in an empty folder.
     shown: BTreeMap<Address, u64>,
     /// What a control replica last told the others of its stamp, and when.
@@ -103,8 +105,9 @@ impl Membership {
             Provenance { lineage: stamp.lineage, folder }
         });
         let disk = me.has_disk().then(|| Disk { folder: data.clone(), host, stamper: None });
+        let first_name = stamp.as_ref().and_then(Stamp::first_name);
         let stamped = stamp.map(|stamp| stamp.stamped).unwrap_or_default();
-        Ok(Membership { stamped, ..Membership::new(*me, config.layout, provenance, disk) })
+        Ok(Membership { stamped, first_name, ..Membership::new(*me, config.layout, provenance, disk) })
     }
 
     fn new(me: Address, layout: Layout, provenance: Provenance, disk: Option<Disk>) -> Membership {
@@ -118,6 +121,7 @@ impl Membership {
             strangers,
             contradiction: None,
             stamped: Vec::new(),
+            first_name: None,
             shown: [(me, provenance.lineage.starts)].into(),
             told: None,
         }
@@ -279,6 +283,7 @@ impl Membership {
         if let Some(stamper) = stamper.filter(|_| self.provenance.folder != Folder::Copy) {
             let mut stamp = Stamp::new(self.provenance.lineage);
             stamp.stamped.clone_from(&self.stamped);
+            stamp.first_name = self.first_name;
             stamper.stamp(stamp);
         }
     }

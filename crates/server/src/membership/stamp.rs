@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
-use quayside_cluster::protocol::lineage::Lineage;
+use quayside_cluster::protocol::lineage::{ClusterId, Lineage};
 use quayside_world::RULES_VERSION;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,9 @@ pub struct Stamp {
     /// In a log replica's folder, by control replica: how many starts that one has said that its own stamp has.
     #[serde(default)]
     pub stamped: Vec<u64>,
+    /// The name that this folder first knew its cluster by, unless that is the lineage's. A cluster with another may be a trial.
+    #[serde(default)]
+    pub(super) first_name: Option<ClusterId>,
     /// None in a folder that has been prepared for a part, which may then be taken to any machine.
     location: Option<Location>,
 }
@@ -47,7 +50,27 @@ pub enum Found {
 
 impl Stamp {
     pub fn new(lineage: Lineage) -> Stamp {
-        Stamp { format: FOLDER_FORMAT, rules: RULES_VERSION, lineage, stamped: Vec::new(), location: None }
+        Stamp {
+            format: FOLDER_FORMAT,
+            rules: RULES_VERSION,
+            lineage,
+            stamped: Vec::new(),
+            first_name: None,
+            location: None,
+        }
+    }
+
+    /// For a new generation that nobody has said is to take the last one's place. No cluster has its first name.
+    pub fn of_a_trial(lineage: Lineage) -> Stamp {
+        Stamp { first_name: Some(ClusterId::default()), ..Stamp::new(lineage) }
+    }
+
+    pub(super) fn first_name(&self) -> Option<ClusterId> {
+        self.first_name.or(self.lineage.is_named().then_some(self.lineage.cluster))
+    }
+
+    pub fn first_name_in(folder: &Path) -> Option<ClusterId> {
+        Stamp::under_any_rules(folder)?.first_name()
     }
 
     pub fn read(folder: &Path) -> io::Result<Found> {

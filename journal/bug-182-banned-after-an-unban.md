@@ -8,7 +8,10 @@
 
 **Test.** `an_unban_is_confirmed_only_when_no_gate_can_have_a_lease_on_the_ban`.
 
-**Cost.** An unban takes a second.
+**Cost.** An unban takes a second, and a director takes 32 of stewards' at once.
+
+**What failed.** At first it waited outside the limit on waiting calls. A tester's 150 unbans at once took all of a director's turns, and `/status` got no answer for half a second.
+Now a call keeps its place: `a_call_keeps_its_place_until_it_is_confirmed`, which was not run without that.
 
 **Review.** The case that showed it was played again on real processes: all 42 joins and resumes were welcomed, at a gate that was cut off, paused or sound. No test was eased, and nothing was found.
 

@@ -110,17 +110,18 @@ impl Relay {
 impl Visit<'_> {
     /// Under an id of its own, so that no answer to an earlier question is taken for this one's.
     pub fn ask(&mut self, query: Query) -> Result<Result<Reply, CallError>, Silence> {
-        self.call(CallId(fastrand::u64(..)), calls::Request::Ask(query), None)
+        self.call(CallId(fastrand::u64(..)), calls::Request::Ask(query), None, Duration::ZERO)
     }
 
-    /// `venue` is as in [`Conditions`].
+    /// `venue` is as in [`Conditions`]. If it is done, that is told only `confirmed_after` so long.
     pub fn call(
         &mut self,
         id: CallId,
         request: calls::Request,
         venue: Option<u64>,
+        confirmed_after: Duration,
     ) -> Result<Result<Reply, CallError>, Silence> {
-        self.send(self.draft(id, request), venue)
+        self.send(self.draft(id, request), venue, confirmed_after)
     }
 
     /// Has the log record that it is refused, unless its key has an answer already.
@@ -130,14 +131,19 @@ impl Visit<'_> {
         request: calls::Request,
         why: CallError,
     ) -> Result<Result<Reply, CallError>, Silence> {
-        self.send(self.draft(id, request).refused_for(why), None)
+        self.send(self.draft(id, request).refused_for(why), None, Duration::ZERO)
     }
 
     fn draft(&self, id: CallId, request: calls::Request) -> Call {
         Call { id, caller: self.caller, request, made: Some(self.made()), refused: None }
     }
 
-    fn send(&mut self, call: Call, venue: Option<u64>) -> Result<Result<Reply, CallError>, Silence> {
+    fn send(
+        &mut self,
+        call: Call,
+        venue: Option<u64>,
+        confirmed_after: Duration,
+    ) -> Result<Result<Reply, CallError>, Silence> {
         let answered = self.relay.wait_for(&call)?;
         let mut result = Err(Silence);
         while result.is_err() && self.request.is_wanted() && Instant::now() < self.gives_up {
@@ -153,7 +159,18 @@ impl Visit<'_> {
                 }
             }
         }
-        lock(&self.relay.waiting).remove(&call.id);
+        let mut place = call.id;
+        if matches!(result, Ok(Ok(_))) && !confirmed_after.is_zero() {
+            // It keeps a place, as it does one of the server's turns. But not its own, for it may be repeated meanwhile.
+            place = CallId(fastrand::u64(..));
+            let mut waiting = lock(&self.relay.waiting);
+            let answer = waiting.remove(&call.id).expect("it has a place");
+            waiting.insert(place, answer);
+            drop(waiting);
+            self.relay.has_room.notify_all();
+            self.wait(confirmed_after);
+        }
+        lock(&self.relay.waiting).remove(&place);
         self.relay.has_room.notify_all();
         result
     }
@@ -183,4 +200,42 @@ impl Visit<'_> {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder panics")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    /// Bug 182. Otherwise a steward's unbans could take every turn, and `/healthz` would get none.
+    #[test]
+    fn a_call_keeps_its_place_until_it_is_confirmed() {
+        let (send, attempts) = mpsc::channel();
+        let mut relay = Relay::new(move |attempt| _ = send.send(attempt));
+        relay.patience = Duration::from_secs(600);
+        let (request, id, span) = (Request::default(), CallId(7), Duration::from_millis(200));
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut visit = relay.visit(Caller::Operator, &request).unwrap().unwrap();
+                visit.call(id, calls::Request::Ask(Query::Me), None, span).unwrap().unwrap();
+            });
+            let mut answered = Instant::now();
+            for CallAttempt { call, .. } in &attempts {
+                answered = Instant::now();
+                relay.hear(&CallReply {
+                    id: call.id,
+                    result: Ok(Reply::Me(String::new())),
+                    at: Default::default(),
+                });
+                if call.id == id {
+                    break;
+                }
+            }
+            while !lock(&relay.waiting).is_empty() {
+                thread::sleep(Duration::from_millis(1));
+            }
+            assert!(answered.elapsed() >= span);
+        });
+    }
 }

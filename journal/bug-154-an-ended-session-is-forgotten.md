@@ -25,3 +25,5 @@ That gives them no more way to write to the log than any ticket does at closed d
 The cost was seen too: a banned player who began 135 sessions in a few seconds got no answer from the 129th on, nor just after the unban. The gate's rig now knows of bans, so its test of a banned spectator no longer shows what the gate does alone.
 
 What the gate does alone is now shown by `a_banned_spectator_is_served_no_more_while_the_log_tells_no_ending`.
+
+**A story followed.** A banned hello now waits for the log, so another hello of that player can displace it. Two operators' stories knock with the numbers of bots that are coming back, and once took `Displaced` for a lost ban. Their knock now reconnects, as the protocol says, and still needs `Banned`.

@@ -39,4 +39,14 @@ Refusing every such archive would cost a real cluster a `claim` for each disk th
 A new generation that an earlier build made as a trial does not say so.
 
 **On real processes.** A trial upgrade, a trial restore and a trial with 37 starts each wrote to production's stores before this fix, and wrote nothing after it. A real `upgrade`, in place or with `--take-over`, went on unasked.
-So did a `restore` with `--take-over` or a shared store, and a generation of a00f081. The others went on after `claim --data`, and their history replayed. This fix has had no review yet.
+So did a `restore` with `--take-over` or a shared store, and a generation of a00f081. The others went on after `claim --data`, and their history replayed.
+
+**Third review,** on real processes, one run each, with no players. The trial upgrade that showed the gap wrote nothing. A real `restore` went on unasked with a shared store, with `parts/` beside the file, and with all archives on one host that was given the restored `history`.
+With a store on each machine and the disks elsewhere it waited, said why, and went on after `claim --data`. A world of e83258b went on after `upgrade`, in place or gathered with `--take-over`. One that a00f081 had restored went on, and then ran on a00f081 again.
+In all but the case of one host, an archive with an emptied folder stored history, and so did one on a replaced machine. Each history replayed. `deploy/` and the tutorial were only searched, and neither restores or upgrades. No bucket was tried.
+
+One new cost was found, twice in two runs, which a build before this fix did not have. If the restored `history` is copied to each machine's store, the first archive goes on unasked and `status` exits 0. The other two are refused only when duty passes to them.
+`status` then says so, `claim --data` cures it, and nothing is lost. So give that `claim` on every archive's machine, even if `status` is content.
+
+The two changed tests were read, not run, and neither is eased. The first one's old body stays word for word as the expected failure. The second gains the stamp that a real folder has, an empty store, and a real upgrade that must pass.
+It writes the trial's stamp itself, so it is the new test on processes that shows `upgrade` to write one.

@@ -14,3 +14,6 @@ At first the platform was only listed, and still baked as a wall. It was judged 
 
 **Review.** The program baked 150 random platforms, each with one to four flush fences at any angle. a00f081 gave 108 of them a wrong floor, and this gives 6. All six are over 1.9 m high, list a problem, and were wrong before too.
 In four of them a point inside the platform is at the ground's height. The test that was replaced asked only for a listing, and the new one asks for the floor.
+
+**Since the review.** The fix for [bug 190](bug-190-overlapping-solids.md) has mended the high platforms. Of 1,500 random ones, 2 to 4 m high with one to four flush fences, 901 had a wrong floor at one of 25 points without it, and none has with it.
+`a_platform_that_one_could_stand_under_is_a_floor_though_fences_cross_in_it` is one of them. The reviewer's own six were not baked again.

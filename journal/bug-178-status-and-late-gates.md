@@ -25,3 +25,5 @@ One gap was found, twice in two runs. With 200 ms each way between gates and sim
 (`a_gate_whose_scenes_keep_coming_late_…`). The alert does not see that.
 
 **Review** of that, on real processes. With 200 and 600 ms each way `status` exited 1, five times of five. With no delay it exited 0, except once the busy computer had made ticks late at the director too.
+
+**Still open.** For the alert's counter, `and_tells_prometheus_so` is expected to fail.

@@ -16,3 +16,5 @@ A gap was found, twice in two runs. A cut within history's last 65 s filled the 
 **Since the review.** It first cuts at the last checkpoint that owes no inputs, which frees the segments too: `so_it_can_close_to_its_end`. If the inputs do not fit even then, it deletes them again and exits 1, and the room stays. A history of under 65 s has no such checkpoint, and is too small to make room.
 
 **Review** of that, on a real store that was full. `--older-than 0s` deleted 15 of 51 segments and left that room, and the rest replayed and restored. The close cut did not fit even then, so it exited 1, and did not say what it had deleted.
+
+**Still open.** For a history of under 65 s, `and_if_its_history_is_short` is expected to fail.

@@ -14,3 +14,5 @@ A far player leaves out a ping that is 30 ms quicker than all the others, unless
 **What failed.** With only the first half, the clock was right within 3 s, but the player took themselves for near, and had about 100 inputs refused as late where they had had 28.
 
 **Review.** The script that showed it now passes with the TypeScript client. After stops of 150 and 250 ms the clock was wrong for 0.8 and 0.6 s, and 9 and 7 of 600 inputs were late. The Rust client was only read.
+
+**Still open.** `and_within_a_few_pings` is expected to fail: eight pings after a stop of 150 ms, the clock is 75 ms wrong.

@@ -12,3 +12,5 @@
 
 **Review.** In 115 more random scenes every floor that was tried was right. Twelve rooms with a door kept their floors.
 The cost is wider than it says: a room with no door can also become a solid, with no listing, if a shell or a fence that faces outward lies round the whole scene. Three of twelve did.
+
+**Still open.** `a_room_with_no_door_keeps_its_floor_inside_a_fence_that_faces_outward` is expected to fail.

@@ -86,3 +86,5 @@ Players are still answered, as the two older tests demand. `a_shard_says_so_if_t
 
 **Review** of that, on real processes. The ban that had been lost was now confirmed only when the shard woke, and the group stopped for its old disks, twice in two rounds. Calls were confirmed with the whole shard dead, or with a control replica and two of the shard's dead.
 But with a control replica dead, every call also got 503 while the shard was 300 ms away each way, or while its only replica had restarted. The bans took effect, and a00f081 confirmed them. By reading, a reply is dropped before so slow a mark comes, and a replica that has restarted alone tells none.
+
+For the slow link, `a_bare_majority_confirms_a_call_though_the_other_disks_are_far_away` is expected to fail.

@@ -24,3 +24,5 @@ The tests are `the_leader_of_a_sound_group_can_be_restarted`, and the first case
 
 **Review** of the gap's fix, on real processes. Both cases that showed it are refused. But at first every leader of a sound log was refused too, as only leaders had a tick, and a follower that was cut only from its fellows was still counted, so that a restart stopped the show.
 Since followers have a tick, both of those pass. So did 34 drains and restarts of every kind of part, with players and without, four of them while the control group had no majority. No older test was eased.
+
+**Still open.** `nor_is_a_sim_node_that_has_just_been_cut_off` is expected to fail.

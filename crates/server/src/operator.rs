@@ -412,6 +412,14 @@ mod tests {
         assert!(is_stranded(node, &at(9), &cut_off, true) && !is_stranded(node, &cut_off, &cut_off, true));
     }
 
+    /// Bug 62, as far as it is open. The peer stepped its last tick 2 s ago, and is not yet `out_of_touch`.
+    #[test]
+    #[should_panic(expected = "is counted on")]
+    fn nor_is_a_sim_node_that_has_just_been_cut_off() {
+        let at = |tick| Status { tick: Some(quayside_world::Tick(tick)), ..Status::default() };
+        assert!(is_stranded("sim-0".parse().unwrap(), &at(99), &at(39), false), "it is counted on");
+    }
+
     #[test]
     fn an_archive_that_no_tick_needs_can_always_be_restarted() {
         assert!(may_restart("archive-2", &["sim-0", "sim-1", "archive-2"], &[]));

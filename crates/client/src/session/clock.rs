@@ -388,4 +388,22 @@ mod tests {
             assert!(error < 2_000, "it is {error} µs wrong, after {stop_ms} ms at {way_ms}");
         }
     }
+
+    /// Bug 189, as far as it is open. Eight pings have been sent and answered since the stop.
+    #[test]
+    #[should_panic(expected = "µs wrong")]
+    fn and_within_a_few_pings() {
+        let terms = Terms { version: 1, schedule: Schedule { tick: Tick(1), starts: Time(0) }, venue: 0 };
+        for (way_ms, stop_ms) in [(280, 250), (200, 150), (280, 400), (200, 50)] {
+            let own = |ms: u64| Duration::from_millis(ms - ms.saturating_sub(30_100).min(stop_ms));
+            let venues = |ms: u64| Time(1 << 50) + Duration::from_millis(ms);
+            let mut clock = Clock::default();
+            for sent in (0..33_000).step_by(300) {
+                let (echo, at_gate) = (clock.ping(own(sent), Duration::ZERO), venues(sent + way_ms));
+                clock.learn(own(sent + 2 * way_ms), &Pong { echo, received: at_gate, sent: at_gate, terms });
+            }
+            let error = clock.estimate().unwrap().venue_time(own(33_300)).0.abs_diff(venues(33_300).0);
+            assert!(error < 2_000, "it is {error} µs wrong, after {stop_ms} ms at {way_ms}");
+        }
+    }
 }

@@ -416,6 +416,17 @@ fn a_platform_of_narrow_boards_is_a_floor_beside_a_flush_fence() {
     site.assert_floors(&[([10.1, 11.0], Some(1.2)), ([11.9, 12.4], Some(1.25)), ([20.0, 11.01], None)]);
 }
 
+#[test]
+fn a_platform_that_one_could_stand_under_is_a_floor_though_fences_cross_in_it() {
+    let fences = [
+        [[18.3, 19.05], [9.93, 9.23], [10.04, 9.13], [18.41, 18.96]],
+        [[16.0, 23.6], [14.73, 7.21], [14.79, 7.2], [16.06, 23.59]],
+    ];
+    let fences = fences.map(|corners| Shape::prism(&corners.map(|[x, y]| [x, y, 3.1]), 0.0));
+    let site = Site::yard(fences.into_iter().chain([Shape::cuboid([15.0, 15.0, 18.64, 18.26], 0.0, 3.1)]));
+    site.assert_floors(&[([16.09, 16.63], Some(3.1))]);
+}
+
 /// Seen from within one, the side of another looks like the wall of a room.
 #[test]
 fn solids_that_overlap_are_stood_on_and_not_in() {
@@ -424,4 +435,23 @@ fn solids_that_overlap_are_stood_on_and_not_in() {
     let site = Site::yard([drum([17.0, 18.0], 3.0, 2.0), drum([12.0, 16.0], 5.0, 2.0), tower]);
     site.assert_floors(&[([15.5, 13.7], Some(2.0)), ([13.0, 13.0], Some(6.0))]);
     assert!(site.0.problems.iter().all(|it| it.what.contains("gap")), "{:#?}", site.0.problems);
+}
+
+/// Bug 190, as far as it is open. On the way out of the scene the fence is left, and never entered.
+#[test]
+#[should_panic(expected = "the floor at [15.0, 15.0] is Some(4.")]
+fn a_room_with_no_door_keeps_its_floor_inside_a_fence_that_faces_outward() {
+    let walls = [
+        [10.0, 10.0, 20.0, 10.3],
+        [10.0, 19.7, 20.0, 20.0],
+        [10.0, 10.0, 10.3, 20.0],
+        [19.7, 10.0, 20.0, 20.0],
+    ];
+    let roof = Shape::level([10.0, 10.0, 20.0, 20.0], 4.0);
+    let room = Shape::from_iter(walls.map(|rect| Shape::cuboid(rect, 0.0, 4.0)).into_iter().chain([roof]));
+    Site::yard([room.clone()]).assert_floors(&[([14.0, 14.0], Some(0.0))]);
+
+    let posts = [[1.0, 1.0], [39.0, 1.0], [39.0, 29.0], [1.0, 29.0], [1.0, 1.0]];
+    let fence = posts.windows(2).map(|ends| upright(ends[0], ends[1], 0.0, 3.0)).collect();
+    Site::yard([room, fence]).assert_floors(&[([15.0, 15.0], Some(0.0))]);
 }

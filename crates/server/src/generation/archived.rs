@@ -456,6 +456,21 @@ mod tests {
         );
     }
 
+    /// Bug 183, as far as it is open. In 40 s of history every checkpoint owes inputs.
+    #[test]
+    #[should_panic(expected = "no room was made")]
+    fn and_if_its_history_is_short() {
+        let folder = tempfile::tempdir().unwrap();
+        let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
+        (0..4).for_each(|_| play(&history, &mut head));
+        let segment = folder.path().join(Kind::Segment.name(Tick(SEGMENT_TICKS)));
+        let inputs = folder.path().join(Kind::Inputs.folder());
+        let files = Files::over(FullWith(segment.clone(), inputs, Files::real()));
+        let full = History::over_folder(FolderStore::open(files, folder.path()).unwrap()).unwrap();
+        let failure = prune(&full, Time::NEVER, None).err();
+        assert!(!segment.exists(), "no room was made: {failure:?}");
+    }
+
     #[test]
     fn a_close_cut_that_does_not_fit_even_then_leaves_the_room_that_has_been_made() {
         let folder = tempfile::tempdir().unwrap();

@@ -271,6 +271,25 @@ mod tests {
         assert_eq!(is_late, [false, false, false, true, false]);
     }
 
+    /// Bug 178, as far as it is open. `QuaysideTicksLate` goes by this counter.
+    #[test]
+    #[should_panic(expected = "no tick is counted as late")]
+    fn and_tells_prometheus_so() {
+        let schedule = Schedule { tick: Tick(1), starts: Time(1 << 40) };
+        let (mut vitals, metrics) = (Vitals::default(), crate::monitor::metrics::Metrics::default());
+        vitals.console_cache.overhear(&control_update(1, schedule).into());
+        for tick in [500, 530, 560].map(Tick) {
+            let now = schedule.start_of(tick) + Duration::from_millis(310);
+            let heard = Event::HeardFinal { tick, digest: Default::default() };
+            for event in [heard, Event::Assembled { tick: tick - 12 }] {
+                metrics.count(&event, vitals.note(now, &event));
+            }
+        }
+        assert!(vitals.scenes_awaited.iter().all(|&age| age > SCENES_ARE_LATE_AFTER));
+        let told = metrics.encode(&vitals.status(), None);
+        assert!(!told.contains("quayside_late_ticks_total 0"), "no tick is counted as late");
+    }
+
     #[test]
     fn lag_is_measured_by_the_newest_schedule_even_if_the_clock_was_set_back() {
         let old = Schedule { tick: Tick(1), starts: Time(9_000_000_000) };

@@ -1,5 +1,6 @@
 //! A group that may have lost entries stops and says what to do, and a full disk stops nobody (P10).
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayside_wire::PlayerId;
@@ -221,6 +222,28 @@ fn a_bare_majority_confirms_no_call_until_it_reaches_another_disk() {
     rig.witness.call(call);
     rig.run_for(ms(100));
     assert_eq!(rig.witness.calls_confirmed, 1);
+}
+
+/// Bug 22, as far as it is left. A call's reply is dropped before so slow a mark comes.
+#[test]
+#[should_panic(expected = "no call was confirmed at 300 ms")]
+fn a_bare_majority_confirms_a_call_though_the_other_disks_are_far_away() {
+    for way_ms in [150, 300] {
+        let (mut rig, _) = show::<3>();
+        rig.bare_majority(Group::Control);
+        let is_far = |from, to| matches!((from, to), (Address::Log(ours, _), Address::Log(theirs, _)) if ours != theirs);
+        rig.censor(move |from, to, _| if is_far(from, to) { Fate::Held } else { Fate::Sent });
+        let mut under_way = VecDeque::from(vec![Vec::new(); way_ms / 10]);
+        for step in 0..300 {
+            if step % 20 == 0 {
+                rig.witness.call(Call::by_operator(1, Action::Note("a fire on the stage".into())));
+            }
+            rig.run_for(ms(10));
+            under_way.push_back(rig.take_held());
+            rig.arrive(under_way.pop_front().unwrap());
+        }
+        assert!(rig.witness.calls_confirmed > 0, "no call was confirmed at {way_ms} ms");
+    }
 }
 
 /// Bug 22, as far as it is left. A majority answers players even if it can reach nobody else.

@@ -52,6 +52,10 @@ A mover is uncovered too if the packet with their first welcome is lost, as the 
 **Review of the move.** On real processes, with TypeScript clients 135 ms away, a gate was drained and the one that its players came to was killed or paused within 0.5 s: 18 times, with four or eight gates, five times amid 260 moving bodies.
 Of 56 such movers 54 were sent every final tick within 500 ms, and two by 521 ms, in a round that was slow for others too. None was skipped, and each of 22,000 inputs was accepted, and answered once. Movers with clients of e83258b and a00f0813 waited 0.9 to 2.1 s, as they did before.
 Nobody had more than three connections. Budgets of 100 to 200 kbit held, but the crowd was too small to press the ceiling of 300. A gate of a00f0813 closes the old seat as `Malformed`, and the client plays on.
-`Cover` did nothing for a stranger, a standby, a spectator, or another attempt or seat. A ban, a removal and a newer session each ended a seat that covered. `Cover` and `Hello` by turns have a ticket checked up to 100 times a second, where other hellos are held to 10:
-70 tickets that did so took a gate from 11 to 31% of a core, and no honest input was refused. The Rust client was only read, and the audit never sends `Cover`.
+`Cover` did nothing for a stranger, a standby, a spectator, or another attempt or seat. A ban, a removal and a newer session each ended a seat that covered. `Cover` and `Hello` by turns had a ticket checked up to 100 times a second, where other hellos are held to 10:
+70 tickets that did so took a gate from 11 to 31% of a core, and no honest input was refused. The Rust client was only read.
 In five more rounds, amid 1,800 bodies with everything on three cores, the budgets held too. In one of them three players, of whom one had not just come to that gate, had a tick 600 to 750 ms old. That may have been the load, and was not traced.
+
+**`Cover` and `Hello` by turns** are mended. A hello that makes a partner the player's own gate was not counted as a showing of the ticket, as only a counted hello could make a partner. `Cover` makes one for nothing.
+Such a hello now draws on the same allowance, before the ticket is checked. Beyond it the seat is closed as `Flood`, like any other. It costs an honest player one of their 30 showings.
+The tests are `cover_and_hello_by_turns_have_a_ticket_checked_no_more_often_than_other_hellos` at the gate, and the audit's players' story `cover`, which also holds the gate to the rest of what the protocol says of that message.

@@ -161,6 +161,11 @@ impl Holders {
         }
     }
 
+    /// Whether they may show their ticket again on a seat that they have. It counts as any other showing.
+    pub fn show_again(&mut self, now: Time, player: PlayerId) -> bool {
+        self.0.entry(player).or_default().showings.take(now)
+    }
+
     /// Forgets those who owe nothing and have no connection left.
     pub fn sweep(&mut self, now: Time, is_open: impl Fn(ConnectionId) -> bool) {
         self.0.retain(|_, holder| {

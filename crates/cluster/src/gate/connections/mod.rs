@@ -34,7 +34,7 @@ pub struct Connections {
     by_id: FxHashMap<ConnectionId, Connection>,
     /// Those whose number of players the shell has yet to be told.
     recounted: BTreeSet<ConnectionId>,
-    holders: Holders,
+    pub holders: Holders,
     /// Those whose welcome waits until the gate may serve again.
     unwelcomed: BTreeSet<BodyId>,
     pub players: Players,

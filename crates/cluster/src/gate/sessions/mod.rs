@@ -344,7 +344,10 @@ impl Sessions {
             return false;
         };
         let Duty::Cover(former) = player.duty else { return false };
-        if !self.pending.vouches_for(context.now, ticket, player.session.player) {
+        // `Cover` makes this a partner again at no cost, so the hello has to pay.
+        if !connections.holders.show_again(context.now, player.session.player)
+            || !self.pending.vouches_for(context.now, ticket, player.session.player)
+        {
             return false;
         }
         // It goes on where the former gate says that it has got to, which is not believed of ticks that are yet to be final.

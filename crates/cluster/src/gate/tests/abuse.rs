@@ -70,6 +70,21 @@ fn saying_hello_again_earns_no_more_inputs() {
 }
 
 #[test]
+fn cover_and_hello_by_turns_have_a_ticket_checked_no_more_often_than_other_hellos() {
+    let mut rig = venue();
+    rig.admit([1]);
+    let closed_at = (1..=200).find(|&attempt| {
+        rig.say(1, Seat(0), Up::Cover { attempt, gate: 1 });
+        rig.hello(1, Seat(0), attempt + 1, 1);
+        rig.run(ms(10));
+        rig.heard(1)
+            .any(|(_, message)| matches!(message, Down::Close(close) if close.reason == Reason::Flood))
+    });
+    // 30 at once, and 10 a second.
+    assert!(matches!(closed_at, Some(31..=35)), "closed at hello {closed_at:?} of 200");
+}
+
+#[test]
 fn inputs_that_the_log_leaves_unanswered_do_not_crowd_out_another_players() {
     let mut rig = venue();
     rig.admit(1..=400);

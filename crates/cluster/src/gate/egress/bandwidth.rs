@@ -340,13 +340,18 @@ impl BandwidthBudget {
         )
     }
 
-    /// How many bytes may be sent, of anything but final ticks, cues and replies.
+    /// How many bytes may be sent, of anything but final ticks, cues, replies and answers.
     pub fn room(&mut self, now: Time) -> usize {
+        let for_the_venue = if now < self.venue_until { KEPT_FOR_THE_VENUE } else { 0 };
+        self.room_for_answers(now).saturating_sub(for_the_venue)
+    }
+
+    /// The same for answers, which do not wait for the venue.
+    pub fn room_for_answers(&mut self, now: Time) -> usize {
         let for_two_gates =
             if self.is_tight() && self.is_shared(now) { KEPT_FOR_TWO_GATES + self.for_pongs } else { 0 };
         let for_a_backlog = if now < self.backlog_until { KEPT_FOR_A_BACKLOG } else { 0 };
-        let for_the_venue = if now < self.venue_until { KEPT_FOR_THE_VENUE } else { 0 };
-        self.room_for_cues(now).saturating_sub(for_two_gates + for_a_backlog + for_the_venue)
+        self.room_for_cues(now).saturating_sub(for_two_gates + for_a_backlog)
     }
 
     /// The same for cues, to which provisional state gives way.

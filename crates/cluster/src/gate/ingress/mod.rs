@@ -239,7 +239,9 @@ impl Ingress {
                 return player.answers.drop_strays();
             }
             // Otherwise they go with the next frame that there is room for.
-            if player.traffic.room(now) >= player.most_owed_bytes() + player.outlet.carrier.overhead() {
+            if player.traffic.room_for_answers(now)
+                >= player.most_owed_bytes() + player.outlet.carrier.overhead()
+            {
                 let bytes = player.send_answers(outgoing);
                 player.traffic.spend(now, bytes + player.outlet.carrier.overhead());
             }

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use quayside_client::{CrowdWish, Event, Session};
 use quayside_cluster::gate::{Carrier, ConnectionId};
 use quayside_wire::{Down, FarView, PieceKind, Seat, SessionId, TICK, Tier, Time, View, envelopes};
-use quayside_world::{Intent, Tick};
+use quayside_world::{InputNumber, Intent, Tick};
 
 use super::rig::{Rig, SCHEDULE, ms, ticket};
 
@@ -43,6 +43,8 @@ pub struct Seen {
     /// In frames, keys, deltas and the fine layer.
     pub bytes: [usize; 4],
     pub has_the_venue: bool,
+    /// When each input was given, and how long its answer took.
+    pub inputs: BTreeMap<InputNumber, (Time, Option<Duration>)>,
 }
 
 pub struct Viewer {
@@ -170,6 +172,9 @@ impl Viewer {
             }
             let _ = self.session.receive(uptime(now), &packet, |event| {
                 self.seen.has_the_venue |= matches!(event, Event::Venue(_));
+                if let Event::Answered { input, .. } = &event {
+                    self.seen.inputs.entry(input.number).and_modify(|it| it.1 = Some(now.since(it.0)));
+                }
                 let Event::Frame(frame) = event else { return };
                 for scene in frame.scenes().filter(|scene| scene.tier.is_nearest()) {
                     let ages = if matches!(scene.tier, Tier::Own { .. }) {
@@ -183,7 +188,9 @@ impl Viewer {
         }
         if now >= self.next_input {
             self.next_input = now + if self.is_busy { TICK } else { ms(self.random.u64(34..166)) };
-            let _ = self.session.act(uptime(now), Intent::default());
+            if let Ok(acted) = self.session.act(uptime(now), Intent::default()) {
+                self.seen.inputs.insert(acted.input.number, (now, None));
+            }
         }
         let mut packet = Vec::new();
         while self.session.transmit(uptime(now), Seat(0), &mut packet) {

@@ -349,3 +349,25 @@ fn the_venue_reaches_a_busy_player_at_100_kbit_whose_frames_leave_no_room() {
     assert!(seen.has_the_venue && seen.most_kbit() <= 100, "in {} kbit", seen.most_kbit());
     assert!(seen.finals.len() >= 238 && seen.finals.values().all(|&age| age <= ms(500)));
 }
+
+#[test]
+fn the_room_that_is_kept_for_the_venue_holds_up_no_answer() {
+    let mut crowd = Crowd { performers: 16, ..Crowd::scattered(1, 1, &[(400, [2.0, 2.0, 80.0, 80.0])]) };
+    crowd.venue.blocks = vec![Block { rect: Bounds::from_metres([0.0, 0.0, 1.0, 1.0]), height: 1 }; 200];
+    let mut rig = Rig::new(crowd, 2);
+    let mut viewers = [super::audience::Viewer::new(&mut rig, 100, Default::default())];
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(100), Carrier::Stream);
+    viewers[0].is_busy = true;
+    viewers[0].session.set_budget(100);
+    super::audience::watch(&mut rig, &mut viewers, ms(1000), 1000);
+    rig.say(100, Seat(0), Up::Partnered { serial: 0, state: PartnerState::Dialling });
+    super::audience::watch(&mut rig, &mut viewers, ms(6000), 1000);
+    viewers[0].seen = Default::default();
+    viewers[0].session.follow_venue();
+    super::audience::watch(&mut rig, &mut viewers, ms(20_000), 1000);
+    let seen = &viewers[0].seen;
+    assert!(seen.has_the_venue && seen.most_kbit() <= 100, "in {} kbit", seen.most_kbit());
+    let waits = Vec::from_iter(seen.inputs.values().filter_map(|it| it.1));
+    let slow = Vec::from_iter(waits.iter().filter(|&&wait| wait > ms(50)));
+    assert!(waits.len() > 580 && slow.is_empty(), "of {} answers these were slow: {slow:?}", waits.len());
+}

@@ -7,14 +7,14 @@ from collections import namedtuple
 
 HELLO, PING, INPUTS, LEAVE, ASK_EXACT, ASK_VENUE, BYE, STAND_BY, HUSH, PARTNERED = range(1, 11)
 CUES_HEARD, GIVE_CUE, PARTNER, CUES, CUE_VERDICT, PLACED_CUES = 32, 33, 140, 160, 161, 164
-WATCH, KNOWS_PLACES = 11, 1 << 6
+WATCH, COVER, KNOWS_PLACES = 11, 13, 1 << 6
 CLOSE, WELCOME, TURNED_AWAY, PONG, ANSWERS, SLOW_DOWN, FRAME, LEFT, EXACT, VENUE_PART, MOVE, READY = range(128, 140)
 ACCEPTED, LATE, EARLY, NO_BODY, TOO_OLD = range(5)
 FOUND, ABSENT, NOT_FINAL_YET, NO_LONGER_KEPT, TRY_AGAIN = range(5)
 OWN, OTHERS, FINAL, GRID, FARTHER = range(1, 6)
 SIZED = 128
 FULL, OVERLOADED = 1, 2
-REPLACED, BANNED = 5, 12
+REPLACED, FLOOD, BANNED = 5, 8, 12
 DIALLING, WELCOMED, GIVEN_UP = range(3)
 MS, SECOND = 1_000, 1_000_000
 
@@ -69,6 +69,10 @@ def stand_by(ticket):
 
 def hush(attempt, seat=0):
     return message(HUSH, struct.pack("<I", attempt), seat)
+
+
+def cover(attempt, gate):
+    return message(COVER, struct.pack("<IH", attempt, gate))
 
 
 def partnered(serial, state):

@@ -464,6 +464,28 @@ def one_ticket_holds_few_seats(record):
             yield f"one {hoard['role']}'s ticket, {hoard['after_s']} s after its last hello, is sent frames on {hoard['served']} seats of the five gates: {hoard['kbit']} kbit/s"
 
 
+@check("W6 W8", seen("covers", own_under_cover=1), needs="covers")
+def cover_makes_the_old_gate_a_partner_and_earns_no_more_hellos(record):
+    for cover in record.seen["covers"]:
+        if not cover["own_after_another_attempt"]:
+            yield "a Cover with another attempt stopped provisional state"
+        if cover["own_under_cover"]:
+            yield f"a gate that covers sent {cover['own_under_cover']} provisional scenes of the player's body"
+        if not cover["is_taken_back"]:
+            yield "a resume did not make a gate that covers the player's own again"
+        if wire.FLOOD not in cover["closed_as"]:
+            yield "by turns with Cover, a ticket was shown 150 times within 6 s, and its seat was not closed as a flood"
+
+
+@check("W8", seen("covers", lacked=[1]), timed=True, needs="covers")
+def a_gate_that_covers_sends_the_ticks_that_the_new_one_fails_to(record):
+    for cover in record.seen["covers"]:
+        if cover["finals_under_cover"] > 30:
+            yield f"it sent {cover['finals_under_cover']} final ticks in 2 s while the new gate was sound"
+        if cover["lacked"]:
+            yield f"while the new gate stalled, it did not send {spans(cover['lacked'])}"
+
+
 @check("S1", seen("bans", after_ms=1001), needs="bans")
 def a_ban_holds_within_a_second(record):
     """Read a little late on a busy computer, a frame could be blamed wrongly. New tries, made after the second, cannot."""

@@ -14,4 +14,4 @@
 During the fetch six of ten players had acknowledgements of 67 to 101 ms at p99, against a guard of 50. Without the fix one of six did. Provisional state had gaps of up to 14 ticks, where it had 6.
 
 **Answers** no longer leave that room: one that no frame has taken in time goes by itself, as at any other time. Nothing changes unless a part of the venue has waited for 2 s.
-In `the_room_that_is_kept_for_the_venue_holds_up_no_answer` four of 592 answers took 53 to 70 ms, and now none takes over 50. The gaps in provisional state remain.
+In `the_room_that_is_kept_for_the_venue_holds_up_no_answer` four of 592 answers took 53 to 70 ms, and now none takes over 50. The gaps in provisional state remain. The simulator never asks for the venue, and 14 of its shows on low budgets had the same summaries as before.

@@ -59,3 +59,4 @@ In five more rounds, amid 1,800 bodies with everything on three cores, the budge
 **`Cover` and `Hello` by turns** are mended. A hello that makes a partner the player's own gate was not counted as a showing of the ticket, as only a counted hello could make a partner. `Cover` makes one for nothing.
 Such a hello now draws on the same allowance, before the ticket is checked. Beyond it the seat is closed as `Flood`, like any other. It costs an honest player one of their 30 showings.
 The tests are `cover_and_hello_by_turns_have_a_ticket_checked_no_more_often_than_other_hellos` at the gate, and the audit's players' story `cover`, which also holds the gate to the rest of what the protocol says of that message.
+Both fail without the fix. With it the story passed its own two checks and all those of safety. That was a debug build on a very busy computer, where three ticks came up to 20 ms late and four inputs were refused: it has yet to be timed on a quiet one.

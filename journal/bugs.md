@@ -63,6 +63,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A part that is behind asks a second control replica, up to ten times a second. Every director tells a gate its partners | 171, 185 |
 | | Spectators change gate once after the whole venue has waited for 0.7 s. An idle player then takes up to 2.4 s to leave a dead gate | 179, 187 |
 | | An archive's disk needs room for 40 checkpoints. Two archives that were each left alone take up to a minute to keep one | 184 |
+| | After a power cut that fills the computer, gates declared overload in 3 runs of 4, against none before. The servers took 2 to 3% more cores. It has not been traced | Unknown |
 | Formats | Rules 5, inner protocol 8, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3 or 4, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95, 167 |
 | | A `prune` that cuts within 65 s of history's end keeps those seconds' inputs, in a new kind of file | 165 |
@@ -73,7 +74,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [1](bug-01-torn-final-scenes.md): final scenes that left out near bodies
 - [2](bug-02-a-late-call-undoes-a-confirmed-one.md): a call that had failed landed later, and undid a confirmed one
 - [3](bug-03-two-changes-to-the-venue.md): of two changes to the venue at once, one was lost
-- [4](bug-04-restore-past-a-rotten-file.md): one rotten bit, and `restore` dropped all later history
+- [4](bug-04-restore-past-a-rotten-file.md): one rotten bit, and `restore` dropped all later history (partly open)
 - [5](bug-05-upgrade-from-two-logs.md): `upgrade` from two logs of three lost what was confirmed
 - [6](bug-06-prune-with-clocks-behind.md): `prune` deleted history that was seconds old
 - [7](bug-07-keys-deletes-keys.md): `keys` deleted every key
@@ -81,30 +82,30 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [9](bug-09-the-terms-version-fell.md): the terms' version fell across `upgrade` or `restore`
 - [10](bug-10-answers-across-generations.md): an accepted input's answer never came after `upgrade` or `restore`
 - [11](bug-11-final-ticks-under-new-rules.md): `upgrade` to new rules stepped final ticks again
-- [12](bug-12-heard-without-a-seat.md): an intent ended while its player was heard
+- [12](bug-12-heard-without-a-seat.md): an intent ended while its player was heard (partly open)
 - [13](bug-13-a-lost-stop.md): a stop was lost, and the body ran on
 - [14](bug-14-a-request-ends-a-director.md): one request with a made-up token ended a director
 - [15](bug-15-a-stranger-makes-inputs-late.md): a stranger with 32 Mbit/s got half of all honest inputs refused
-- [16](bug-16-a-large-block-stops-the-show.md): a large block or closed zone on a crowd stopped the show
+- [16](bug-16-a-large-block-stops-the-show.md): a large block or closed zone on a crowd stopped the show (partly open)
 - [17](bug-17-a-full-log-after-a-restart.md): a shard that had stopped for space never went on after a restart
 - [18](bug-18-a-release-packs-secrets.md): a release packed the cluster's keys
 - [19](bug-19-a-gate-that-missed-a-rotation.md): a gate that missed a rotation of the ticket key
 - [20](bug-20-a-wrong-tick-on-one-word.md): one faulty node made a wrong tick final
 - [21](bug-21-a-wrong-digest-kept.md): a wrong digest was kept for good, with no alarm
-- [22](bug-22-most-disks-are-old.md): two old disks of three lost acknowledged entries, and nothing was said
+- [22](bug-22-most-disks-are-old.md): two old disks of three lost acknowledged entries, and nothing was said (partly open)
 - [23](bug-23-damage-or-a-torn-write.md): damage near the end of a log was taken for a torn write
-- [24](bug-24-a-disk-of-a-copy.md): one disk of a copy that had run changed sealed ticks
+- [24](bug-24-a-disk-of-a-copy.md): one disk of a copy that had run changed sealed ticks (partly open)
 - [25](bug-25-old-disks-take-the-store-back.md): old disks took a store back from the restored world
 - [26](bug-26-upgrade-of-disks-that-were-put-back.md): `upgrade` accepted disks that were put back
 - [27](bug-27-disks-from-before-a-prune.md): disks from before a prune archived where no reader looks
 - [28](bug-28-a-claim-excused-everything.md): after a `claim`, lost segments were never reported
 - [29](bug-29-a-stale-cluster-file.md): an old `cluster.toml` after `upgrade --shards`
-- [30](bug-30-ticks-used-twice.md): `restore` used final ticks, and body ids, a second time
+- [30](bug-30-ticks-used-twice.md): `restore` used final ticks, and body ids, a second time (partly open)
 - [31](bug-31-a-retry-acts-twice.md): a retry with the same key acted twice
 - [32](bug-32-a-deposed-leader-answers-reads.md): a deposed leader answered reads
 - [33](bug-33-restore-undid-a-removal.md): `restore` undid a removal
 - [34](bug-34-an-empty-record-of-calls.md): the record of calls was empty after `upgrade` or `restore`
-- [35](bug-35-a-cue-told-twice.md): a cue was told twice across `upgrade` or `restore`
+- [35](bug-35-a-cue-told-twice.md): a cue was told twice across `upgrade` or `restore` (partly open)
 - [36](bug-36-a-missed-cue.md): a joiner missed the cue that holds, and C# cut a cue short
 - [37](bug-37-old-sessions-forgotten.md): after 17 newer sessions, an old one is forgotten
 - [38](bug-38-an-input-that-crosses-its-floor.md): one input was too old to tell at one gate, and accepted at another
@@ -114,7 +115,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [42](bug-42-late-for-good.md): a far player had every input refused as late
 - [43](bug-43-starved-by-cues.md): cues starved a player of provisional state, and of cues
 - [44](bug-44-two-seeds.md): one player without provisional state, and one without a cue
-- [45](bug-45-one-down-and-one-restarts.md): one replica was down and another restarted, and the venue stopped
+- [45](bug-45-one-down-and-one-restarts.md): one replica was down and another restarted, and the venue stopped (partly open)
 - [46](bug-46-a-lease-by-way-of-one-replica.md): one control replica down, and another cut off from the gates
 - [47](bug-47-a-leader-that-gates-cannot-hear.md): a leader that hears the gates, which cannot hear it
 - [48](bug-48-joiners-stall-the-seal.md): joiners stall the seal
@@ -123,7 +124,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [51](bug-51-idle-connections-lock-out.md): idle connections locked out stewards and Prometheus
 - [52](bug-52-a-thief-stays-in.md): the remedies for a theft left the thief in
 - [53](bug-53-a-restore-revives-a-key.md): `restore` brought back a ticket key that had been put away
-- [54](bug-54-a-spectator-who-claims-to-resume.md): a new spectator passes closed doors and overload by claiming to resume
+- [54](bug-54-a-spectator-who-claims-to-resume.md): a new spectator passes closed doors and overload by claiming to resume (partly open)
 - [55](bug-55-one-ticket-twenty-seats.md): one ticket holds 20 seats
 - [56](bug-56-a-performer-stalls-browsers.md): one performer stalled every browser
 - [57](bug-57-a-panic-ends-the-game.md): a panic in the network thread ended the game
@@ -131,7 +132,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [59](bug-59-a-slow-name-look-up.md): a slow name look-up froze the Rust and C clients
 - [60](bug-60-calls-that-never-settle.md): `leave` never ended, and requests got no answer
 - [61](bug-61-a-reserve-in-every-group.md): a control group, or a minority, whose disks had filled never went on
-- [62](bug-62-drains-at-once.md): three drains at once took out every gate
+- [62](bug-62-drains-at-once.md): three drains at once took out every gate (partly open)
 - [63](bug-63-hellos-at-inner-ports.md): TLS hellos with no key put finality seconds behind
 - [64](bug-64-a-flooded-log.md): a stolen gate's key filled the log, and the shard stayed stopped
 - [65](bug-65-a-gates-key-fills-memory.md): a stolen gate's key made replicas hold 240 MB, and stall
@@ -142,21 +143,21 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [70](bug-70-elections-that-never-end.md): no leader could be elected
 - [71](bug-71-a-hostile-gate.md): a hostile gate ended a Node program, or made a game take 512 MB
 - [72](bug-72-a-small-scene-that-asks-for-gigabytes.md): a scene of 184 bytes made the importer ask for 4.8 GB
-- [73](bug-73-allowances.md): new hellos renew allowances, and old ticks triple a gate's searches
+- [73](bug-73-allowances.md): new hellos renew allowances, and old ticks triple a gate's searches (partly open)
 - [74](bug-74-checks-that-were-weakened.md): checks that were weakened, or could not see what they claimed to
 - [75](bug-75-building-on-a-pit.md): a barrier or zone on a pit sent bodies through each other
-- [76](bug-76-newcomers.md): a newcomer's gate failed before they had a partner
+- [76](bug-76-newcomers.md): a newcomer's gate failed before they had a partner (partly open)
 - [77](bug-77-drains.md): drains cost final ticks
 - [78](bug-78-final-ticks-first.md): cues, or a dead partner's bill, held final ticks back
-- [79](bug-79-busy-gates.md): busy gates made inputs miss their seal
+- [79](bug-79-busy-gates.md): busy gates made inputs miss their seal (partly open)
 - [80](bug-80-a-clock-that-is-slewed.md): a clock that was being slewed got a quarter of a shard's inputs refused
-- [81](bug-81-a-sudden-overload.md): a sudden overload of a shard set off elections, and made ticks late
+- [81](bug-81-a-sudden-overload.md): a sudden overload of a shard set off elections, and made ticks late (partly open)
 - [82](bug-82-one-heavy-lot.md): one heavy lot closed no door
-- [83](bug-83-a-download-costs-final-ticks.md): a download cost a third of all final ticks
+- [83](bug-83-a-download-costs-final-ticks.md): a download cost a third of all final ticks (partly open)
 - [84](bug-84-the-ceiling.md): traffic passed the ceiling, or a lower budget
-- [85](bug-85-the-worst-frame.md): the whole crowd's worst frame
+- [85](bug-85-the-worst-frame.md): the whole crowd's worst frame (partly open)
 - [86](bug-86-bad-lines.md): final ticks on a line that turns bad (partly open)
-- [87](bug-87-a-far-browser-is-slow-to-return.md): a far browser was not back within 2 s of its line
+- [87](bug-87-a-far-browser-is-slow-to-return.md): a far browser was not back within 2 s of its line (partly open)
 - [88](bug-88-handshakes-hold-up-answers.md): strangers' handshakes held up honest answers
 - [89](bug-89-reading-past-a-wait.md): one pull read a whole wait, on the thread that syncs
 - [90](bug-90-large-crowds.md): large crowds have late ticks (open)
@@ -174,7 +175,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [102](bug-102-a-copy-writes-to-the-store.md): a backup that was tried out wrote to production's store
 - [103](bug-103-old-clients-ignored-the-fine-layer.md): a client of e83258b ignored the whole fine layer
 - [104](bug-104-a-slow-gate-on-a-full-computer.md): a slow gate's players waited over 2 s when the other gates were short of cores
-- [105](bug-105-a-late-cue-on-a-thin-line.md): a late cue on a thin line, after a change of gate
+- [105](bug-105-a-late-cue-on-a-thin-line.md): a late cue on a thin line, after a change of gate (partly open)
 - [106](bug-106-another-venue-under-a-used-key.md): another venue under a used key was confirmed, and not made
 - [107](bug-107-rot-that-status-did-not-tell.md): `status` said that all was well though history had rotted
 - [108](bug-108-unread-cues.md): unread cues took memory without bound
@@ -247,19 +248,19 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
 - [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store (partly open)
 - [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
-- [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate
+- [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate (partly open)
 - [179](bug-179-spectators-at-a-gate-that-is-out-of-touch.md): spectators stayed at a gate that heard no final ticks
 - [180](bug-180-restore-writes-the-plaza.md): `restore` into an empty folder wrote the Plaza as its venue
 - [181](bug-181-four-small-answers.md): four small wrong answers of the operator's tools
 - [182](bug-182-banned-after-an-unban.md): a player was told `Banned` after their unban had been confirmed
-- [183](bug-183-prune-on-a-full-store.md): `prune` could not free a store that was full
+- [183](bug-183-prune-on-a-full-store.md): `prune` could not free a store that was full (partly open)
 - [184](bug-184-an-archive-fills-its-own-disk.md): while no checkpoint was kept, an archive filled its own disk
 - [185](bug-185-one-link-to-the-leading-director.md): a gate that could not hear the leading director named no partners
 - [186](bug-186-a-power-cut-undoes-keys.md): a power cut just after `keys` or `restore` undid the last file that it wrote
 - [187](bug-187-spectators-of-an-empty-venue.md): spectators of an empty venue changed gate every 0.6 s
 - [188](bug-188-a-leave-on-being-turned-away.md): `leave()` rejected if it was called on the news of being turned away
-- [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong
-- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap
+- [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong (partly open)
+- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap (partly open)
 - [191](bug-191-no-venue-on-100-kbit.md): on 100 kbit a busy player was not told of a new barrier
 - [192](bug-192-an-invitation-loses-a-large-number.md): the page dropped an invitation's friend if their number was 2^53 or more, or 0
 - [193](bug-193-the-audit-and-a-twins-answer.md): the audit's checker crashed when a session got the answer to its twin's question

@@ -15,7 +15,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .cluster import Cluster, Stuck, https, until
+from .cluster import BOT_COUNT, Cluster, Stuck, https, until
 from .guest import Guest, knock, ticket
 
 Story = namedtuple("Story", "play seconds")
@@ -279,7 +279,7 @@ class Stage:
 
     async def knock(self, key, player=None, gate=0, seconds=30, **claims):
         text = ticket(self.ticket_keys[key], player or next(self.strangers), area=[150, 100, 190, 150], **claims)
-        answer = await knock(self.cluster, text, gate, seconds)
+        answer = await knock(self.cluster, text, gate, seconds, is_shared=1 <= int(player or 0) <= BOT_COUNT)
         self.say(f"a ticket of {key} for {player or 'a stranger'} {claims or ''} at gate-{gate}: {answer}")
         return answer
 

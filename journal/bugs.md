@@ -266,3 +266,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [193](bug-193-the-audit-and-a-twins-answer.md): the audit's checker crashed when a session got the answer to its twin's question
 - [194](bug-194-far-inputs-while-a-gate-fails.md): far players on lossy lines lose too many inputs while their gate fails (open)
 - [195](bug-195-a-whole-crowd-that-moshes.md): a far crowd that all moshes is drawn just too far out (open)
+- [196](bug-196-stale-ticks-in-fits.md): a crawling gate kept its players while its stale ticks came in fits

@@ -88,6 +88,7 @@ pub struct Egress {
     strain: OverloadDetector,
     /// Of the newest final tick, and which that was at the last wake.
     staleness: (Staleness, Tick),
+    is_behind: bool,
     /// How many players have been asked to move for stale ticks, until that is told.
     pub sent_on: u32,
     frame: FrameBuilder,
@@ -164,7 +165,7 @@ impl Egress {
 
     /// Whether final ticks have been stale for a while by the time that they reach this thread.
     pub fn is_behind(&self) -> bool {
-        self.staleness.0.has_lasted()
+        self.is_behind
     }
 
     /// Every player who has a partner has been sent every final tick up to this one.
@@ -226,7 +227,7 @@ impl Egress {
             *seen = newest.tick;
             staleness.note(now, show.is_stale(newest.tick));
         }
-        let is_behind = staleness.has_lasted();
+        self.is_behind = staleness.has_lasted(now);
         let mut sender = Sender {
             show,
             may_serve,
@@ -251,7 +252,7 @@ impl Egress {
         });
         self.cover.has_orphans |= has_orphans;
         if let Some(round) = &mut self.under_way {
-            self.sent_on += round.send_slice(slice, is_behind, &mut sender, players, partners);
+            self.sent_on += round.send_slice(slice, self.is_behind, &mut sender, players, partners);
         }
     }
 
@@ -335,7 +336,7 @@ impl SendRound {
                         let is_stale = sender.show.pace.is_thin() && sender.show.is_stale(next - 1);
                         player.sight.staleness.note(now, is_stale);
                     }
-                    if is_behind || player.sight.staleness.has_lasted() {
+                    if is_behind || player.sight.staleness.has_lasted(now) {
                         sent_on += u32::from(send_to_a_refuge(now, player, partners, sender.outgoing));
                     }
                 }

@@ -1,8 +1,6 @@
 //! Notices final state that keeps coming, but too late. Clients leave a gate that sends nothing, and cannot tell one
 //! that is behind from a venue that is. So it is for the gate to send them on (P7).
 
-use std::time::Duration;
-
 use quayside_wire::Time;
 
 use crate::timeouts::STALE_FOR;
@@ -11,17 +9,16 @@ use crate::timeouts::STALE_FOR;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Staleness {
     since: Option<Time>,
-    lasted: Duration,
 }
 
 impl Staleness {
     /// Called as ticks come, with whether the newest is stale. So a pause counts for nothing: its backlog comes all at once.
     pub fn note(&mut self, now: Time, is_stale: bool) {
         self.since = is_stale.then(|| self.since.unwrap_or(now));
-        self.lasted = self.since.map_or(Duration::ZERO, |since| now.since(since));
     }
 
-    pub fn has_lasted(self) -> bool {
-        self.lasted >= STALE_FOR
+    /// A silence after a stale tick counts too, as each stale frame has renewed its client's patience.
+    pub fn has_lasted(self, now: Time) -> bool {
+        self.since.is_some_and(|since| now >= since + STALE_FOR)
     }
 }

@@ -82,6 +82,17 @@ fn so_does_one_that_has_too_few_frames_to_make_up_a_delay() {
     }
 }
 
+/// Bug 196. Its clients give it 600 ms after each frame, however stale that was.
+#[test]
+fn so_does_one_whose_stale_ticks_come_in_fits() {
+    let mut rig = gate_with_players();
+    rig.announce_after = |_| ms(500);
+    run_beside(&mut rig, &[1, 2], ms(500));
+    rig.announce_after = |_| ms(1100);
+    run_beside(&mut rig, &[1, 2], ms(300));
+    assert_eq!(PLAYERS.filter(|&player| first_move(&rig, player).is_none()).count(), 0, "players were kept");
+}
+
 #[test]
 fn nobody_is_sent_on_for_a_pause_or_while_every_gate_is_behind() {
     let mut rig = gate_with_players();

@@ -47,3 +47,16 @@ Found by a reviewer, on real processes. A leader and one follower lost all links
 (`a_shard_that_hears_neither_a_gate_nor_the_control_group_ends_no_intent`). If every gate has really died with the control group, intents end up to half a second later than they did.
 
 **Review** of that, on real processes. With two replicas cut off together for 2, 4 and 7 s, all who were heard walked on, and the silent stopped within 51 ticks. Nothing was found.
+
+## A gate and its partner that are both cut off from the shard
+
+**How it showed.** Found by a tester of the clients, on real processes. The gates lost their links to a shard for 2.2 s or more, and went on sending frames and pongs. All six players who held a key stood still, and stayed so after the cut had healed.
+
+**Cause.** The shard must end such an intent, as a stop could not reach it either. But the clients made it again only after a silence of their gate, and there was none. That was the third way found for an intent to lapse unseen.
+
+**Fix.** Both clients have stopped guessing. They make an active intent again whenever it is 1.5 s old, so every silence that is long enough for a lapse holds an input. That one is refused as late and made again, or takes the player to another gate.
+The watch on silences has gone.
+
+**Test.** `a_key_that_is_held_is_made_again_before_it_could_lapse_unseen`, and the recorded conversations for TypeScript. `an_intent_that_lapsed_while_the_line_was_down_…` asked for no input in ten calm seconds. It now asks for exactly six.
+
+**Cost.** One input in 1.5 s from each player who holds a key and does nothing else. One that is made in an outage is refused as late. A client of e83258b still stands.

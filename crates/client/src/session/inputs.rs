@@ -192,7 +192,6 @@ impl Inputs {
         // A newer intent must not apply before an older one.
         let tick = not_before(self.last.tick, present.max(first_tick_in_reach(time, schedule, path)));
         (self.last, self.last_acted, self.wanted) = (Stamped { number, tick, intent }, now, Wanted::Sent);
-        self.holding.on_act(now, &self.last);
         let spare = schedule.window_closes(tick).since(time + path.longest_way_up + LOOP_DELAY);
         let (input, last_chance) = (self.last, now + spare);
         self.unanswered.push_back(Unanswered {
@@ -217,14 +216,10 @@ impl Inputs {
             Wanted::Sent => {
                 let is_answered = self.unanswered.back().is_none_or(|it| it.input.number != self.last.number);
                 let is_due = is_answered && now >= self.last_acted + REMAKE_GAP;
-                (is_due && !self.holding.holds(self.last.intent)).then_some(self.last.intent.held())
+                (is_due && !self.holding.holds(self.last.intent, now - self.last_acted))
+                    .then_some(self.last.intent.held())
             }
         }
-    }
-
-    pub fn on_pong(&mut self, now: Duration, heard: Time) {
-        self.holding.on_reply(now);
-        self.holding.on_ping_heard(heard);
     }
 
     /// Gives the input and when the player acted, unless it has been answered before.
@@ -240,7 +235,6 @@ impl Inputs {
         if now >= acted.saturating_add(self.patience) {
             self.wary_until = now + WARY_FOR;
         }
-        self.holding.on_reply(now);
         self.holding.on_answer(&input, answer);
         Some((input, acted))
     }

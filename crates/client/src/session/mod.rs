@@ -218,8 +218,8 @@ impl Session {
         inputs.act((now, time), terms.schedule, &path, intent)
     }
 
-    /// Makes the latest input again, less any jump, shove or emote, if it could not be made, was refused, or may have lapsed
-    /// while the player was not heard. Call it after receiving, unless the player acts many times a second anyway.
+    /// Makes the latest input again, less any jump, shove or emote, if it could not be made, was refused, or is old enough
+    /// to have lapsed. Call it after receiving, unless the player acts many times a second anyway.
     pub fn act_again(&mut self, now: Duration) -> Option<Acted> {
         let intent = self.inputs.as_ref()?.unheld(now).filter(|_| self.is_seated())?;
         self.act(now, intent).ok()

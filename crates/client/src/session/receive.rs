@@ -114,11 +114,6 @@ impl Session {
                     self.standby.on_path(now, round_trip);
                 }
                 self.on_terms(pong.terms);
-                // A gate returns pings before it has read the ticket, and tells the log nothing of those.
-                self.inputs
-                    .iter_mut()
-                    .filter(|_| !greeting)
-                    .for_each(|inputs| inputs.on_pong(now, pong.received));
                 if greeting {
                     self.watch.on_first_word(now);
                 }

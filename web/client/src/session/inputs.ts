@@ -148,7 +148,6 @@ export class Inputs {
     const lastChance = now + Math.max(0, startOf(terms, input.tick) + INPUT_WINDOW - arrives);
     this.#unanswered.push({ input, acted: now, again: 0, lastChance, copies: 0 });
     [this.#last, this.#lastActed, this.#due, this.#wanted] = [input, now, now, "sent"];
-    this.#holding.onAct(now, input);
     this.#lastChance = Math.min(this.#lastChance, lastChance);
     this.#patience = path.roundTrip + OVERDUE_AFTER;
     this.#askEarlyAt = path.roundTrip > ASKS_EARLY_ABOVE ? now + INPUT_WINDOW : NEVER;
@@ -159,12 +158,8 @@ export class Inputs {
   unheld(now: number): Intent | undefined {
     if (this.#wanted !== "sent") return this.#wanted === "nothing" ? undefined : held(this.#wanted);
     const isDue = this.#unanswered.at(-1)?.input !== this.#last && now >= this.#lastActed + REMAKE_GAP;
-    return isDue && !this.#holding.holds(this.#last.intent) ? held(this.#last.intent) : undefined;
-  }
-
-  onPong(now: number, heard: number): void {
-    this.#holding.onReply(now);
-    this.#holding.onPingHeard(heard);
+    const holds = this.#holding.holds(this.#last.intent, now - this.#lastActed);
+    return isDue && !holds ? held(this.#last.intent) : undefined;
   }
 
   /** Gives when the player acted, unless the input has been answered before. */
@@ -177,7 +172,6 @@ export class Inputs {
       this.#due = Math.max(this.#due, Math.min(this.#overdue, this.#repeatAt));
     this.#highestAnswered = Math.max(this.#highestAnswered, input.number);
     if (now >= acted + this.#patience) this.#waryUntil = now + WARY_FOR;
-    this.#holding.onReply(now);
     this.#holding.onAnswer(input, answer);
     return acted;
   }

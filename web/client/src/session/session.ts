@@ -488,8 +488,6 @@ export class Session {
         if (!this.#clock.isSettled) this.#hurryPing(now);
         if (line.is === "seated") this.standby.onPath(now, this.#clock.quickestRoundTrip!);
         if (line.is === "greeting") this.#watch.onFirstWord(now);
-        // A gate returns pings before it has read the ticket, and tells the log nothing of those.
-        else this.#inputs?.onPong(now, message.received);
         if (this.#isJoining && this.standby.naming.isDialling) this.#watch.onHeld(now + this.roundTrip);
         return this.#onTerms(now, message.terms);
       case "Welcome":

@@ -190,11 +190,17 @@ fn an_intent_that_lapsed_while_the_line_was_down_is_made_again_without_its_jump(
     stage.intent = walk.and_jump();
     stage.act();
     stage.play(seconds(10), 0);
-    assert_eq!(stage.acted.len(), first + 1);
-    stage.line_down_until = stage.now + seconds(3);
-    stage.play(seconds(20), 0);
-    assert_eq!(Vec::from_iter(stage.acted[first + 1..].iter().map(|it| it.input.intent)), [walk]);
+    assert_eq!(stage.acted.len(), first + 1 + 6, "once in 1.5 s, and no oftener");
     assert_eq!(stage.late_share(first), 0.0);
+    stage.line_down_until = stage.now + seconds(3);
+    stage.play(seconds(3), 0);
+    let back = stage.acted.len();
+    assert_eq!(back, first + 1 + 7, "one input waits for the line");
+    stage.play(seconds(2), 0);
+    assert!(stage.acted.len() > back);
+    stage.play(seconds(15), 0);
+    assert!(stage.acted[first + 1..].iter().all(|it| it.input.intent == walk));
+    assert_eq!(stage.late_share(back), 0.0);
 }
 
 /// The replies that were queued go on coming while no gate hears the player, so the silence seems short.

@@ -108,3 +108,21 @@ fn a_key_that_is_held_walks_on_after_gates_have_returned_pings_and_seated_nobody
     stage.play(seconds(10), 0);
     assert!(holds(&stage).is_some_and(|(intent, tick)| intent == WALK && tick > was_seated));
 }
+
+/// Bug 12. Gates that are cut off from the player's shard go on replying, so nothing tells of the lapse.
+#[test]
+fn a_key_that_is_held_is_made_again_before_it_could_lapse_unseen() {
+    let mut stage = walking();
+    for _ in 0..6 {
+        let (_, before) = holds(&stage).unwrap();
+        stage.play(ms(1_700), 0);
+        assert!(
+            holds(&stage).is_some_and(|(intent, tick)| intent == WALK && tick > before),
+            "it was not made again"
+        );
+    }
+    act(&mut stage, Intent::default());
+    let acted = stage.acted.len();
+    stage.play(seconds(6), 0);
+    assert_eq!(stage.acted.len(), acted, "a stop cannot lapse");
+}

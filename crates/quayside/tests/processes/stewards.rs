@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use quayside_client::{Client, Error};
+use quayside_server::api::ApiClient;
 use quayside_server::archive::History;
 use quayside_server::launcher::Signal;
 use quayside_server::{Config, Operator, keys};
@@ -136,6 +137,21 @@ fn a_stewards_token_stops_nothing_and_is_worthless_once_they_are_dismissed() {
         operate(&up.config, "dismiss ada").unwrap();
         assert!(steward("ban 7").unwrap_err().contains("neither"));
         up.join_as(7).await.unwrap();
+    });
+}
+
+/// Bug 199. An unban is confirmed only after a second, so every director is asked, and the later ones refuse the token.
+#[test]
+fn a_steward_who_is_dismissed_just_after_an_unban_is_not_told_that_it_was_refused() {
+    with_venue(async |up| {
+        let token = operate(&up.config, "appoint ada").unwrap();
+        let steward = ApiClient::with_token(&up.config, token.trim()).unwrap();
+        let operator = ApiClient::as_operator(&up.config).unwrap();
+        operate(&up.config, "ban 7").unwrap();
+        let unban = std::thread::spawn(move || steward.call::<Value>("DELETE", "bans/7", ""));
+        while !unban.is_finished() && operator.call::<Vec<Value>>("GET", "bans", "").unwrap().len() == 1 {}
+        operate(&up.config, "dismiss ada").unwrap();
+        unban.join().unwrap().unwrap();
     });
 }
 

@@ -1,5 +1,6 @@
 //! Makes calls on whichever director answers.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -59,7 +60,16 @@ impl ApiClient {
         let request = Arc::new((self.monitors.clone(), line, headers, body.to_vec()));
         let (answer, answers) = mpsc::channel();
         let mut failure = anyhow!("none answered");
+        // A token that is refused may have been good for another director a moment ago. Every other refusal is the same at all.
+        let (may_have_acted, acts) = (Arc::new(AtomicUsize::new(0)), usize::from(method != "GET"));
+        let mut is_dismissed = false;
         let mut is_final = |outcome: anyhow::Result<_>| match outcome {
+            Err(error)
+                if refuses_the_token(&error) && may_have_acted.fetch_sub(acts, Ordering::SeqCst) > acts =>
+            {
+                is_dismissed = true;
+                None
+            }
             Err(error) if !error.is::<Refused>() => {
                 failure = error;
                 None
@@ -68,13 +78,13 @@ impl ApiClient {
         };
         let mut first = None;
         for director in self.monitors.config.layout.directors() {
-            let (request, answer) = (request.clone(), answer.clone());
+            let (request, answer, may_have_acted) = (request.clone(), answer.clone(), may_have_acted.clone());
             thread::Builder::new().spawn(move || {
                 let (monitors, line, headers, body) = &*request;
                 let patience = relay::LONGEST_WAIT + OLD_LEASES_END_WITHIN + Duration::from_secs(1);
-                answer
-                    .send(monitors.exchange(director, &Outgoing { line, headers, body, patience, made }))
-                    .ok()
+                let request = Outgoing { line, headers, body, patience, made };
+                let count = || _ = may_have_acted.fetch_add(acts, Ordering::SeqCst);
+                answer.send(monitors.exchange(director, &request, count)).ok()
             })?;
             first = answers.recv_timeout(TRY_THE_NEXT_AFTER).ok().and_then(&mut is_final);
             if first.is_some() {
@@ -84,7 +94,14 @@ impl ApiClient {
         drop(answer);
         match first.or_else(|| answers.iter().find_map(is_final)) {
             Some(outcome) => outcome,
+            None if is_dismissed => Err(failure.context(
+                "the token is refused now, but the call may have taken effect through a director that has not answered",
+            )),
             None => Err(failure.context("no director took the call; is the cluster running?")),
         }
     }
+}
+
+fn refuses_the_token(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Refused>().is_some_and(|refused| refused.status == 401)
 }

@@ -76,11 +76,19 @@ impl Monitors {
 
     fn ask_with(&self, part: Address, authorization: &str, line: &str) -> anyhow::Result<Vec<u8>> {
         let headers = &format!("Authorization: {authorization}\r\n");
-        self.exchange(part, &Outgoing { line, headers, body: &[], patience: PATIENCE, made: Instant::now() })
+        let request = Outgoing { line, headers, body: &[], patience: PATIENCE, made: Instant::now() };
+        self.exchange(part, &request, || {})
     }
 
-    pub(crate) fn exchange(&self, part: Address, request: &Outgoing) -> anyhow::Result<Vec<u8>> {
+    /// If it fails without having called `before_sending`, the part has heard nothing of the request.
+    pub(crate) fn exchange(
+        &self,
+        part: Address,
+        request: &Outgoing,
+        before_sending: impl FnOnce(),
+    ) -> anyhow::Result<Vec<u8>> {
         let (Outgoing { line, headers, body, patience, made }, mut stream) = (request, self.connect(part)?);
+        before_sending();
         stream.sock.set_read_timeout(Some(*patience))?;
         let (waited, length) = (made.elapsed().as_millis(), body.len());
         let head =

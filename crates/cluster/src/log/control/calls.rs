@@ -19,7 +19,7 @@ impl ControlState {
     /// None for a call that has yet to be logged.
     pub fn reply_to(&self, call: &Call) -> Option<Result<Reply, CallError>> {
         let reply = || {
-            let by = self.staff.name_of(call.caller)?;
+            let by = self.name_for(call)?;
             let answer = |record: Option<&CallRecord>| match &call.request {
                 Request::Ask(query) => Some(self.look_up(query, by)),
                 Request::Act(_) => record.cloned().map(Reply::Done),
@@ -35,6 +35,12 @@ impl ControlState {
             }
         };
         reply().transpose()
+    }
+
+    /// An action keeps its answer though its steward has been dismissed since. Only their token gives its id.
+    pub fn name_for(&self, call: &Call) -> Result<&str, CallError> {
+        let first = || self.staff.record_of(call.id).filter(|_| matches!(call.request, Request::Act(_)));
+        self.staff.name_of(call.caller).or_else(|unknown| first().map(|it| it.by.as_str()).ok_or(unknown))
     }
 
     /// An earlier call of the same entry may have been this one, or have dismissed its caller.

@@ -69,7 +69,7 @@ impl CallQueue {
         if state.cluster_state.is_none() || self.waiting.iter().chain(&self.in_flight).any(is_known) {
             return;
         }
-        let is_stranger = state.staff.name_of(call.caller).is_err();
+        let is_stranger = state.name_for(&call).is_err();
         if is_stranger && (self.confirmed..self.confirmed + REFUSES_STRANGERS_FOR).contains(&now.time) {
             return out
                 .send(director, CallReply { id: call.id, result: Err(CallError::UnknownCaller), at: now });

@@ -317,6 +317,25 @@ fn a_leader_answers_no_read_until_it_has_shown_that_it_still_leads() {
     assert!(matches!(leader.commit()[..], [Ok(_), Ok(_), Err(CallError::UnknownCaller)]));
 }
 
+/// Bug 199. A refusal says that nothing has changed.
+#[test]
+fn a_call_that_took_effect_is_not_refused_though_its_steward_is_dismissed_just_after_it() {
+    let mut leader = Leader::new();
+    let hear_the_ban = |leader: &mut Leader, id| {
+        let call = Call { caller: Caller::Steward(TOKEN), ..Call::by_operator(id, BAN) };
+        leader.take(CallAttempt { call, conditions: Conditions::default() });
+    };
+    hear_the_ban(&mut leader, 70);
+    let replies = leader.act(Action::Dismiss { name: "ada".into() }, Conditions::default());
+    assert!(matches!(replies[..], [Ok(_), Ok(_)]), "{replies:?}");
+
+    // Its director has missed that reply.
+    hear_the_ban(&mut leader, 70);
+    assert_eq!(leader.commit(), replies[..1]);
+    hear_the_ban(&mut leader, 71);
+    assert_eq!(leader.commit(), [Err(CallError::UnknownCaller)]);
+}
+
 #[test]
 fn strangers_cost_a_log_that_is_sealing_no_entry() {
     let mut leader = Leader::new();

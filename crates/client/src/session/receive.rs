@@ -123,11 +123,13 @@ impl Session {
                 self.enter(now, tell);
             }
             Down::Welcome(welcome) if welcome.attempt == self.attempt && self.gone != Some(welcome.body) => {
-                self.on_terms(welcome.terms);
                 if let Line::Greeting { welcome: kept, .. } = &mut self.line {
                     *kept = Some(Box::new(welcome));
+                    // The door at which the player has waited may have been another world's.
+                    self.terms = self.terms.filter(|_| self.inputs.is_some());
                     self.expect_finals_of(&welcome);
                 }
+                self.on_terms(welcome.terms);
                 self.enter(now, tell);
             }
             Down::TurnedAway(refusal) if refusal.attempt == self.attempt && greeting => {

@@ -494,6 +494,8 @@ export class Session {
         if (!isOurs || message.body === this.#gone) return [];
         if (line.is === "greeting") {
           line.welcome = message;
+          // The door at which the player has waited may have been another world's.
+          if (!this.#inputs) this.terms = undefined;
           this.#expectFinalsOf(message);
         }
         return this.#onTerms(now, message.terms);

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use quayside_wire::{
-    Answer, Down, FrameWriter, Partner, PlayerId, Pong, Purpose, Reason, Seat, SessionId, Tier, Welcome,
+    Answer, Down, FrameWriter, Partner, PlayerId, Pong, Purpose, Reason, Schedule, Seat, SessionId, Terms,
+    Tier, Welcome,
 };
 use quayside_world::{InputNumber, Intent, Stance, Tick};
 
@@ -357,4 +358,24 @@ fn a_newcomer_waits_at_one_gate_while_they_reach_their_partner_or_joins_where_th
         assert!(stage.has_standby() && !stage.pairs_newcomers);
         assert_eq!(stage.gates_used, 1 + referrals, "with a handshake of {handshake} round trips");
     }
+}
+
+/// Bug 200. A rehearsal's world has been replaced by the show's, whose versions begin again.
+#[test]
+fn whoever_has_waited_at_the_door_of_another_world_believes_the_terms_of_their_welcome() {
+    let (terms, last_input) = (Stage::arriving(0, usual(15)).terms, InputNumber(0));
+    let rehearsal = Schedule { tick: terms.schedule.tick + 900, ..terms.schedule };
+    let rehearsal = Terms { version: terms.version + 5, schedule: rehearsal, ..terms };
+    let pong =
+        Pong { echo: 0, received: terms.schedule.starts, sent: terms.schedule.starts, terms: rehearsal };
+    let welcome = Welcome { attempt: 2, player: PlayerId(1), body: BODY, since: Tick(1), last_input, terms };
+    let mut session = Session::new("", SessionId(1));
+    for (now, message) in [(ms(30), Down::Pong(pong)), (seconds(9), Down::Welcome(welcome))] {
+        let mut packet = Vec::new();
+        message.encode(Seat(0), &mut packet);
+        session.connected(now - ms(30));
+        session.receive(now, &packet, |_| {}).unwrap();
+        assert!(session.schedule().is_some());
+    }
+    assert_eq!(session.schedule(), Some(terms.schedule));
 }

@@ -24,6 +24,9 @@ const MOST_BODIES: usize = 1 << 20;
 const BEHIND_AFTER: Duration = Duration::from_millis(200);
 /// From a replica's start: the longest that a gate waits to dial it again, and then to report.
 const NAMED_WITHIN: Duration = REPORT_HEARD_EVERY.saturating_add(Duration::from_millis(100));
+/// Two reports, as one may be lost. Even an input with the most lead is then less than [`LAPSE_AFTER`] old.
+const REPORTED_WITHIN: Duration =
+    REPORT_HEARD_EVERY.saturating_mul(2).saturating_add(Duration::from_millis(100));
 
 /// The ticks that the control group has sealed, and the leader has not.
 #[derive(Clone, Copy, Debug)]
@@ -137,7 +140,7 @@ impl Liveness {
         let listens = listens || self.is_giving_way;
         let may_be_named = listens && self.since.is_some_and(|since| now < since + NAMED_WITHIN);
         let (mut silent, mut has_doubts) = (Vec::new(), false);
-        for (body, _) in accounts.iter().filter(|(_, account)| account.active && !account.closed) {
+        for (body, account) in accounts.iter().filter(|(_, account)| account.active && !account.closed) {
             let last = match self.heard.get(&body) {
                 Some((player, seated)) => {
                     let all = || [seated].into_iter().chain(self.callers.get(player));
@@ -155,7 +158,8 @@ impl Liveness {
                 }
             };
             has_doubts |= last.is_none();
-            let last = last.filter(|&last| now >= last + LAPSE_AFTER);
+            let last =
+                last.filter(|&last| now >= last + LAPSE_AFTER && !self.may_be_unreported(now, account.reach));
             silent.extend(last.map(|last| (body, self.tick_of_lapse(last, open))));
         }
         let is_first_seal = open.sealed == self.listens_after && self.held_after != Some(open.sealed);
@@ -165,6 +169,11 @@ impl Liveness {
             self.held_after = Some(open.sealed);
         }
         silent
+    }
+
+    /// Whether gates may have yet to report the packet with an input for this tick. It overtakes their reports.
+    fn may_be_unreported(&self, now: Time, tick: Tick) -> bool {
+        self.schedules[0].is_some_and(|it| tick >= it.tick && now < it.window_closes(tick) + REPORTED_WITHIN)
     }
 
     /// The one that was the oldest open tick when the lapse fell due, or the first after an outage if it did so in that.

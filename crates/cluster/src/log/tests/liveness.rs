@@ -269,3 +269,17 @@ fn only_a_body_that_may_be_moving_gets_a_lapse() {
         assert_eq!(rig.lapses().len(), lapses);
     }
 }
+
+/// Bug 203. The input comes at the end of its window, and the gate's first report of its packet is lost.
+#[test]
+fn a_far_player_who_has_long_been_quiet_is_not_stopped_before_a_gate_can_tell_of_their_first_step() {
+    let (mut rig, body) = running_player();
+    rig.witness.intent = Intent::default();
+    assert!(matches!(rig.ask(body, 2, 0), Some(Answer::Accepted(_))));
+    rig.hear_for(seconds(4), seconds(4), 0, body);
+    rig.witness.intent = Intent::new(Stance::Walk, 0, 200);
+    assert!(matches!(rig.ask(body, 3, -7), Some(Answer::Accepted(_))));
+    rig.run_for(ms(400));
+    rig.hear_for(seconds(2), ms(200), 0, body);
+    assert_eq!(rig.lapses(), []);
+}

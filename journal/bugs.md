@@ -269,3 +269,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [196](bug-196-stale-ticks-in-fits.md): a crawling gate kept its players while its stale ticks came in fits
 - [199](bug-199-a-refused-call-took-effect.md): a steward's call was refused with 401 and had taken effect, if they were dismissed just after it
 - [200](bug-200-the-door-of-another-world.md): a fan who had waited at the door of one world had every input refused in the next
+- [202](bug-202-three-small-faults-of-the-tools.md): three small faults of the operator's tools
+- [203](bug-203-a-first-step-lapses-at-once.md): a far player's first step after a quiet was ended at once, though they were heard

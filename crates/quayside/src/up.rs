@@ -61,6 +61,7 @@ impl Options {
         let home = Home(self.data.clone());
         generation::check_is_current(&home)?;
         let _lock = home.occupy()?;
+        generation::check_no_replica_runs(&home)?;
         let config = self.plan(&home)?;
         check_has_disks(&config, &home)?;
         config.save()?;

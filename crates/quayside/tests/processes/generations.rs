@@ -281,6 +281,30 @@ fn out_of_reach<T>(path: &Path, meanwhile: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Bug 202.
+#[test]
+fn a_world_whose_disks_are_elsewhere_is_not_called_up_to_date() {
+    let top = tempfile::tempdir().unwrap();
+    unpack(PIT, top.path());
+    fs::rename(top.path().join("show/parts"), top.path().join("parts")).unwrap();
+    let output = quayside(top.path(), "upgrade --data show");
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("no part's folder"));
+}
+
+/// Bug 202. The lock is that of a replica which was started by `run`.
+#[test]
+fn up_leaves_the_file_of_a_cluster_that_is_running_as_it_was() {
+    let top = tempfile::tempdir().unwrap();
+    unpack(PIT, top.path());
+    succeed(top.path(), "upgrade --data show");
+    let (file, log) = (top.path().join("show/cluster.toml"), top.path().join("show/parts/control-0/log"));
+    let (before, log) = (fs::read(&file).unwrap(), File::open(log).unwrap());
+    log.lock().unwrap();
+    let output = quayside(top.path(), "up --data show --nodes 5");
+    assert!(fs::read(&file).unwrap() == before, "the file has been rewritten");
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("is running"));
+}
+
 #[test]
 fn what_is_out_of_reach_is_not_taken_for_absent() {
     let top = tempfile::tempdir().unwrap();

@@ -28,12 +28,17 @@ fn make_with(
     let relay = Arc::new_cyclic(|relay: &Weak<Relay>| {
         let (relay, sent) = (relay.clone(), sent.clone());
         let mut made = Relay::new(move |attempt| {
-            let known =
-                [Caller::Operator, Caller::Steward(token_hash("ada")), Caller::Steward(token_hash("eve"))];
+            let stewards = [("ada", "ada"), ("ada's next", "ada"), ("eve", "eve")];
+            let mut known = stewards.iter().map(|&(token, name)| (Caller::Steward(token_hash(token)), name));
+            let name = known.find(|&(caller, _)| caller == attempt.call.caller).map(|(_, name)| name);
             let (id, at) = (attempt.call.id, LEADERS_CLOCK);
             let result = match attempt.call.request {
-                _ if !known.contains(&attempt.call.caller) => Err(CallError::UnknownCaller),
-                calls::Request::Ask(Query::Me) => Ok(calls::Reply::Me(String::new())),
+                _ if name.is_none() && attempt.call.caller != Caller::Operator => {
+                    Err(CallError::UnknownCaller)
+                }
+                calls::Request::Ask(Query::Me) => {
+                    Ok(calls::Reply::Me(name.unwrap_or(calls::OPERATOR).into()))
+                }
                 calls::Request::Ask(Query::Venue) => {
                     Ok(calls::Reply::Venue(Venue::from_toml("", &pile(20)).unwrap()))
                 }
@@ -106,6 +111,12 @@ fn callers_cannot_use_up_each_others_idempotency_keys() {
     assert!(id("ada") == id("ada") && id("ada") != id("eve") && id("ada") != id(OPERATOR));
 }
 
+/// Bug 202.
+#[test]
+fn a_stewards_key_stays_the_same_when_they_are_given_a_new_token() {
+    assert_eq!(put("ada", "bans/7", "").call.id, put("ada's next", "bans/7", "").call.id);
+}
+
 #[test]
 fn nothing_is_parsed_for_a_stranger_and_no_toml_for_a_steward() {
     let statuses = |token| ["venue", "set-list", "bans/7"].map(|path| make(token, "PUT", path, b"[[[").0);
@@ -152,7 +163,7 @@ fn a_key_that_is_not_ascii_names_one_call_also_when_the_console_has_passed_it_on
         request.headers.insert("idempotency-key", key.try_into().unwrap());
         request
     };
-    let id = |key: &[u8]| call_id(Caller::Operator, &request(key));
+    let id = |key: &[u8]| call_id(calls::OPERATOR, &request(key));
     for (key, other) in [("cué".as_bytes(), "cuè".as_bytes()), (b"cu\xe9", b"cu\xe8")] {
         assert!(id(key) == id(key) && id(key) != id(other));
         assert_eq!(id(key), id(request(key).idempotency_key().unwrap().as_bytes()));

@@ -37,7 +37,7 @@ impl ControlState {
         reply().transpose()
     }
 
-    /// An action keeps its answer though its steward has been dismissed since. Only their token gives its id.
+    /// An action keeps its answer though its steward has been dismissed since. A director gives its id to nobody else.
     pub fn name_for(&self, call: &Call) -> Result<&str, CallError> {
         let first = || self.staff.record_of(call.id).filter(|_| matches!(call.request, Request::Act(_)));
         self.staff.name_of(call.caller).or_else(|unknown| first().map(|it| it.by.as_str()).ok_or(unknown))

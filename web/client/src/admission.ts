@@ -70,7 +70,8 @@ export class Renewal {
     return this.#refusals++ < MOST_REFUSALS;
   }
 
-  onSeated(): void {
+  /** A gate has taken the ticket, whether or not it had room. */
+  onAccepted(): void {
     [this.#tries, this.#refusals] = [0, 0];
   }
 }

@@ -369,8 +369,8 @@ export class Client {
     if (this.#closedBy || event.kind === "move") return;
     if (event.kind === "crowd") this.crowd.add(event.showing);
     if (event.kind === "venue") this.#venue = event;
+    if (event.kind === "seated" || event.kind === "turnedAway") this.#renewal.onAccepted();
     if (event.kind === "seated") {
-      this.#renewal.onSeated();
       if (!event.resumed) this.#abandonInputs();
       const { gate, transport } = this.#board.calls.present!;
       return this.#publish({ ...event, kind: "connected", gate, transport: transport! });

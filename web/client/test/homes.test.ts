@@ -130,6 +130,19 @@ test("a ticket that is refused at a reconnect is replaced, and the session and i
   expect(renew).toHaveBeenCalledTimes(5);
 });
 
+test("a fan at a full door outlasts any number of tickets, if each new one is good", async () => {
+  const gates = new Gates(20);
+  let good = 0;
+  gates.isFull = true;
+  gates.refusesTicket = (ticket) => ticket !== `${good}`;
+  const renew = async () => ({ ...ADMISSION, ticket: `${good}` });
+  const client = new Client(await renew(), { dial: gates.dial, renew });
+  for (; good < 6; good++) await pass(15_000);
+  gates.isFull = false;
+  await pass(15_000);
+  expect(client.body).toBe(7);
+});
+
 /** How many handshakes an outage costs a browser that knocks first, and how long after it the player is back. */
 async function knockThrough(outageMs: number, gates: Gates) {
   const silent: Dial = () => ((failed += 1), { send() {}, close() {} });

@@ -271,3 +271,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [200](bug-200-the-door-of-another-world.md): a fan who had waited at the door of one world had every input refused in the next
 - [202](bug-202-three-small-faults-of-the-tools.md): three small faults of the operator's tools
 - [203](bug-203-a-first-step-lapses-at-once.md): a far player's first step after a quiet was ended at once, though they were heard
+- [204](bug-204-clocks-that-are-just-behind.md): `status` exited 0 while every fresh ticket was refused, if the clocks were 4 to 60 s behind
+- [206](bug-206-a-fan-at-the-door-and-good-tickets.md): a fan who waited at the door was ended with `BadTicket`, though every new ticket was good

@@ -64,11 +64,13 @@ groups:
           runbook: docs/operating.md#a-part-is-down
 
       - alert: QuaysideWrongClock
-        expr: abs(quantile(0.5, quayside_ticket_time_seconds - timestamp(quayside_ticket_time_seconds))) > 60
+        expr: |
+          quantile(0.5, quayside_ticket_time_seconds - timestamp(quayside_ticket_time_seconds)) > 60
+          or quantile(0.5, quayside_ticket_time_seconds - timestamp(quayside_ticket_time_seconds)) < -3
         for: 5s
         labels: { severity: page }
         annotations:
-          summary: "Tickets are judged by wall clocks that are over a minute from Prometheus's"
+          summary: "Tickets are judged by wall clocks that are over a minute ahead of Prometheus's, or over 3 s behind it"
           runbook: docs/operating.md#a-clock-is-wrong
 
       - alert: QuaysideCheckpointsStale

@@ -42,8 +42,8 @@ pub use missed::Missed;
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use profile::{BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, Profile};
 pub use ticket::{
-    Area, BadKey, BadTicket, MAX_TICKET_BYTES, MAX_TICKET_KEYS, Ticket, TicketChecker, TicketIssuer,
-    TicketKey,
+    Area, BadKey, BadTicket, MAX_TICKET_BYTES, MAX_TICKET_KEYS, NOT_BEFORE_LEEWAY, Ticket, TicketChecker,
+    TicketIssuer, TicketKey,
 };
 pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, KEPT_TICKS, MAX_LEAD_TICKS, Schedule, TICK, Time};
 pub use up::{MAX_INPUTS, PartnerState, Purpose, Stamped, Up};

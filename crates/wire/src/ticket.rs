@@ -25,7 +25,7 @@ pub const MAX_TICKET_BYTES: usize = 900;
 /// An old key and a new one. A forged ticket costs a gate a check for each.
 pub const MAX_TICKET_KEYS: usize = 2;
 /// A login service often sets `nbf` to the moment of issue, by a clock that may be a little ahead.
-const NOT_BEFORE_LEEWAY: Duration = Duration::from_secs(3);
+pub const NOT_BEFORE_LEEWAY: Duration = Duration::from_secs(3);
 
 /// What a valid ticket says.
 #[derive(Clone, Debug, PartialEq, Eq)]

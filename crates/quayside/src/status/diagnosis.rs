@@ -8,13 +8,13 @@ use quayside_cluster::log::STOPPED_FOR_LOSS;
 use quayside_cluster::protocol::address::Group;
 use quayside_server::Config;
 use quayside_server::monitor::Status;
-use quayside_wire::{FINAL_WITHIN, Time};
+use quayside_wire::{FINAL_WITHIN, NOT_BEFORE_LEEWAY, Time};
 use quayside_world::TICKS_PER_SECOND;
 
 /// A tick that has been awaited for this long is no longer merely late.
 const STOPPED_AFTER_MS: f64 = 2000.0;
-/// Tickets last minutes, so a clock that is further off than this refuses fresh ones, or takes expired ones.
-const WRONG_CLOCK: Duration = Duration::from_secs(60);
+/// Tickets last minutes, so a clock that is further ahead than this refuses fresh ones.
+const CLOCK_IS_AHEAD: Duration = Duration::from_secs(60);
 const STALE_CHECKPOINT_TICKS: u64 = 10 * TICKS_PER_SECOND;
 const STALE_HISTORY_TICKS: u64 = 60 * TICKS_PER_SECOND;
 
@@ -22,7 +22,7 @@ pub struct Diagnosis<'a> {
     pub config: &'a Config,
     /// Of every part that has a monitor: what it said, if it answered.
     pub parts: BTreeMap<Address, Option<&'a Status>>,
-    /// This machine's wall clock.
+    /// This machine's wall clock, before the parts were asked.
     pub wall: Time,
 }
 
@@ -238,7 +238,7 @@ impl Diagnosis<'_> {
         times.sort();
         let theirs = *times.get(times.len() / 2)?;
         let (off, way) = (theirs.since(self.wall), "ahead of").max((self.wall.since(theirs), "behind"));
-        (off > WRONG_CLOCK).then(|| {
+        (off > if theirs > self.wall { CLOCK_IS_AHEAD } else { NOT_BEFORE_LEEWAY }).then(|| {
             let seconds = off.as_secs();
             format!("tickets are judged by the control replicas' wall clocks, which are {seconds} s {way} this machine's")
         })
@@ -395,6 +395,7 @@ mod tests {
                 "alarm at director-1: lanes differ",
             ),
             (&[("", |it| it.ticket_time = Some(NOW + Duration::from_secs(90)))], "90 s ahead"),
+            (&[("", |it| it.ticket_time = Some(NOW - Duration::from_secs(4)))], "4 s behind"),
             (&[("gate", |it| it.ready = false)], "gate-0, gate-1: has not heard from the control group"),
             (
                 &[gone("gate-0"), ("gate-1", |it| it.cut_off = Some("hears nothing".into()))],

@@ -91,6 +91,7 @@ enum Answer {
 
 impl Survey {
     pub fn take(operator: &Operator) -> Survey {
+        let wall = wall_time();
         let parts = operator.ask_all(|part| match operator.status(part) {
             Ok(status) => Answer::Given(status.into()),
             Err(error) => Answer::None { unreachable: error.to_string() },
@@ -99,7 +100,7 @@ impl Survey {
         let directors = || config.layout.directors().filter_map(|director| parts.get(&director)?.status());
         let statuses = parts.iter().map(|(&part, answer)| (part, answer.status())).collect();
         Survey {
-            problems: Diagnosis { config, parts: statuses, wall: wall_time() }.problems(),
+            problems: Diagnosis { config, parts: statuses, wall }.problems(),
             final_tick: directors().filter_map(|status| Some(status.tick?.0)).max(),
             worst_lag_ms: directors().filter_map(|status| status.worst_lag_ms).min_by(f64::total_cmp),
             bodies: parts.values().filter_map(Answer::status).map(|status| status.bodies).sum(),

@@ -78,6 +78,8 @@ pub struct PeerState {
     pub is_silent: bool,
     /// Its heartbeats come, whatever they say.
     pub is_heard: bool,
+    /// When the last of them came.
+    pub heard_at: Option<Time>,
 }
 
 impl PeerTable {
@@ -322,6 +324,7 @@ impl Peer {
             stands_still: (self.went_on + STILL_AFTER..self.went_on + ORPHANS_MOVE_WITHIN).contains(&now),
             is_steady: self.last.is_steady && self.heard.is_some_and(|heard| now < heard + LONGEST_LAPSE),
             is_heard: self.heard.is_some_and(|heard| now < heard + LOST_AFTER),
+            heard_at: self.heard,
             is_silent: now >= self.went_on + PLAYERS_WAIT_FOR,
         }
     }

@@ -11,11 +11,12 @@ use crate::Address;
 use crate::gate::Out;
 use crate::gate::connections::{Connections, Outgoing, Player};
 use crate::gate::context::Context;
-use crate::gate::peers::{PeerState, PeerTable};
+use crate::gate::peers::PeerTable;
 use crate::protocol::address::NodeId;
 use crate::protocol::assignment::Assignment;
 use crate::protocol::ids::LotId;
 use crate::protocol::message::{ExactQuery, ExactReply};
+use crate::timeouts::QUIET_FOR;
 
 const BATCH_EVERY: Duration = Duration::from_millis(25);
 /// Counted in batches. The owners are asked first, and then their understudies and forerunners too.
@@ -73,9 +74,11 @@ impl Queries {
                 Finding::TryAgain
             }
             _ if tick > context.announcements.latest() => {
-                let is_cut_off =
-                    |peer: &PeerState| peer.heard >= tick.max(context.announcements.latest() + CUT_OFF_BY);
-                if peers.iter().any(is_cut_off) { Finding::TryAgain } else { Finding::NotFinalYet }
+                if may_have_missed(now, tick, context, peers) {
+                    Finding::TryAgain
+                } else {
+                    Finding::NotFinalYet
+                }
             }
             _ if tick < context.announcements.latest() - KEPT_TICKS => Finding::NoLongerKept,
             (Some(_), Some([])) => Finding::Absent,
@@ -165,4 +168,13 @@ impl Queries {
             }
         }
     }
+}
+
+/// Whether other gates may have sent this tick as final, though this one has not heard of it. They say so, or its window has
+/// closed and none of them has been heard since, or lately. A venue that is merely late is not hidden by this.
+fn may_have_missed(now: Time, tick: Tick, context: &Context, peers: &PeerTable) -> bool {
+    let closes = context.config.as_ref().map_or(Time::NEVER, |it| it.terms.schedule.window_closes(tick));
+    let last_word = peers.iter().filter_map(|peer| peer.heard_at).max();
+    (now > closes && last_word.is_some_and(|at| at < closes || at + QUIET_FOR < now))
+        || peers.iter().any(|peer| peer.heard >= tick.max(context.announcements.latest() + CUT_OFF_BY))
 }

@@ -7,6 +7,7 @@ use quayside_world::BodyId;
 
 use super::crowd::Crowd;
 use super::rig::{Rig, SCHEDULE, ms};
+use super::small_venue;
 use super::spectators::come;
 use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::{DirectorId, GateId};
@@ -141,4 +142,29 @@ fn a_gate_that_hears_of_no_final_ticks_does_not_deny_those_that_its_partners_hav
         let said = Down::Exact { tick, body: BodyId(1), finding };
         assert!(rig.heard(1).any(|(_, message)| message == said), "{said:?}");
     }
+}
+
+/// Its partners may have sent the player those ticks. If they are heard, and have not heard of them either, the venue is late.
+#[test]
+fn nor_does_one_that_hears_no_partner_deny_a_tick_that_may_be_final() {
+    let finding = |are_heard: bool, after_ms, ticks_ago| {
+        let mut rig = small_venue();
+        rig.admit([1]);
+        rig.lose = Box::new(|_, message| matches!(message, Message::Announcement(_)));
+        let heartbeat = GateHeartbeat { heard: rig.tick() - 12, ..Default::default() };
+        for nth in 0..after_ms / 10 {
+            if are_heard || nth == 0 {
+                rig.tell(Address::Gate(GateId(1)), heartbeat.clone().into());
+            }
+            rig.run(ms(10));
+        }
+        rig.say(1, Seat(0), Up::AskExact { tick: rig.tick() - ticks_ago, body: BodyId(1) });
+        rig.run(ms(10));
+        rig.heard(1)
+            .find_map(|(_, it)| if let Down::Exact { finding, .. } = it { Some(finding) } else { None })
+    };
+    for (after_ms, ticks_ago) in [(50, 9), (450, 15)] {
+        assert_eq!(finding(false, after_ms, ticks_ago), Some(Finding::TryAgain));
+    }
+    assert_eq!([finding(true, 450, 15), finding(false, 450, 5)], [Some(Finding::NotFinalYet); 2]);
 }

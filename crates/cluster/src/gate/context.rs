@@ -39,6 +39,10 @@ impl Context {
             && config.cluster_state.schedule == cluster_state.schedule
             && config.cluster_state.venue == cluster_state.venue
         {
+            // They may have changed and changed back in versions that this gate has missed, and another gate have told of that.
+            if cluster_state.version > config.cluster_state.version + 1 {
+                config.terms.version = cluster_state.version;
+            }
             config.cluster_state = cluster_state;
             return false;
         }

@@ -168,3 +168,17 @@ fn nor_does_one_that_hears_no_partner_deny_a_tick_that_may_be_final() {
     }
     assert_eq!([finding(true, 450, 15), finding(false, 450, 5)], [Some(Finding::NotFinalYet); 2]);
 }
+
+/// A barrier was put up in the next version, of which another gate has told the player, and taken away in the one after.
+#[test]
+fn the_terms_of_a_gate_that_has_missed_a_change_and_its_undoing_are_newer_than_that_change() {
+    let mut rig = gate_with_players();
+    let with_the_barrier = rig.cluster_state.version + 1;
+    rig.cluster_state.version += 2;
+    rig.run(ms(300));
+    rig.say(1, Seat(0), Up::Ping { echo: 0 });
+    rig.run(ms(10));
+    let told =
+        rig.heard(1).find_map(|(_, it)| if let Down::Pong(it) = it { Some(it.terms.version) } else { None });
+    assert!(told > Some(with_the_barrier), "{told:?}");
+}

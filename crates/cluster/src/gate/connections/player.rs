@@ -51,6 +51,8 @@ pub struct Player {
     /// And the last tick that its partner has undertaken to send in those.
     pub cover_through: Tick,
     pub orphanhood: Orphanhood,
+    /// Until then this partner's frames carry all of their answers, as their own gate sends none.
+    pub answers_alone_until: Time,
     /// This was their own gate, and only covers until they have a partner.
     pub has_moved_on: bool,
     pub friends: Friends,
@@ -94,6 +96,7 @@ impl Player {
             next_pair: Time::default(),
             cover_through: Tick(0),
             orphanhood: Orphanhood::default(),
+            answers_alone_until: Time::default(),
             has_moved_on: false,
             meter: PlayerMeter::default(),
             warnings: TokenBucket::default(),

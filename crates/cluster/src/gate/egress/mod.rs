@@ -57,6 +57,8 @@ const ROOM_FOR_CUES_AFTER: Duration = Duration::from_millis(600);
 const OWN_STATE_WITHIN: Duration = Duration::from_millis(400);
 /// A gate that has been hushed sends no final tick that is older than this, and so late already (P4).
 const HUSHED_SENDS_WITHIN: Duration = Duration::from_millis(500);
+/// After a partner's frame for a player whose own gate has been silent for long. The next comes well within this.
+const ANSWERS_ALONE_FOR: Duration = Duration::from_millis(200);
 /// So many final ticks more than usual may come in a round without being a backlog.
 const MOST_BUNCHED: u64 = 2;
 /// A backlog is long overdue if even its newest tick is this many behind the present.
@@ -246,6 +248,9 @@ impl Egress {
             has_orphans |= player.is_covered_only() && player.orphanhood.holds();
             let last = last?;
             sender.extras = cover::extras(player, &partners.peers);
+            if sender.extras.grid {
+                player.answers_alone_until = now + ANSWERS_ALONE_FOR;
+            }
             sender.send_finals(player, last);
             sender.extras = Extras::default();
             Some(if player.traffic.is_low() { player.next_pair } else { now })

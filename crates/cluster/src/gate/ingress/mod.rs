@@ -206,7 +206,9 @@ impl Ingress {
             };
             player.answers.owe(number, answer);
             if player.is_covered_only() {
-                player.answers.drop_strays();
+                if now >= player.answers_alone_until {
+                    player.answers.drop_strays();
+                }
                 continue;
             }
             self.verdicts.count(answer);
@@ -236,7 +238,10 @@ impl Ingress {
         self.answers_due = players.take_overdue(now, most, |player| {
             // A partner's go only with the frames that it covers: the player's own gate answers too.
             if player.is_covered_only() {
-                return player.answers.drop_strays();
+                if now >= player.answers_alone_until {
+                    player.answers.drop_strays();
+                }
+                return;
             }
             // Otherwise they go with the next frame that there is room for.
             if player.traffic.room_for_answers(now)

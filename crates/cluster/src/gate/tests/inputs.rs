@@ -1,12 +1,15 @@
 use std::collections::BTreeSet;
 
-use quayside_wire::{Answer, Down, PlayerId, Purpose, Refusal, Seat, SessionId, Stamped, Time, Up, VERSION};
+use quayside_wire::{
+    Answer, Down, PlayerId, Purpose, Refusal, Seat, SessionId, Stamped, TICK, Time, Up, VERSION,
+};
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 use super::rig::{Rig, SCHEDULE, ms, ticket};
 use super::small_venue;
 use crate::gate::{Carrier, ConnectionId};
-use crate::protocol::address::ReplicaId;
+use crate::protocol::address::{GateId, ReplicaId};
+use crate::protocol::message::GateHeartbeat;
 use crate::{Address, Message, Part};
 
 pub fn input(body: u32, number: u32, tick: Tick) -> Up<'static> {
@@ -68,6 +71,36 @@ fn an_input_that_has_waited_through_a_long_pause_of_its_gate_is_answered_though_
     rig.gate.frontends[0].received(rig.now, arrived, ConnectionId(1), &packet);
     rig.run(ms(500));
     assert_eq!(answers(&rig, 1, 1).len(), 1);
+}
+
+/// Their line has stalled for 12 s, and lets go of all its copies at once. The partner has paid for those from their allowance, so
+/// to ask again would take them seconds.
+#[test]
+fn a_partner_answers_the_whole_backlog_of_a_player_whose_gate_is_silent_and_of_no_other() {
+    let answered = |is_silent: bool| {
+        let (mut rig, ticket) = (small_venue(), &ticket(1));
+        let (session, purpose) = (SessionId(0), Purpose::Partner { gate: 1 });
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
+        rig.say(1, Seat(0), Up::Hello { version: VERSION, attempt: 1, session, purpose, ticket });
+        let run = |rig: &mut Rig, ticks, is_heard| {
+            for _ in 0..ticks {
+                let (heard, sent) = (rig.tick(), rig.tick());
+                let heartbeat = GateHeartbeat { heard, sent, ..GateHeartbeat::default() };
+                if is_heard {
+                    rig.tell(Address::Gate(GateId(1)), heartbeat.into());
+                }
+                rig.run(TICK);
+            }
+        };
+        run(&mut rig, 30, true);
+        run(&mut rig, 30, !is_silent);
+        (1..=240).for_each(|number| rig.say(1, Seat(0), input(1, number, rig.tick() - 20)));
+        run(&mut rig, 3, !is_silent);
+        let at_once = (1..=240).filter(|&number| !answers(&rig, 1, number).is_empty()).count();
+        run(&mut rig, 30, false);
+        (at_once, (1..=240).filter(|&number| !answers(&rig, 1, number).is_empty()).count())
+    };
+    assert_eq!([true, false].map(answered), [(240, 240), (0, 32)]);
 }
 
 #[test]

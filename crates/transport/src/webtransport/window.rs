@@ -54,6 +54,8 @@ pub struct FreshWindow {
     in_flight: u64,
     /// When a packet last left into a window that was not half full, and its round trip once that is known.
     last_light: Option<(Instant, Option<Duration>)>,
+    /// When a probe last found the path to be longer. What left before then was too little to build a queue, and so is a probe too.
+    widened: Option<Instant>,
 }
 
 /// What the acknowledgement that is being read has covered so far.
@@ -122,6 +124,7 @@ impl Default for FreshWindow {
             last_filled: None,
             in_flight: 0,
             last_light: None,
+            widened: None,
         }
     }
 }
@@ -176,6 +179,9 @@ impl Controller for FreshWindow {
             (self.least_round_trip, self.probe) = (allowed, Probe::Resting { until: None });
             return;
         }
+        if Some(now - round_trip) < self.widened {
+            self.least_round_trip = allowed;
+        }
         match self.probe {
             Probe::Resting { until } => {
                 let was_full = in_flight + bytes + u64::from(PACKET_BYTES) >= self.whole();
@@ -187,7 +193,7 @@ impl Controller for FreshWindow {
             Probe::Sent { full, at, .. } if now >= at + round_trip => {
                 let is_the_path = round_trip > full * 3 / 4;
                 if is_the_path {
-                    self.least_round_trip = allowed;
+                    (self.least_round_trip, self.widened) = (allowed, Some(now));
                 }
                 self.probe = Probe::Resting { until: (!is_the_path).then(|| now + Self::PROBE_REST) };
             }

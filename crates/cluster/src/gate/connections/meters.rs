@@ -25,6 +25,8 @@ pub struct PlayerMeter {
     pub queries: TokenBucket<5, 10>,
     /// Final ticks that are sent again. Each is searched for outside the cache, and costs more than a whole frame.
     pub missed: TokenBucket<4, 128>,
+    /// More of those, which would soon be forgotten. So a player can have all that a gate keeps, if their thread's share allows.
+    pub nearly_forgotten: TokenBucket<1, 128>,
     /// About who is who.
     pub questions: TokenBucket<6, 10>,
     /// Their own cues, and of those the new ones. Each new one sends every gate the sheet, even if it is refused.
@@ -39,6 +41,7 @@ impl PlayerMeter {
             && self.new_inputs.is_full(now)
             && self.queries.is_full(now)
             && self.missed.is_full(now)
+            && self.nearly_forgotten.is_full(now)
             && self.questions.is_full(now)
             && self.cues.is_full(now)
             && self.new_cues.is_full(now)

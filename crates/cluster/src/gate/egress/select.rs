@@ -280,20 +280,29 @@ impl Visible<'_> {
         found: &mut Neighbours,
     ) {
         for nth in 0..MOST_MISSED {
-            if player.meter.missed.left(self.now) == 0 {
+            let is_spent = player.meter.missed.left(self.now) == 0;
+            if is_spent && player.meter.nearly_forgotten.left(self.now) == 0 {
                 return;
             }
             let mut lacking = std::iter::from_fn(|| player.sight.missed.take_oldest());
             let Some(view) = lacking.find_map(|tick| self.snapshots.final_of(tick)) else { return };
             let is_pressing = view.tick + MISSED_PRESSES_AFTER < self.round;
+            if is_spent && !is_pressing {
+                return player.sight.missed.add(view.tick);
+            }
             let has_room = frame.affords_more() || (is_pressing && frame.fits_more(self.now, player));
             // After a long outage everyone lacks more than their share would bring in time. Ticks are forgotten one
             // by one, so one for each of the frame's `ticks` is enough to lose none.
-            let needs_no_share = is_pressing && nth < ticks && self.pace.has_time_to_spare();
-            if !(has_room && (frame.resends.take(player.meter.missed.used(self.now)) || needs_no_share)) {
+            let needs_no_share = is_pressing && !is_spent && nth < ticks && self.pace.has_time_to_spare();
+            let had = player.meter.missed.used(self.now) + player.meter.nearly_forgotten.used(self.now);
+            if !(has_room && (frame.resends.take(had) || needs_no_share)) {
                 return player.sight.missed.add(view.tick);
             }
-            player.meter.missed.spend(self.now, 1);
+            if is_spent {
+                player.meter.nearly_forgotten.spend(self.now, 1);
+            } else {
+                player.meter.missed.spend(self.now, 1);
+            }
             player.sight.note_resent(view.tick);
             add_final_scene(player.body, &mut player.sight.finals.clone(), view, frame, found);
         }

@@ -73,6 +73,19 @@ fn players_who_have_all_lost_four_seconds_get_every_tick_from_a_thread_with_time
     }
 }
 
+/// A download in their house has cost them more than the 128 that they may have whenever they ask.
+#[test]
+fn a_player_who_has_lost_seven_seconds_gets_every_tick() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.run(ALL_ARE_KEPT_AFTER);
+    rig.packets.clear();
+    let missed = Missed { newest: rig.tick() - 16, lacks: [u64::MAX, u64::MAX, u64::MAX, 0x3_ffff] };
+    rig.say(1, Seat(0), Up::Missed(missed));
+    rig.run(ms(9000));
+    assert_eq!(old_ticks(&rig, 1).count(), 210);
+}
+
 /// Each round takes half a tick. One more player asks for a single tick, a second after the others have begun.
 #[test]
 fn players_who_ask_for_every_old_tick_add_at_most_a_quarter_to_a_busy_threads_searches() {

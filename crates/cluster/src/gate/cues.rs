@@ -216,7 +216,10 @@ pub fn offer(
     if !is_needless && !player.send_within(now, room, Down::Cue(page), outgoing) {
         return true;
     }
-    let micros = 1_000_000 * (bytes + overhead);
+    // Cues that take all of their share could never make up for a lost page. So while news waits, one gate may spend twice as much.
+    let is_alone = !player.is_covered_only() && !player.traffic.is_shared(now);
+    let hurries = is_alone && through.max(player.cues.reached) < sheet.last();
+    let micros = 1_000_000 * (bytes + overhead) / (1 + usize::from(hurries));
     let costs = player.traffic.for_cues(player.is_covered_only()).map_or(0, |pace| micros / pace);
     player.cues.note_sent(now, through, Duration::from_micros(costs as u64), sheet);
     false

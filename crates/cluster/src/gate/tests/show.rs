@@ -192,9 +192,8 @@ fn long_cues_that_keep_coming_do_not_keep_a_lost_page_from_being_sent_again() {
     lose_a_page_among_long_cues(None);
 }
 
-/// What is left of bug 105: they take all of the quarter that cues may have, so nothing is left to catch up with.
+/// They take all of the quarter that cues may usually have.
 #[test]
-#[should_panic(expected = "were late")]
 fn nor_do_they_at_100_kbit() {
     lose_a_page_among_long_cues(Some(100));
 }

@@ -20,8 +20,8 @@ const PACE: usize = 944;
 const BURST: usize = 1_900;
 /// Two gates that both send the nearest in every tick need this much. Under it, each sends two ticks at a time.
 const LEAST_FOR_TWO_GATES: usize = 200_000 / 8 - FOR_THE_STANDBY;
-/// Even so they need this much. Under it, each sends three at a time.
-const LEAST_IN_PAIRS: usize = 140_000 / 8 - FOR_THE_STANDBY;
+/// Even so they need this much, if both send long cues too. Under it, each sends three at a time.
+const LEAST_IN_PAIRS: usize = 180_000 / 8 - FOR_THE_STANDBY;
 /// The layer of finer places leaves this share of the ceiling, in hundredths. So a player who has the whole crowd stays
 /// under it even if their path holds packets up for 100 ms, and delivers them together.
 const KEPT_FOR_THE_PATH: usize = 10;

@@ -162,15 +162,25 @@ fn a_move_on_fine_terrain_looks_at_few_slabs_but_those_under_it() {
     assert!(fine < 6 * coarse, "{fine} looks, against {coarse}");
 }
 
-/// Bug 16, as far as it is open: each zone that is near a body is looked at, and each slab that is under it.
+fn assert_under_twice_the_looks(venues: [Venue; 2]) {
+    let [few, many] = venues.map(most_looks);
+    assert!(many < 2 * few, "ten times as many take {} times the looks", many / few);
+}
+
+/// Bug 16, as far as it is open: each zone that is near a body is looked at.
 #[test]
 #[should_panic(expected = "times the looks")]
-fn a_move_looks_at_few_of_hundreds_of_zones_or_of_the_slabs_under_it() {
+fn a_move_looks_at_few_of_hundreds_of_zones() {
     let zones = |count| {
         let zone = |(nth, block): (usize, &Block)| (nth.to_string(), Zone::stage(block.rect));
         Venue { zones: stairs(count, 1.0).blocks.iter().enumerate().map(zone).collect(), ..stairs(0, 0.0) }
     };
-    let times =
-        [[zones(30), zones(300)], [scan(5), scan(16)]].map(|it| it.map(most_looks)).map(|[a, b]| b / a);
-    assert!(times.iter().any(|&it| it < 2), "ten times as many take {times:?} times the looks");
+    assert_under_twice_the_looks([zones(30), zones(300)]);
+}
+
+/// Bug 16 too: so is each slab that is under it.
+#[test]
+#[should_panic(expected = "times the looks")]
+fn or_at_few_of_the_slabs_under_it() {
+    assert_under_twice_the_looks([scan(5), scan(16)]);
 }

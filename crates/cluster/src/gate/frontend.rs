@@ -185,7 +185,7 @@ impl Frontend {
                 sessions.demote(own, GateId(gate), connections)
             }
             Up::Partnered { serial, state } => {
-                player.hear_partnered(serial, state, context.announcements.latest().next())
+                player.hear_partnered(now, serial, state, context.announcements.latest().next())
             }
             Up::AskExact { tick, body } => {
                 lookups.exact.ask(now, (tick, body), context, &sessions.partners.peers, player, outgoing)

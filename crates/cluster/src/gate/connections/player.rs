@@ -186,9 +186,13 @@ impl Player {
     }
 
     /// The player says how their connection to their partner is. `next_final` is the first tick yet to be announced.
-    pub fn hear_partnered(&mut self, serial: u32, state: PartnerState, next_final: Tick) {
+    pub fn hear_partnered(&mut self, now: Time, serial: u32, state: PartnerState, next_final: Tick) {
         if let Duty::Serve(partnership) = &mut self.duty {
+            let before = partnership.state();
             partnership.hear(serial, state, next_final);
+            if partnership.state() != before {
+                self.traffic.count_a_partners_welcome(now);
+            }
             self.traffic.leave_room_for_a_partner();
         }
     }

@@ -22,6 +22,8 @@ const BURST: usize = 1_900;
 const LEAST_FOR_TWO_GATES: usize = 200_000 / 8 - FOR_THE_STANDBY;
 /// Even so they need this much, if both send long cues too. Under it, each sends three at a time.
 const LEAST_IN_PAIRS: usize = 180_000 / 8 - FOR_THE_STANDBY;
+/// Under this, a gate leaves no room for its partner's cues until it has heard that the partner sends.
+const LEAST_FOR_A_PARTNERS_CUES: usize = 140_000 / 8 - FOR_THE_STANDBY;
 /// The layer of finer places leaves this share of the ceiling, in hundredths. So a player who has the whole crowd stays
 /// under it even if their path holds packets up for 100 ms, and delivers them together.
 const KEPT_FOR_THE_PATH: usize = 10;
@@ -51,9 +53,11 @@ const KEPT_FREE_ON_A_STREAM: u16 = 1_200;
 /// Those are two. Under a low budget it is one, and the partner's replies.
 const RESERVED_FOR_A_PARTNER: [usize; 2] = [650, 750];
 /// Under a tight budget all else leaves this much more while two gates are answering the player's hellos, or soon will be.
-const KEPT_FOR_GREETINGS: usize = 1_900;
+const KEPT_FOR_GREETINGS: usize = 2_500;
+/// With the pong that shares its packet.
+const A_PARTNERS_WELCOME: usize = 200;
 /// And while two gates send, this much and a second's pongs. Replies and a player's own state go even if there is no
-/// room, a slow gate's frames are less full than is reckoned, and a new partner's welcomes are not billed.
+/// room, and a slow gate's frames are less full than is reckoned.
 const KEPT_FOR_TWO_GATES: usize = 400;
 const MOST_FOR_PONGS: u64 = 700;
 /// This much is left for a backlog: all the ticks that a partner still has, one to a frame, and a page of cues.
@@ -211,6 +215,13 @@ impl BandwidthBudget {
         self.venue_until = until;
     }
 
+    /// A new partner has been dialled, or reached. No heartbeat tells of its welcomes, and a tight budget has no room to spare for them.
+    pub fn count_a_partners_welcome(&mut self, now: Time) {
+        if self.is_tight() {
+            self.count(now, A_PARTNERS_WELCOME);
+        }
+    }
+
     pub fn leave_room_for_a_partner(&mut self) {
         self.has_partner = true;
     }
@@ -247,6 +258,10 @@ impl BandwidthBudget {
     /// Whether two gates' final ticks take most of it.
     pub fn is_tight(&self) -> bool {
         self.ceiling < LEAST_IN_PAIRS
+    }
+
+    pub fn has_room_for_a_partners_cues(&self) -> bool {
+        self.ceiling >= LEAST_FOR_A_PARTNERS_CUES
     }
 
     /// A partner has sent so many bytes, or may have. The `earlier` ones went while this gate sent nothing, so they do

@@ -18,3 +18,7 @@ Spectators of an empty venue, and everyone in a venue-wide wait, were seen to ch
 With the gap mended, that case passes. After a venue-wide wait spectators change gate once more, as the cost says, and then stay; so they do in an empty venue and with one gate.
 
 **Until they have moved,** such a gate still said `NotFinalYet` of final ticks, to players too. It now says `TryAgain` if a partner has heard of that tick, and of three more than it has itself: `a_gate_that_hears_of_no_final_ticks_does_not_deny_those_that_its_partners_have_heard_of`.
+
+**A gate that hears nobody.** A tester of the clients found that one which is cut from its partners too, or wakes from a pause, still denied ticks that its partners had sent. It now says `TryAgain` of a tick whose window has closed,
+unless it has heard a partner since then, and in the last 75 ms. It does not say so of every overdue tick: that would hide a late venue from the audit. `nor_does_one_that_hears_no_partner_deny_a_tick_that_may_be_final` failed without the fix.
+On real processes the tester's cut and pauses then drew 14 and 8 `TryAgain`, and no `NotFinalYet`. The cost is that a question in the few milliseconds between a window's close and its tick's announcement may get `TryAgain`.

@@ -27,3 +27,13 @@ an acknowledgement's wait more, the queue is not the gate's. That saves the seco
 A queue that builds up over 3 s has to be probed again and again, and costs 1 tick at 2.5 s and 39 at 3 s. That model still charges for the repeats that [bug 86](bug-86-bad-lines.md) has since spared. This was not tried on real processes.
 
 **Review of that.** Read only. The expected failure at 2.5 s became a passing test with its body unchanged.
+
+**A queue that builds up.** A sweep of the model found more than was known: even 2 s, over two seconds, cost 8 ticks. A probe measured the path while it was still growing, so the window was soon full again, and was drained and probed again.
+But every packet that left before a probe's verdict was sent into the old, small window, and is as good a probe. The window now follows their round trips. And a player whose 128 are spent may have 128 more of those that are over 100 ticks old,
+out of the thread's share, so [bug 73](bug-73-allowances.md) is no worse. Of 104 downloads of 1.5 to 3.5 s, over up to ten seconds, 43 cost a tick before, and 10 do now. Those add 2.75 s or more over seven seconds or more, and seven of them cost more than they did.
+
+**Tests.** `nor_one_of_up_to_three_and_a_half_that_builds_up_within_five_seconds`, whose cases lost up to 85 ticks before, and `a_player_who_has_lost_seven_seconds_gets_every_tick`, who got 162 of 210. The model has the gate's new allowance. None of this was tried on real processes.
+
+**Cost.** A player's meter is 8 bytes larger. A greedy player has 128 more ticks at once, and one more a second, but only if the thread's share has room.
+
+**Still open.** `nor_one_of_three_that_builds_up_over_eight_seconds` and `nor_one_of_four_seconds` are expected to fail. An allowance without end changed neither: by the time that the player's question comes, those ticks are over 256 old.

@@ -14,7 +14,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | For 5 s after a gate has said that it is tardy, a shard seals up to 30 ms later | 79 |
 | | A call takes two commits, and so does a read. A spectator's join takes one. A change to the venue is confirmed 0.4 to 0.8 s later | 2, 3, 14, 32, 54 |
 | | A welcome takes three to five round trips longer: 0.2 s nearby, 1.8 to 3 s from 300 ms away, and 5 s if a firewall hides the partner | 76 |
-| | Under 140 kbit/s, while two gates send, final ticks are up to 33 ms older and provisional state comes two or three times a second | 84 |
+| | Under 180 kbit/s, while two gates send, final ticks are up to 33 ms older and provisional state comes two or three times a second | 84, 148 |
 | | Handshakes share one slice of a gate's turn, so a crowd comes in more slowly at a busy gate | 15, 88 |
 | | The last newcomer in a deep crush is full grown after 57 s, not 47 | 75 |
 | Cores and memory | Three final lanes for each lot, not two: sim nodes took 0.40 cores for 900 players, against 0.33 | 20 |
@@ -47,7 +47,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
 | | A gate that has started, or has skipped ticks, shows the whole crowd a third of a second later | 85 |
 | | For 1.4 s after final ticks have come in a rush, everyone is sent 40 kbit less of the farther crowd and of old ticks | 109 |
-| | Under 300 kbit a client sends its partner a packet for each new page of cues | 105 |
+| | Under 300 kbit a client sends its partner a packet for each new page of cues. Cues that are catching up take half of the budget from provisional state | 105 |
 | | A moving player sends their partner up to two small packets a second | 12 |
 | | A partner that covers is billed 5 kbit/s more, for the coarse grid | 86 |
 | | A resume takes a round trip between control replicas, and so does an ending that a gate sees for itself. A banned player is told so only after a commit | 154, 158, 159 |
@@ -175,7 +175,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [102](bug-102-a-copy-writes-to-the-store.md): a backup that was tried out wrote to production's store
 - [103](bug-103-old-clients-ignored-the-fine-layer.md): a client of e83258b ignored the whole fine layer
 - [104](bug-104-a-slow-gate-on-a-full-computer.md): a slow gate's players waited over 2 s when the other gates were short of cores
-- [105](bug-105-a-late-cue-on-a-thin-line.md): a late cue on a thin line, after a change of gate (partly open)
+- [105](bug-105-a-late-cue-on-a-thin-line.md): a late cue on a thin line, after a change of gate
 - [106](bug-106-another-venue-under-a-used-key.md): another venue under a used key was confirmed, and not made
 - [107](bug-107-rot-that-status-did-not-tell.md): `status` said that all was well though history had rotted
 - [108](bug-108-unread-cues.md): unread cues took memory without bound
@@ -218,7 +218,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [145](bug-145-a-take-over-that-is-run-again.md): `restore --take-over`, run again, said that lost ticks were whole, and revived a ticket key
 - [146](bug-146-a-dead-session-overtakes.md): after an outage, a dead session's old hello took the body from the newer one
 - [147](bug-147-one-cut-link.md): one cut link showed a gate's spectators out while they watched
-- [148](bug-148-two-sound-gates-on-a-thin-line.md): two sound gates that cannot hear each other pass a low budget (open)
+- [148](bug-148-two-sound-gates-on-a-thin-line.md): two sound gates that cannot hear each other pass a low budget (partly open)
 - [149](bug-149-status-and-a-store-that-is-away.md): `status` said that all was well though the bucket had gone
 - [150](bug-150-restore-drops-one-of-two-keys.md): `restore` dropped one of two ticket keys that the world had gone on accepting
 - [151](bug-151-out-of-reach-is-not-absent.md): what could not be read just then was taken for absent
@@ -267,6 +267,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [194](bug-194-far-inputs-while-a-gate-fails.md): far players on lossy lines lose too many inputs while their gate fails (open)
 - [195](bug-195-a-whole-crowd-that-moshes.md): a far crowd that all moshes is drawn just too far out (open)
 - [196](bug-196-stale-ticks-in-fits.md): a crawling gate kept its players while its stale ticks came in fits
+- [197](bug-197-a-barrier-that-stayed.md): a client kept a barrier that had been taken away
 - [199](bug-199-a-refused-call-took-effect.md): a steward's call was refused with 401 and had taken effect, if they were dismissed just after it
 - [200](bug-200-the-door-of-another-world.md): a fan who had waited at the door of one world had every input refused in the next
 - [202](bug-202-three-small-faults-of-the-tools.md): three small faults of the operator's tools

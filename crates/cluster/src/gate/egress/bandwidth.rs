@@ -22,8 +22,6 @@ const BURST: usize = 1_900;
 const LEAST_FOR_TWO_GATES: usize = 200_000 / 8 - FOR_THE_STANDBY;
 /// Even so they need this much, if both send long cues too. Under it, each sends three at a time.
 const LEAST_IN_PAIRS: usize = 180_000 / 8 - FOR_THE_STANDBY;
-/// Under this, a gate leaves no room for its partner's cues until it has heard that the partner sends.
-const LEAST_FOR_A_PARTNERS_CUES: usize = 140_000 / 8 - FOR_THE_STANDBY;
 /// The layer of finer places leaves this share of the ceiling, in hundredths. So a player who has the whole crowd stays
 /// under it even if their path holds packets up for 100 ms, and delivers them together.
 const KEPT_FOR_THE_PATH: usize = 10;
@@ -258,10 +256,6 @@ impl BandwidthBudget {
     /// Whether two gates' final ticks take most of it.
     pub fn is_tight(&self) -> bool {
         self.ceiling < LEAST_IN_PAIRS
-    }
-
-    pub fn has_room_for_a_partners_cues(&self) -> bool {
-        self.ceiling >= LEAST_FOR_A_PARTNERS_CUES
     }
 
     /// A partner has sent so many bytes, or may have. The `earlier` ones went while this gate sent nothing, so they do

@@ -51,7 +51,7 @@ const A_QUEUE: Duration = Duration::from_millis(8);
 const LEAST_SLICE: usize = 8;
 /// Under a low budget, frames of nothing but final ticks are at least this far apart for each tick that they are to hold.
 const APART_FOR_A_TICK: Duration = Duration::from_millis(30);
-/// Under the lowest budgets the player's own gate has left no room for a page of its partner's cues. This much later there is.
+/// Under a tight budget the player's own gate has left no room for a page of its partner's cues. This much later there is.
 const ROOM_FOR_CUES_AFTER: Duration = Duration::from_millis(600);
 /// Provisional state gives way to final ticks and to cues, but not for longer than this (P7).
 const OWN_STATE_WITHIN: Duration = Duration::from_millis(400);
@@ -469,7 +469,7 @@ impl Sender<'_> {
             return false;
         }
         let has_just_stepped_in = player.is_covered_only() && self.show.now > player.next_pair + TICK * 4;
-        if has_just_stepped_in && !player.traffic.has_room_for_a_partners_cues() {
+        if has_just_stepped_in && player.traffic.is_tight() {
             player.cues.wait_until(self.show.now + ROOM_FOR_CUES_AFTER);
         }
         // Under a low budget cues are left to the new gate.

@@ -57,7 +57,7 @@ fn sixteen_performers_and_eight_friends_are_shown_at_ten_hertz_from_kilometres_a
     assert!((17..=20).any(|body| shown(BodyId(body)).is_empty()), "they would have been shown anyway");
 }
 
-/// A partner pays for a long page for over a second.
+/// A partner takes most of a second to pay for a long page.
 #[test]
 fn a_partner_that_becomes_the_gate_of_a_player_on_a_low_budget_sends_the_next_cue_at_once() {
     let (mut rig, mut book, ticket) = (small_venue(), CueBook::default(), ticket(1));
@@ -80,7 +80,7 @@ fn a_partner_that_becomes_the_gate_of_a_player_on_a_low_budget_sends_the_next_cu
         );
         let (wants_crowd, camera, receipt, holdings) = Default::default();
         let watch =
-            Watch { attempt, budget_kbit: 150, wants_crowd, knows: Knows::ALL, camera, receipt, holdings };
+            Watch { attempt, budget_kbit: 180, wants_crowd, knows: Knows::ALL, camera, receipt, holdings };
         rig.say(1, Seat(0), Up::Watch(watch));
     };
     rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);

@@ -1,4 +1,4 @@
-# Bug 176: a backup that was tried out with production's `cluster.toml` took over production's store (partly open)
+# Bug 176: a backup that was tried out with production's `cluster.toml` took over production's store
 
 **How it showed.** Found by a tester of the operators' commands. The cluster's file was in one folder, with the default `store = "history"`, and the disks in another. A copy of the disks was run with the same file.
 It claimed the store, its ban went into production's history, and production was refused its store from then on.
@@ -34,9 +34,7 @@ New are `folders_that_were_made_as_a_trial_say_so_through_runs_and_upgrades_unti
 **Its cost.** With a store beside each machine's file and the disks elsewhere, a real `restore` without `--take-over` looks just like a trial, as does an `upgrade` of gathered or once moved folders without it.
 Their history waits in the live log for `claim --data` on each archive's machine, and `status` says so. The documented ways need no new step: those give `--take-over`, or name a store that all reach.
 
-**Still open.** A folder knows only the names that it has seen. So in either kind of trial, an archive that has lost its folder or its stamp still takes the store. The expected failure is `nor_does_its_archive_that_has_lost_its_folder`.
-Refusing every such archive would cost a real cluster a `claim` for each disk that is replaced. The cure is to keep the first name in the lineage, which changes the log's format.
-A new generation that an earlier build made as a trial does not say so.
+**What that left.** A folder knows only the names that it has seen. So in either kind of trial, an archive that had lost its folder or its stamp still took the store. The last fix, below, mends that.
 
 **On real processes.** A trial upgrade, a trial restore and a trial with 37 starts each wrote to production's stores before this fix, and wrote nothing after it. A real `upgrade`, in place or with `--take-over`, went on unasked.
 So did a `restore` with `--take-over` or a shared store, and a generation of a00f081. The others went on after `claim --data`, and their history replayed.
@@ -50,3 +48,19 @@ One new cost was found, twice in two runs, which a build before this fix did not
 
 The two changed tests were read, not run, and neither is eased. The first one's old body stays word for word as the expected failure. The second gains the stamp that a real folder has, an empty store, and a real upgrade that must pass.
 It writes the trial's stamp itself, so it is the new test on processes that shows `upgrade` to write one.
+
+## The last fix
+
+**The name says it.** A cluster that may be a trial now draws a name that begins with `7e57ed`: a copy when it renames itself, and a generation that `restore` or `upgrade` makes without `--take-over`, by the rules above.
+The name is in every cluster state, so an archive with an empty folder knows it. A field for the first name would have changed the log's format, and this changes none. The stamp's field stays, for the folders of earlier builds.
+
+**The standbys.** If each machine is to have its own store, `restore` leaves a claim in its copy of the history. So every archive goes on unasked in a store that was filled from that copy.
+
+**Tests.** `nor_does_its_archive_that_has_lost_its_folder` passes. Its helper now draws the copy's start as a control replica does. New are `a_copy_is_known_by_its_name_however_often_it_has_started`, and on real processes
+`a_trial_that_has_lost_an_archives_folder_writes_to_no_machines_store_but_one_that_its_history_was_copied_to`. The first and the last were seen to fail without the fix.
+
+**On real processes,** one run each. A restored world went on unasked, on each archive in turn, with a shared store, with `parts/` beside the file, and with the history copied to each machine or to one host.
+So did a world of e83258b that was gathered and upgraded with `--take-over`. With a shared store, with `parts/` beside the file, and in that upgraded world, so did an archive with an emptied folder, and one on a replaced machine.
+
+**Cost.** A world that needed `claim --data` on its machines needs it again on one that is replaced together with its store, as a moved first generation always did. `status` says so when duty passes to that archive, and history waits in the live log.
+`upgrade --anew --take-over` ends that. Such a name has 40 random bits, and one other name in 16 million begins so by chance. A trial that an earlier build has named is known only by its folders, as before.

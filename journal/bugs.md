@@ -40,7 +40,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |
 | | A mistaken `claim` for a backup that is seconds old holds up production's archives for 15 s | 126 |
 | | `claim` needs `--same-history` for a store that was another cluster's or generation's, and ends before this one's history | 131, 166 |
-| | Disks that are moved need `claim` for a store beside the cluster's file too, unless they are in `parts/` there. So do those that `restore`, or `upgrade` of copies, made without `--take-over` | 176 |
+| | Disks that are moved need `claim` for a store beside the cluster's file too, unless they are in `parts/` there. So do those that `restore`, or `upgrade` of copies, made without `--take-over`. Both need it again on a machine that is replaced | 176 |
 | | `restore` needs `--older-key` if history ends in the middle of a rotation, and the file has the newer key | 150 |
 | | In a folder, `prune` counts no stop across a reboot without `--trust-clocks` | 6 |
 | | `restore`, `upgrade` and `prune` refuse while a file that they ask for is out of reach | 151 |
@@ -246,7 +246,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [173](bug-173-a-partner-refuses-the-ticket.md): a partner refused the ticket, and the client never asked for another
 - [174](bug-174-no-crowd-on-100-kbit.md): on a budget of 100 kbit a player was sent none of the whole crowd
 - [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
-- [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store (partly open)
+- [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store
 - [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
 - [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate (partly open)
 - [179](bug-179-spectators-at-a-gate-that-is-out-of-touch.md): spectators stayed at a gate that heard no final ticks

@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 
 /// How many of the latest starts are remembered.
 const REMEMBERED: usize = 32;
+/// A start that may name a trial's cluster has this in place of its first random bits. The name is in every cluster
+/// state, so an archive knows it for a trial's even if it has lost its folder.
+const TRIALS_MARK: u64 = 0x7e_57ed;
+const BITS_AFTER_THE_MARK: u32 = 40;
 
 macro_rules! random_ids {
     ($($(#[$doc:meta])* $name:ident;)*) => {$(
@@ -40,6 +44,19 @@ pub struct Start {
     pub id: StartId,
     /// A majority of the control replicas started from copies of this cluster's folders.
     pub copy_of: Option<ClusterId>,
+}
+
+impl StartId {
+    /// For the start that names a copy, or a generation that nobody has said is to take the last one's place.
+    pub fn of_a_trial(random: u64) -> StartId {
+        StartId(TRIALS_MARK << BITS_AFTER_THE_MARK | (random % (1 << BITS_AFTER_THE_MARK)))
+    }
+}
+
+impl Start {
+    pub fn new(random: u64, copy_of: Option<ClusterId>) -> Start {
+        Start { id: if copy_of.is_some() { StartId::of_a_trial(random) } else { StartId(random) }, copy_of }
+    }
 }
 
 /// The default belongs to no world yet, and so can join any.
@@ -91,6 +108,11 @@ impl Lineage {
     pub fn has_been_copied(&self) -> bool {
         let first = if self.generation == 1 { Some(self.world.0) } else { self.start(1).map(|it| it.0) };
         first.is_some_and(|first| first != self.cluster.0)
+    }
+
+    /// Whether its cluster's name says so. None does that an earlier build than the mark has drawn.
+    pub fn may_be_a_trial(&self) -> bool {
+        self.cluster.0 >> BITS_AFTER_THE_MARK == TRIALS_MARK
     }
 
     pub fn last_start(&self) -> StartId {
@@ -174,6 +196,15 @@ mod tests {
             let (live, copy) = (after(backup, 100..100 + ours), after(copy, 200..200 + theirs));
             assert_eq!(live.reconcile(&copy), Err(LineageMismatch::Fork));
         }
+    }
+
+    #[test]
+    fn a_copy_is_known_by_its_name_however_often_it_has_started() {
+        let mut live = Lineage::of_generation(WorldId(1), 2, StartId(2));
+        live.add(Start::new(3, None));
+        let mut copy = live;
+        copy.add(Start::new(u64::MAX, Some(live.cluster)));
+        assert_eq!([live, copy].map(|it| after(it, 100..200).may_be_a_trial()), [false, true]);
     }
 
     #[test]

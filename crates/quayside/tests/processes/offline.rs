@@ -255,6 +255,43 @@ fn folders_that_were_made_as_a_trial_say_so_through_runs_and_upgrades_until_they
     assert!(!is_a_trial_after("restore --store show/history --take-over", "heir"));
 }
 
+/// Bug 176. The archive's folder is empty, and not in `parts/`.
+#[test]
+fn a_trial_that_has_lost_an_archives_folder_writes_to_no_machines_store_but_one_that_its_history_was_copied_to()
+ {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let folder = top.path();
+    run_with_a_ban(folder, 1);
+    let mut config = Config {
+        path: folder.join("new/cluster.toml"),
+        ..Config::load(&folder.join("show/cluster.toml")).unwrap()
+    };
+    for post in config.parts.values_mut() {
+        post.inner = post.inner.replace("127.0.0.1", &format!("127.0.0.{}", 1 + post.machine.0));
+    }
+    copy(&folder.join("show/keys"), &folder.join("new/keys"));
+    config.save().unwrap();
+    succeed(folder, "restore --store show/history --data new");
+
+    let (config, disks) = (Config::load(&config.path).unwrap(), Home(folder.join("disks")));
+    let (store, restored) = (folder.join("new/history"), folder.join("restored"));
+    fs::rename(&store, &restored).unwrap();
+    copy(&folder.join("new/parts"), &disks.disks());
+    let first = config.layout.archives().next().unwrap();
+    fs::remove_dir_all(disks.disk(first)).unwrap();
+    let operator = Operator::new(config.clone()).unwrap();
+    let mut machines = Launcher::new(Path::new(PROGRAM), config.clone(), disks);
+    config.parts.keys().for_each(|&part| machines.start(part).unwrap());
+    let is_refused = || operator.status(first).is_ok_and(|it| it.store_refused.is_some());
+    let is_written = || store.exists() && !contents(&store).is_empty();
+    wait_until("it has tried", || is_refused() || is_written());
+    assert!(!is_written(), "the trial has written");
+
+    // A standby's first upload does not follow the opening, so only a claim can tell it whose the store is.
+    let ours = operator.cluster_state().unwrap().lineage;
+    assert!(History::in_folder(&restored).unwrap().claim().unwrap().is_some_and(|claim| claim.is_of(&ours)));
+}
+
 /// Too little is missing for the seals or the store to show it.
 #[test]
 fn upgrade_refuses_a_group_that_another_knows_to_have_committed_more() {

@@ -313,11 +313,12 @@ impl Uploader {
     /// The original may have had no cause yet to claim this archive's store. One that `opens` with this generation has been
     /// given to it.
     fn may_be_the_originals(&self, claim: Option<&Claim>, ours: &Lineage, opens: bool) -> bool {
+        let is_renamed = self.first_name.is_some_and(|name| name != ours.cluster);
         self.sharing != Sharing::Shared
             && !self.is_copied_with_its_store
             && (self.copy_of.is_some()
                 || ours.has_been_copied()
-                || (!opens && self.first_name.is_some_and(|name| name != ours.cluster))
+                || (!opens && (ours.may_be_a_trial() || is_renamed))
                 || claim.is_some_and(|claim| claim.generation == ours.generation))
     }
 

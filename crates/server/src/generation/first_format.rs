@@ -426,7 +426,7 @@ mod tests {
             horizon: Tick(90),
             account: String::new(),
         };
-        let opening = Generation::after(ending, None, "new").unwrap().genesis.full_checkpoint;
+        let opening = Generation::after(ending, None, false, "new").unwrap().genesis.full_checkpoint;
 
         let after = |ticks| *step(&opening, ticks).world().body(fan).unwrap();
         assert_eq!((after(0).place(), after(0).elevation()), (stood, units(2.0)));

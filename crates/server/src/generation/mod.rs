@@ -59,7 +59,12 @@ struct Generation {
 
 impl Generation {
     /// Everyone stands still where they were, until their player is back. A body without a player is left out.
-    fn after(ending: Ending, findings: Option<&Findings>, build: &str) -> anyhow::Result<Generation> {
+    fn after(
+        ending: Ending,
+        findings: Option<&Findings>,
+        may_be_a_trial: bool,
+        build: &str,
+    ) -> anyhow::Result<Generation> {
         let Ending { replayer, mut residents, legacy, header: earlier, link, horizon, account } = ending;
         let (world, tick) =
             (replayer.world(), Tick(horizon.next().0.next_multiple_of(HISTORY_CHECKPOINT_EVERY)));
@@ -76,8 +81,8 @@ impl Generation {
         let venue = world.venue().clone().with_stage_kept();
         let full_checkpoint = Genesis::full_checkpoint(tick, world.digest(), venue, lots);
 
-        let lineage =
-            Lineage::of_generation(earlier.world, earlier.generation + 1, StartId(getrandom::u64()?));
+        let first = if may_be_a_trial { StartId::of_a_trial } else { StartId }(getrandom::u64()?);
+        let lineage = Lineage::of_generation(earlier.world, earlier.generation + 1, first);
         let (header, last_body) = (Header::new(&lineage, build), residents.last_body);
         let players = residents.players.iter().map(|(&body, &player)| (body, player)).collect();
         let opening = Opening {
@@ -106,9 +111,10 @@ impl Generation {
     }
 
     /// Makes the folder of every part that has a disk, in `parts`. Those that may be a trial's say so.
-    fn prepare_disks(&self, config: &Config, parts: &Path, may_be_a_trial: bool) -> anyhow::Result<()> {
+    fn prepare_disks(&self, config: &Config, parts: &Path) -> anyhow::Result<()> {
         let (files, now) = (Files::real(), wall_time());
-        let stamp = if may_be_a_trial { Stamp::of_a_trial } else { Stamp::new }(self.genesis.lineage);
+        let lineage = self.genesis.lineage;
+        let stamp = if lineage.may_be_a_trial() { Stamp::of_a_trial } else { Stamp::new }(lineage);
         for &part in config.parts.keys().filter(|part| part.has_disk()) {
             let folder = parts.join(part.to_string());
             files.create_dir_all(&folder)?;

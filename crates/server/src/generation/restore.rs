@@ -12,7 +12,7 @@ use quayside_world::Tick;
 
 use super::archived::Archived;
 use super::{Findings, Generation, arithmetic};
-use crate::archive::{History, HistoryError, Kind, Outbox, Sharing, StorePlace, Unpacked};
+use crate::archive::{Claim, History, HistoryError, Kind, Outbox, Sharing, StorePlace, Unpacked};
 use crate::files::Files;
 use crate::launcher::Home;
 use crate::recorder::wall_time;
@@ -79,7 +79,7 @@ pub fn restore(
         false => ending.replayer.world().venue().clone().with_stage_kept(),
     };
     let config = &Config { venue, ..config.clone() };
-    let generation = Generation::after(ending, Some(&findings), build)?;
+    let generation = Generation::after(ending, Some(&findings), !take_over, build)?;
     let lineage = generation.genesis.lineage;
 
     let (draft, target) = (home.0.join("parts.draft"), History::of(config)?);
@@ -96,9 +96,10 @@ pub fn restore(
         )
         .into());
     }
-    generation.prepare_disks(config, &draft, !take_over)?;
+    generation.prepare_disks(config, &draft)?;
     // Each machine will have a store of its own, which only its archive can give the opening.
-    if Sharing::of(config, &StorePlace::of(config)?) == Sharing::Scattered {
+    let is_scattered = Sharing::of(config, &StorePlace::of(config)?) == Sharing::Scattered;
+    if is_scattered {
         let fill = |archive: Address| Outbox::of(&draft.join(archive.to_string())).fill(&generation.files);
         config.layout.archives().try_for_each(fill)?;
     }
@@ -113,6 +114,10 @@ pub fn restore(
     // A claim accepts the holes that have been passed over. A copy gets it last, so that one which is cut short can be made again.
     if !take_over && findings.passed_over.is_some() {
         target.add_claim(&lineage, last)?;
+    } else if !take_over && is_scattered {
+        // If the copy is taken to each machine, this tells every archive that the store is not the original's.
+        let holes = target.holes(generation.tick())?;
+        target.put(&[Claim { holes, ..Claim::after(None, &lineage) }.file()])?;
     }
 
     let (opens_after, bodies) = (generation.tick(), generation.genesis.residents.players.len());

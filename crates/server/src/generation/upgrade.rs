@@ -112,7 +112,7 @@ impl Upgrade<'_> {
         fs::remove_dir_all(scratch)?;
         let account = ending.account.clone();
         let earlier_build = Rules::of(ending.header.rules).is_none().then(|| ending.header.build.clone());
-        let generation = Generation::after(ending, None, self.build)?;
+        let generation = Generation::after(ending, None, may_be_a_trial, self.build)?;
         files.extend(generation.files.iter().cloned());
         // An earlier upgrade's may not have been delivered yet.
         for archive in config.layout.archives() {
@@ -135,7 +135,7 @@ impl Upgrade<'_> {
                 bundles::write_all(&config)?;
             }
         }
-        generation.prepare_disks(&config, &new.disks(), may_be_a_trial)?;
+        generation.prepare_disks(&config, &new.disks())?;
         config.layout.archives().try_for_each(|archive| Outbox::of(&new.disk(archive)).fill(&files))?;
         if is_shared {
             config
@@ -188,7 +188,7 @@ fn may_be_copies(ours: Option<Lineage>, old: &Home, config: &Config) -> bool {
 /// A copy that has run, or has been upgraded, no longer looks like one.
 fn may_have_run_as_a_trial(ours: &Lineage, old: &Home, config: &Config) -> bool {
     let mut first_names = config.parts.keys().filter_map(|&part| Stamp::first_name_in(&old.disk(part)));
-    ours.has_been_copied() || first_names.any(|name| name != ours.cluster)
+    ours.may_be_a_trial() || ours.has_been_copied() || first_names.any(|name| name != ours.cluster)
 }
 
 /// Keys that are named by a way which leads into the old folder have been made there, and would go with it.

@@ -22,8 +22,9 @@ The same tester found three cuts under which it exited 0 too:
 One gap was found, twice in two runs. With 200 ms each way between gates and sim nodes alone, no player got a final tick in under 733 ms, and `status` exited 0: scenes counted as missing only when they were a second behind.
 
 **Since then.** With slow links between only the gates and the sim nodes, digests came in time and scenes after 733 ms, and `status` exited 0. A gate's worst lag now counts a tick that it cannot send after 500 ms, if it finds one in two seconds in a row
-(`a_gate_whose_scenes_keep_coming_late_…`). The alert does not see that.
+(`a_gate_whose_scenes_keep_coming_late_…`). The alert did not see that.
 
 **Review** of that, on real processes. With 200 and 600 ms each way `status` exited 1, five times of five. With no delay it exited 0, except once the busy computer had made ticks late at the director too.
 
-**Still open.** For the alert's counter, `and_tells_prometheus_so` is expected to fail.
+**The alert.** While a gate's scenes keep coming late, by the rule of `status`, it counts one late tick a second in `quayside_late_ticks_total`. So `QuaysideTicksLate` fires as it stands. A tick that is not final yet is not counted, and the histogram of lags is as it was.
+`and_tells_prometheus_so` was the expected failure, and passes unchanged. On real processes, with 200 ms each way, each gate counted 13 or 14 in 14 s, and none before that. Prometheus itself was not run.

@@ -248,7 +248,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
 - [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store
 - [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
-- [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate (partly open)
+- [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate
 - [179](bug-179-spectators-at-a-gate-that-is-out-of-touch.md): spectators stayed at a gate that heard no final ticks
 - [180](bug-180-restore-writes-the-plaza.md): `restore` into an empty folder wrote the Plaza as its venue
 - [181](bug-181-four-small-answers.md): four small wrong answers of the operator's tools

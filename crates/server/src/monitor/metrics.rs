@@ -57,10 +57,12 @@ impl Default for Metrics {
 impl Metrics {
     pub fn count(&self, event: &Event, lag: Option<Duration>) {
         if let Some(lag) = lag {
-            self.lag.observe(lag.as_secs_f64());
             self.late_ticks.inc_by((lag > FINAL_WITHIN).into());
         }
         match event {
+            Event::Announced { .. } | Event::HeardFinal { .. } => {
+                lag.into_iter().for_each(|lag| self.lag.observe(lag.as_secs_f64()))
+            }
             Event::RolledBack { depth, .. } => self.rollback_depth.observe((*depth).into()),
             Event::Proposed { .. } => _ = self.plans.inc(),
             Event::Restored { .. } => _ = self.restores.inc(),
@@ -86,7 +88,11 @@ impl Metrics {
             ("messages_sent", "Messages to other parts", &self.messages_sent),
             ("messages_received", "Messages from other parts", &self.messages_received),
             ("messages_denied", "Messages that their sender had no right to send", &self.messages_denied),
-            ("late_ticks", "Ticks that were final later than 400 ms after their start", &self.late_ticks),
+            (
+                "late_ticks",
+                "Ticks that were final later than 400 ms after their start, and one a second while scenes come late",
+                &self.late_ticks,
+            ),
             (
                 "inputs_missed_seal",
                 "Inputs that came in time, but reached the log too late",

@@ -108,7 +108,7 @@ pub(super) struct Vitals {
 }
 
 impl Vitals {
-    /// Returns the finality lag, if the event is a tick becoming final.
+    /// Returns the finality lag, if the event is a tick becoming final, or a gate finding that scenes keep coming late.
     pub fn note(&mut self, now: Time, event: &Event) -> Option<Duration> {
         match *event {
             Event::Leads(leads) => self.status.leads = leads,
@@ -123,6 +123,7 @@ impl Vitals {
                 let is_short = self.status.tick.is_some_and(|heard| heard > tick + TICKS_PER_SECOND);
                 self.seconds_without_scenes = if is_short { self.seconds_without_scenes + 1 } else { 0 };
                 self.scenes_awaited = [self.scenes_awaited[1], self.age_of(tick.next(), now)?];
+                return self.late_scenes().filter(|_| self.status.tick > Some(tick));
             }
             Event::Strained(strained) => self.status.strained = strained,
             Event::Sealed { tick, .. } => (self.status.tick, self.status.waits) = (Some(tick), None),
@@ -152,9 +153,8 @@ impl Vitals {
         let Some((turned, time)) = self.turned else { return self.status.clone() };
         let (healthy, now) = (turned.elapsed() < HUNG_AFTER, self.now());
         let awaited = self.status.tick.and_then(|tick| self.age_of(tick.next(), now));
-        let scenes = self.scenes_awaited.into_iter().min().filter(|&age| age > SCENES_ARE_LATE_AFTER);
         let worst = self.lags.iter().map(|&(_, lag)| lag).max();
-        let worst = worst.map(|worst| worst.max(awaited.max(scenes).unwrap_or_default()));
+        let worst = worst.map(|worst| worst.max(awaited.max(self.late_scenes()).unwrap_or_default()));
         let owned = self.owned.values().filter(|(_, at)| now.since(*at) < OWNING_LASTS);
         let hears_ticks = awaited.is_some_and(|awaited| awaited < OUT_OF_TOUCH);
         let lack = |touch: &Connectivity| {
@@ -184,6 +184,10 @@ impl Vitals {
             bodies: owned.map(|(bodies, _)| bodies).sum(),
             ..self.status.clone()
         }
+    }
+
+    fn late_scenes(&self) -> Option<Duration> {
+        self.scenes_awaited.into_iter().min().filter(|&age| age > SCENES_ARE_LATE_AFTER)
     }
 
     /// By the latest cluster state's schedule. That need not start the latest, as the venue's clock can be set back.
@@ -271,9 +275,8 @@ mod tests {
         assert_eq!(is_late, [false, false, false, true, false]);
     }
 
-    /// Bug 178, as far as it is open. `QuaysideTicksLate` goes by this counter.
+    /// Bug 178. `QuaysideTicksLate` goes by this counter.
     #[test]
-    #[should_panic(expected = "no tick is counted as late")]
     fn and_tells_prometheus_so() {
         let schedule = Schedule { tick: Tick(1), starts: Time(1 << 40) };
         let (mut vitals, metrics) = (Vitals::default(), crate::monitor::metrics::Metrics::default());
@@ -288,6 +291,17 @@ mod tests {
         assert!(vitals.scenes_awaited.iter().all(|&age| age > SCENES_ARE_LATE_AFTER));
         let told = metrics.encode(&vitals.status(), None);
         assert!(!told.contains("quayside_late_ticks_total 0"), "no tick is counted as late");
+    }
+
+    #[test]
+    fn but_not_of_scenes_that_are_in_time_nor_of_a_tick_that_is_not_final() {
+        let schedule = Schedule { tick: Tick(1), starts: Time(1 << 40) };
+        for [heard, assembled] in [[500, 499], [400, 400]].map(|ticks| ticks.map(Tick)) {
+            let (mut vitals, now) = (Vitals::default(), schedule.start_of(Tick(510)));
+            vitals.console_cache.overhear(&control_update(1, schedule).into());
+            vitals.note(now, &Event::HeardFinal { tick: heard, digest: Default::default() });
+            assert!((0..3).all(|_| vitals.note(now, &Event::Assembled { tick: assembled }).is_none()));
+        }
     }
 
     #[test]

@@ -16,7 +16,7 @@ A restart is refused for the last gate, sim node or director that is ready, and 
 
 **A gap,** found by a tester of the operator's tools. A part that was cut off from the cluster, but not from the operator, still called itself ready, and was counted. So `restart shard0-0` and `drain gate-0` stopped the show, and exited 0.
 Now a peer is not counted if no control replica has answered it for 3 s (`out_of_touch`, in its status), if it is a gate that lacks what players need, or if in 2 s it does not come to the tick at which the part was.
-What ails the part too is not held against its peers, so parts can still be restarted while the venue waits. A call takes 2 s longer while a peer is cut off. A sim node or archive that was cut off under 3 s ago is still counted.
+What ails the part too is not held against its peers, so parts can still be restarted while the venue waits. A call takes 2 s longer while a peer is cut off. A sim node or archive that was cut off under 3 s ago was still counted.
 The tests are `no_drain_or_restart_counts_on_a_part_that_is_cut_off` and `a_peer_whose_ticks_have_stopped_…`.
 
 **Review.** That fix at first refused to drain or restart any log's leader, and still counted a follower that was cut only from its fellows: a follower's status had no tick. Now it has, from a new event, `Followed`.
@@ -25,4 +25,8 @@ The tests are `the_leader_of_a_sound_group_can_be_restarted`, and the first case
 **Review** of the gap's fix, on real processes. Both cases that showed it are refused. But at first every leader of a sound log was refused too, as only leaders had a tick, and a follower that was cut only from its fellows was still counted, so that a restart stopped the show.
 Since followers have a tick, both of those pass. So did 34 drains and restarts of every kind of part, with players and without, four of them while the control group had no majority. No older test was eased.
 
-**Still open.** `nor_is_a_sim_node_that_has_just_been_cut_off` is expected to fail.
+**One that has just been cut off.** A spare node has no ticks, so only the answers that it gets show that it is in touch. A status now has `unanswered_ms`. Before it drains or restarts a sim node or an archive, `operate` waits until
+each of them has either been answered since the call began, or calls itself out of touch. That refuses no sound part that was not refused before. It costs up to a second for each such call, and 3 s more while one has just been cut off.
+
+`no_drain_or_restart_counts_on_a_part_that_is_cut_off` has gained that case, on real processes, and fails without the fix. The expected failure `nor_is_a_sim_node_that_has_just_been_cut_off` was rewritten:
+its peer had only an old tick, as a sound node has that has become a spare, so no right fix could have passed it.

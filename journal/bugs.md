@@ -58,7 +58,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A cut between the control leader and any gate moves the lead | 147 |
 | | A sheet has up to 384 cues, not 128. An ended seat is kept for 41 s, not 10, and a dead gate is sent scenes for 4 s, not 1.5 | 123, 154, 168 |
 | | `up` gives a cluster new ports if another `up` has reserved their block | 169 |
-| | A drain or restart takes 2 s longer while one of the part's peers is cut off. An unban takes a second | 62, 182 |
+| | A drain or restart takes 2 s longer while one of the part's peers is cut off, and up to a second longer for any sim node or archive. An unban takes a second | 62, 182 |
 | | A player who changes gate or partner has three connections for two to four round trips, and a draining gate waits for that | 76, 168 |
 | | A part that is behind asks a second control replica, up to ten times a second. Every director tells a gate its partners | 171, 185 |
 | | Spectators change gate once after the whole venue has waited for 0.7 s. An idle player then takes up to 2.4 s to leave a dead gate | 179, 187 |
@@ -132,7 +132,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [59](bug-59-a-slow-name-look-up.md): a slow name look-up froze the Rust and C clients
 - [60](bug-60-calls-that-never-settle.md): `leave` never ended, and requests got no answer
 - [61](bug-61-a-reserve-in-every-group.md): a control group, or a minority, whose disks had filled never went on
-- [62](bug-62-drains-at-once.md): three drains at once took out every gate (partly open)
+- [62](bug-62-drains-at-once.md): three drains at once took out every gate
 - [63](bug-63-hellos-at-inner-ports.md): TLS hellos with no key put finality seconds behind
 - [64](bug-64-a-flooded-log.md): a stolen gate's key filled the log, and the shard stayed stopped
 - [65](bug-65-a-gates-key-fills-memory.md): a stolen gate's key made replicas hold 240 MB, and stall

@@ -22,7 +22,7 @@ use serde_json::json;
 use crate::api::ApiClient;
 use crate::api::replies::{CurrentVenue, Record};
 use crate::monitor::access::viewer_token;
-use crate::monitor::{CLAIM_LASTS, Monitors, Refused, Status, StatusReport};
+use crate::monitor::{CLAIM_LASTS, Monitors, OUT_OF_TOUCH, Refused, Status, StatusReport};
 use crate::{Config, Misuse, keys};
 
 /// A dead machine takes a time-out to find, so many parts are asked at once.
@@ -226,6 +226,9 @@ impl Operator {
 
     /// Those that answer an operator and may call themselves ready, but could not take over, as they are cut off.
     fn stranded_peers(&self, part: Address) -> BTreeSet<Address> {
+        if matches!(part, Address::Sim(_) | Address::Archive(_)) {
+            self.wait_for_signs_of_touch(part);
+        }
         let (Ok(own), began) = (self.status(part), Instant::now()) else { return BTreeSet::new() };
         loop {
             let (is_late, peers) = (began.elapsed() > CATCHES_UP_WITHIN, self.ask_peers(part));
@@ -236,6 +239,20 @@ impl Operator {
             let stranded = BTreeSet::from_iter(stranded.map(|(other, _)| other));
             if is_late || stranded.is_empty() {
                 return stranded;
+            }
+            thread::sleep(LOOK_EVERY);
+        }
+    }
+
+    /// A spare node has no ticks that would show it to be cut off. So this waits until the part and each of its peers has
+    /// either been answered by a control replica from now on, or calls itself out of touch.
+    fn wait_for_signs_of_touch(&self, part: Address) {
+        let began = Instant::now();
+        loop {
+            let waited = began.elapsed();
+            let peers = self.ask_peers(part);
+            if waited > OUT_OF_TOUCH || !peers.values().flatten().any(|it| may_be_cut_off(it, waited)) {
+                return;
             }
             thread::sleep(LOOK_EVERY);
         }
@@ -315,6 +332,11 @@ fn is_stranded(part: Address, own: &Status, peer: &Status, stands_still: bool) -
     };
     is_cut_off(peer) && !is_cut_off(own)
         || is_behind && !matches!(part, Address::Sim(_) | Address::Archive(_))
+}
+
+/// Whether it has not been answered in the time that an operator has `waited`, and does not yet say so.
+fn may_be_cut_off(status: &Status, waited: Duration) -> bool {
+    !status.out_of_touch && status.unanswered_ms.is_some_and(|ms| ms >= waited.as_secs_f64() * 1000.0)
 }
 
 fn are_peers(one: Address, other: Address) -> bool {
@@ -412,12 +434,14 @@ mod tests {
         assert!(is_stranded(node, &at(9), &cut_off, true) && !is_stranded(node, &cut_off, &cut_off, true));
     }
 
-    /// Bug 62, as far as it is open. The peer stepped its last tick 2 s ago, and is not yet `out_of_touch`.
+    /// Bug 62. The peer was last answered 2 s ago, and is not yet `out_of_touch`.
     #[test]
-    #[should_panic(expected = "is counted on")]
     fn nor_is_a_sim_node_that_has_just_been_cut_off() {
-        let at = |tick| Status { tick: Some(quayside_world::Tick(tick)), ..Status::default() };
-        assert!(is_stranded("sim-0".parse().unwrap(), &at(99), &at(39), false), "it is counted on");
+        let unanswered = |ms| Status { unanswered_ms: Some(ms), ..Status::default() };
+        let waited = Duration::from_millis(500);
+        assert!(may_be_cut_off(&unanswered(2000.0), waited), "it is counted on");
+        assert!(!may_be_cut_off(&unanswered(400.0), waited));
+        assert!(!may_be_cut_off(&Status { out_of_touch: true, ..unanswered(3100.0) }, waited));
     }
 
     #[test]

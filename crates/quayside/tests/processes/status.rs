@@ -118,6 +118,10 @@ fn no_drain_or_restart_counts_on_a_part_that_is_cut_off() {
         status("shard0-1").tick.is_some_and(|it| Some(it + 90) < status("shard0-0").tick)
     });
     assert_is_refused("restart shard0-0", "shard0-1");
+    // This one does not know yet.
+    cut("sim-2".parse().unwrap(), Vec::new());
+    wait_until("it has missed an answer", || status("sim-2").unanswered_ms > Some(1300.0));
+    assert_is_refused("drain sim-0", "sim-2");
     for (other, call) in
         [("gate-1", "drain gate-0"), ("sim-2", "drain sim-0"), ("control-1", "restart control-0")]
     {

@@ -28,6 +28,7 @@ use self::console_cache::ConsoleCache;
 pub use self::console_cache::StatusReport;
 use self::metrics::Metrics;
 use self::touch::Connectivity;
+pub(crate) use self::touch::OUT_OF_TOUCH;
 pub use self::vitals::Status;
 use self::vitals::Vitals;
 use crate::api::Relay;

@@ -7,7 +7,7 @@ use quayside_cluster::protocol::address::Group;
 use quayside_cluster::{Address, Message};
 
 /// Longer than any election, and than the second between two questions about the time.
-pub(super) const OUT_OF_TOUCH: Duration = Duration::from_secs(3);
+pub(crate) const OUT_OF_TOUCH: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Connectivity {

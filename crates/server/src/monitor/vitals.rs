@@ -58,6 +58,9 @@ pub struct Status {
     /// No other control replica has answered it for some seconds.
     #[serde(default)]
     pub out_of_touch: bool,
+    /// How long ago another control replica last answered it. It asks each second.
+    #[serde(default)]
+    pub unanswered_ms: Option<f64>,
     /// For a log replica: what it last said that it waits for, unless it has got further since.
     pub waits: Option<String>,
     /// The time by which it judges tickets: the median of the control replicas' wall clocks.
@@ -171,6 +174,7 @@ impl Vitals {
             awaited_ms: awaited.map(|awaited| awaited.as_micros() as f64 / 1000.0),
             cut_off: self.touch.as_ref().and_then(lack).or(has_expired.then(|| EXPIRED.into())),
             out_of_touch: self.answered.is_none_or(|answered| answered.elapsed() > OUT_OF_TOUCH),
+            unanswered_ms: self.answered.map(|answered| answered.elapsed().as_micros() as f64 / 1000.0),
             ticket_time,
             kept_tick: cluster_state.map(|cluster_state| cluster_state.kept.tick),
             archived_tick: cluster_state.map(|cluster_state| cluster_state.archived),

@@ -13,4 +13,10 @@
 **Review.** In 115 more random scenes every floor that was tried was right. Twelve rooms with a door kept their floors.
 The cost is wider than it says: a room with no door can also become a solid, with no listing, if a shell or a fence that faces outward lies round the whole scene. Three of twelve did.
 
-**Still open.** `a_room_with_no_door_keeps_its_floor_inside_a_fence_that_faces_outward` is expected to fail.
+**Second fix.** Faces are counted only as far as the open air: the first place on the way that has no solid's lid over it, other than the roof of a hall that is most of the ground. So a fence or a shell further out no longer counts.
+A relative was older than this bug: in a hall whose shell faces in, a room with no door was taken for a solid that is inside out. It keeps its floor if its roof has a thickness.
+
+`a_room_with_no_door_keeps_its_floor_inside_a_fence_that_faces_outward` passes unchanged, and the two tests after it are new. All three fail without the fix. The reviewer's three rooms have their floors again,
+and in 87 of the tester's random scenes every floor that was tried was right.
+
+**What no rule can tell.** A room with no door, whose ceiling is one skin that faces down, has the very faces of a box that is inside out. It is baked as that box, as it always was, and [the documents](../docs/venues.md#terrain) now say so.

@@ -164,16 +164,35 @@ impl<'a> Soup<'a> {
         Some(Hit { distance, normal: face.normal().normalize_or_zero(), node: face.node })
     }
 
-    /// How many more faces are met from behind than from the front, on a level way from a point to the end of the scene.
-    /// If solids are closed, it is how many of them the point is in.
-    pub fn depth(&self, from: Vector3, toward: Vector2) -> i32 {
+    /// How many more faces are met from behind than from the front, on a level way from a point to the open air. If solids
+    /// are closed, it is how many of them the point is in. The air is open under no more than so many `lids`: a fence or a
+    /// hall's shell that lies further out holds no solid.
+    pub fn depth(&self, from: Vector3, toward: Vector2, lids: i32) -> i32 {
         let ray = Ray::new(from, toward.extend(0.0));
         let near = self.tree.leaves(|node| node.aabb().intersects_local_ray(&ray, f64::MAX));
-        let met = near.map(|nth| &self.faces[nth as usize]).filter(|face| {
+        let mut met = Vec::from_iter(near.map(|nth| &self.faces[nth as usize]).filter_map(|face| {
             let [a, b, c] = face.corners;
-            Triangle::new(a, b, c).cast_local_ray(&ray, f64::MAX, false).is_some()
-        });
-        met.map(|face| if face.normal().dot(ray.dir) > 0.0 { 1 } else { -1 }).sum()
+            let distance = Triangle::new(a, b, c).cast_local_ray(&ray, f64::MAX, false)?;
+            Some((distance, if face.normal().dot(ray.dir) > 0.0 { 1 } else { -1 }))
+        }));
+        met.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let (mut depth, mut reached) = (0, 0.0);
+        for (distance, outward) in met {
+            let between = ray.point_at((reached + distance) / 2.0);
+            if distance - reached > THIN && self.lids_over(between) <= lids {
+                break;
+            }
+            (depth, reached) = (depth + outward, distance);
+        }
+        depth
+    }
+
+    /// How many more of the surfaces over a point face up than down, and at least one if the nearest faces up.
+    fn lids_over(&self, point: Vector3) -> i32 {
+        let mut above = self.surfaces(point.truncate());
+        above.retain(|surface| surface.height > point.z);
+        let lids = above.iter().map(|it| if it.faces_up { 1 } else { -1 }).sum::<i32>();
+        if above.first().is_some_and(|nearest| nearest.faces_up) { lids.max(1) } else { lids }
     }
 
     fn near(&self, least: Vector2, most: Vector2, mut visit: impl FnMut(&Face)) {

@@ -27,6 +27,26 @@ pub struct Regions {
     regions: Vec<Region>,
 }
 
+/// A room that is most of the ground. Whatever stands in it has its roof overhead too.
+#[derive(Clone, Copy)]
+struct Hall {
+    extent: (Vector2, Vector2),
+    winding: i32,
+}
+
+impl Hall {
+    /// The largest ledge comes first.
+    fn of(site: &Site, ledges: &[usize]) -> Hall {
+        let extents = ledges.iter().map(|&it| site.partition.cells[site.ledges[it].cell].outline.extent());
+        let extent = extents.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).expect("a region has a ledge");
+        Hall { extent, winding: site.ledges[ledges[0]].winding.unwrap_or(0) }
+    }
+
+    fn covers(&self, place: Vector2) -> bool {
+        place.clamp(self.extent.0, self.extent.1) == place
+    }
+}
+
 /// Union-find. Each set is named after one of its members.
 pub struct Sets(Vec<usize>);
 
@@ -101,13 +121,25 @@ impl Regions {
         let all_ground: f64 =
             lowest.iter().filter(|&&it| self[it].lowest < bottom + HEADROOM).map(area).sum();
         let mut is_open = vec![false; site.ledges.len()];
+        let mut members = Vec::from_iter(members);
+        members.sort_by(|a, b| self.regions[b.0].area.total_cmp(&self.regions[a.0].area));
+        let mut hall = None::<Hall>;
         for (name, mut ledges) in members {
-            let in_air =
-                ledges.iter().filter(|&&it| site.ledges[it].winding.is_none_or(|winding| winding == 0));
+            let in_air = ledges.iter().filter(|&&it| {
+                let (ledge, middle) = (&site.ledges[it], site.partition.cells[site.ledges[it].cell].middle);
+                // Under a shell that faces in, no solid has the hall's own winding.
+                let of_hall =
+                    hall.filter(|hall| hall.winding < 0 && hall.covers(middle)).map(|it| it.winding);
+                ledge.winding.is_none_or(|winding| winding == 0) || ledge.winding == of_hall
+            });
             is_open[name] = in_air.map(area).sum::<f64>() > 0.05 * self.regions[name].area || {
                 ledges.sort_by(|a, b| area(b).total_cmp(&area(a)));
-                ledges.truncate(LOOKOUTS);
-                is_room(site, &ledges, self.regions[name].area / all_ground)
+                let share = self.regions[name].area / all_ground;
+                let is_room = is_room(site, &ledges[..ledges.len().min(LOOKOUTS)], share, hall);
+                if is_room && share > 0.5 {
+                    hall = hall.or(Some(Hall::of(site, &ledges)));
+                }
+                is_room
             };
         }
         while self.let_air_in(site, &mut is_open) {}
@@ -135,12 +167,13 @@ impl Regions {
 /// For a region whose ceiling is a single skin. It is the inside of a solid if its walls face the same way as that
 /// skin, all out or (in a mesh that is inside out) all in, unless it is nearly all the ground that there is. In a
 /// small region its own walls count even if another solid overlaps it, and hides them.
-fn is_room(site: &Site, lookouts: &[usize], share_of_ground: f64) -> bool {
+fn is_room(site: &Site, lookouts: &[usize], share_of_ground: f64, hall: Option<Hall>) -> bool {
     let largest = &site.ledges[lookouts[0]];
     let winding = largest.winding.unwrap_or(0);
     let mut solid_votes = 0;
     for ledge in lookouts.iter().map(|&ledge| &site.ledges[ledge]) {
         let eye = site.partition.cells[ledge.cell].middle.extend(ledge.height + 1.0);
+        let lids = hall.filter(|hall| hall.covers(eye.truncate())).map_or(0, |hall| hall.winding.max(0));
         for toward in
             (0..8).map(|nth| Vector2::from_angle(0.3 + f64::from(nth) * std::f64::consts::FRAC_PI_4))
         {
@@ -149,7 +182,7 @@ fn is_room(site: &Site, lookouts: &[usize], share_of_ground: f64) -> bool {
                 .look(eye, toward, f64::MAX, winding > 0)
                 .map(|hit| hit.normal.truncate().dot(toward) > 0.0);
             let is_past_another =
-                || winding > 0 && share_of_ground <= 0.5 && site.soup.depth(eye, toward) > 0;
+                || winding > 0 && share_of_ground <= 0.5 && site.soup.depth(eye, toward, lids) > 0;
             solid_votes += if faces_out == Some(winding > 0) || is_past_another() { 1 } else { -1 };
         }
     }

@@ -437,9 +437,8 @@ fn solids_that_overlap_are_stood_on_and_not_in() {
     assert!(site.0.problems.iter().all(|it| it.what.contains("gap")), "{:#?}", site.0.problems);
 }
 
-/// Bug 190, as far as it is open. On the way out of the scene the fence is left, and never entered.
+/// Bug 190. On the way out of the scene the fence is left, and never entered.
 #[test]
-#[should_panic(expected = "the floor at [15.0, 15.0] is Some(4.")]
 fn a_room_with_no_door_keeps_its_floor_inside_a_fence_that_faces_outward() {
     let walls = [
         [10.0, 10.0, 20.0, 10.3],
@@ -454,4 +453,30 @@ fn a_room_with_no_door_keeps_its_floor_inside_a_fence_that_faces_outward() {
     let posts = [[1.0, 1.0], [39.0, 1.0], [39.0, 29.0], [1.0, 29.0], [1.0, 1.0]];
     let fence = posts.windows(2).map(|ends| upright(ends[0], ends[1], 0.0, 3.0)).collect();
     Site::yard([room, fence]).assert_floors(&[([15.0, 15.0], Some(0.0))]);
+}
+
+#[test]
+fn and_in_a_hall_that_is_one_shell_where_solids_that_overlap_are_still_stood_on() {
+    let walls =
+        [[25.0, 5.0, 32.0, 5.3], [25.0, 11.7, 32.0, 12.0], [25.0, 5.0, 25.3, 12.0], [31.7, 5.0, 32.0, 12.0]];
+    let rect = [25.0, 5.0, 32.0, 12.0];
+    let drum = |at, radius| Shape::cylinder(at, radius, 16, 0.0, 2.0);
+    for roof in [Shape::level(rect, 4.0), Shape::cuboid(rect, 4.0, 4.3)] {
+        let room = walls.map(|rect| Shape::cuboid(rect, 0.0, 4.0)).into_iter().chain([roof]).collect();
+        let tower = Shape::cuboid([11.0, 10.0, 13.0, 16.0], 0.0, 6.0);
+        let solids = [drum([14.5, 16.0], 1.8), drum([11.5, 15.0], 3.0), tower];
+        let site = Site::yard([room, Shape::cuboid(YARD, 0.0, 12.0)].into_iter().chain(solids));
+        site.assert_floors(&[([28.0, 8.0], Some(0.0)), ([13.5, 13.6], Some(2.0)), ([35.0, 25.0], Some(0.0))]);
+    }
+}
+
+#[test]
+fn or_in_one_whose_shell_faces_in() {
+    let walls =
+        [[25.0, 5.0, 32.0, 5.3], [25.0, 11.7, 32.0, 12.0], [25.0, 5.0, 25.3, 12.0], [31.7, 5.0, 32.0, 12.0]];
+    let roof = Shape::cuboid([25.0, 5.0, 32.0, 12.0], 4.0, 4.3);
+    let room = walls.map(|rect| Shape::cuboid(rect, 0.0, 4.0)).into_iter().chain([roof]).collect();
+    let solid = Shape::cuboid([10.0, 10.0, 15.0, 15.0], 0.0, 3.0);
+    let site = Site::yard([room, solid, inside_out(Shape::cuboid(YARD, -0.5, 12.0))]);
+    site.assert_floors(&[([28.0, 8.0], Some(0.0)), ([12.0, 12.0], Some(3.0)), ([35.0, 25.0], Some(0.0))]);
 }

@@ -163,6 +163,20 @@ test("a steward finds a player by name and by clicking, moves, bans and unbans t
   expect(run("operate", ...config, "bans")).toContain("Nobody");
 });
 
+test("a search that may have been cut short says so", async () => {
+  const page = await open(`${demo.url}/console/#${token}`);
+  await page.route(/players\?name=/, (route) => {
+    const length = Number(new URL(route.request().url()).searchParams.get("name"));
+    const json = Array.from({ length }, (_, body) => ({ player: `${body}`, body, name: "Ada", since: 1 }));
+    return route.fulfill({ json });
+  });
+  for (const count of [49, 50]) {
+    await page.fill("#search", `${count}`);
+    await eventually(() => page.locator("#found button").count()).toBe(count);
+    expect((await page.innerText("#found")).includes("may be more")).toBe(count === 50);
+  }
+});
+
 test("the console runs, pauses and skips a set list, and a player is told each step", async () => {
   const client = await Client.join(await demo.admit(77));
   // A body that is left behind stays for 90 s, and the next test counts them.

@@ -3,6 +3,8 @@ import type { Point } from "./camera";
 import { byId, clock, make, toast, write } from "./dom";
 
 const SEARCH_AFTER_MS = 200;
+/** The API answers a search with no more than this. */
+const MOST_FOUND = 50;
 
 const nameOf = ({ name, player }: Player) => name || `Player ${player}`;
 
@@ -71,6 +73,8 @@ export class Players {
     if (!found) return;
     const rows = found.map((player) => button(nameOf(player), () => this.choose(player, true)));
     byId("found").replaceChildren(...(text && !rows.length ? ["Nobody inside has such a name."] : rows));
+    // It comes first, as the list scrolls.
+    if (rows.length >= MOST_FOUND) byId("found").prepend("There may be more. Give more of the name.");
   }
 
   private async find(query: string): Promise<Player[] | undefined> {

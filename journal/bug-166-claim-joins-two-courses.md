@@ -1,4 +1,4 @@
-# Bug 166: `claim` gave a copy a store that held another course (partly open)
+# Bug 166: `claim` gave a copy a store that held another course
 
 **How it showed.** Found by a tester of the fixes to history. A backup was tried out on an empty store until it had outrun production, was then started with production's store, and `claim` was run. It exited 0. `restore` then gave a world without production's last ban.
 
@@ -25,8 +25,19 @@ The check of starts now also holds for a cluster that has the claim's own name.
 Tests: `a_copy_of_a_running_cluster_cannot_claim_the_store_in_which_that_has_gone_on` and the three after it. The first two were expected failures.
 It costs the flag after a move in which the store lost its tail, and in [bug 131's case](bug-131-an-outbox-writes-to-a-claimed-store.md).
 
-**Still open.** A snapshot of a running cluster's machines has both its name and its last start. To refuse that would be to refuse every store that has been rolled back, which is what `claim` is most often for.
-The control group stops for such a store's receipt while its log reaches back that far. The expected failure is `a_snapshot_of_a_running_cluster_cannot_claim_the_store_in_which_that_has_gone_on`.
+**What that left.** A snapshot of a running cluster's machines has both its name and its last start. To refuse that would be to refuse every store that has been rolled back, which is what `claim` is most often for.
+The control group stops for such a store's receipt only while its log reaches back that far.
 
 **Review** of the second fix. On real processes `claim` refuses both the trial and the restored world that showed the bug, and a moved cluster gets its store after 5 starts with no flag. The stories `claim`, `moved-folders` and `backup-is-tried-out` pass.
 The copy of a running cluster was only read. One case of an older test, a moved cluster whose store has lost its tail, now gives the operator's word. Its assertions are as they were.
+
+**Third fix.** The two differ in one thing: a store that was rolled back ends with a file that this cluster wrote. So each archive keeps the links of the segments that it stores, for six days, in the file `links` in its folder.
+If the store has this cluster's name and ends early, `claim` asks the archives for the link of its last sound segment. If none has it, that is a doubt like the others, and takes `--same-history`.
+
+A relative: a snapshot may rightly be given the store before its original has added anything. The claim has the name of both, so the original went on to write into the ticks that it had excused. Now no archive stores a segment from before the end of those.
+
+`a_snapshot_of_a_running_cluster_cannot_claim_the_store_in_which_that_has_gone_on` passes unchanged, and the two tests after it are new. It and the first of those fail without the fix.
+On real processes a running cluster's folders were copied, and later put back inside the same folders, so that they kept their identity. That copy outran the original on an empty store. `claim` then gave it the original's store with the build before, and refused with this one.
+The story `store-rots` rolls a store back, and its `claim` still needs no flag.
+
+It costs a write of 16 bytes for each segment, which is not synced, and a file of up to 4 MB. A store that was rolled back needs the flag if the archive that wrote its last segment is down, has lost its folder or ran an earlier build, or if that is over six days ago.

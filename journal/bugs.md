@@ -39,7 +39,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |
 | | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |
 | | A mistaken `claim` for a backup that is seconds old holds up production's archives for 15 s | 126 |
-| | `claim` needs `--same-history` for a store that was another cluster's or generation's, and ends before this one's history | 131, 166 |
+| | `claim` needs `--same-history` for a store that was another cluster's or generation's, and ends before this one's history. So it does for its own, if no archive remembers writing the last segment there. An archive's folder has a new file, `links`, of up to 4 MB | 131, 166 |
 | | Disks that are moved need `claim` for a store beside the cluster's file too, unless they are in `parts/` there. So do those that `restore`, or `upgrade` of copies, made without `--take-over`. Both need it again on a machine that is replaced | 176 |
 | | `restore` needs `--older-key` if history ends in the middle of a rotation, and the file has the newer key | 150 |
 | | In a folder, `prune` counts no stop across a reboot without `--trust-clocks` | 6 |
@@ -236,7 +236,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [163](bug-163-look-ups-on-a-low-budget.md): at 100 kbit, look-ups went unanswered while a large venue was fetched
 - [164](bug-164-a-platform-beside-a-fence.md): the importer made a wall of a platform, and listed no problem
 - [165](bug-165-restore-after-a-close-prune.md): after a close `prune`, `restore` forgot the answers from before the cut
-- [166](bug-166-claim-joins-two-courses.md): `claim` gave a copy a store that held another course (partly open)
+- [166](bug-166-claim-joins-two-courses.md): `claim` gave a copy a store that held another course
 - [167](bug-167-format-4-changed-under-its-number.md): `upgrade` called a world up to date that this program could not read
 - [168](bug-168-a-frayed-gate.md): a gate lost its scenes just as its players changed partners
 - [169](bug-169-up-takes-another-clusters-port.md): `up` took a port of another cluster's part that was down

@@ -22,9 +22,10 @@ pub struct Options {
     /// The cluster's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    // Gains a store that has lost its tail while the cluster was moved, or that was copied from before an `upgrade` or a
-    // `restore`. Off, because it looks just like one in which another cluster has gone on, whose calls would be lost. Turn it
-    // on when `claim` asks for it, and you know that none has. See journal/bug-166-claim-joins-two-courses.md.
+    // Gains a store that has lost its tail while the cluster was moved, or whose last file no archive remembers, or that was
+    // copied from before an `upgrade` or a `restore`. Off, because it looks just like one in which another cluster has gone
+    // on, whose calls would be lost. Turn it on when `claim` asks for it, and you know that none has.
+    // See journal/bug-166-claim-joins-two-courses.md.
     /// No other cluster has added to the store's history since this one parted from it, though nothing shows that
     #[arg(long)]
     same_history: bool,
@@ -55,7 +56,11 @@ impl Options {
         history.lend_to(ours, (found.archived, found.head), reaches).map_err(cannot)?;
         let cluster_state = operator.cluster_state()?;
         history.check_takes(cluster_state.head, &[]).map_err(cannot)?;
-        let hand_to = if self.same_history { History::hand_on_trust_to } else { History::hand_to };
+        let is_same = self.same_history
+            || history
+                .ends_with_a_file_of(ours, |tick, link| operator.has_stored(tick, link))
+                .map_err(cannot)?;
+        let hand_to = if is_same { History::hand_on_trust_to } else { History::hand_to };
         let last = hand_to(&history, ours, cluster_state.head.stored()).map_err(cannot)?;
         println!("{place} is now claimed by {ours}.");
         if last < cluster_state.head.stored() {

@@ -12,9 +12,10 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
 use quayside_cluster::protocol::calls::{CallError, venue_version};
 use quayside_cluster::protocol::control::ClusterState;
+use quayside_cluster::protocol::history::Link;
 use quayside_cluster::protocol::message::{CheckpointPart, Survey};
 use quayside_wire::Time;
-use quayside_world::{Block, TICKS_PER_SECOND, Venue, units};
+use quayside_world::{Block, TICKS_PER_SECOND, Tick, Venue, units};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -92,6 +93,12 @@ impl Operator {
 
     pub fn checkpoint_parts(&self, archive: Address) -> anyhow::Result<Vec<CheckpointPart>> {
         self.get(archive, "/deposits")
+    }
+
+    /// Whether any archive that answers remembers storing that segment, with this link.
+    pub fn has_stored(&self, segment: Tick, link: Link) -> bool {
+        let ask = |archive| self.get(archive, &format!("/link?segment={}", segment.0));
+        self.config.layout.archives().any(|archive| ask(archive).ok() == Some(Some(link)))
     }
 
     pub fn cluster_state_at(&self, part: Address) -> anyhow::Result<Arc<ClusterState>> {
@@ -425,7 +432,7 @@ mod tests {
 
     #[test]
     fn a_peer_whose_ticks_have_stopped_is_not_counted_on_unless_all_have() {
-        let at = |tick| Status { tick: Some(quayside_world::Tick(tick)), ..Status::default() };
+        let at = |tick| Status { tick: Some(Tick(tick)), ..Status::default() };
         let [replica, node] = ["shard0-0", "sim-0"].map(|name| name.parse().unwrap());
         assert!(is_stranded(replica, &at(9), &at(8), false) && !is_stranded(replica, &at(9), &at(9), false));
         assert!(!is_stranded(replica, &at(9), &at(8), true) && is_stranded(replica, &at(99), &at(8), true));

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use quayside_cluster::archive::MOST_SEGMENTS;
-use quayside_cluster::protocol::history::{Head, SEGMENT_TICKS};
+use quayside_cluster::protocol::history::{Head, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{ClusterId, Lineage, WorldId};
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
@@ -114,6 +114,39 @@ impl History {
         self.add_claim(ours, archived).map(|()| last)
     }
 
+    /// Whether the store is this cluster's, and ends with a segment that one of its archives `has_stored`. Then nobody else
+    /// has gone on in it.
+    pub fn ends_with_a_file_of(
+        &self,
+        ours: &Lineage,
+        has_stored: impl FnOnce(Tick, Link) -> bool,
+    ) -> Result<bool, HistoryError> {
+        Ok(self.sound_claim()?.is_some_and(|claim| claim.is_of(ours))
+            && self.last_link_of(ours)?.is_some_and(|(tick, link)| has_stored(tick, link)))
+    }
+
+    /// Of the last sound segment, or of the one at which a prune has cut, unless the store has no ticks of this generation.
+    fn last_link_of(&self, ours: &Lineage) -> Result<Option<(Tick, Link)>, HistoryError> {
+        let mut files = Vec::new();
+        for kind in [Kind::Segment, Kind::Opening] {
+            files.extend(self.ticks(kind)?.into_iter().map(|(tick, _)| (tick, kind)));
+        }
+        files.sort_by_key(|&(tick, _)| tick);
+        for (tick, kind) in files.into_iter().rev() {
+            let read = self.read(kind, tick, |file| {
+                let link = match kind {
+                    Kind::Opening => file.opening().map(|it| it.pruned.map(|_| it.after.1))?,
+                    _ => Some(file.link()),
+                };
+                Ok(link.filter(|_| file.header.generation == ours.generation))
+            });
+            if let Some(link) = unless_lost(read)? {
+                return Ok(link.map(|link| (tick, link)));
+            }
+        }
+        Ok(None)
+    }
+
     /// On an operator's word: these are the live cluster's disks, and this is one archive's own store. No hole is accepted, and
     /// the archive still writes only what goes on from the store's history.
     pub fn rename_claim(&self, ours: &Lineage) -> Result<(), HistoryError> {
@@ -153,10 +186,18 @@ impl History {
         }
         if last == Tick::OPENING || earlier.as_ref().is_some_and(|claim| claim.is_of(ours)) {
             // A snapshot of whole machines has its original's name.
+            let mut doubt = None;
             if last < archived {
                 self.check_ends_on_the_course_of(ours)?;
+                doubt = self.last_link_of(ours)?.map(|(tick, _)| {
+                    format!(
+                        "the store ends at tick {last}, while this cluster's history has reached {archived}, and no archive \
+                         that answers remembers storing tick {tick} as it is there. If this cluster runs from snapshots of \
+                         machines, its original may have gone on in it"
+                    )
+                });
             }
-            return Ok((last, None));
+            return Ok((last, doubt));
         }
         let Stretch { header: Header { world, generation, .. }, opening, .. } = self.last_stretch()?;
         if world != ours.world || generation > ours.generation || last > archived {

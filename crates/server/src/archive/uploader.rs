@@ -7,7 +7,7 @@ use std::{fs, io};
 use futures_util::future::join4;
 use quayside_cluster::Address;
 use quayside_cluster::archive::Upload;
-use quayside_cluster::protocol::history::{Head, SEGMENT_TICKS};
+use quayside_cluster::protocol::history::{Head, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{ClusterId, Lineage};
 use quayside_world::Tick;
 
@@ -16,7 +16,7 @@ use super::history::whose;
 use super::holes::{Hole, HoleFinder};
 use super::scrub::Scrubber;
 use super::stored::{Header, Kind, StoredFile};
-use super::{Claim, History, HistoryError, Segment, StorePlace, unless_lost};
+use super::{Claim, History, HistoryError, Segment, StorePlace, StoredLinks, unless_lost};
 use crate::Config;
 use crate::files::Files;
 use crate::launcher::Home;
@@ -63,6 +63,7 @@ pub struct Uploader {
     first_name: Option<ClusterId>,
     /// Whether a copy of the archive's folder comes with a copy of the store.
     is_copied_with_its_store: bool,
+    links: Option<StoredLinks>,
     /// Consecutive, oldest first.
     recent: VecDeque<Shipment>,
     /// By the latest claim.
@@ -79,6 +80,8 @@ struct Shipment {
     after: (Tick, Head),
     /// None, if all its ticks are idle.
     files: Vec<StoredFile>,
+    /// Of the segments among them.
+    links: Vec<(Tick, Link)>,
     end: (Tick, Head),
 }
 
@@ -97,6 +100,7 @@ impl Uploader {
             copy_of: None,
             first_name: None,
             is_copied_with_its_store: sharing != Sharing::Shared,
+            links: None,
             recent,
             accepted,
             hole,
@@ -117,7 +121,8 @@ impl Uploader {
         let is_at_home =
             real(&Home(config.beside("")).disk(archive)).is_some_and(|it| Some(it) == real(folder));
         let is_copied_with_its_store = self.is_copied_with_its_store && is_at_home;
-        Uploader { is_copied_with_its_store, first_name: Stamp::first_name_in(folder), ..self }
+        let (first_name, links) = (Stamp::first_name_in(folder), Some(StoredLinks::of(folder)));
+        Uploader { is_copied_with_its_store, first_name, links, ..self }
     }
 
     /// Until a copy's first leader has logged its start, the cluster state has the original's name, and so would pass
@@ -204,6 +209,17 @@ impl Uploader {
                 None => self.mend(history, upload.after.stored())?,
             }
         }
+        // The claim was made for a cluster of this name that had got further: one that runs from snapshots of these machines.
+        if let Some(claim) = claim.as_ref().filter(|claim| upload.after.stored() < claim.excused_through)
+            && lacking.iter().any(|file| Kind::Segment.tick_of(&file.name).is_some())
+        {
+            return Err(HistoryError::Fork(format!(
+                "the store has been claimed for a history that had reached tick {}, and this cluster's is at {}. If \
+                 these disks are older copies, or a copy has taken their place, give them a `store` of their own",
+                claim.excused_through,
+                upload.after.stored()
+            )));
+        }
         // Two courses that both store a tick meet at its name. They need not if either has left ticks out.
         let stores_every_tick =
             shipment.segments().count() as u64 * SEGMENT_TICKS == shipment.end.0.since(upload.after.stored());
@@ -219,6 +235,11 @@ impl Uploader {
             history.put(&[Claim { holes, ..Claim::after(claim.as_ref(), ours) }.file()])?;
         }
         history.wait(history.create_all(&lacking))?;
+        if let Some(links) = &self.links
+            && let Err(error) = shipment.links.iter().try_for_each(|&(tick, link)| links.note(tick, link))
+        {
+            tracing::debug!(%error, "cannot note what has been stored");
+        }
 
         let head = shipment.end.1;
         match self.recent.back_mut() {
@@ -268,11 +289,12 @@ impl Uploader {
 
     fn pack(&self, upload: &Upload) -> Shipment {
         let header = Header::new(&upload.lineage, &self.build);
-        let (first, mut head, mut segments) =
-            (upload.tick_logs[0].tick_events.tick, upload.after, Vec::new());
+        let (first, mut head) = (upload.tick_logs[0].tick_events.tick, upload.after);
+        let (mut segments, mut links) = (Vec::new(), Vec::new());
         for tick_logs in upload.tick_logs.chunks(SEGMENT_TICKS as usize) {
             let file;
             (file, head) = StoredFile::segment_unless_idle(&header, head, &Segment::of(tick_logs));
+            links.extend(file.is_some().then_some((head.stored(), head.link)));
             segments.extend(file.map(|file| file.with_receipt(upload.receipt)));
         }
         let history_checkpoint = upload.history_checkpoint.iter().filter(|(it, _)| head.wants(it));
@@ -280,7 +302,7 @@ impl Uploader {
             .map(|(it, register)| StoredFile::checkpoint(&header, it, register))
             .chain(segments)
             .collect();
-        Shipment { after: (first - 1, upload.after), files, end: (upload.last(), head) }
+        Shipment { after: (first - 1, upload.after), files, links, end: (upload.last(), head) }
     }
 
     /// Says whether this cluster has yet to claim the store. `before` is what the upload follows there.

@@ -32,6 +32,7 @@ pub(crate) use self::touch::OUT_OF_TOUCH;
 pub use self::vitals::Status;
 use self::vitals::Vitals;
 use crate::api::Relay;
+use crate::archive::StoredLinks;
 use crate::gate::certificate;
 use crate::{Launch, http, keys};
 
@@ -74,6 +75,8 @@ pub(crate) struct Monitor {
     calls: Calls,
     /// A director's.
     relay: Option<Arc<Relay>>,
+    /// An archive's.
+    links: Option<StoredLinks>,
     vitals: Arc<Mutex<Vitals>>,
     pub metrics: Metrics,
 }
@@ -81,11 +84,12 @@ pub(crate) struct Monitor {
 impl Monitor {
     /// Serves at the part's `monitor` address, if it has one. Each call wakes the part's loop.
     pub fn open(
-        Launch { config, me, .. }: &Launch,
+        Launch { config, me, data, .. }: &Launch,
         waker: Arc<Waker>,
     ) -> anyhow::Result<(Monitor, Receiver<Call>)> {
         let (queue, called) = mpsc::sync_channel(MOST_CALLS_WAITING);
-        let monitor = Monitor::new(*me, Calls { queue, waker });
+        let links = matches!(me, Address::Archive(_)).then(|| StoredLinks::of(data));
+        let monitor = Monitor { links, ..Monitor::new(*me, Calls { queue, waker }) };
         monitor.vitals().touch = matches!(me, Address::Gate(_)).then(Connectivity::default);
         // One that cannot be read keeps the gate from starting, with a better message.
         monitor.vitals().certificate_ends =
@@ -104,7 +108,7 @@ impl Monitor {
         let to_the_loop = calls.clone();
         let relay = Relay::new(move |call| to_the_loop.pass_on(Call::Relay(call)));
         let relay = matches!(me, Address::Director(_)).then(|| relay.into());
-        Monitor { me, calls, relay, vitals: Arc::default(), metrics: Metrics::default() }
+        Monitor { me, calls, relay, links: None, vitals: Arc::default(), metrics: Metrics::default() }
     }
 
     /// Call it with every message that the part receives.

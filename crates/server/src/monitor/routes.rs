@@ -4,6 +4,7 @@
 use std::sync::Mutex;
 
 use quayside_wire::Time;
+use quayside_world::Tick;
 use serde::Serialize;
 
 use super::access::{SignedCall, Verifier};
@@ -107,6 +108,10 @@ fn tell(request: &Request, monitor: &Monitor) -> Reply {
         "/notice" => packed(monitor.with_console_cache(|console_cache| console_cache.cluster_state.clone())),
         "/surveys" => packed(monitor.with_console_cache(|console_cache| console_cache.surveys())),
         "/deposits" => packed(monitor.with_console_cache(|console_cache| console_cache.checkpoint_parts())),
+        "/link" => {
+            let segment = request.parameter("segment").and_then(|tick| tick.parse().ok()).map(Tick);
+            packed(monitor.links.as_ref().zip(segment).and_then(|(links, segment)| links.at(segment)))
+        }
         _ => Reply::text(404, "get /healthz, /readyz, /metrics or /status, or post to /drain or /leave"),
     }
 }

@@ -275,4 +275,5 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [204](bug-204-clocks-that-are-just-behind.md): `status` exited 0 while every fresh ticket was refused, if the clocks were 4 to 60 s behind
 - [206](bug-206-a-fan-at-the-door-and-good-tickets.md): a fan who waited at the door was ended with `BadTicket`, though every new ticket was good
 - [207](bug-207-held-keys-and-a-quick-upgrade.md): after a quick `upgrade`, every held key stood still
+- [198](bug-198-status-and-a-shard-without-room.md): `status` said that all was well while a shard took no inputs for lack of room
 - [201](bug-201-the-consoles-search-stops-at-50.md): the console's search stopped at 50 players, and did not say so

@@ -37,6 +37,9 @@ impl Diagnosis<'_> {
             let groups = [Group::Control].into_iter().chain(self.config.layout.shards().map(Group::Shard));
             problems.extend(groups.filter_map(|group| self.group(group)));
             problems.extend(self.none_runs("director", |part| matches!(part, Address::Director(_))));
+        } else {
+            problems
+                .extend(self.config.layout.shards().filter_map(|it| self.short_of_room(Group::Shard(it))));
         }
         problems.extend(self.none_runs("sim node", |part| matches!(part, Address::Sim(_))));
         problems.extend(finality.iter().filter_map(|_| self.one_machine()));
@@ -65,6 +68,19 @@ impl Diagnosis<'_> {
         let refused = self.running(|_| true).filter(|(_, status)| status.disk_refuses);
         by_words(refused.map(|(part, _)| ((), part)))
             .map(|((), parts)| format!("the disk is full or failing at {parts}; free some space"))
+    }
+
+    /// A shard that needs a disk which is down to its reserve goes on sealing empty ticks, which become final. The control
+    /// group in that state still lets players in.
+    fn short_of_room(&self, group: Group) -> Option<String> {
+        let is_member = |part| matches!(part, Address::Log(its, _) if its == group);
+        let size = usize::from(self.config.layout.replicas);
+        let unseen = size - self.parts.keys().filter(|&&part| is_member(part)).count();
+        let (short, able): (Vec<_>, Vec<_>) = self.running(is_member).partition(|(_, it)| it.disk_refuses);
+        let ((), parts) = by_words(short.into_iter().map(|(part, _)| ((), part))).next()?;
+        (2 * (able.len() + unseen) <= size).then(|| {
+            format!("the disk is full or failing at {parts}, so {group} takes no inputs; free some space")
+        })
     }
 
     fn store(&self) -> Vec<String> {
@@ -355,6 +371,16 @@ mod tests {
             |gate| -> Change { (gate, |it| (it.cut_off, it.players) = (Some("no answers".into()), 1)) };
         assert!(problems_with(3, &["gate-0", "gate-1"].map(cut_off)).contains("gate-0, gate-1: no answers"));
         assert_eq!(problems_with(3, &[cut_off("gate-0")]), "");
+    }
+
+    #[test]
+    fn a_shard_whose_majority_lacks_room_is_a_problem_though_ticks_are_final() {
+        let full = |part| -> Change { (part, |it| it.disk_refuses = true) };
+        assert!(
+            problems(&["shard0-0", "shard0-2"].map(full)).contains("shard0-2, so shard0 takes no inputs")
+        );
+        assert!(problems(&[full("shard0-0"), gone("shard0-1")]).contains("shard0 takes no inputs"));
+        assert_eq!(problems(&["shard0-0", "control", "archive-2"].map(full)), "");
     }
 
     #[test]

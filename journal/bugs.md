@@ -253,7 +253,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [180](bug-180-restore-writes-the-plaza.md): `restore` into an empty folder wrote the Plaza as its venue
 - [181](bug-181-four-small-answers.md): four small wrong answers of the operator's tools
 - [182](bug-182-banned-after-an-unban.md): a player was told `Banned` after their unban had been confirmed
-- [183](bug-183-prune-on-a-full-store.md): `prune` could not free a store that was full (partly open)
+- [183](bug-183-prune-on-a-full-store.md): `prune` could not free a store that was full
 - [184](bug-184-an-archive-fills-its-own-disk.md): while no checkpoint was kept, an archive filled its own disk
 - [185](bug-185-one-link-to-the-leading-director.md): a gate that could not hear the leading director named no partners
 - [186](bug-186-a-power-cut-undoes-keys.md): a power cut just after `keys` or `restore` undid the last file that it wrote

@@ -1,5 +1,7 @@
 //! The inputs whose answers a restored world owes: those of history's last minute (P2). `prune` may cut into that, so it
-//! sets those inputs aside first.
+//! sets those inputs aside: first if there is room, and else after the cut, one segment at a time.
+
+use std::collections::BTreeMap;
 
 use quayside_cluster::protocol::history::SEGMENT_TICKS;
 use quayside_world::{TICKS_PER_SECOND, Tick};
@@ -19,11 +21,16 @@ pub(super) fn last_entries(
     wanted: u64,
 ) -> Result<Vec<Entry>, HistoryError> {
     let mut entries = Vec::new();
-    if wanted > stretches.iter().map(length).sum() {
+    let before_the_cut = wanted.saturating_sub(stretches.iter().map(length).sum());
+    if before_the_cut > 0 {
+        // These first, as a prune may be turning them into files of inputs.
+        let mut pruned = left_behind(history, first, before_the_cut)?;
         for (tick, _) in history.ticks(Kind::Inputs)?.into_iter().filter(|it| it.0 <= first.start.0) {
-            let read = unless_lost(history.read(Kind::Inputs, tick, Unpacked::inputs))?;
-            entries.extend(read.into_iter().flat_map(|it| it.entries));
+            pruned.extend(
+                unless_lost(history.read(Kind::Inputs, tick, Unpacked::inputs))?.map(|it| (tick, it)),
+            );
         }
+        entries.extend(pruned.into_values().flat_map(|it| it.entries));
     }
     for read in last_segments(history, stretches, wanted) {
         entries.extend(read?.1.entries);
@@ -49,6 +56,43 @@ pub(super) fn set_aside(history: &History, stretches: &[Stretch], cut: Tick) -> 
         }
     }
     Ok(())
+}
+
+/// Sets aside the inputs that are still owed from before history's cut, and deletes each segment as soon as it can. So a
+/// full store needs room for one segment's inputs. Gives the sizes of what it has deleted.
+pub(super) fn finish_setting_aside(history: &History) -> Result<Vec<u64>, HistoryError> {
+    let (stretches, _) = history.readable_stretches()?;
+    let wanted = ANSWERED_TICKS.saturating_sub(stretches.iter().map(length).sum());
+    let (first, mut sizes) = (&stretches[0], Vec::new());
+    let left = left_behind(history, first, wanted)?;
+    let (there, stored) = (history.ticks(Kind::Inputs)?, BTreeMap::from_iter(history.segments()?));
+    for (tick, segment) in left {
+        if segment.entries.iter().any(|it| !it.inputs.is_empty()) && there.iter().all(|it| it.0 != tick) {
+            history.put(&[StoredFile::inputs(&first.header, tick, segment)])?;
+        }
+        history.delete(vec![Kind::Segment.name(tick)])?;
+        sizes.extend(stored.get(&tick));
+    }
+    Ok(sizes)
+}
+
+/// The segments of the last `wanted` ticks before a prune's cut that are still there, and lead to it.
+fn left_behind(
+    history: &History,
+    first: &Stretch,
+    wanted: u64,
+) -> Result<BTreeMap<Tick, Segment>, HistoryError> {
+    let ((cut, mut expected), mut left) = (first.start, BTreeMap::new());
+    if first.opening.as_ref().is_none_or(|it| it.pruned.is_none()) {
+        return Ok(left);
+    }
+    for (tick, _) in history.segments()?.into_iter().rev().filter(|it| it.0 <= cut && cut < it.0 + wanted) {
+        let read = unless_lost(history.read(Kind::Segment, tick, |file| Ok((file.link(), file.segment()?))))?;
+        let Some((_, (previous, _, segment))) = read.filter(|it| it.0 == expected) else { break };
+        left.insert(tick, segment);
+        expected = previous;
+    }
+    Ok(left)
 }
 
 /// The ticks and sizes of the files of inputs that no restore needs any more.

@@ -418,6 +418,43 @@ mod tests {
         }
     }
 
+    /// It takes no more than so many files in this folder.
+    struct HasRoomFor(usize, PathBuf, Files);
+
+    fn files_in(folder: &Path) -> usize {
+        let paths = Files::real().list(folder).unwrap();
+        paths.iter().map(|path| if path.is_dir() { files_in(path) } else { 1 }).sum()
+    }
+
+    impl FileSystem for HasRoomFor {
+        fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn File>> {
+            if access == Access::Create && files_in(&self.1) >= self.0 {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            self.2.system().open(path, access)
+        }
+
+        fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+            self.2.system().rename(from, to)
+        }
+
+        fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+            self.2.system().link(from, to)
+        }
+
+        fn remove(&self, path: &Path) -> io::Result<()> {
+            self.2.system().remove(path)
+        }
+
+        fn create_dir(&self, path: &Path) -> io::Result<()> {
+            self.2.system().create_dir(path)
+        }
+
+        fn sync_dir(&self, path: &Path) -> io::Result<()> {
+            self.2.system().sync_dir(path)
+        }
+    }
+
     #[test]
     fn a_store_that_is_full_can_be_pruned() {
         let folder = tempfile::tempdir().unwrap();
@@ -456,19 +493,55 @@ mod tests {
         );
     }
 
-    /// Bug 183, as far as it is open. In 40 s of history every checkpoint owes inputs.
-    #[test]
-    #[should_panic(expected = "no room was made")]
-    fn and_if_its_history_is_short() {
+    /// The inputs that a restore would answer for, by their numbers.
+    fn answered_inputs(history: &History) -> Vec<u32> {
+        let mut archived = Archived::open(history).unwrap();
+        archived.read(history).unwrap();
+        let entries = [archived.earlier_entries(history).unwrap(), archived.entries.into()].concat();
+        entries.iter().flat_map(|it| &it.inputs).map(|it| it.number.0).collect()
+    }
+
+    /// 40 s of history, in which every checkpoint owes inputs. The store has room for no more files than it has.
+    fn short_and_full() -> (tempfile::TempDir, History, impl Fn(Option<Tick>) -> History) {
         let folder = tempfile::tempdir().unwrap();
         let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
         (0..4).for_each(|_| play(&history, &mut head));
+        let (path, most) = (folder.path().to_owned(), files_in(folder.path()));
+        let full = move |fails_after: Option<Tick>| {
+            let last = path.join(Kind::Inputs.name(fails_after.unwrap_or_default()));
+            let files = Files::over(HasRoomFor(
+                most,
+                path.clone(),
+                Files::over(FullWith(last, path.clone(), Files::real())),
+            ));
+            History::over_folder(FolderStore::open(files, &path).unwrap()).unwrap()
+        };
+        (folder, history, full)
+    }
+
+    /// Bug 183.
+    #[test]
+    fn and_if_its_history_is_short() {
+        let (folder, history, full) = short_and_full();
+        let failure = prune(&full(None), Time::NEVER, None).err();
         let segment = folder.path().join(Kind::Segment.name(Tick(SEGMENT_TICKS)));
-        let inputs = folder.path().join(Kind::Inputs.folder());
-        let files = Files::over(FullWith(segment.clone(), inputs, Files::real()));
-        let full = History::over_folder(FolderStore::open(files, folder.path()).unwrap()).unwrap();
-        let failure = prune(&full, Time::NEVER, None).err();
-        assert!(!segment.exists(), "no room was made: {failure:?}");
+        assert!(failure.is_none() && !segment.exists(), "no room was made: {failure:?}");
+        assert_eq!(history.segments().unwrap()[0].0, Tick(960));
+        assert_eq!(answered_inputs(&history), Vec::from_iter(1..=1200));
+    }
+
+    #[test]
+    fn wherever_that_is_cut_short_no_answer_is_lost_and_the_next_prune_ends_it() {
+        for last in [60, 420, 840].map(Tick) {
+            let (_folder, history, full) = short_and_full();
+            assert!(prune(&full(Some(last)), Time::NEVER, None).is_err());
+            assert_eq!(history.segments().unwrap()[0].0, last + SEGMENT_TICKS);
+            assert_eq!(answered_inputs(&history), Vec::from_iter(1..=1200));
+
+            prune(&full(None), Time::NEVER, None).unwrap();
+            assert_eq!(history.segments().unwrap()[0].0, Tick(960));
+            assert_eq!(answered_inputs(&history), Vec::from_iter(1..=1200));
+        }
     }
 
     #[test]

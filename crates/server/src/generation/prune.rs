@@ -25,12 +25,19 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
     let unproven = now.map(|now| first_unproven(history, before, now)).transpose()?.flatten();
     let is_in_doubt = unproven.is_some_and(|unproven| young.is_none_or(|young| unproven < young));
     let young = if is_in_doubt { unproven } else { young };
-    Ok(Pruned { is_in_doubt, ..prune_before(history, before, young)? })
+    Ok(Pruned { is_in_doubt, ..prune_before(history, before, young, false)? })
 }
 
-fn prune_before(history: &History, before: Time, young: Option<Tick>) -> Result<Pruned, HistoryError> {
+/// If an earlier cut `has_made_room`, a failure must leave that room.
+fn prune_before(
+    history: &History,
+    before: Time,
+    young: Option<Tick>,
+    has_made_room: bool,
+) -> Result<Pruned, HistoryError> {
+    let mut made_room = answers::finish_setting_aside(history)?;
     let (stretches, mut damage) = history.readable_stretches()?;
-    let (mut begins_after, mut made_room) = (stretches[0].start.0, Vec::new());
+    let mut begins_after = stretches[0].start.0;
     for stretch in stretches.iter().rev().filter(|stretch| stretch.is_replayable()) {
         let Some(tick) = choose_cut(history, stretch, before, young)? else { continue };
         let opening = [StoredFile::opening(&stretch.header, &opening_at(history, stretch, tick)?).0];
@@ -41,9 +48,9 @@ fn prune_before(history: &History, before: Time, young: Option<Tick>) -> Result<
                 let owes_none = |it: &Tick| *it < tick && !answers::are_owed(&stretches, *it);
                 let earlier = history.checkpoints()?.into_iter().map(|(tick, _)| tick).rfind(owes_none);
                 if let Some(earlier) = earlier.filter(|_| answers::are_owed(&stretches, tick)) {
-                    let first = prune_before(history, before, Some(earlier.next()))?;
+                    let first = prune_before(history, before, Some(earlier.next()), has_made_room)?;
                     if first.begins_after > begins_after {
-                        let rest = prune_before(history, before, young)?;
+                        let rest = prune_before(history, before, young, true)?;
                         return Ok(Pruned {
                             files: first.files + rest.files,
                             bytes: first.bytes + rest.bytes,
@@ -51,8 +58,14 @@ fn prune_before(history: &History, before: Time, young: Option<Tick>) -> Result<
                         });
                     }
                 }
-                made_room = make_room(history, tick)?;
-                cut()?
+                made_room.extend(make_room(history, tick)?);
+                match cut() {
+                    Err(HistoryError::Store(_)) if !has_made_room => {
+                        answers::set_aside(history, &stretches, stretch.start.0)?;
+                        history.put(&opening)?
+                    }
+                    stored => stored?,
+                }
             }
             stored => stored?,
         }
@@ -61,6 +74,7 @@ fn prune_before(history: &History, before: Time, young: Option<Tick>) -> Result<
     }
     // Nothing has shown that what lies before a rotten opening is old enough.
     damage.map_or(Ok(()), Err)?;
+    made_room.extend(answers::finish_setting_aside(history)?);
     let mut pruned =
         Pruned { begins_after, files: made_room.len(), bytes: made_room.iter().sum(), is_in_doubt: false };
     for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening, Kind::Inputs] {

@@ -21,3 +21,6 @@ A random skip was rejected, as it is sure of nothing even for restores a minute 
 The first test and both stories pass, and a world with ids beyond 67 million was run with 300 bots.
 
 To refuse in doubt would be to refuse every `restore` without `--take-over`, as nothing shows an earlier one.
+
+**A last look** found no fix either. A mark in the store would be one, but O9 promises that `restore` only reads it, and a copy of the store would lack the mark. Without one the first id can depend only on the store and the time, or on chance.
+To keep apart full houses that are restored 3 s apart or more takes 1.15 billion ids for each day of the history's age, and there are 4.3 billion in all. Wider ids would be another protocol, which no client of e83258b speaks.

@@ -19,4 +19,4 @@ A relative was older than this bug: in a hall whose shell faces in, a room with 
 `a_room_with_no_door_keeps_its_floor_inside_a_fence_that_faces_outward` passes unchanged, and the two tests after it are new. All three fail without the fix. The reviewer's three rooms have their floors again,
 and in 87 of the tester's random scenes every floor that was tried was right.
 
-**What no rule can tell.** A room with no door, whose ceiling is one skin that faces down, has the very faces of a box that is inside out. It is baked as that box, as it always was, and [the documents](../docs/venues.md#terrain) now say so.
+**What no rule can tell.** A room with no door, whose ceiling is one skin that faces down, has the very faces of a box that is inside out. It is baked as that box, as it always was, and [the documents](../docs/venues.md#importing-a-scene) now say so.

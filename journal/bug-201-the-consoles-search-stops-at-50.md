@@ -1,6 +1,6 @@
 # Bug 201: the console's search stopped at 50 players, and did not say so
 
-**How it showed.** Found by a reviewer, from reading. A steward who searched for a common name saw 50 players, and could take them for all. `operate` has said since [bug 181](bug-181-four-small-answers.md) that there may be more.
+**How it showed.** Found by a developer. A steward who searched for a common name saw 50 players, and could take them for all. `operate` has said since [bug 181](bug-181-four-small-answers.md) that there may be more.
 
 **Cause.** The API answers with at most 50, and the console showed whatever came.
 

@@ -63,7 +63,7 @@ A backup in new folders used to take no notice of a shared store. Now it stops l
 
 Tests: `an_input_is_not_lost_in_silence_though_the_power_fails_as_it_is_accepted_and_its_disks_go_back` and the three after it, and `a_backup_in_new_folders_stops_while_its_store_knows_better_and_runs_with_one_of_its_own`.
 
-**Still open.** If all of a shard's disks go back by under 40 ms in a power cut, no other has been written: `a_shard_says_so_if_the_power_fails_as_it_accepts_an_input_and_all_of_its_disks_go_back` is expected to fail.
+**What that left,** until the fifth fix. If all of a shard's disks went back by under 40 ms in a power cut, no other had been written.
 To have every input wait for the control group's disks was tried, and that test then passes. It was not kept: each answer then takes a second sync, and the control disks sync up to 120 times a second for each shard.
 On real machines acknowledgements already take 39 to 50 ms of their 50, and more in a full house, so ordinary shows would break that guard. Seals do not wait either, as every tick would be later.
 
@@ -82,9 +82,39 @@ But "no two disks" does not hold once a majority has answered alone. With a repl
 That loss can be as long as the pause. The backup that stops for its store was only read.
 
 **Since the review.** A call is never confirmed alone: `a_bare_majority_confirms_no_call_until_it_reaches_another_disk`. It takes effect, and its caller is told only that no answer has come.
-Players are still answered, as the two older tests demand. `a_shard_says_so_if_the_disks_go_back_of_a_bare_majority_that_has_answered_alone` is expected to fail.
+Players were still answered alone.
 
 **Review** of that, on real processes. The ban that had been lost was now confirmed only when the shard woke, and the group stopped for its old disks, twice in two rounds. Calls were confirmed with the whole shard dead, or with a control replica and two of the shard's dead.
 But with a control replica dead, every call also got 503 while the shard was 300 ms away each way, or while its only replica had restarted. The bans took effect, and a00f081 confirmed them. By reading, a reply is dropped before so slow a mark comes, and a replica that has restarted alone tells none.
 
-For the slow link, `a_bare_majority_confirms_a_call_though_the_other_disks_are_far_away` is expected to fail.
+**Fifth fix.** Speed is no reason to leave a loss, so the wait that was dropped is back, and covers more.
+
+- Every answer to an input or a join waits for its mark on another group's disks. All of its own group's are no longer enough.
+- So does every seal that a shard hands to a lane or an archive. So a final tick cannot be sealed again with other inputs. The control group's own seals need no wait: a shard's seal of the same tick shows their loss.
+- A group that reaches no other disk answers no player. No promise asks it to: it can seal nothing either, and a majority is lost or cut off. A resume is still answered, as it waits only for the last entry that changed a session.
+- A reply is kept for 3 s, not 500 ms, so a slow mark still frees it.
+- A replica that has restarted, and waits for the rest of its group, saves marks. It says that its disk is untried, so that a copy's disk stops nobody. That makes the inner protocol 9.
+- When a group's term changes, its mark is raised by messages that go at once, not with the next heartbeat. And a waiter hears of every sync: with slow disks it would otherwise always be waiting for a later one.
+
+**What cannot be done.** The other group cannot sync in parallel with the entry itself. A mark of an entry that is on fewer than a majority would stop a sound group after a plain power cut, or after one old disk, which P10 forbids. So the second sync follows the first.
+
+**Tests,** each seen to fail before: `a_shard_says_so_if_the_power_fails_as_it_accepts_an_input_and_all_of_its_disks_go_back`, `a_shard_says_so_if_the_power_fails_as_a_lane_hears_of_a_seal_and_all_of_its_disks_go_back`,
+`a_shard_answers_no_input_until_it_reaches_a_disk_of_the_control_group`, `a_bare_majority_confirms_a_call_though_the_other_disks_are_far_away` and `a_bare_majority_confirms_a_call_though_the_only_other_replica_has_restarted`.
+
+Three older tests needed an answer from a shard that reached no control replica, though none is about that. Two in `old_disks` cut links within a shard, and its marks with them: the marks now pass.
+`a_late_input_is_refused_though_the_venue_waits_and_its_tick_is_not_sealed` made the venue wait by killing all three control replicas, and now kills two. Their limits are as they were. A fourth now counts two replies to a call that was asked twice.
+
+**Cost,** in virtual time. From an input's sending to its answer, at p50 and p99:
+
+| | Before | Now |
+|---|---|---|
+| One shard, syncs of 1 to 3 ms | 8.1, 12.0 ms | 10.0, 14.5 |
+| The same, with a replica down | 10.6, 14.8 | 10.5, 14.7 |
+| Four shards | 7.7, 11.6 | 10.8, 15.6 |
+| Four shards, syncs of 4 to 8 ms | 12.2, 16.6 | 20.6, 27.0 |
+
+The worst ticks of twelve calm shows were final at 311 to 317 ms, and are at 313 to 319. With single faults they were at 311 to 359, and are at 313 to 350. The log sends 2 to 9% more messages.
+A control replica syncs up to 120 times a second for each shard, or as often as its disk can. On real machines acknowledgements took 39 to 50 ms of their 50 before this, so they may now miss that guard. That has not been measured.
+
+**Still open.** What cannot be told, above: `a_world_whose_disks_all_go_back_together_says_so` is expected to fail. And a call is confirmed on all three of the control group's disks if no shard's can be reached for 500 ms, or an operator could neither ban nor close the doors
+for certain while a shard is away: `the_control_group_says_so_if_all_of_its_disks_go_back_that_confirmed_a_call_while_no_shard_ran` is expected to fail.

@@ -10,7 +10,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | Cost | Bugs |
 |---|---|---|
 | Lag | A tick waits for a second machine. In virtual time it is final at 311 to 316 ms, and at 330 to 350 with a machine dead. On a starved computer the median rose from 334 to 357 ms | 20 |
-| | An input's or a join's answer waits for the slowest replica of its group, or for a sync in another group, which then syncs more often. A call always waits for that. With no other disk that answers within 500 ms, a player's reply takes that long, and no call is confirmed | 22 |
+| | Every answer and every seal waits for a sync in another group, which syncs more often for that. In virtual time with syncs of 1 to 3 ms, an answer is 2 to 4 ms later and a final tick 2 to 3 ms. While no disk of another group can be reached, no input and no join is answered | 22 |
 | | For 5 s after a gate has said that it is tardy, a shard seals up to 30 ms later | 79 |
 | | A call takes two commits, and so does a read. A spectator's join takes one. A change to the venue is confirmed 0.4 to 0.8 s later | 2, 3, 14, 32, 54 |
 | | A welcome takes three to five round trips longer: 0.2 s nearby, 1.8 to 3 s from 300 ms away, and 5 s if a firewall hides the partner | 76 |
@@ -64,7 +64,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | Spectators change gate once after the whole venue has waited for 0.7 s. An idle player then takes up to 2.4 s to leave a dead gate | 179, 187 |
 | | An archive's disk needs room for 40 checkpoints. Two archives that were each left alone take up to a minute to keep one | 184 |
 | | After a power cut that fills the computer, gates declared overload in 3 runs of 4, against none before. The servers took 2 to 3% more cores. It has not been traced | Unknown |
-| Formats | Rules 5, inner protocol 8, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
+| Formats | Rules 5, inner protocol 9, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3 or 4, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95, 167 |
 | | A `prune` that cuts within 65 s of history's end keeps those seconds' inputs, in a new kind of file | 165 |
 | | The players' protocol is still 2. `Missed` has a longer form, and `Cover` is new. A client may ask for checked fine pieces, bodies' sizes, notes on who came and went, and cues' places | 35, 40, 76, 83, 85, 91 |

@@ -1,7 +1,11 @@
-//! Replies that tell of a commit wait until more disks know of it than the majority that made it (`docs/recovery.md`, rule 7).
+//! What tells of a commit waits until another group's disks know of it (`docs/recovery.md`, rule 7).
 //!
-//! If that majority's disks then go back, some other disk shows that they have, however recent the reply was.
+//! If this group's disks then go back, even all of them, some other disk shows that they have, however recent the reply was.
+//!
+//! The other group cannot be told while the entry is still being written. After a power cut it would then know of an entry that
+//! no majority ever had, and would stop a sound group.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayside_wire::Time;
@@ -13,13 +17,12 @@ use crate::protocol::calls::{CallReply, Reply};
 use crate::protocol::message::LogEnd;
 use crate::{Address, Message, Outbox};
 
-/// The last replica usually syncs an entry within this long of its commit, and then no other group need write.
-const WAIT_FOR_THE_LAST_REPLICA: Duration = Duration::from_millis(3);
-/// After this long any disk beyond the majority is enough. The other groups may have no majority.
+/// After this long one disk of another group is enough. That group may have no majority.
 const ANY_DISK_AFTER: Duration = Duration::from_millis(50);
-/// A majority that can reach no other disk at all still owes players their replies. A call's is dropped: its director asks
-/// again, and tells the caller if no answer comes.
-const ALONE_AFTER: Duration = Duration::from_millis(500);
+/// An operator must be able to look, and to act, while a whole shard is away.
+const CALLS_ALONE_AFTER: Duration = Duration::from_millis(500);
+/// Whoever still wants it has asked again by then.
+const DROPPED_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 struct Held {
@@ -30,56 +33,87 @@ struct Held {
     message: Message,
 }
 
-impl Held {
-    /// Such replies are rare, so each can wait for another group. Then even all of this group's disks may go back.
-    fn confirms_a_call(&self) -> bool {
-        matches!(self.message, Message::CallReply(CallReply { result: Ok(Reply::Done(_)), .. }))
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    /// The answer to an input or a join. It never leaves on this group's word alone.
+    ToPlayers,
+    /// Nor does a seal, from which a tick becomes final.
+    Seal,
+    /// That a call has taken effect.
+    Confirmation,
+    /// What a call has read, or why it was refused.
+    Information,
+}
+
+impl Kind {
+    const ALL: [Kind; 4] = [Kind::ToPlayers, Kind::Seal, Kind::Confirmation, Kind::Information];
+
+    fn of(message: &Message) -> Option<Kind> {
+        match message {
+            Message::Answers(_) | Message::SessionReply(_) => Some(Kind::ToPlayers),
+            Message::Inputs(_) => Some(Kind::Seal),
+            Message::CallReply(CallReply { result: Ok(Reply::Done(_)), .. }) => Some(Kind::Confirmation),
+            Message::CallReply(_) => Some(Kind::Information),
+            _ => None,
+        }
     }
 }
 
-/// Oldest first.
+/// By kind, and oldest first.
 #[derive(Debug, Default)]
-pub struct HeldReplies(Vec<Held>);
+pub struct HeldReplies([VecDeque<Held>; Kind::ALL.len()]);
 
 impl HeldReplies {
-    /// Takes the replies out of the messages from the `first` on.
-    pub fn hold(&mut self, now: Time, log: &Consensus, first: usize, out: &mut Outbox<Job>) {
-        let is_reply = |(_, message): &mut (Address, Message)| {
-            matches!(message, Message::Answers(_) | Message::SessionReply(_) | Message::CallReply(_))
-        };
-        let replies = out.messages.extract_if(first.., is_reply);
-        self.0.extend(replies.map(|(to, message)| Held { since: now, entry: log.committed(), to, message }));
+    /// Takes the replies out of the messages from the `first` on. `milestone` is the [machine's](super::Machine::milestone).
+    pub fn hold(
+        &mut self,
+        now: Time,
+        log: &Consensus,
+        milestone: LogEnd,
+        first: usize,
+        out: &mut Outbox<Job>,
+    ) {
+        for (to, message) in out.messages.extract_if(first.., |(_, message)| Kind::of(message).is_some()) {
+            let kind = Kind::of(&message).expect("only those were taken");
+            let rests_on_it = matches!(message, Message::Inputs(_) | Message::SessionReply(_));
+            let entry = if rests_on_it { milestone } else { log.committed() };
+            self.0[kind as usize].push_back(Held { since: now, entry, to, message });
+        }
     }
 
     pub fn release(&mut self, now: Time, log: &Consensus, marks: &MarkKeeper, out: &mut Outbox<Job>) {
-        if self.0.is_empty() {
+        if self.0.iter().all(VecDeque::is_empty) {
             return;
         }
-        let (by_all, (by_a_group, by_one)) = (log.synced_by_all(), marks.saved_elsewhere());
-        let may_leave = |held: &mut Held| {
-            let is_overdue = now >= held.since + ANY_DISK_AFTER;
-            held.entry <= by_a_group
-                || (held.entry.index <= by_all && (is_overdue || !held.confirms_a_call()))
-                || (held.entry <= by_one && is_overdue)
-                || (now >= held.since + ALONE_AFTER && !held.confirms_a_call())
-        };
-        out.messages.extend(self.0.extract_if(.., may_leave).map(|held| (held.to, held.message)));
-        self.0.retain(|held| now < held.since + ALONE_AFTER);
+        let (by_all, (by_a_group, by_one)) = (log.synced_by_all(), marks.saved_elsewhere(log));
+        for (kind, queue) in Kind::ALL.into_iter().zip(&mut self.0) {
+            let may_leave = |held: &mut Held| {
+                let (is_on_all, is_alone) =
+                    (held.entry.index <= by_all, now >= held.since + CALLS_ALONE_AFTER);
+                held.entry <= by_a_group
+                    || (held.entry <= by_one && now >= held.since + ANY_DISK_AFTER)
+                    || match kind {
+                        Kind::ToPlayers | Kind::Seal => false,
+                        Kind::Confirmation => is_on_all && is_alone,
+                        Kind::Information => is_on_all || is_alone,
+                    }
+            };
+            while let Some(held) = queue.pop_front_if(may_leave) {
+                out.messages.push((held.to, held.message));
+            }
+            while queue.pop_front_if(|held| now >= held.since + DROPPED_AFTER).is_some() {}
+        }
     }
 
     /// The last entry whose mark the other groups should sync now, if there is one.
-    pub fn needs_mark(&self, now: Time, log: &Consensus) -> Option<LogEnd> {
-        let needs = |held: &&Held| {
-            held.confirms_a_call()
-                || now >= held.since + WAIT_FOR_THE_LAST_REPLICA
-                || held.entry.index > log.synced_by_all() + 1
-        };
-        self.0.iter().rfind(needs).map(|held| held.entry)
+    pub fn needs_mark(&self) -> Option<LogEnd> {
+        self.0.iter().filter_map(VecDeque::back).map(|held| held.entry).max()
     }
 
     pub fn next_wake(&self, now: Time) -> Time {
-        let waits = [WAIT_FOR_THE_LAST_REPLICA, ANY_DISK_AFTER, ALONE_AFTER];
-        let ends = |wait| self.0.iter().map(|held| held.since + wait).find(|&end| end > now);
-        waits.into_iter().filter_map(ends).min().unwrap_or(Time::NEVER)
+        let ends =
+            |held: &Held| [ANY_DISK_AFTER, CALLS_ALONE_AFTER, DROPPED_AFTER].map(|wait| held.since + wait);
+        let oldest = self.0.iter().filter_map(VecDeque::front);
+        oldest.flat_map(ends).filter(|&end| end > now).min().unwrap_or(Time::NEVER)
     }
 }

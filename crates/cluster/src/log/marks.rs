@@ -31,14 +31,18 @@ pub struct MarkKeeper {
     saved: BTreeMap<Group, LogEnd>,
     /// What each of their replicas has last said that this group has committed.
     heard: BTreeMap<Address, LogEnd>,
-    /// And what it has said that its disk has.
-    heard_saved: BTreeMap<Address, LogEnd>,
+    /// All that each last said, even if it is untried.
+    received: BTreeMap<Address, Marks>,
     /// When a majority of some group had first spoken.
     first_heard: Option<Time>,
     /// Those who are waiting to hear.
     askers: Vec<Address>,
     /// Those who are waiting to hear that a mark has been saved.
     awaited_by: BTreeMap<Address, LogEnd>,
+    /// Those whose mark or ours is in an earlier term than its group. Replies wait until the two have agreed to raise it.
+    behind: Vec<Address>,
+    /// What each was last told.
+    sent: BTreeMap<Address, Marks>,
     told: LogEnd,
     told_awaited: LogEnd,
     told_at: Time,
@@ -60,10 +64,12 @@ impl MarkKeeper {
             saving: BTreeMap::new(),
             saved: BTreeMap::new(),
             heard: BTreeMap::new(),
-            heard_saved: BTreeMap::new(),
+            received: BTreeMap::new(),
             first_heard: None,
             askers: Vec::new(),
             awaited_by: BTreeMap::new(),
+            behind: Vec::new(),
+            sent: BTreeMap::new(),
             told: LogEnd::default(),
             told_awaited: LogEnd::default(),
             told_at: Time::default(),
@@ -71,7 +77,8 @@ impl MarkKeeper {
         }
     }
 
-    pub fn hear(&mut self, from: Address, Marks { yours, ours, found, asks, saved, awaited }: Marks) {
+    pub fn hear(&mut self, from: Address, marks: Marks) {
+        let Marks { yours, is_untried, ours, found, asks, saved: _, awaited } = marks;
         let Address::Log(group, _) = from else { return };
         let Some(kept) = self.kept.get_mut(&group) else { return };
         // A later term may be that of a group which has forgotten. Then this mark is the evidence, and must stay.
@@ -80,8 +87,11 @@ impl MarkKeeper {
             *kept = ours.max(*kept);
         }
         self.is_stuck |= ours > *kept;
-        self.heard.insert(from, yours);
-        self.heard_saved.insert(from, saved);
+        if (ours > *kept || yours.term < self.told.term) && !self.behind.contains(&from) {
+            self.behind.push(from);
+        }
+        self.heard.extend((!is_untried).then_some((from, yours)));
+        self.received.insert(from, marks);
         if awaited > LogEnd::default() {
             self.awaited_by.insert(from, awaited);
         }
@@ -103,14 +113,16 @@ impl MarkKeeper {
     }
 
     /// The furthest mark of this group that is on the disks of a majority of another, and the furthest that is on any.
-    pub fn saved_elsewhere(&self) -> (LogEnd, LogEnd) {
+    pub fn saved_elsewhere(&self, log: &Consensus) -> (LogEnd, LogEnd) {
+        let saved = |replica| {
+            self.received.get(&replica).map(|it| it.saved).filter(|&it| log.holds(it)).unwrap_or_default()
+        };
         let by_a_majority = |&group: &Group| {
-            let saved = |replica| self.heard_saved.get(&replica).copied().unwrap_or_default();
             let mut marks = Vec::from_iter(self.layout.replicas_of(group).map(saved));
             marks.sort_unstable();
             marks[(marks.len() - 1) / 2]
         };
-        let by_one = self.heard_saved.values().max().copied();
+        let by_one = self.received.keys().copied().map(saved).max();
         (self.kept.keys().map(by_a_majority).max().unwrap_or_default(), by_one.unwrap_or_default())
     }
 
@@ -121,13 +133,21 @@ impl MarkKeeper {
         })
     }
 
+    /// A waiter hears of each step, as it may by now be waiting for a later mark too.
     pub fn written(&mut self) {
+        let has_news = |&waiter: &Address| mark_of(waiter, &self.saving) > mark_of(waiter, &self.saved);
+        self.askers.extend(self.awaited_by.keys().copied().filter(has_news));
         self.saved.clone_from(&self.saving);
     }
 
     /// Whether anybody knows of a committed entry that this log lacks.
     pub fn contradicts(&self, log: &Consensus) -> bool {
         self.heard.values().any(|&mark| !log.holds(mark))
+    }
+
+    /// That replica's mark of this group, if this log holds it.
+    fn found(&self, keeper: Address, log: &Consensus) -> LogEnd {
+        self.received.get(&keeper).map(|it| it.yours).filter(|&mark| log.holds(mark)).unwrap_or_default()
     }
 
     /// `ours` is the last entry that this replica knows to be committed, if it may be believed. A leader tells of each in
@@ -145,6 +165,13 @@ impl MarkKeeper {
         let (mut listeners, awaited) = (std::mem::take(&mut self.askers), awaited.unwrap_or_default());
         let served = self.awaited_by.extract_if(.., |&waiter, it| *it <= mark_of(waiter, &self.saved));
         listeners.extend(served.map(|(waiter, _)| waiter));
+        let behind = std::mem::take(&mut self.behind).into_iter();
+        listeners.extend(behind.filter(|&other| {
+            let now_true = (mark_of(other, &self.kept), self.found(other, log));
+            self.sent.get(&other).is_none_or(|sent| (sent.yours, sent.found) != now_true)
+        }));
+        listeners.sort_unstable();
+        listeners.dedup();
         let is_news = (log.term_led().is_some() && ours > self.told) || awaited > self.told_awaited;
         if now >= self.told_at + every || is_news {
             (self.told, self.told_awaited, self.told_at, self.is_stuck) = (ours, awaited, now, false);
@@ -152,14 +179,20 @@ impl MarkKeeper {
         }
         // The marks on a copy's disk are of entries that this world never had, and would stop it.
         let standing = log.standing();
-        listeners.retain(|_| matches!(standing, Standing::Agreed | Standing::Foreign));
+        let is_untried = standing == Standing::Untried;
+        listeners.retain(|it| match standing {
+            Standing::Agreed | Standing::Foreign => true,
+            Standing::Untried => self.awaited_by.contains_key(it) || !self.saved.is_empty(),
+            Standing::Disputed => false,
+        });
         for listener in listeners {
             let Address::Log(group, _) = listener else { continue };
-            let found =
-                self.heard.get(&listener).copied().filter(|&mark| log.holds(mark)).unwrap_or_default();
-            let yours = if standing == Standing::Agreed { self.kept[&group] } else { LogEnd::default() };
+            let found = self.found(listener, log);
+            let yours = if standing == Standing::Foreign { LogEnd::default() } else { self.kept[&group] };
             let saved = mark_of(listener, &self.saved);
-            out.send(listener, Marks { yours, ours, found, asks, saved, awaited });
+            let marks = Marks { yours, is_untried, ours, found, asks, saved, awaited };
+            self.sent.insert(listener, marks);
+            out.send(listener, marks);
         }
         for job in &mut out.jobs {
             if let Job::Write(write) = job

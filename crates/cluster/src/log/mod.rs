@@ -107,6 +107,10 @@ trait Machine: Send {
     /// A summary that can take the place of all entries up to its own, once nobody needs those.
     fn take_snapshot(&mut self) -> Option<LogSnapshot>;
 
+    /// The last entry that has sealed a shard's tick, or changed a session in the control group. What is told of seals or of
+    /// sessions rests on no later one.
+    fn milestone(&self) -> LogEnd;
+
     /// Whether it holds something of a world that has opened, or has heard of one.
     fn knows_of_world(&self) -> bool;
 
@@ -268,7 +272,7 @@ impl Part for Replica {
             message => {
                 let first = out.messages.len();
                 self.machine.handle(now, from, message, &self.log, out);
-                self.replies.hold(now, &self.log, first, out);
+                self.replies.hold(now, &self.log, self.machine.milestone(), first, out);
             }
         }
     }
@@ -287,7 +291,9 @@ impl Part for Replica {
             Done::PartlyRecalled(recall) => out.begin(Job::Recall(recall)),
             Done::Recalled(answers) => {
                 self.log.recalled();
+                let first = out.messages.len();
                 out.messages.extend(answers);
+                self.replies.hold(now, &self.log, self.machine.milestone(), first, out);
             }
         }
         if self.log.disk_refuses() != self.disk_refuses {
@@ -324,9 +330,9 @@ impl Part for Replica {
         // Until a world has opened, a group may lose its logs and begin again.
         let is_believed = self.log.is_trusted() && self.machine.knows_of_world();
         let committed = if is_believed { self.log.committed() } else { LogEnd::default() };
-        self.replies.hold(now, &self.log, first, out);
+        self.replies.hold(now, &self.log, self.machine.milestone(), first, out);
         self.replies.release(now, &self.log, &self.marks, out);
-        self.marks.wake(now, committed, self.replies.needs_mark(now, &self.log), &self.log, out);
+        self.marks.wake(now, committed, self.replies.needs_mark(), &self.log, out);
         self.machine_due = self.machine_due.min(self.replies.next_wake(now));
     }
 

@@ -36,6 +36,8 @@ const COMPACTION_TURN: Duration = Duration::from_millis(300);
 /// a disk.
 const SHARDS_IN_TURN: u64 = 4;
 const HEARTBEATS_BEFORE_COMPLAINT: u64 = 100;
+/// Longer than a restart of a whole group takes. One that then stops for its old disks has written nothing.
+const HEARTBEATS_BEFORE_KEEPING_MARKS: u64 = 30;
 
 /// Something committed that the state machine must apply. They come in the order in which to apply them.
 pub enum ToApply {
@@ -126,7 +128,7 @@ impl Consensus {
 
     /// Begins a write with no entry, for the marks that go with each. The reserve is not spent on that.
     pub fn write_if_idle(&mut self) {
-        if self.is_trusted() && !self.disk_refuses() {
+        if (self.is_trusted() || self.only_waits_for_others()) && !self.disk_refuses() {
             self.raft.write_if_idle();
         }
     }
@@ -293,6 +295,17 @@ impl Consensus {
 
     fn is_suspect(&self) -> bool {
         self.raft.recovery().phase() == Phase::Suspect
+    }
+
+    /// Whether it has been suspect for a while, and only for want of witnesses. Its disk can keep marks meanwhile.
+    fn only_waits_for_others(&self) -> bool {
+        let recovery = self.raft.recovery();
+        self.is_suspect()
+            && self.stopped_heartbeats >= HEARTBEATS_BEFORE_KEEPING_MARKS
+            && recovery.is_recovered_once_synced()
+            && recovery.unheard().next().is_some()
+            && !recovery.falls_short_of_mark()
+            && matches!(self.standing(), Standing::Untried | Standing::Agreed)
     }
 
     fn is_blank(&self) -> bool {

@@ -69,6 +69,34 @@ impl ControlEntry {
     pub fn of(entry: &Entry) -> ControlEntry {
         if entry.data.is_empty() { ControlEntry::default() } else { decode(&entry.data) }
     }
+
+    /// Whether it may change what a gate is told of some session. It names every field, so that a new one cannot be forgotten.
+    pub fn concerns_a_session(&self) -> bool {
+        let ControlEntry {
+            tick_events,
+            sessions,
+            leaving,
+            takeovers,
+            turned_away,
+            calls,
+            spectators_leaving,
+            spectators,
+            cursors: _,
+            proposals: _,
+            start: _,
+            secret: _,
+        } = self;
+        let counts = [
+            sessions.len(),
+            leaving.len(),
+            takeovers.len(),
+            turned_away.len(),
+            calls.len(),
+            spectators_leaving.len(),
+            spectators.len(),
+        ];
+        counts.into_iter().chain(tick_events.iter().map(|it| it.leaves.len())).any(|count| count > 0)
+    }
 }
 
 /// Why a body leaves.

@@ -221,12 +221,10 @@ fn a_bare_majority_confirms_no_call_until_it_reaches_another_disk() {
     rig.node(shard[1]).paused = false;
     rig.witness.call(call);
     rig.run_for(ms(100));
-    assert_eq!(rig.witness.calls_confirmed, 1);
+    assert_eq!(rig.witness.calls_confirmed, 2, "each asking gets its reply");
 }
 
-/// Bug 22, as far as it is left. A call's reply is dropped before so slow a mark comes.
 #[test]
-#[should_panic(expected = "no call was confirmed at 300 ms")]
 fn a_bare_majority_confirms_a_call_though_the_other_disks_are_far_away() {
     for way_ms in [150, 300] {
         let (mut rig, _) = show::<3>();
@@ -246,22 +244,75 @@ fn a_bare_majority_confirms_a_call_though_the_other_disks_are_far_away() {
     }
 }
 
-/// Bug 22, as far as it is left. A majority answers players even if it can reach nobody else.
 #[test]
-#[should_panic(expected = "nothing was said")]
-fn a_shard_says_so_if_the_disks_go_back_of_a_bare_majority_that_has_answered_alone() {
-    let (mut rig, _) = show::<3>();
-    rig.witness.chatter = 0.0;
-    rig.run_for(ms(100));
-    let (victims, before) = (rig.bare_majority(SHARD), rig.accepted());
-    rig.layout.replicas_of(Group::Control).for_each(|replica| rig.node(replica).paused = true);
-    rig.witness.chatter = 0.3;
-    rig.assert_a_fresh_loss_shows(&victims, |rig| rig.accepted() > before);
+fn a_shard_answers_no_input_until_it_reaches_a_disk_of_the_control_group() {
+    for is_bare in [true, false] {
+        let (mut rig, shard) = show::<3>();
+        rig.witness.chatter = 0.0;
+        rig.run_for(ms(100));
+        let victims = if is_bare { rig.bare_majority(SHARD) } else { shard.into() };
+        let (control, before) = (Vec::from_iter(rig.layout.replicas_of(Group::Control)), rig.accepted());
+        control.iter().for_each(|&replica| rig.node(replica).paused = true);
+        rig.witness.chatter = 0.3;
+        rig.run_for(seconds(4));
+        assert_eq!(rig.accepted(), before, "it answered alone");
+
+        rig.node(control[1]).paused = false;
+        rig.run_until_more_are_accepted();
+        let before = rig.accepted();
+        control.iter().for_each(|&replica| rig.node(replica).paused = false);
+        rig.run_until("the venue went on", |rig| {
+            rig.accepted() > before + 5 && rig.worst_seal(rig.now - ms(400)) < ms(350)
+        });
+        rig.witness.chatter = 0.0;
+        rig.run_for(ms(100));
+        let before = rig.accepted();
+        rig.witness.chatter = 0.3;
+        rig.assert_a_fresh_loss_shows(&victims, |rig| rig.accepted() > before);
+    }
 }
 
-/// Bug 22, as far as it is left. No other disk has been written since.
+/// Bug 22, as far as it is left. An operator must be able to act while a whole shard is away.
 #[test]
 #[should_panic(expected = "nothing was said")]
+fn the_control_group_says_so_if_all_of_its_disks_go_back_that_confirmed_a_call_while_no_shard_ran() {
+    let (mut rig, shard) = show::<3>();
+    shard.iter().for_each(|&replica| rig.kill(replica));
+    rig.witness.call(Call::by_operator(1, Action::Note("a fire on the stage".into())));
+    let victims = Vec::from_iter(rig.layout.replicas_of(Group::Control));
+    rig.assert_a_fresh_loss_shows(&victims, |rig| rig.witness.calls_confirmed > 0);
+}
+
+/// The tick could be final by then, and must not be sealed again with other inputs.
+#[test]
+fn a_shard_says_so_if_the_power_fails_as_a_lane_hears_of_a_seal_and_all_of_its_disks_go_back() {
+    for_each_seed(12, |seed| {
+        let mut rig = Rig::small(seed).with_players(8);
+        rig.witness.chatter = 0.0;
+        rig.run_for(ms(100 + 3 * seed));
+        let (victims, before) = (Vec::from_iter(rig.layout.replicas_of(SHARD)), rig.last_seal(SHARD));
+        rig.assert_a_fresh_loss_shows(&victims, |rig| rig.witness.lanes[0].sealed() > before);
+    });
+}
+
+#[test]
+fn a_bare_majority_confirms_a_call_though_the_only_other_replica_has_restarted() {
+    for kills_the_leader in [false, true] {
+        let (mut rig, shard) = show::<3>();
+        shard.iter().for_each(|&replica| rig.kill(replica));
+        let control = [rig.followers(Group::Control)[0], rig.leader(Group::Control).unwrap()];
+        rig.kill(control[usize::from(kills_the_leader)]);
+        rig.run_for(ms(500));
+        rig.start(shard[1]);
+        rig.run_for(ms(500));
+        rig.witness.call(Call::by_operator(1, Action::Note("a fire on the stage".into())));
+        rig.run_for(ms(200));
+        assert_eq!(rig.witness.calls_confirmed, 1, "no call was confirmed");
+        rig.assert_all_ends_well();
+    }
+}
+
+#[test]
 fn a_shard_says_so_if_the_power_fails_as_it_accepts_an_input_and_all_of_its_disks_go_back() {
     for seed in 0..12 {
         let mut rig = Rig::small(seed).with_players(8);

@@ -588,7 +588,7 @@ fn a_resume_waits_for_no_entry_even_while_the_venue_waits() {
     assert_eq!(rig.witness.seats_given, given + 1);
 }
 
-/// Its reply is then held for another group's disk, or for as long as any is (bug 22).
+/// Its reply needs no disk of the shard, as that has long had the mark of the join (bug 22).
 #[test]
 fn nor_does_it_while_a_control_replica_is_dead_too() {
     for (dead, within) in [(2, ms(51)), (3, ms(501))] {

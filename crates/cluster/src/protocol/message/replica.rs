@@ -167,6 +167,8 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Marks {
     pub yours: LogEnd,
+    /// The sender's disk has not been compared with its group's yet, and may be a copy's. Then `yours` proves nothing.
+    pub is_untried: bool,
     pub ours: LogEnd,
     /// The last `yours` that came the other way, if the sender's log holds that entry.
     pub found: LogEnd,

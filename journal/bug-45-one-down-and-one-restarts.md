@@ -45,3 +45,7 @@ Tests: `a_replica_that_was_evicted_comes_back_beside_one_whose_disk_has_filled_s
 
 **Review** of the third fix, on real processes. A control replica was killed, another's real disk was then filled until a write failed, and the first was started. The file was deleted, ticks were final again within 1.4 s, and every ban outlived a power cut.
 Without the fix the venue still waited after 25 s.
+
+**What failed, once every answer had a mark.** Since [bug 22's fifth fix](bug-22-most-disks-are-old.md) no answer and no seal leaves before another group's disk knows of it, so the marks no longer lag. We let two of three go on if one's log reaches the mark.
+The expected failure then passed. But the other group is on the same machines. If A was behind, B's machine went back in both groups, and C is lost, the two went on and a sealed tick's inputs changed. That is one old disk in each group, which P10 says is survived.
+So it was not kept, and `two_machines_do_not_go_on_by_the_marks_alone_as_one_may_have_gone_back_in_both_groups` holds that case.

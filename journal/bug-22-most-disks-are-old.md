@@ -92,7 +92,8 @@ But with a control replica dead, every call also got 503 while the shard was 300
 - Every answer to an input or a join waits for its mark on another group's disks. All of its own group's are no longer enough.
 - So does every seal that a shard hands to a lane or an archive. So a final tick cannot be sealed again with other inputs. The control group's own seals need no wait: a shard's seal of the same tick shows their loss.
 - A group that reaches no other disk answers no player. No promise asks it to: it can seal nothing either, and a majority is lost or cut off. A resume is still answered, as it waits only for the last entry that changed a session.
-- A reply is kept for 3 s, not 500 ms, so a slow mark still frees it.
+- A reply is kept for 3 s, not 500 ms, so a slow mark still frees it. A shard that has had to drop one takes no more inputs until that mark is saved. Its answers would otherwise grow too old to tell before anybody had heard them:
+  `no_answer_is_forgotten_untold_while_the_whole_control_group_is_away`.
 - A replica that has restarted, and waits for the rest of its group, saves marks. It says that its disk is untried, so that a copy's disk stops nobody. That makes the inner protocol 9.
 - When a group's term changes, its mark is raised by messages that go at once, not with the next heartbeat. And a waiter hears of every sync: with slow disks it would otherwise always be waiting for a later one.
 

@@ -20,12 +20,12 @@ Then we measured the best that cheaper ticks could do, such as ticks of a wait i
 Each tick must still be sealed, reported by two machines and announced, and a lane may be only three ticks ahead of the announcements. So the wait grows by a fiftieth of the outage even then, without bound, and all those ticks are late.
 Only leaving their numbers out would cost nothing, and that is a restart by another name, which also skips ticks.
 
-**A whole fix was then built, and fails two fault tests.** It kept the schedule through a wait of any length, also across changes of leader, and restarted it only for a lost majority.
+**A whole fix was then built, and fails a fault test.** It kept the schedule through a wait of any length, also across changes of leader, and restarted it only for a lost majority.
 After five minutes in which finality crawled, `a_player_who_plays_on_while_finality_crawls_is_answered_then_and_afterwards` had 0 and then 82 of 300 inputs accepted in each 10 s, from 2 s after the fault, where it demands 295 (P3, P9).
-A shard takes inputs only 4 s beyond its seals (C8), and those were minutes behind. `however_long_no_tick_is_final_there_are_only_twenty_seconds_to_catch_up` failed too. For a long wait P4 and those promises cannot all be kept.
+A shard takes inputs only 4 s beyond its seals (C8), and those were minutes behind. For a long wait P4 and those promises cannot all be kept.
 
 **Fix, for a short wait.** Each control replica notes how far behind the seals are because they have waited. Up to 30 s of that are made up tick by tick, on the same schedule. So the schedule holds through 50 s with no final tick, not 22.
-The bound is about what the first of those tests leaves room for: the log makes up 30 s in 2.
+The bound is about what that test leaves room for: the log makes up 30 s in 2.
 
 **Cost.** The first row of the first table. The audit's check of the wait, which took a new schedule for granted, now reads from the accepted inputs how far sealing went.
 

@@ -59,9 +59,13 @@ impl Kind {
     }
 }
 
-/// By kind, and oldest first.
 #[derive(Debug, Default)]
-pub struct HeldReplies([VecDeque<Held>; Kind::ALL.len()]);
+pub struct HeldReplies {
+    /// By kind, and oldest first.
+    queues: [VecDeque<Held>; Kind::ALL.len()],
+    /// That of the last reply to be dropped, until some disk of another group has its mark.
+    untold: Option<LogEnd>,
+}
 
 impl HeldReplies {
     /// Takes the replies out of the messages from the `first` on. `milestone` is the [machine's](super::Machine::milestone).
@@ -77,16 +81,16 @@ impl HeldReplies {
             let kind = Kind::of(&message).expect("only those were taken");
             let rests_on_it = matches!(message, Message::Inputs(_) | Message::SessionReply(_));
             let entry = if rests_on_it { milestone } else { log.committed() };
-            self.0[kind as usize].push_back(Held { since: now, entry, to, message });
+            self.queues[kind as usize].push_back(Held { since: now, entry, to, message });
         }
     }
 
     pub fn release(&mut self, now: Time, log: &Consensus, marks: &MarkKeeper, out: &mut Outbox<Job>) {
-        if self.0.iter().all(VecDeque::is_empty) {
+        if self.needs_mark().is_none() {
             return;
         }
         let (by_all, (by_a_group, by_one)) = (log.synced_by_all(), marks.saved_elsewhere(log));
-        for (kind, queue) in Kind::ALL.into_iter().zip(&mut self.0) {
+        for (kind, queue) in Kind::ALL.into_iter().zip(&mut self.queues) {
             let may_leave = |held: &mut Held| {
                 let (is_on_all, is_alone) =
                     (held.entry.index <= by_all, now >= held.since + CALLS_ALONE_AFTER);
@@ -101,19 +105,27 @@ impl HeldReplies {
             while let Some(held) = queue.pop_front_if(may_leave) {
                 out.messages.push((held.to, held.message));
             }
-            while queue.pop_front_if(|held| now >= held.since + DROPPED_AFTER).is_some() {}
+            while let Some(held) = queue.pop_front_if(|held| now >= held.since + DROPPED_AFTER) {
+                self.untold = self.untold.max(Some(held.entry));
+            }
         }
+        self.untold.take_if(|entry| *entry <= by_one);
+    }
+
+    /// Whether no other group's disk has been reached for so long that replies have been dropped.
+    pub fn is_stuck(&self) -> bool {
+        self.untold.is_some()
     }
 
     /// The last entry whose mark the other groups should sync now, if there is one.
     pub fn needs_mark(&self) -> Option<LogEnd> {
-        self.0.iter().filter_map(VecDeque::back).map(|held| held.entry).max()
+        self.queues.iter().filter_map(VecDeque::back).map(|held| held.entry).chain(self.untold).max()
     }
 
     pub fn next_wake(&self, now: Time) -> Time {
         let ends =
             |held: &Held| [ANY_DISK_AFTER, CALLS_ALONE_AFTER, DROPPED_AFTER].map(|wait| held.since + wait);
-        let oldest = self.0.iter().filter_map(VecDeque::front);
+        let oldest = self.queues.iter().filter_map(VecDeque::front);
         oldest.flat_map(ends).filter(|&end| end > now).min().unwrap_or(Time::NEVER)
     }
 }

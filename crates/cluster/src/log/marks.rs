@@ -114,9 +114,10 @@ impl MarkKeeper {
 
     /// The furthest mark of this group that is on the disks of a majority of another, and the furthest that is on any.
     pub fn saved_elsewhere(&self, log: &Consensus) -> (LogEnd, LogEnd) {
-        let saved = |replica| {
-            self.received.get(&replica).map(|it| it.saved).filter(|&it| log.holds(it)).unwrap_or_default()
-        };
+        // A follower may lack the last entries of its term. Any other mark that the log lacks may be a copy's.
+        let is_ours = |&mark: &LogEnd| log.holds(mark) || mark.term == log.committed().term;
+        let saved =
+            |replica| self.received.get(&replica).map(|it| it.saved).filter(is_ours).unwrap_or_default();
         let by_a_majority = |&group: &Group| {
             let mut marks = Vec::from_iter(self.layout.replicas_of(group).map(saved));
             marks.sort_unstable();

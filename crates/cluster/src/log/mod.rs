@@ -269,6 +269,8 @@ impl Part for Replica {
             Message::AskOpened(ask) => out.send(from, self.log.answer_roll_call(ask)),
             Message::TellOpened(tell) => self.log.hear_roll_call(from, tell),
             Message::Marks(marks) => self.marks.hear(from, marks),
+            // More batches would age the answers that nobody has heard yet, until they were forgotten. The gate sends it again.
+            Message::Submit(_) if self.leads() && self.replies.is_stuck() => {}
             message => {
                 let first = out.messages.len();
                 self.machine.handle(now, from, message, &self.log, out);

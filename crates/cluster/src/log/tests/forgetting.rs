@@ -131,6 +131,24 @@ fn a_player_who_plays_on_while_the_venue_waits_is_answered_then_and_afterwards()
     );
 }
 
+/// P3. No answer can leave meanwhile (bug 22).
+#[test]
+fn no_answer_is_forgotten_untold_while_the_whole_control_group_is_away() {
+    let mut rig = Rig::small(1);
+    rig.witness.chatter = 0.0;
+    let mut rig = rig.with_players(1);
+    let body = rig.witness.admitted(0).body;
+    rig.layout.replicas_of(Group::Control).for_each(|replica| rig.kill(replica));
+    for number in 1..=1000 {
+        rig.send_now(body, number);
+        rig.run_for(ms(100));
+    }
+    rig.layout.replicas_of(Group::Control).for_each(|replica| rig.start(replica));
+    rig.run_for(seconds(2));
+    assert!(matches!(rig.last_answer(body, 1), Some(Answer::Accepted(_))), "{:?}", rig.last_answer(body, 1));
+    rig.assert_all_ends_well();
+}
+
 /// P3, P9. One tick becomes final in each second.
 #[test]
 fn a_player_who_plays_on_while_finality_crawls_is_answered_then_and_afterwards() {

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import statistics
 import threading
 import time
@@ -39,8 +40,19 @@ class Watch:
         self.polls = {name: [(now(), None)] for name, part in venue.parts.items() if "monitor" in part}
         self.stopped = threading.Event()
         self.threads = [threading.Thread(target=self.poll, args=(name,), daemon=True) for name in self.polls]
+        # Players are forked. A child would wait for ever for a lock that a poll held just then, such as one of OpenSSL's.
+        self.asking = {name: threading.Lock() for name in self.polls}
+        os.register_at_fork(before=self.hold, after_in_parent=self.release, after_in_child=self.release)
         for thread in self.threads:
             thread.start()
+
+    def hold(self):
+        for lock in self.asking.values():
+            lock.acquire()
+
+    def release(self):
+        for lock in self.asking.values():
+            lock.release()
 
     def ask(self, name):
         credential = {"Authorization": f"Bearer {self.venue.operator_token}"}
@@ -56,7 +68,8 @@ class Watch:
 
     def poll(self, name):
         while not self.stopped.wait(0.3):
-            self.polls[name].append((now(), self.ask(name)))
+            with self.asking[name]:
+                self.polls[name].append((now(), self.ask(name)))
 
     def stop(self):
         self.stopped.set()

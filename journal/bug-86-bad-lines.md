@@ -47,3 +47,26 @@ The rehearsal is an expected failure in `audit/quick.txt`, for the acknowledgeme
 
 **Review of the orphans.** On real processes a gate was killed, and started again, while the program of nine near players stood still for 8 s. With the gates of a00f0813 each of six orphans lacked 26 to 29 final ticks 6 s after waking. With the fix none of six lacked any, or had to ask.
 If what has come meanwhile reaches the client only 135 ms after it wakes, the fix did not help: four players still lacked 40 to 46 after a stall of 6 s. A client excuses its own pause for 100 ms, so it has probably hung up by then. That delay was made in the stalled program itself, and was not tried on a line. `far-side.toml` was not run.
+
+**The slow answers.** With 200 players they grew by a second in each second from 28 s, to 7.4 s. A stalled player's line lets go of 240 copies at once. Their partner paid for each from the player's allowance, and then kept only the last 32 answers,
+as the player's own gate usually answers. For one whose gate had died, the rest had to be asked for again, at what was left of 60 a second.
+
+**Fix.** A partner's frames carry every answer while the player's gate has been silent for 500 ms, or has forgotten them. Under 200 kbit they do not, as there is no room if that gate is sending after all.
+
+**Test.** `a_partner_answers_the_whole_backlog_of_a_player_whose_gate_is_silent_and_of_no_other`. Without the fix it answered 32 of 240.
+
+**Cost.** Up to 1.5 kB from the partner, once, which the player's own gate does not bill if it is only cut off from that partner.
+
+**On real processes,** with a build for tests, and the rest of the computer full:
+
+| `far-side.toml` | Acknowledgement, p99 and p99.9 | Final ticks | Least accepted in a band |
+|---|---|---|---|
+| 200 players, before, as a release | 338 ms, 4.9 s | None late | 99.88%, from 250 to 300 ms |
+| 200 players, after | 55 ms, 1.2 s | None late | 99.85%, the same |
+| Whole, after: void | 156 ms, 1.2 s | None skipped. 94 late, at least 54 of them while gates were overloaded as the crowd came in | 99.92% |
+| Whole, again: void | 129 ms, 1.2 s | None skipped. 17 late, by up to 127 ms, all before the lines turn bad | 99.85%, from 300 ms |
+
+The whole crowd's guards held in all four.
+
+**Still open.** Answers of 28 to 30 s still take up to 2 s, and single ones 12 s. That has not been traced. Most of the small copy's refusals are from the two seconds after the gate's death, as in bug 194, and the last run's from the bad line.
+`audit/quick.txt` has an expected failure for the acknowledgements, and one for the inputs, which showed in one of these two runs.

@@ -50,7 +50,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | For 1.4 s after final ticks have come in a rush, everyone is sent 40 kbit less of the farther crowd and of old ticks | 109 |
 | | Under 300 kbit a client sends its partner a packet for each new page of cues. Cues that are catching up take half of the budget from provisional state | 105 |
 | | A moving player sends their partner up to two small packets a second | 12 |
-| | A partner that covers is billed 5 kbit/s more, for the coarse grid | 86 |
+| | A partner that covers is billed 5 kbit/s more, for the coarse grid. It may send a stalled player 1.5 kB of answers unbilled | 86 |
 | | A resume takes a round trip between control replicas, and so does an ending that a gate sees for itself. A banned player is told so only after a commit | 154, 158, 159 |
 | | A shard whose leader has restarted or been paused is back up to half a second later, if anyone was moving | 156 |
 | | On a low budget the venue waits while look-ups lack room | 163 |
@@ -64,7 +64,6 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A part that is behind asks a second control replica, up to ten times a second. Every director tells a gate its partners | 171, 185 |
 | | Spectators change gate once after the whole venue has waited for 0.7 s. An idle player then takes up to 2.4 s to leave a dead gate | 179, 187 |
 | | An archive's disk needs room for 40 checkpoints. Two archives that were each left alone take up to a minute to keep one | 184 |
-| | After a power cut that fills the computer, gates declared overload in 3 runs of 4, against none before. The servers took 2 to 3% more cores. It has not been traced | Unknown |
 | Formats | Rules 5, inner protocol 9, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3 or 4, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95, 167 |
 | | A `prune` that cuts within 65 s of history's end keeps those seconds' inputs, in a new kind of file | 165 |

@@ -117,5 +117,8 @@ Three older tests needed an answer from a shard that reached no control replica,
 The worst ticks of twelve calm shows were final at 311 to 317 ms, and are at 313 to 319. With single faults they were at 311 to 359, and are at 313 to 350. The log sends 2 to 9% more messages.
 A control replica syncs up to 120 times a second for each shard, or as often as its disk can. On real machines acknowledgements took 39 to 50 ms of their 50 before this, so they may now miss that guard. That has not been measured.
 
+On real processes `two-rewound`, `two-rewound-control`, `two-wiped`, `status-tells` and `calls-under-faults` passed. On a computer with ten times more work than cores they often could not let their players in, before this fix and after it.
+So whether it does worse on a starved computer is not known.
+
 **Still open.** What cannot be told, above: `a_world_whose_disks_all_go_back_together_says_so` is expected to fail. And a call is confirmed on all three of the control group's disks if no shard's can be reached for 500 ms, or an operator could neither ban nor close the doors
 for certain while a shard is away: `the_control_group_says_so_if_all_of_its_disks_go_back_that_confirmed_a_call_while_no_shard_ran` is expected to fail.

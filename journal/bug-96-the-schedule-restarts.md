@@ -30,6 +30,6 @@ The bound is about what that test leaves room for: the log makes up 30 s in 2.
 **Cost.** The first row of the first table. The audit's check of the wait, which took a new schedule for granted, now reads from the accepted inputs how far sealing went.
 
 **Tests.** `the_schedule_holds_while_no_tick_is_final_for_25_seconds`, which was expected to fail, and `so_it_does_though_the_control_replicas_restart_in_turn_during_the_wait`.
-`with_no_checkpoint_kept_for_too_long_the_venue_waits_and_goes_on_when_one_is` demanded the restart, and now forbids it.
+`with_no_checkpoint_kept_for_too_long_the_venue_waits_and_goes_on_when_one_is` demanded the restart, and now forbids it. On real processes `long-wait` now passes with `--safety`, and so does `audit/run --safety --outage`.
 
 **Still open.** A longer wait restarts the schedule: `the_schedule_holds_while_no_tick_is_final_for_a_minute` is expected to fail.

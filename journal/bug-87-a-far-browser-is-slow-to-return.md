@@ -22,3 +22,6 @@ in 3.6 to 5.5 s, and in up to 6.6 s if it must then use a WebSocket. Those seven
 
 **Review.** Read only. Nothing was found.
 The later fix was also only read, in both clients.
+
+**Also tried: spacing the knocks better.** TCP tries again after whole seconds, so the retries of knocks that are 5 s apart fall together, and leave gaps of 2 s. By arithmetic, 4.3 s apart leaves 1.3 s, which is just enough for WebTransport. But two gates' 24 knocks are then used up before a body's 90 s are.
+With that limit in the model, 61 outages of 11 to 90 s gave 3 returns of over 5 s, the worst 6.2 s. At 4.4 s apart there were 5, and as it is 2, the worst 5.5 s. It was not kept. For a WebSocket, gaps of 0.7 s took 44 knocks when each was put off for as long as it could be.

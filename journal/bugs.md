@@ -265,7 +265,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [192](bug-192-an-invitation-loses-a-large-number.md): the page dropped an invitation's friend if their number was 2^53 or more, or 0
 - [193](bug-193-the-audit-and-a-twins-answer.md): the audit's checker crashed when a session got the answer to its twin's question
 - [194](bug-194-far-inputs-while-a-gate-fails.md): far players on lossy lines lose too many inputs while their gate fails (open)
-- [195](bug-195-a-whole-crowd-that-moshes.md): a far crowd that all moshes is drawn just too far out (open)
+- [195](bug-195-a-whole-crowd-that-moshes.md): a crowd that all moshes was drawn too far out (partly open)
 - [196](bug-196-stale-ticks-in-fits.md): a crawling gate kept its players while its stale ticks came in fits
 - [197](bug-197-a-barrier-that-stayed.md): a client kept a barrier that had been taken away
 - [199](bug-199-a-refused-call-took-effect.md): a steward's call was refused with 401 and had taken effect, if they were dismissed just after it

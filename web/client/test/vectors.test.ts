@@ -2,7 +2,7 @@ import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { CrowdDecoder } from "../src/crowd/decoder.js";
 import type { Member } from "../src/crowd/model.js";
-import { showingOf } from "../src/crowd/showing.js";
+import { refine, type Showing, showingOf } from "../src/crowd/showing.js";
 import { decodeFine, decodeSlice, type Slice } from "../src/crowd/slice.js";
 import { type Build, buildOf, decode, encode, Malformed, type Up, viewOf, WholeCrowd } from "../src/index.js";
 import { readVenue, venueTag } from "../src/wire/venue.js";
@@ -166,6 +166,22 @@ test("draws a newcomer and a leaver on the way that the notes give, and only whi
   expect(east(leaver, 10) - east(leaver, 0)).toBeCloseTo(0.5);
   expect(east(newcomer, 30) - east(newcomer, 20)).toBeCloseTo(0.5);
   expect([9, 10, 19, 20].map((after) => (crowd.draw(slice.tick + after), crowd.count))).toEqual([1, 2, 2, 1]);
+});
+
+test("one who turns is drawn on a curve, once the fine layer has placed them", () => {
+  const slice = decodeSlice(vectors.crowd[0].tick, bytes(vectors.crowd[0].keyHex)) as Slice;
+  const [crowd, first] = [new WholeCrowd(), slice.members[0]!];
+  let last: Showing | undefined;
+  // Out by four cells, and back.
+  for (const [nth, east] of [0, 4, 0].entries()) {
+    const members = [{ ...first, column: first.column + east }];
+    const shown = { ...slice, tick: slice.tick + 30 * nth, members };
+    crowd.add((last = showingOf(shown, last)));
+    refine(last, shown, Uint32Array.of(0), Uint8Array.of(0));
+  }
+  const east = (after: number) => (crowd.draw(slice.tick + after), crowd.position[0]!);
+  const cells = (after: number) => ((east(after) - east(0)) * 128) / slice.side;
+  expect([15, 30, 45, 60].map((after) => cells(after).toFixed(2))).toEqual(["2.00", "4.00", "2.50", "0.00"]);
 });
 
 test("a slice that the stream has passed over is not left frozen, but a crowd whose stream stops stays", () => {

@@ -14,6 +14,9 @@ const MOST_GUESSED: f32 = 1.0;
 const PULL: f32 = 0.75;
 /// One who is this many metres a period from where their moves lead back to has not come on foot.
 const TELEPORTED: f32 = 8.0;
+/// Whoever went another way in the period before is drawn on a curve. A half would be the parabola through all three places,
+/// which overshoots, as people turn more suddenly than that.
+const BEND: f32 = 0.25;
 
 /// A far body, ready to be drawn.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,6 +39,12 @@ struct Track {
     at: [f32; 3],
     /// One period earlier.
     from: [f32; 3],
+    /// How far east and north it went in the period before that, if it was seen to.
+    earlier_way: Option<[f32; 2]>,
+    /// It has come from the showing of one period earlier.
+    is_traced: bool,
+    /// Only where the fine layer has placed it. From whole cells, a curve would mostly show their rounding.
+    bend: [f32; 2],
     facing: Option<u8>,
     earlier_pose: u8,
     size: Size,
@@ -81,6 +90,9 @@ impl Showing {
             let mut track = Track {
                 at: middle,
                 from: [0, 1, 2].map(|axis| middle[axis] - back[axis]),
+                earlier_way: None,
+                is_traced: false,
+                bend: [0.0; 2],
                 facing: walks
                     .then(|| (way[1].atan2(way[0]) / std::f32::consts::TAU * 256.0).round() as i32 as u8),
                 earlier_pose: view.pose,
@@ -100,6 +112,8 @@ impl Showing {
                 }
                 track.from = [0, 1, 2].map(|axis| track.at[axis] + (old.at[axis] - track.at[axis]) / periods);
                 (track.facing, track.earlier_pose) = (track.facing.or(old.facing), member.view.pose);
+                track.is_traced = periods == 1.0;
+                track.earlier_way = (track.is_traced && old.is_traced).then(|| old.way());
             }
             passage_of(&slice.notes.newcomers, view).into_iter().for_each(|passage| track.arrive(passage));
             track
@@ -139,6 +153,9 @@ impl Showing {
             let corner = level.corner(view.body, view.cell);
             (0..2).for_each(|axis| track.at[axis] = corner[axis] + fine.within()[axis] * level.metres());
             track.facing = Some(fine.facing());
+            if let Some(earlier) = track.earlier_way {
+                track.bend = [0, 1].map(|axis| BEND * (track.way()[axis] - earlier[axis]));
+            }
         }
         self.fines = fines.to_vec();
     }
@@ -155,6 +172,10 @@ fn passage_of(passages: &[Passage], view: FarView) -> Option<Passage> {
 }
 
 impl Track {
+    fn way(&self) -> [f32; 2] {
+        [0, 1].map(|axis| self.at[axis] - self.from[axis])
+    }
+
     /// It came as a speck, at most a third of a period before it was first seen.
     fn arrive(&mut self, passage: Passage) {
         self.go_along(passage);
@@ -182,6 +203,9 @@ impl Track {
         let periods = (ticks / SLICES as f32).clamp(-3.0, MOST_GUESSED);
         let periods = if self.walks { periods } else { periods.clamp(-1.0, 0.0) };
         let mut metres = [0, 1, 2].map(|axis| self.at[axis] + (self.at[axis] - self.from[axis]) * periods);
+        if (-1.0..0.0).contains(&periods) {
+            (0..2).for_each(|axis| metres[axis] += self.bend[axis] * periods * (1.0 + periods));
+        }
         // Its jump or emote began in the third of the period that its onset names.
         let since_onset = ticks + SLICES as f32 - f32::from(view.onset) * SAMPLE_EVERY as f32;
         let mut pose = if since_onset >= 0.0 { view.pose } else { self.earlier_pose } & !(AIRBORNE | SURFING);

@@ -6,6 +6,11 @@ import { gridOffset, type Slice, SLICES } from "./slice.js";
 const PULL = 0.75;
 /** One who is this many metres a period from where their moves lead back to has not come on foot. */
 const TELEPORTED = 8;
+/**
+ * Whoever went another way in the period before is drawn on a curve. A half would be the parabola through all three
+ * places, which overshoots, as people turn more suddenly than that.
+ */
+const BEND = 0.25;
 
 /**
  * One showing of a thirtieth of the crowd, by number, in metres and radians. It is plain data, so a worker can post it
@@ -17,6 +22,12 @@ export interface Showing {
   /** East, north and up for each body, and how far it has come in the last second. */
   at: Float32Array;
   way: Float32Array;
+  /** 1 for each who has come from the showing of one period earlier. */
+  isTraced?: Uint8Array;
+  /** How far east and north each went in the period before the last, or NaN if they were not seen to. */
+  earlierWay?: Float32Array;
+  /** East and north. Only where the fine layer has placed them: from whole cells, a curve would mostly show their rounding. */
+  bend?: Float32Array;
   /** NaN for one who has been neither near nor seen to walk. Then how far it has turned. */
   facing: Float32Array;
   turn: Float32Array;
@@ -54,7 +65,8 @@ export function showingOf({ tick, side, members, notes }: Slice, last?: Showing)
     bytes(),
     bytes(),
   ];
-  const [size, leastSize] = [bytes(), bytes()];
+  const [size, leastSize, isTraced] = [bytes(), bytes(), bytes()];
+  const earlierWay = floats(2).fill(NaN);
   const [metres, periods] = [side / 128, last ? (tick - last.tick) / SLICES : 1];
   let old = 0;
   members.forEach((member, nth) => {
@@ -97,12 +109,17 @@ export function showingOf({ tick, side, members, notes }: Slice, last?: Showing)
     if (!walks[nth]) facing[nth] = last.facing[old]!;
     turn[nth] = between(last.facing[old]!, facing[nth]!);
     earlierPose[nth] = last.pose[old]!;
+    isTraced[nth] = periods === 1 ? 1 : 0;
+    for (let axis = 0; axis < 2 && isTraced[nth] && last.isTraced?.[old]; axis++)
+      earlierWay[2 * nth + axis] = last.way[3 * old + axis]!;
   });
   const showing: Showing = {
     tick,
     body,
     at,
     way,
+    isTraced,
+    earlierWay,
     facing,
     turn,
     pose,
@@ -168,6 +185,7 @@ export function refine(
   indices: Uint32Array,
   bytes: Uint8Array,
 ): void {
+  const bend = (showing.bend ??= new Float32Array(2 * members.length));
   indices.forEach((nth, index) => {
     const [{ body, column, row }, byte] = [members[nth]!, bytes[index]!];
     for (let axis = 0; axis < 2; axis++) {
@@ -175,6 +193,8 @@ export function refine(
         cornerOf(body, axis ? row : column, side, axis) + ((((byte >> (2 * axis)) & 3) + 0.5) * side) / 512;
       showing.way[3 * nth + axis]! += fine - showing.at[3 * nth + axis]!;
       showing.at[3 * nth + axis] = fine;
+      const earlier = showing.earlierWay?.[2 * nth + axis] ?? NaN;
+      bend[2 * nth + axis] = BEND * (showing.way[3 * nth + axis]! - earlier) || 0;
     }
     const facing = ((byte & 0xf0) * Math.PI) / 128;
     showing.turn[nth] = between(showing.facing[nth]! - showing.turn[nth]!, facing);

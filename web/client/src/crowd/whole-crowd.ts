@@ -121,12 +121,13 @@ export class WholeCrowd {
   }
 
   #place(showing: Showing, tick: number, beat: number, areLeavers: boolean): void {
-    const { at, way, walks, facing, turn, pose, earlierPose, onset, stay } = showing;
+    const { at, way, bend, walks, facing, turn, pose, earlierPose, onset, stay } = showing;
     const { position, velocity } = this;
     const ticks = tick - showing.tick;
     // One whose next showing is late walks on for a second.
     const walked = Math.max(-3, Math.min(1, ticks / SLICES));
     const swayed = Math.max(-1, Math.min(0, walked));
+    const bent = swayed * (1 + swayed);
     const size = ticks < 0 ? showing.leastSize : showing.size;
     for (let nth = 0; nth < walks.length; nth++) {
       if (stay?.[nth] && (areLeavers ? ticks >= stay[nth]! : ticks < -stay[nth]!)) continue;
@@ -141,8 +142,9 @@ export class WholeCrowd {
       const drawn =
         ((sinceOnset >= 0 ? pose[nth]! : earlierPose[nth]!) & ~(AIRBORNE | SURFING)) | jumps | lies;
       const hop = (drawn & 3) === AIRBORNE ? 4 * JUMP_METRES * jump * (1 - jump) : 0;
-      position[3 * to] = at[3 * nth]! + way[3 * nth]! * periods;
-      position[3 * to + 1] = at[3 * nth + 1]! + way[3 * nth + 1]! * periods;
+      position[3 * to] = at[3 * nth]! + way[3 * nth]! * periods + (bend?.[2 * nth] ?? 0) * bent;
+      position[3 * to + 1] =
+        at[3 * nth + 1]! + way[3 * nth + 1]! * periods + (bend?.[2 * nth + 1] ?? 0) * bent;
       position[3 * to + 2] = at[3 * nth + 2]! + way[3 * nth + 2]! * swayed + hop;
       velocity[2 * to] = way[3 * nth]! * walks[nth]!;
       velocity[2 * to + 1] = way[3 * nth + 1]! * walks[nth]!;

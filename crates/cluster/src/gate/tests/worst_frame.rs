@@ -19,6 +19,10 @@ const BEFORE: u64 = 150;
 fn wanderers(count: usize, script: impl Fn(i64, &mut Scene)) -> Rig {
     let mut scene = Scene::new(Venue::plaza(), 1);
     scene.fill(PLAZA, count, Movement::Wander { area: PLAZA }.into());
+    stepped(scene, script)
+}
+
+fn stepped(mut scene: Scene, script: impl Fn(i64, &mut Scene)) -> Rig {
     let ticks = Vec::from_iter((0..BEFORE as i64 + 600).map(|tick| {
         script(tick - BEFORE as i64, &mut scene);
         scene.step();
@@ -112,4 +116,31 @@ fn two_seconds_after_their_gate_has_died_a_near_player_sees_the_crowd_where_it_w
 fn so_does_a_far_player() {
     let cm = after_a_gate_has_died(300);
     assert!(cm <= 75.0, "{cm} cm out");
+}
+
+/// The p99 error over all frames, in cm. Each runs another way every second, but they are so many that most are held to a walk.
+fn in_a_mosh_pit(count: usize, metres: f64) -> f32 {
+    let area = Bounds::from_metres([20.0, 100.0, 20.0 + metres, 120.0]);
+    let mut scene = Scene::new(Venue::plaza(), 1);
+    scene.fill(area, count, Movement::Mosh { area }.into());
+    let mut rig = stepped(scene, |_, _| {});
+    let mut viewers = [Viewer::new(&mut rig, 1, line(250))];
+    watch(&mut rig, &mut viewers, ms(7_000), 1_000);
+    worst(&mut rig, &mut viewers, ms(8_000));
+    quantile(&viewers[0].seen.errors_cm, 0.99)
+}
+
+/// Straight lines are 52 cm out.
+#[test]
+fn those_who_mosh_are_drawn_on_curves() {
+    let cm = in_a_mosh_pit(400, 40.0);
+    assert!(cm <= 50.0, "{cm} cm out");
+}
+
+/// What is left of bug 195.
+#[test]
+#[should_panic(expected = "cm out")]
+fn and_within_45_cm_however_many_they_are_and_however_sharply_they_turn() {
+    let cm = [in_a_mosh_pit(400, 40.0), in_a_mosh_pit(3_000, 150.0)];
+    assert!(cm.iter().all(|&cm| cm <= 45.0), "{cm:?} cm out");
 }

@@ -60,3 +60,7 @@ The watch on silences has gone.
 **Test.** `a_key_that_is_held_is_made_again_before_it_could_lapse_unseen`, and the recorded conversations for TypeScript. `an_intent_that_lapsed_while_the_line_was_down_…` asked for no input in ten calm seconds. It now asks for exactly six.
 
 **Cost.** One input in 1.5 s from each player who holds a key and does nothing else. One that is made in an outage is refused as late. A client of e83258b still stands.
+
+**Review** of that, on real processes. With every gate cut off from the shard for 4 s, all six walked on, having changed gate three or four times meanwhile. The tests were only read.
+`an_intent_that_lapsed_while_the_line_was_down_…` is as strict before the outage. After it, it no longer bounds how many inputs are made, and it lets the one that waited be late.
+`an_intent_that_lapsed_while_a_queue_on_the_way_down_emptied_is_made_again` asks only for some later input, which there now always is. The simulator's held key is stricter about lapses, and no longer tries `act_again`.

@@ -13,3 +13,7 @@ That player is left as it is: a slow client makes the check harder.
 **Test.** `so_does_one_whose_stale_ticks_come_in_fits`. Without the fix none of its 100 players is sent on.
 
 **Cost.** A gate that is paused for half a second just after a stale tick loses its players to its partners, if they are steady.
+
+**Review,** on real processes, with four to six players. The show was not played again, and the test was only read. No `Move` came for one pause of a gate, nor when the shards, the sim nodes, all gates or all parts
+were paused or ran in fits. With partners, nobody at a crawling gate waited over 71 ms for a fresh tick.
+A gap was found, which f0d449a0 has too. A gate that runs for 2 or 3 ms in every 290 or 550 takes in a fresh tick each time, and sends only stale ones. Some players without a partner were kept there for all 4.4 s.

@@ -11,3 +11,5 @@ A caller of the API who retries by hand after their dismissal still gets 401 for
 **Tests.** `a_call_that_took_effect_is_not_refused_though_its_steward_is_dismissed_just_after_it`, and on real processes `a_steward_who_is_dismissed_just_after_an_unban_is_not_told_that_it_was_refused`. Both fail without the fix.
 
 **Cost.** An action with a bad token is refused up to 5 s later if a director takes it and then hangs.
+
+**Review.** On real processes, none of 232 bans that got 401 had taken effect, and five unbans of five exited 0. The change and its tests were read, and nothing was found. The console and a director that hangs were not tried.

@@ -10,3 +10,5 @@ Nothing else can outlive a world: a `Client` ends with its stay, and takes no cu
 **Test.** `whoever_has_waited_at_the_door_of_another_world_believes_the_terms_of_their_welcome`, which fails without the fix. The script that showed it, which uses the TypeScript client, now has 40 of 40 accepted.
 
 **Cost.** None.
+
+**Review.** On real processes, the fan who had waited had 40 of 40 inputs accepted. A spectator who had waited got the right tick too, and those who were inside the old world were shown out. The Rust client and its test were only read. Nothing was found.

@@ -9,3 +9,6 @@ Found by a tester of those tools, on real processes. None needs a fault, and eac
 | A steward's retry acted twice if they had been given a new token between the two | A key's id was made from the token | It is made from their name | `a_stewards_key_stays_the_same_when_they_are_given_a_new_token` |
 
 **Cost.** `upgrade` also refuses a world that has never run. A retry that spans a change from an earlier program to this one is taken for a new call, if it is a steward's.
+
+**Review.** On real processes all three cases now hold, and `upgrade` refused an old world that had only one part's folder, of any kind. The tests were only read: those of the API are as strict as they were. Two things were found.
+`up` still rewrote a live cluster's file if only parts without a log ran from its folder. And the new check refused an `up` that came just after the last was killed, 3 times in 24, as its parts still held their locks (bug 214).

@@ -10,3 +10,5 @@ The libraries ping more often than that, so they met it only after a lost ping.
 **Test.** `a_far_player_who_has_long_been_quiet_is_not_stopped_before_a_gate_can_tell_of_their_first_step`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** On real processes, all 64 first steps from 250 ms away held. Of 36 inputs that silence followed, stamped from 250 ms ago to 950 ms ahead, each ended 49 to 51 ticks after it was sent. The test was only read. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** A case in `the_cause_is_named_first`, which fails without the fix. The alert's change has no test, and has not been run through `promtool`.
 
 **Cost.** `status` also exits 1 if its own machine is over 3 s ahead, or if no ticket has an `nbf`. It cannot know either.
+
+**Review.** On real processes `status` exited 1 with the clocks 5 and 45 s behind, and 0 with them right. None of 105 surveys blamed right clocks, through pauses of 5 s and a restart. The alert and the test were only read. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** "a fan at a full door outlasts any number of tickets, if each new one is good", which fails without the fix.
 
 **Cost.** None.
+
+**Review.** On real processes, all four fans waited for 90 s on tickets of 12 s, and got in. The test was seen to fail without the fix. Nothing was found.

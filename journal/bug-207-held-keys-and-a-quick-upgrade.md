@@ -7,3 +7,5 @@
 **Fix and test.** Those of [bug 12](bug-12-heard-without-a-seat.md#a-gate-and-its-partner-that-are-both-cut-off-from-the-shard): an active intent is made again whenever it is 1.5 s old. With that client, all six of the script's players walked on.
 
 **Cost.** None more. A body may stand for up to 1.5 s.
+
+**Review.** On real processes, all six were back within 0.8 s of the stop, made their intent again at once, and walked on.

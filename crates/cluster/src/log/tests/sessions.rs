@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::{
-    Answer, Area, NO_BODY, PlayerId, Profile, Refusal, SessionId, Ticket, TicketIssuer, TicketKey, Time,
-    Turnaway,
+    Answer, Area, CueDraft, NO_BODY, PlayerId, Profile, Refusal, SessionId, Ticket, TicketIssuer, TicketKey,
+    Time, Turnaway,
 };
 use quayside_world::{BodyId, InputNumber, PlayerRole, Tick};
 
@@ -16,6 +16,7 @@ use crate::log::MemoryDisk;
 use crate::protocol::address::{DirectorId, GateId, Group};
 use crate::protocol::calls::{Action, Call, PullSanctions};
 use crate::protocol::control::Proposal;
+use crate::protocol::cue_sheet::PerformersCue;
 use crate::protocol::ids::{Epoch, SessionKey};
 use crate::protocol::message::{
     Admitted, AskEndings, AskPeople, Findings, JoinRequest, SessionEnd, SessionRequest,
@@ -710,4 +711,21 @@ fn a_leave_is_told_at_once_to_every_gate_that_seats_the_player() {
         _ => Vec::new(),
     });
     assert!(Vec::from_iter(told).contains(&(first.session, SessionEnd::Left(first.body, Epoch(0)))));
+}
+
+#[test]
+fn a_performers_new_session_gives_each_cue_once_though_the_clock_of_its_keys_has_gone_back() {
+    let (mut rig, _) = quiet_venue(9);
+    let (player, profile) = (PlayerId(70), Profile { role: PlayerRole::Performer, ..Profile::default() });
+    let ticket = issuer().issue(&Ticket { profile, ..Ticket::new(player, Area::Anywhere, Time::NEVER) });
+    for (id, keys) in [(1, 900..920), (2, 500..520), (3, 100..103)] {
+        let session = SessionKey { player, id: SessionId(id) };
+        assert_eq!(rig.join_again(session, &ticket, rig.now), None);
+        for key in keys.clone().flat_map(|key| [key, key]).chain(keys) {
+            let draft = CueDraft { topic: "lights".into(), lasts: 1, ..CueDraft::default() };
+            rig.decree(Address::Gate(GateId(0)), Proposal::Cue(PerformersCue { session, key, draft }));
+            rig.run_for(ms(500));
+        }
+    }
+    assert_eq!(rig.witness.history.tick_events.iter().flat_map(|it| &it.cues).count(), 43);
 }

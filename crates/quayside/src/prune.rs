@@ -51,6 +51,7 @@ impl Options {
                 "the store of {dir} is {place}, which is outside it; to prune that, name it"
             ));
         }
+        let _lock = generation::hold_off_upgrades(&place)?;
         let history = History::open(&place)?;
         let (kept, now) = (self.kept_by_its_cluster(), wall_time());
         let leap = kept.map(|kept| generation::clocks_leapt_by(&history, kept, now)).transpose()?;

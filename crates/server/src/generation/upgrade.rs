@@ -3,8 +3,9 @@
 //! The new folder is built beside the old one, with a second name for each file that stays, and the two are then
 //! exchanged. Until then the old one is only read.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata, TryLockError};
 use std::io;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -83,6 +84,9 @@ impl Upgrade<'_> {
             );
             return Ok(None);
         }
+        check_has_no_linked_disk(&old, &config)?;
+        let store = StorePlace::of(&config)?;
+        let _store = store.within(&old.0).map(|_| lock_store(&store, File::try_lock)).transpose()?;
         let built = self.build_in(&new, &old, &config);
         let upgraded = built.and_then(|upgraded| put_in_place(&new, &old, &config).map(|()| upgraded));
         // What is left there is now either a draft, or second names of files that the new folder has too.
@@ -145,6 +149,13 @@ impl Upgrade<'_> {
         } else if Sharing::of(&config, &place) == Sharing::Private {
             deliver(&store, &config, new)?;
             tell_of_holes(&store);
+        }
+        let owners = keep_owners(&new.0, &old.0, &old.0.metadata()?)
+            .and_then(|()| keep_owners(&new.0.join(&kept), &old.disks(), &old.0.metadata()?));
+        if let Err(error) = owners {
+            tracing::warn!(
+                "the new folders cannot be given to the owners of the old, so they are yours: {error}"
+            );
         }
         rustix::fs::syncfs(File::open(&new.0)?)?;
 
@@ -316,6 +327,55 @@ fn lock_logs(home: &Home, also: Option<PathBuf>) -> anyhow::Result<Vec<File>> {
         return Err(misuse!("a cluster is running in {}; stop it first", home.0.display()).into());
     }
     Ok(locks)
+}
+
+/// For `prune`. An upgrade that went through the store meanwhile could miss both the cut's opening and what it replaces.
+pub fn hold_off_upgrades(store: &StorePlace) -> anyhow::Result<Option<File>> {
+    lock_store(store, File::try_lock_shared)
+}
+
+fn lock_store(
+    store: &StorePlace,
+    lock: fn(&File) -> Result<(), TryLockError>,
+) -> anyhow::Result<Option<File>> {
+    let StorePlace::Folder(folder) = store else { return Ok(None) };
+    let file = File::open(folder).ok();
+    anyhow::ensure!(
+        !matches!(file.as_ref().map(lock), Some(Err(TryLockError::WouldBlock))),
+        misuse!("`prune` and `upgrade` cannot work on {store} at once; wait for the other to end")
+    );
+    Ok(file)
+}
+
+/// Only what is in the folder can be exchanged in one step, so the new disks would not be where the links lead.
+fn check_has_no_linked_disk(home: &Home, config: &Config) -> anyhow::Result<()> {
+    let disks = config.parts.keys().map(|&part| home.disk(part));
+    let Some(link) = [home.disks()].into_iter().chain(disks).find(|it| it.is_symlink()) else {
+        return Ok(());
+    };
+    Err(misuse!(
+        "{} is a symbolic link, and the new disks would not be where it leads. Move its folder here in its place, \
+         upgrade, and move the new one back",
+        link.display()
+    )
+    .into())
+}
+
+/// Gives each new file and folder the owner of the one that it replaces, or else that of the folder `above`. After an
+/// upgrade by root, the cluster's own user could not write in them.
+fn keep_owners(new: &Path, old: &Path, above: &Metadata) -> io::Result<()> {
+    let (made, model) = (new.symlink_metadata()?, old.symlink_metadata().unwrap_or_else(|_| above.clone()));
+    let is_second_name = !made.is_dir() && made.nlink() > 1;
+    if !is_second_name && (made.uid(), made.gid()) != (model.uid(), model.gid()) {
+        lchown(new, Some(model.uid()), Some(model.gid()))?;
+    }
+    if !made.is_dir() {
+        return Ok(());
+    }
+    fs::read_dir(new)?.try_for_each(|entry| {
+        let name = entry?.file_name();
+        keep_owners(&new.join(&name), &old.join(&name), &model)
+    })
 }
 
 fn beside(folder: &Path) -> PathBuf {

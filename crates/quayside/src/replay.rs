@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use quayside_cluster::protocol::history::SEGMENT_TICKS;
 use quayside_rehearsal::replay::{self, Export};
-use quayside_server::archive::History;
+use quayside_server::archive::{History, HistoryError};
 use quayside_server::launcher::Home;
 use quayside_server::misuse;
 use quayside_world::Tick;
@@ -97,13 +98,33 @@ impl Options {
     }
 }
 
+/// It goes on past files that are lost, and then fails.
 fn list_calls(history: &History) -> anyhow::Result<()> {
-    for stretch in history.stretches()?.iter().filter(|stretch| stretch.is_replayable()) {
-        for segment in history.follow(stretch, stretch.start.0) {
-            for call in segment?.0.entries.iter().flat_map(|entry| &entry.tick_events.calls) {
-                writeln!(stdout(), "{}", describe(&call.into()))?;
+    let (stretches, mut loss) = history.readable_stretches()?;
+    for stretch in stretches.iter().filter(|stretch| stretch.is_replayable()) {
+        let (mut segments, mut is_in_a_hole) = (history.follow(stretch, stretch.start.0), false);
+        let mut reached = stretch.start.0;
+        while let Some(segment) = segments.next() {
+            let first = reached.next();
+            reached = reached + SEGMENT_TICKS;
+            let is_lost = segment.is_err();
+            match segment {
+                Ok((segment, _)) => {
+                    for call in segment.entries.iter().flat_map(|entry| &entry.tick_events.calls) {
+                        writeln!(stdout(), "{}", describe(&call.into()))?;
+                    }
+                }
+                Err(error @ (HistoryError::Hole(_) | HistoryError::Damaged(..))) => {
+                    if !is_in_a_hole {
+                        eprintln!("Calls may be missing from tick {first} on: {error}");
+                    }
+                    loss.get_or_insert(error);
+                    segments = history.follow(stretch, reached);
+                }
+                Err(error) => return Err(error.into()),
             }
+            is_in_a_hole = is_lost;
         }
     }
-    Ok(())
+    loss.map_or(Ok(()), |error| Err(error).context("the list may lack some calls"))
 }

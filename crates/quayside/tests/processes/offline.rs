@@ -1,6 +1,8 @@
 //! `upgrade` and `restore` doubt whatever a live cluster would, and one that refuses has changed nothing.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::io::BufRead;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -452,4 +454,61 @@ fn a_later_generation_replays_and_is_pruned_though_an_earlier_opening_has_rotted
     succeed(folder, &format!("replay show --from {latest}"));
     succeed(folder, "prune show --older-than 0s");
     succeed(folder, "replay show");
+}
+
+#[test]
+fn prune_and_upgrade_do_not_work_on_one_store_at_once() {
+    let top = old_world();
+    let folder = top.path();
+    succeed(folder, "upgrade --data show");
+    // Each holds this lock while it works.
+    let store = fs::File::open(folder.join("show/history")).unwrap();
+    store.lock_shared().unwrap();
+    assert!(refused(folder, "upgrade --data show --anew").contains("at once"));
+    store.lock().unwrap();
+    assert!(refused(folder, "prune show --older-than 1s").contains("at once"));
+}
+
+#[test]
+fn upgrade_refuses_to_move_a_linked_disk_into_the_folder() {
+    for disk in ["show/parts", "show/parts/control-1"] {
+        let top = old_world();
+        let (link, elsewhere) = (top.path().join(disk), top.path().join("fast-disk"));
+        fs::rename(&link, &elsewhere).unwrap();
+        std::os::unix::fs::symlink(elsewhere, link).unwrap();
+        assert!(refused(top.path(), "upgrade --data show").contains("is a symbolic link"));
+    }
+}
+
+/// Only root can make a folder another's. For anyone else this shows little.
+#[test]
+fn an_upgrade_by_root_leaves_everything_to_its_owner() {
+    let top = old_world();
+    let run = |program, words: &[&str]| Command::new(program).args(words).current_dir(&top).output().unwrap();
+    run("chown", &["-R", "1234:1234", "show"]);
+    let owners = || {
+        BTreeSet::from_iter(run("find", &["show", "-printf", "%U:%G\\n"]).stdout.lines().map(Result::unwrap))
+    };
+    let before = owners();
+    succeed(top.path(), "upgrade --data show --shards 3");
+    assert_eq!(owners(), before);
+}
+
+#[test]
+fn calls_are_listed_past_a_hole_and_the_hole_is_told() {
+    let _turn = take_turn();
+    let top = tempfile::tempdir().unwrap();
+    let folder = top.path();
+    [70, 71].into_iter().for_each(|player| run_with_a_ban(folder, player));
+    let whole = succeed(folder, "replay show --calls");
+    let first_ban: u64 =
+        whole.split_whitespace().find_map(|word| word.trim_end_matches(':').parse().ok()).unwrap();
+    let history = History::in_folder(&folder.join("show/history")).unwrap();
+    let (lost, _) = history.segments().unwrap().into_iter().find(|(last, _)| last.0 >= first_ban).unwrap();
+    fs::remove_file(folder.join("show/history").join(Kind::Segment.name(lost))).unwrap();
+
+    let output = quayside(folder, "replay show --calls");
+    let [listed, said] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert!(listed.contains("ban player 71") && !listed.contains("ban player 70"), "{listed}{said}");
+    assert!(output.status.code() == Some(1) && said.contains("has a hole"), "{said}");
 }

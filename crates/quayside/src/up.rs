@@ -58,6 +58,13 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        anyhow::ensure!(
+            !self.listen.is_unspecified(),
+            misuse!(
+                "players are sent to --listen, so give one address of this computer, not {}",
+                self.listen
+            )
+        );
         let home = Home(self.data.clone());
         generation::check_is_current(&home)?;
         let _lock = home.occupy()?;

@@ -10,6 +10,9 @@ const SCHEDULES_TICKS = 21;
 /** Seconds. A song that is further out than this is started again. One that is less is played a little faster or slower. */
 const LOST = 0.1;
 const MOST_NUDGE = 0.003;
+/** Between two tries to fetch a song, doubled each time. Up to as much again is added by chance. */
+const RETRY_MS = 1000;
+const MOST_RETRY_MS = 16_000;
 const VOLUME = 0.6;
 
 interface Playing {
@@ -74,15 +77,27 @@ export class Music {
     const key = `${source} ${bpm}`;
     if (this.#recordings.has(key)) return key;
     this.#recordings.set(key, undefined);
-    (typeof source === "number" ? composed(source, bpm) : this.#fetched(source)).then(
+    (typeof source === "number" ? composed(source, bpm) : this.#fetched(source, key)).then(
       (recording) => this.#recordings.has(key) && this.#recordings.set(key, recording),
       (why) => console.warn(`The song ${source} cannot be played:`, why),
     );
     return key;
   }
 
-  async #fetched(url: string): Promise<AudioBuffer> {
-    return this.#audio.decodeAudioData(await (await fetch(url)).arrayBuffer());
+  /** It tries until the file has come, or the song is no longer wanted. */
+  async #fetched(url: string, key: string, restMs = RETRY_MS): Promise<AudioBuffer> {
+    let file: ArrayBuffer;
+    try {
+      const response = await fetch(url);
+      if (!response.ok) throw new Error(`The answer was ${response.status}.`);
+      file = await response.arrayBuffer();
+    } catch (why) {
+      console.warn(`The song ${url} has not come:`, why);
+      await new Promise((wake) => setTimeout(wake, restMs * (1 + Math.random())));
+      if (!this.#recordings.has(key)) throw why;
+      return this.#fetched(url, key, Math.min(2 * restMs, MOST_RETRY_MS));
+    }
+    return this.#audio.decodeAudioData(file);
   }
 
   #keepInTime(song: Song, heardAt: (tick: number) => number): void {

@@ -58,6 +58,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `who` fails for a body that has never joined, and a leave waits for the join or the cues before it | 124, 143, 144 |
 | | A cut between the control leader and any gate moves the lead | 147 |
 | | A sheet has up to 384 cues, not 128. An ended seat is kept for 41 s, not 10, and a dead gate is sent scenes for 4 s, not 1.5 | 123, 154, 168 |
+| | `upgrade` refuses linked disks, and does not run beside `prune`. `up` refuses `--listen 0.0.0.0` | 208, 209, 211 |
 | | `up` gives a cluster new ports if another `up` has reserved their block | 169 |
 | | A drain or restart takes 2 s longer while one of the part's peers is cut off, and up to a second longer for any sim node or archive. An unban takes a second | 62, 182 |
 | | A player who changes gate or partner has three connections for two to four round trips, and a draining gate waits for that | 76, 168 |
@@ -277,3 +278,9 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [207](bug-207-held-keys-and-a-quick-upgrade.md): after a quick `upgrade`, every held key stood still
 - [198](bug-198-status-and-a-shard-without-room.md): `status` said that all was well while a shard took no inputs for lack of room
 - [201](bug-201-the-consoles-search-stops-at-50.md): the console's search stopped at 50 players, and did not say so
+- [208](bug-208-a-prune-during-an-upgrade.md): a `prune` during an `upgrade` left a history with a hole
+- [209](bug-209-upgrade-and-links-and-owners.md): `upgrade` moved linked disks into the folder, and gave the folders to whoever ran it
+- [210](bug-210-calls-past-a-hole.md): `replay --calls` listed no call past a lost file
+- [211](bug-211-up-on-every-interface.md): after `up --listen 0.0.0.0`, players on other computers had no partner
+- [212](bug-212-cues-after-the-clock-went-back.md): a performer's cues got no verdict after the venue's clock had gone back
+- [213](bug-213-a-song-is-fetched-once.md): one failed fetch left a player without the whole song

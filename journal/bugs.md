@@ -65,6 +65,8 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A part that is behind asks a second control replica, up to ten times a second. Every director tells a gate its partners | 171, 185 |
 | | Spectators change gate once after the whole venue has waited for 0.7 s. An idle player then takes up to 2.4 s to leave a dead gate | 179, 187 |
 | | An archive's disk needs room for 40 checkpoints. Two archives that were each left alone take up to a minute to keep one | 184 |
+| | After a power cut that fills the computer, gates declared overload in 3 runs of 4, against none before. The servers took 2 to 3% more cores. It has not been traced | Unknown |
+| | A dead leading director is replaced after 1.5 s, not 0.3, if every standby that is left is on a line that loses packets | 205 |
 | Formats | Rules 5, inner protocol 9, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3 or 4, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95, 167 |
 | | A `prune` that cuts within 65 s of history's end keeps those seconds' inputs, in a new kind of file | 165 |
@@ -274,6 +276,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [202](bug-202-three-small-faults-of-the-tools.md): three small faults of the operator's tools
 - [203](bug-203-a-first-step-lapses-at-once.md): a far player's first step after a quiet was ended at once, though they were heard
 - [204](bug-204-clocks-that-are-just-behind.md): `status` exited 0 while every fresh ticket was refused, if the clocks were 4 to 60 s behind
+- [205](bug-205-a-director-on-a-lossy-machine.md): a director on a machine that loses packets kept taking the lead, and ticks were late (partly open)
 - [206](bug-206-a-fan-at-the-door-and-good-tickets.md): a fan who waited at the door was ended with `BadTicket`, though every new ticket was good
 - [207](bug-207-held-keys-and-a-quick-upgrade.md): after a quick `upgrade`, every held key stood still
 - [198](bug-198-status-and-a-shard-without-room.md): `status` said that all was well while a shard took no inputs for lack of room

@@ -178,6 +178,8 @@ pub const SETTLE_AFTER_BLACKOUT: Duration = Duration::from_millis(300);
 pub const DIRECTOR_HEARTBEAT_EVERY: Duration = Duration::from_millis(50);
 /// How long the leading director may be silent or unfit. Each later standby waits a little longer than the one before.
 pub const SUCCEED_AFTER: Duration = Duration::from_millis(200);
+/// A link between directors that is silent for this long, and then brings what was sent meanwhile, was held up.
+pub const HELD_UP_AFTER: Duration = Duration::from_millis(140);
 
 const _: () = {
     assert!(
@@ -201,6 +203,10 @@ const _: () = {
     assert!(
         outlasts(SUCCEED_AFTER, DIRECTOR_HEARTBEAT_EVERY, 2),
         "two lost heartbeats would change the leading director"
+    );
+    assert!(
+        outlasts(HELD_UP_AFTER, DIRECTOR_HEARTBEAT_EVERY, 1) && micros(HELD_UP_AFTER) < micros(SUCCEED_AFTER),
+        "one lost packet would count against a line, or a silence that changes the leader would not"
     );
 };
 

@@ -7,6 +7,7 @@ mod assigning;
 mod checkpointer;
 mod contact;
 mod health;
+mod hearing;
 mod overload;
 mod placing;
 mod quorum;
@@ -24,6 +25,7 @@ use quayside_world::{TICKS_PER_SECOND, Tick};
 use self::checkpointer::Checkpointer;
 use self::contact::LogContact;
 use self::health::{Health, ShowProgress, is_deaf};
+use self::hearing::Hearing;
 use self::overload::Overload;
 use self::placing::Placing;
 use self::quorum::Quorum;
@@ -79,6 +81,7 @@ pub struct Director {
     stalls: StallMeter,
     trouble: Trouble,
     contact: LogContact,
+    hearing: Hearing,
     next_ask: Time,
     next_heartbeat: Time,
     next_wake: Time,
@@ -108,6 +111,7 @@ impl Director {
             stalls: StallMeter::default(),
             trouble: Trouble::default(),
             contact: LogContact::default(),
+            hearing: Hearing::default(),
             next_ask: Time::default(),
             next_heartbeat: Time::default(),
             next_wake: Time::default(),
@@ -247,7 +251,8 @@ impl Director {
     }
 
     fn lead_or_stand_by(&mut self, now: Time, cluster_state: &ClusterState, out: &mut Outbox<PlanInput>) {
-        let fit = !self.draining && !self.trouble.is_grave(now);
+        let hears_poorly = self.hearing.is_poor(now);
+        let fit = !self.draining && !self.trouble.is_grave(now) && !hears_poorly;
         let since = self.contact.unbroken_since(now, self.control.last_tick_events());
         let is_overdue = self.last_final() > cluster_state.kept.tick + STANDBYS_KEEP_AFTER_TICKS;
         if let Some(tally) = self.tally.as_ref().filter(|_| self.leads || is_overdue) {
@@ -289,8 +294,10 @@ impl Director {
         if cluster_state.overloaded {
             self.health.shorten_quarantines();
         }
-        let should_lead =
-            |since| self.succession.should_replace(now, cluster_state.director, self.me, fit, since);
+        let should_lead = |since| {
+            self.succession.should_replace(now, cluster_state.director, self.me, fit, since)
+                && (!hears_poorly || self.succession.is_left_alone(now, cluster_state.director))
+        };
         if self.leads && overloaded != cluster_state.overloaded {
             self.control.propose(Proposal::Overloaded(overloaded), out);
         } else if !self.leads && !self.draining && since.is_some_and(should_lead) {
@@ -357,6 +364,7 @@ impl Part for Director {
                 self.resend_announcements(from, subscribe.next.unwrap_or(last_final).max(recent), out);
             }
             (Address::Director(other), Message::DirectorHeartbeat(heartbeat)) => {
+                self.hearing.hear(now, other);
                 self.overload.hear_timely(other, heartbeat.timely);
                 self.succession.hear(now, other, heartbeat, last_final, self.quorum.stepping().len())
             }
@@ -373,6 +381,7 @@ impl Part for Director {
 
     fn wake(&mut self, now: Time, out: &mut Outbox<PlanInput>) {
         self.trouble.add(now, self.stalls.woken(now));
+        self.hearing.run(now);
         if let Some(cluster_state) = self.control.cluster_state().cloned() {
             self.obey(&cluster_state, out);
             self.announce(now, &cluster_state, out);

@@ -15,6 +15,9 @@ use crate::timeouts::SUCCEED_AFTER;
 const STAGGER: Duration = Duration::from_millis(60);
 /// A director that is this many ticks behind is not hearing from the lanes.
 const BEHIND_TICKS: u64 = 15;
+/// A director that hears poorly takes the others for gone once none has been heard for this long. It outlasts three
+/// retransmissions of one packet, which take 1.4 s.
+const GONE_AFTER: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub struct Succession {
@@ -45,6 +48,11 @@ impl Succession {
 
     pub fn hears_few_machines(&self, director: DirectorId) -> bool {
         self.machines.get(&director).is_some_and(|&machines| machines < LANES)
+    }
+
+    /// Whether a director that hears poorly must ask to lead all the same. A standby that is fit is the better judge.
+    pub fn is_left_alone(&self, now: Time, leader: DirectorId) -> bool {
+        self.fit.values().chain(self.working.get(&leader)).all(|&seen| now.since(seen) > GONE_AFTER)
     }
 
     /// `since` is from when this director has been in a position to judge. One that is not `fit` itself

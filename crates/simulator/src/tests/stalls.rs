@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use quayside_cluster::Address;
 use quayside_cluster::placement::Sizing;
 use quayside_cluster::protocol::address::{ArchiveId, DirectorId, Group, NodeId, ReplicaId};
+use quayside_cluster::{Address, Layout};
 use quayside_world::{TICKS_PER_SECOND, Tick};
 use rayon::prelude::*;
 
@@ -377,6 +377,49 @@ fn a_leading_director_behind_a_slow_line_closes_no_door() {
         for show in shows(2, |calm| Script { faults: faults.clone(), length, steady: true, ..calm }) {
             assert!(show.overloaded.is_empty(), "at {ms} ms the doors were shut: {:?}", show.overloaded);
         }
+    }
+}
+
+/// Three machines, of which the one with this director loses packets from 3 s on.
+fn with_a_lossy_machine(calm: Script, length_s: u64, lossy: u8, others: &[Fault]) -> Script {
+    let layout = Layout { replicas: 3, ..calm.layout };
+    let victim = Victim::MachineOf(Address::Director(DirectorId(lossy)));
+    let faults = [&[fault(Harm::Retransmit, victim, 3, length_s - 3)], others].concat();
+    Script { layout, machines: 3, nodes: 6, faults, length: seconds(length_s), ..calm }
+}
+
+/// Bug 205. One that leads at the onset gives way.
+#[test]
+fn a_director_on_a_machine_that_loses_packets_leaves_the_lead_to_the_others() {
+    for lossy in 0..3 {
+        for Summary { successions, .. } in shows(4, |calm| with_a_lossy_machine(calm, 15, lossy, &[])) {
+            let &(at, leader) = successions.last().expect("a first leader");
+            assert!(
+                at < seconds(5) && leader != Address::Director(DirectorId(lossy)),
+                "{lossy}: {successions:.2?}"
+            );
+        }
+    }
+}
+
+/// What is left of bug 205. About one show in three has some.
+#[test]
+#[should_panic(expected = "late ticks in each show")]
+fn the_onset_of_loss_at_the_leading_directors_machine_costs_no_late_tick() {
+    let shows = shows(16, |calm| Script {
+        profile: FaultProfile::SingleFaults,
+        ..with_a_lossy_machine(calm, 8, 0, &[])
+    });
+    let late = Vec::from_iter(shows.iter().map(|show| show.late_ticks));
+    assert!(late.iter().all(|&ticks| ticks == 0), "late ticks in each show: {late:?}");
+}
+
+#[test]
+fn a_director_that_hears_poorly_leads_once_no_other_is_left() {
+    let others = [0, 1].map(|id| fault(Harm::Destroy, director(id), 8, 0));
+    for Summary { successions, .. } in shows(4, |calm| with_a_lossy_machine(calm, 15, 2, &others)) {
+        let &(at, leader) = successions.last().expect("a first leader");
+        assert!(at < seconds(11) && leader == Address::Director(DirectorId(2)), "{successions:.2?}");
     }
 }
 

@@ -72,7 +72,7 @@ pub struct Clock {
     offset: Option<Offset>,
     /// How many samples in a row have met a queue on the way up.
     queued_up: usize,
-    /// The quickest round trip ever, and of how many.
+    /// The quickest round trip that was ever borne out, and of how many.
     floor: Option<(i64, usize)>,
     /// When the last pong came that was far quicker than the others.
     too_quick: Option<Duration>,
@@ -96,7 +96,7 @@ impl Clock {
     const NEW_PATH_AFTER: usize = 3;
     /// How far two good clocks drift apart while the samples are kept.
     const DRIFT_US: i64 = 3_000;
-    /// More than jitter could take off the quickest of enough round trips.
+    /// More than any jitter could take off the quickest of enough round trips. A quiet line is allowed less.
     const PLAIN_STEP_US: i64 = 60_000;
     /// Longer than it takes to follow a path that has turned slow.
     const AFRESH_AFTER: Duration = Duration::from_secs(5);
@@ -258,11 +258,13 @@ impl Clock {
     /// The least that a round trip can take, now that this sample has come.
     fn least_possible(&mut self, sample: Sample) -> i64 {
         let (floor, count) = self.floor.unwrap_or((i64::MAX, 0));
-        let (floor, count) = *self.floor.insert((floor.min(sample.round_trip()), count.saturating_add(1)));
+        let (floor, count) = *self.floor.insert((floor.min(self.sure_round_trip()), count.saturating_add(1)));
+        let floor = floor.min(sample.round_trip());
         let mut trips = Vec::from_iter(self.samples.iter().chain([&sample]).map(|it| it.round_trip()));
         trips.sort_unstable();
         let noise = trips[trips.len() / 2] - floor;
-        let plain = (count > Self::ENOUGH).then_some(floor - noise - Self::PLAIN_STEP_US);
+        let step = (noise + LEAST_JITTER_US).min(Self::PLAIN_STEP_US);
+        let plain = (count > Self::ENOUGH).then_some(floor - noise - step);
         plain.unwrap_or(i64::MIN).max(-Self::DRIFT_US)
     }
 
@@ -311,7 +313,7 @@ impl Clock {
     /// The quickest that two pings have shown, one after the other. If the player's clock stops for a moment, all that are
     /// under way seem quicker than any can be.
     fn sure_round_trip(&self) -> i64 {
-        let quickest = self.samples.iter().min_by_key(|it| it.round_trip()).expect("there is a sample");
+        let Some(quickest) = self.samples.iter().min_by_key(|it| it.round_trip()) else { return i64::MAX };
         let (left, came) = quickest.under_way;
         let others = self.samples.iter().filter(|it| it.under_way.1 < left || came < it.under_way.0);
         others.map(|it| it.round_trip()).min().unwrap_or(quickest.round_trip())
@@ -389,9 +391,8 @@ mod tests {
         }
     }
 
-    /// Bug 189, as far as it is open. Eight pings have been sent and answered since the stop.
+    /// Eight pings have been sent and answered since the stop.
     #[test]
-    #[should_panic(expected = "µs wrong")]
     fn and_within_a_few_pings() {
         let terms = Terms { version: 1, schedule: Schedule { tick: Tick(1), starts: Time(0) }, venue: 0 };
         for (way_ms, stop_ms) in [(280, 250), (200, 150), (280, 400), (200, 50)] {

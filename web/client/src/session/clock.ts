@@ -31,7 +31,7 @@ const ENOUGH = 8;
 const NEW_PATH_AFTER = 3;
 /** How far two good clocks drift apart while the samples are kept. */
 const DRIFT = 3 * MS;
-/** More than jitter could take off the quickest of enough round trips. */
+/** More than any jitter could take off the quickest of enough round trips. A quiet line is allowed less. */
 const PLAIN_STEP = 60 * MS;
 /** Longer than it takes to follow a path that has turned slow. */
 const AFRESH_AFTER = 5000 * MS;
@@ -67,7 +67,7 @@ export class Clock {
   #nearUntil = 0;
   /** How many samples in a row have met a queue on the way up. */
   #queuedUp = 0;
-  /** The quickest round trip ever, and of how many. */
+  /** The quickest round trip that was ever borne out, and of how many. */
   #floor = { trip: Infinity, count: 0 };
   /** Since when inputs that were answered promptly have all been refused as late. */
   #lateSince: number | undefined;
@@ -188,11 +188,13 @@ export class Clock {
 
   /** The least that a round trip can take, now that this sample has come. */
   #leastPossible(sample: Sample): number {
-    const [trip, count] = [Math.min(this.#floor.trip, roundTrip(sample)), this.#floor.count + 1];
-    this.#floor = { trip, count };
+    const count = this.#floor.count + 1;
+    this.#floor = { trip: Math.min(this.#floor.trip, sureRoundTrip(this.#samples)), count };
+    const trip = Math.min(this.#floor.trip, roundTrip(sample));
     const trips = [...this.#samples, sample].map(roundTrip).sort((a, b) => a - b);
     const noise = trips[trips.length >> 1]! - trip;
-    return Math.max(-DRIFT, count > ENOUGH ? trip - noise - PLAIN_STEP : -Infinity);
+    const step = Math.min(noise + LEAST_JITTER, PLAIN_STEP);
+    return Math.max(-DRIFT, count > ENOUGH ? trip - noise - step : -Infinity);
   }
 
   #pathHasChanged(): boolean {
@@ -262,6 +264,7 @@ function least(samples: Sample[], trip: (sample: Sample) => number): number {
  * under way seem quicker than any can be.
  */
 function sureRoundTrip(samples: Sample[]): number {
+  if (samples.length === 0) return Infinity;
   const quickest = samples.reduce((best, it) => (roundTrip(it) < roundTrip(best) ? it : best));
   const [left, came] = quickest.underWay;
   const others = samples.filter(({ underWay }) => underWay[1] < left || came < underWay[0]);

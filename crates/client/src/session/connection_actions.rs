@@ -137,7 +137,7 @@ impl Session {
     pub fn transmit_to_standby(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
         let Some(call) = self.standby.call else { return false };
         let (start, round_trip) = (out.len(), self.round_trip());
-        if let Some(inputs) = self.inputs.as_mut().filter(|_| call.is_seated()) {
+        if let Some(inputs) = self.inputs.as_mut().filter(|_| call.may_take_copies()) {
             inputs.write_copies(now, seat, out);
         }
         let asks = self.standby.ask(now, round_trip);
@@ -191,7 +191,8 @@ impl Session {
         if self.tells_partner_of_cues() && self.cues.has_news_for_partner() {
             return AT_ONCE;
         }
-        let inputs = self.inputs.as_ref().filter(|_| self.standby.takes_copies());
+        let inputs =
+            self.inputs.as_ref().filter(|_| self.standby.call.is_some_and(|call| call.may_take_copies()));
         self.standby
             .ask_due()
             .min(self.partners_keepalive_due())

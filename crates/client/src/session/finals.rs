@@ -40,6 +40,10 @@ impl Finals {
         }
     }
 
+    pub fn are_lacking(&self) -> bool {
+        self.missed.count() != 0
+    }
+
     /// Whether so many of the last second's have not come that the line must be losing packets.
     pub fn are_patchy(&self) -> bool {
         (self.missed.lacks[0] as u32).count_ones() >= PATCHY_FROM
@@ -47,7 +51,7 @@ impl Finals {
 
     /// It knows nothing of what an earlier one was asked for.
     pub fn on_new_gate(&mut self) {
-        if self.missed.count() != 0 {
+        if self.are_lacking() {
             self.ask_from = AT_ONCE;
         }
     }

@@ -23,6 +23,8 @@ const MOST_COPIES: u8 = 2;
 /// For this long after an overdue answer, that packet is sent even if no other input needs one: the line loses packets or
 /// the gate stalls, and a far player learns of a stall too late to act on it.
 const WARY_FOR: Duration = Duration::from_secs(10);
+/// With a longer round trip a lost frame is cause enough. Nearly every input's window has closed before its gate is found silent.
+const WARY_OF_LOSSES_ABOVE: Duration = Duration::from_millis(450);
 /// An answer that takes this much longer than the round trip has probably been lost, or its input has.
 const OVERDUE_AFTER: Duration = Duration::from_millis(60);
 /// After a stall, the round trip is believed to be as long as the stall was.
@@ -255,6 +257,13 @@ impl Inputs {
         self.unanswered.remove(at).map(|it| (it.input, it.acted))
     }
 
+    /// A final tick is lacking, so the line probably loses packets. Frames show that far sooner than the player's few inputs do.
+    pub fn on_loss(&mut self, now: Duration, round_trip: Duration) {
+        if round_trip > WARY_OF_LOSSES_ABOVE {
+            self.wary_until = now + WARY_FOR;
+        }
+    }
+
     /// Makes no copies before `until`, and few repeats.
     pub fn spare_the_log(&mut self, until: Duration) {
         self.backlogged_until = until;
@@ -341,7 +350,12 @@ impl Inputs {
         if now < self.copies_due() {
             return;
         }
-        self.copy_again_at = if now < self.wary_until { now + REPEAT_GAP } else { NEVER };
+        self.copy_again_at = match self.unanswered.back() {
+            // It has no time to spare, so a little jitter could make one copy late though its own gate had it in time.
+            Some(newest) if newest.last_chance == newest.acted && now < newest.acted + INPUT_WINDOW => now,
+            _ if now < self.wary_until => now + REPEAT_GAP,
+            _ => NEVER,
+        };
         let mut copies = Vec::new();
         for it in self.unanswered.iter_mut().rev().take_while(|it| it.copies < MOST_COPIES) {
             it.copies += 1;

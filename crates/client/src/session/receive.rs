@@ -210,6 +210,10 @@ impl Session {
             if self.finals.are_patchy() {
                 self.watch.on_losses(now);
             }
+            if self.finals.are_lacking() {
+                let round_trip = self.round_trip();
+                self.inputs.iter_mut().for_each(|inputs| inputs.on_loss(now, round_trip));
+            }
         }
         if self.clock.heeds_frames()
             && let (Some(schedule), Some((tick, _))) = (self.schedule(), first)

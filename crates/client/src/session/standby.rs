@@ -89,6 +89,12 @@ impl Call {
         self.kind != Kind::AnyGate && self.ready.is_some()
     }
 
+    /// Whether a copy of an input would find the player seated there. A partner that has kept a newcomer's seat hears of their join
+    /// just after their gate, so its welcome is on its way as they begin to act.
+    pub fn may_take_copies(&self) -> bool {
+        self.is_seated() || (self.kind == Kind::Partner && self.awaits.is_some())
+    }
+
     /// Whether it has stepped in for the present gate.
     pub fn has_covered(&self) -> bool {
         self.kind == Kind::Partner && self.covered.is_some()

@@ -28,6 +28,10 @@ export class Finals {
     return this.#askFrom === AT_ONCE ? AT_ONCE : this.#askFrom + RIDES_FOR;
   }
 
+  get areLacking(): boolean {
+    return this.#lacking.length > 0;
+  }
+
   /** Whether so many of the last second's have not come that the line must be losing packets. */
   get arePatchy(): boolean {
     return this.#lacking.filter((it) => it >= this.newest - 32).length >= PATCHY_FROM;
@@ -44,7 +48,7 @@ export class Finals {
 
   /** It knows nothing of what an earlier one was asked for. */
   onNewGate(): void {
-    if (this.#lacking.length > 0) this.#askFrom = AT_ONCE;
+    if (this.areLacking) this.#askFrom = AT_ONCE;
   }
 
   /** A reply is due by `repliedBy`, and then two ticks come in each frame. */

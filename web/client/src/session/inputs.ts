@@ -16,6 +16,8 @@ const COPY_AHEAD = 20 * MS;
 const MOST_COPIES = 2;
 /** For this long after an overdue answer, the second copy is sent even if no other input needs a packet. */
 const WARY_FOR = 10_000 * MS;
+/** With a longer round trip a lost frame is cause enough. Nearly every input's window has closed before its gate is found silent. */
+const WARY_OF_LOSSES_ABOVE = 450 * MS;
 const MOST_COPIED = 32;
 /** An answer that takes this much longer than the round trip has probably been lost, or its input has. */
 const OVERDUE_AFTER = 60 * MS;
@@ -176,6 +178,11 @@ export class Inputs {
     return acted;
   }
 
+  /** A final tick is lacking, so the line probably loses packets. Frames show that far sooner than the player's few inputs do. */
+  onLoss(now: number, roundTrip: number): void {
+    if (roundTrip > WARY_OF_LOSSES_ABOVE) this.#waryUntil = now + WARY_FOR;
+  }
+
   /** Makes no copies before `until`, and few repeats. */
   spareTheLog(until: number): void {
     this.#backloggedUntil = until;
@@ -230,6 +237,9 @@ export class Inputs {
   takeCopies(now: number): Up[] {
     if (now < this.copiesDue) return [];
     this.#copyAgainAt = now < this.#waryUntil ? now + REPEAT_GAP : NEVER;
+    // It has no time to spare, so a little jitter could make one copy late though its own gate had it in time.
+    const newest = this.#unanswered.at(-1)!;
+    if (newest.lastChance === newest.acted && now < newest.acted + INPUT_WINDOW) this.#copyAgainAt = now;
     const copied = this.#latest((it) => it.copies < MOST_COPIES);
     copied.forEach((it) => (it.copies += 1));
     // Beyond that only its answer is at stake, and the player's own gate is asked for that.

@@ -123,7 +123,7 @@ export class Session {
 
   /** When there will next be something to transmit, or a connection action. */
   get nextWake(): number {
-    const copies = this.standby.takesCopies ? (this.#inputs?.copiesDue ?? NEVER) : NEVER;
+    const copies = this.standby.call?.mayTakeCopies ? (this.#inputs?.copiesDue ?? NEVER) : NEVER;
     const ask =
       this.#tellsPartnerOfCues && this.#cues.hasNewsForPartner ? AT_ONCE : this.standby.call?.askDue;
     const packets = [this.#nextPacket, ask ?? NEVER, copies, this.#partnersKeepaliveDue, this.#nextToOldGate];
@@ -241,7 +241,7 @@ export class Session {
 
   #dueToStandby(now: number): Up[] {
     const { call, naming } = this.standby;
-    const copies = (call?.isSeated && this.#inputs?.takeCopies(now)) || [];
+    const copies = (call?.mayTakeCopies && this.#inputs?.takeCopies(now)) || [];
     const asks = this.standby.ask(now, this.roundTrip);
     const first = [...copies, ...(this.#tellsPartnerOfCues ? this.#cues.takeForPartner(asks) : [])];
     if (!asks) return first;
@@ -563,6 +563,7 @@ export class Session {
       this.#watch.onFrame(now, tick, provisional, this.#isAnswered);
       if (sections.some((it) => it.section === "Final")) this.#watch.onFinal(now);
       if (this.#finals.arePatchy) this.#watch.onLosses(now);
+      if (this.#finals.areLacking) this.#inputs!.onLoss(now, this.roundTrip);
     }
     if (first && "tick" in first) this.#clock.onFrame(now, startOf(this.terms!, first.tick));
     return [{ kind: "frame", sections }];

@@ -61,6 +61,14 @@ export class Call {
     return this.kind !== "anyGate" && this.ready !== undefined;
   }
 
+  /**
+   * Whether a copy of an input would find the player seated there. A partner that has kept a newcomer's seat hears of
+   * their join just after their gate, so its welcome is on its way as they begin to act.
+   */
+  get mayTakeCopies(): boolean {
+    return this.isSeated || (this.kind === "partner" && this.awaits !== undefined);
+  }
+
   /** Whether it has stepped in for the present gate. */
   get hasCovered(): boolean {
     return this.kind === "partner" && this.coversUntil > 0;

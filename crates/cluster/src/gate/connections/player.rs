@@ -185,6 +185,16 @@ impl Player {
         }
     }
 
+    /// For a welcome that is repeated, as the name may have been lost with the first. A mover who is welcomed without one hangs
+    /// up on the gate that would have covered for this.
+    pub fn repeat_partner(&mut self, now: Time, partners: &Matchmaker, outgoing: &mut Outgoing) {
+        if let Duty::Serve(partnership) = &self.duty
+            && partnership.is_unconfirmed()
+        {
+            self.send(now, partnership.message(partners.me, self.attempt, &partners.peers), outgoing);
+        }
+    }
+
     /// The player says how their connection to their partner is. `next_final` is the first tick yet to be announced.
     pub fn hear_partnered(&mut self, now: Time, serial: u32, state: PartnerState, next_final: Tick) {
         if let Duty::Serve(partnership) = &mut self.duty {

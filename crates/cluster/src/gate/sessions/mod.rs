@@ -97,7 +97,12 @@ impl Sessions {
         if let Some(entry) = connections.entry(connection, seat).filter(|entry| attempt <= entry.attempt) {
             match entry.state {
                 SeatState::Waiting | SeatState::StandingBy => (entry.age, entry.greeted) = (0, arrived),
-                SeatState::In(body) => connections.welcome(context, body),
+                SeatState::In(body) => {
+                    connections.welcome(context, body);
+                    if let Some(player) = connections.players.get(body).filter(|_| context.may_serve()) {
+                        player.repeat_partner(context.now, &self.partners, &mut connections.outgoing);
+                    }
+                }
                 SeatState::Ended(_) => connections.repeat_ending(connection, seat),
             }
         } else if !self.promote(caller, hello, ticket, context, connections) {

@@ -63,7 +63,7 @@ impl Pairing {
         if now >= *self.next_telling.get_or_insert(now + NAMED_AFTER) && context.may_serve() {
             self.next_telling = Some(now + TELL_EVERY);
             self.choose(now, partners, referrals);
-            if self.partnership.state().is_none() && self.partnership.names() > 0 || self.referral.is_some() {
+            if self.partnership.is_unconfirmed() || self.referral.is_some() {
                 outgoing.send(outlet, seat, self.partnership.message(partners.me, attempt, &partners.peers));
             }
             if let Some(Relief { address, .. }) = &self.referral {

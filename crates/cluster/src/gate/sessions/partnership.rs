@@ -97,6 +97,11 @@ impl Partnership {
         self.state
     }
 
+    /// Whether the player has been given a name, and has said nothing of it.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.state.is_none() && self.serial > 0
+    }
+
     pub fn is_ready(&self) -> bool {
         self.state == Some(PartnerState::Ready)
     }
@@ -118,8 +123,7 @@ impl Partnership {
             (self.gate, self.life) = (peer.map(|it| it.gate), peer.and_then(|it| it.life));
             (self.serial, self.state) = (self.serial + 1, None);
         }
-        self.telling =
-            if self.state.is_none() && self.serial > 0 { TELLINGS * ROUNDS_BETWEEN_TELLINGS } else { 0 };
+        self.telling = if self.is_unconfirmed() { TELLINGS * ROUNDS_BETWEEN_TELLINGS } else { 0 };
     }
 
     /// `next_final` is the first tick that is yet to be announced.

@@ -9,10 +9,13 @@ A far player leaves out a ping that is 30 ms quicker than all the others, unless
 
 **Test.** `a_far_players_clock_is_put_right_after_it_has_stopped_for_less_than_a_round_trip`, and the recorded conversations for TypeScript.
 
-**Cost.** The shortest round trip is now about the second quickest, and a far player's pings show a shorter path one round trip later. The clock can still be wrong for the 16 pings after such a stop.
+**Cost.** The shortest round trip is now about the second quickest, and a far player's pings show a shorter path one round trip later.
 
 **What failed.** With only the first half, the clock was right within 3 s, but the player took themselves for near, and had about 100 inputs refused as late where they had had 28.
 
 **Review.** The script that showed it now passes with the TypeScript client. After stops of 150 and 250 ms the clock was wrong for 0.8 and 0.6 s, and 9 and 7 of 600 inputs were late. The Rust client was only read.
 
-**Still open.** `and_within_a_few_pings` is expected to fail: eight pings after a stop of 150 ms, the clock is 75 ms wrong.
+**The next 16 pings.** Eight pings after a stop of 150 ms the clock was still 75 ms wrong. A client throws out the samples from before a step of its clock, which it knows by one's way up and another's way down being quicker together than any round trip.
+But the ping that spanned the stop had just lowered that bound. The bound now counts only round trips that were borne out, and its margin on a quiet line is about 15 ms, not 60. So the first ping that is sent after the stop mends the clock.
+
+`and_within_a_few_pings` was expected to fail, and passes as it stood. The recorded conversations hold TypeScript to it. A stop that is hidden by the line's jitter, of 40 ms or so on a usual line, is followed as drift is. Half of that is less than a tick.

@@ -47,7 +47,10 @@ sending them frames. And one who moved while a backlog was rushing in was sent 2
 Whoever drives a `Session` has two more connection actions, and `receive_from_old_gate`.
 
 **What is left.** A player who has fled a dead gate, or whose own line has dropped, has no third gate, and is uncovered for two or three round trips. That would take three connections all the time. `nor_does_that_of_a_gate_that_they_have_just_fled_to` is expected to fail.
-A mover is uncovered too if the packet with their first welcome is lost, as the partner's name is in it.
+For clients of e83258b the expected failures are `nor_if_the_movers_client_is_of_e83258b` and `nor_if_a_newcomers_is`. The simulator makes such a client out of today's, by leaving out what that one did not send. No gate can help one that has hung up, or has yet to dial.
+
+**A lost first welcome.** The partner's name was lost with it, and was told again only 333 ms later. A mover who had the second welcome meanwhile knew of no partner to wait for, and hung up on their old gate.
+A gate now repeats the name with each welcome, until it is confirmed. That costs a few short messages in a move. `nor_if_the_movers_first_welcome_is_lost` had 314 late ticks without it, and has none.
 
 **Review of the move.** On real processes, with TypeScript clients 135 ms away, a gate was drained and the one that its players came to was killed or paused within 0.5 s: 18 times, with four or eight gates, five times amid 260 moving bodies.
 Of 56 such movers 54 were sent every final tick within 500 ms, and two by 521 ms, in a round that was slow for others too. None was skipped, and each of 22,000 inputs was accepted, and answered once. Movers with clients of e83258b and a00f0813 waited 0.9 to 2.1 s, as they did before.

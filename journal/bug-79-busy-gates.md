@@ -16,7 +16,12 @@ of being far. Their first pings had waited for the handshake, and that wait was 
 
 Both clients now forget the pings that waited. Of 13,000 inputs, 7 to 13 are refused in their window where 81 were, and hardly any come late, where 2,000 did. The test is `a_far_newcomer_stamps_ahead_from_their_first_input`.
 
-**Still open.** That is 0.05 to 0.11%, as the seeds fall, so `one_slow_gate_costs_far_players_no_input` is expected to fail. A player who is only a few milliseconds beyond 250, or who joins a gate that is slow already, is still not sure, and does not stamp ahead. Asking the partner's pongs for the proof has not been tried.
+**The rest.** That was 0.05 to 0.11%, as the seeds fell, and 0.13% from 255 to 265 ms away. It was put down to players who could not yet be sure of being far. A list of when each refused input had reached each gate showed two other causes, and both clients mend them.
+
+- Most were a newcomer's first inputs. They could act, but their partner's welcome was still on its way, so they sent it no copy. A partner that has said `Ready` is now sent copies at once. It has seated the player by the time that they come, or else ignores them. That left 0.029%.
+- The others had no time to spare, and their one copy was up to 4 ms late by jitter. Such a copy now goes twice. That left 0.014%, of 71,000 inputs.
+
+`one_slow_gate_costs_far_players_no_input` was expected to fail, and passes as it stood. On a line with much more jitter the second cause remains: see [bug 194](bug-194-far-inputs-while-a-gate-fails.md).
 
 **Cost.** While any gate is that busy, ticks are final up to 30 ms later, which leaves that much less of P4's 400 ms. This has not been measured with a full house.
 

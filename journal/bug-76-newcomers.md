@@ -51,6 +51,7 @@ For clients of e83258b the expected failures are `nor_if_the_movers_client_is_of
 
 **A lost first welcome.** The partner's name was lost with it, and was told again only 333 ms later. A mover who had the second welcome meanwhile knew of no partner to wait for, and hung up on their old gate.
 A gate now repeats the name with each welcome, until it is confirmed. That costs a few short messages in a move. `nor_if_the_movers_first_welcome_is_lost` had 314 late ticks without it, and has none.
+Under 200 kbit it does not, as that took a budget of 100 to 100.6 in a drain: `nor_if_it_is_lost_on_a_low_budget` is expected to fail.
 
 **Review of the move.** On real processes, with TypeScript clients 135 ms away, a gate was drained and the one that its players came to was killed or paused within 0.5 s: 18 times, with four or eight gates, five times amid 260 moving bodies.
 Of 56 such movers 54 were sent every final tick within 500 ms, and two by 521 ms, in a round that was slow for others too. None was skipped, and each of 22,000 inputs was accepted, and answered once. Movers with clients of e83258b and a00f0813 waited 0.9 to 2.1 s, as they did before.

@@ -186,10 +186,11 @@ impl Player {
     }
 
     /// For a welcome that is repeated, as the name may have been lost with the first. A mover who is welcomed without one hangs
-    /// up on the gate that would have covered for this.
+    /// up on the gate that would have covered for this. A low budget has no room for it while both gates send.
     pub fn repeat_partner(&mut self, now: Time, partners: &Matchmaker, outgoing: &mut Outgoing) {
         if let Duty::Serve(partnership) = &self.duty
             && partnership.is_unconfirmed()
+            && !self.traffic.is_low()
         {
             self.send(now, partnership.message(partners.me, self.attempt, &partners.peers), outgoing);
         }

@@ -6,6 +6,7 @@
 The simulator showed this, with a list of when each refused input had reached each gate.
 
 **Fix.** In both clients, a player whose round trip is over 450 ms also does so for 10 s after any final tick was lacking. Thirty frames a second show a lossy line at once.
+Not so on a lower budget: repeats draw repeated answers, and in one drain a budget of 100 kbit was passed by 1% with them.
 
 **Test.** `a_gate_that_stops_costs_far_players_on_lossy_lines_under_half_of_what_the_guard_allows`. Before the fix those shows had 17 such refusals in 17,000 inputs.
 

@@ -49,7 +49,6 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A gate that has started, or has skipped ticks, shows the whole crowd a third of a second later | 85 |
 | | For 1.4 s after final ticks have come in a rush, everyone is sent 40 kbit less of the farther crowd and of old ticks | 109 |
 | | Under 300 kbit a client sends its partner a packet for each new page of cues. Cues that are catching up take half of the budget from provisional state | 105 |
-| | Under 300 kbit a client sends its partner a packet for each new page of cues | 105 |
 | | From over about 210 ms away, on a line that has lost a frame in the last 10 s, an input takes up to four packets, not two. One with no time to spare is copied twice on any line | 79, 194 |
 | | A moving player sends their partner up to two small packets a second | 12 |
 | | A partner that covers is billed 5 kbit/s more, for the coarse grid. It may send a stalled player 1.5 kB of answers unbilled | 86 |
@@ -264,14 +263,11 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [186](bug-186-a-power-cut-undoes-keys.md): a power cut just after `keys` or `restore` undid the last file that it wrote
 - [187](bug-187-spectators-of-an-empty-venue.md): spectators of an empty venue changed gate every 0.6 s
 - [188](bug-188-a-leave-on-being-turned-away.md): `leave()` rejected if it was called on the news of being turned away
-- [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong (partly open)
-- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap
 - [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong
-- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap (partly open)
+- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap
 - [191](bug-191-no-venue-on-100-kbit.md): on 100 kbit a busy player was not told of a new barrier
 - [192](bug-192-an-invitation-loses-a-large-number.md): the page dropped an invitation's friend if their number was 2^53 or more, or 0
 - [193](bug-193-the-audit-and-a-twins-answer.md): the audit's checker crashed when a session got the answer to its twin's question
-- [194](bug-194-far-inputs-while-a-gate-fails.md): far players on lossy lines lose too many inputs while their gate fails (open)
 - [194](bug-194-far-inputs-while-a-gate-fails.md): far players on lossy lines lost too many inputs while their gate failed (partly open)
 - [195](bug-195-a-whole-crowd-that-moshes.md): a crowd that all moshes was drawn too far out (partly open)
 - [196](bug-196-stale-ticks-in-fits.md): a crawling gate kept its players while its stale ticks came in fits

@@ -210,7 +210,8 @@ impl Session {
             if self.finals.are_patchy() {
                 self.watch.on_losses(now);
             }
-            if self.finals.are_lacking() {
+            // Repeats draw repeated answers, for which a lower budget has no room.
+            if self.finals.are_lacking() && !self.viewing.has_lower_budget() {
                 let round_trip = self.round_trip();
                 self.inputs.iter_mut().for_each(|inputs| inputs.on_loss(now, round_trip));
             }

@@ -563,7 +563,8 @@ export class Session {
       this.#watch.onFrame(now, tick, provisional, this.#isAnswered);
       if (sections.some((it) => it.section === "Final")) this.#watch.onFinal(now);
       if (this.#finals.arePatchy) this.#watch.onLosses(now);
-      if (this.#finals.areLacking) this.#inputs!.onLoss(now, this.roundTrip);
+      // Repeats draw repeated answers, for which a lower budget has no room.
+      if (this.#finals.areLacking && !this.viewing.hasLowerBudget) this.#inputs!.onLoss(now, this.roundTrip);
     }
     if (first && "tick" in first) this.#clock.onFrame(now, startOf(this.terms!, first.tick));
     return [{ kind: "frame", sections }];

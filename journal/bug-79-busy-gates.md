@@ -19,7 +19,7 @@ Both clients now forget the pings that waited. Of 13,000 inputs, 7 to 13 are ref
 **The rest.** That was 0.05 to 0.11%, as the seeds fell, and 0.13% from 255 to 265 ms away. It was put down to players who could not yet be sure of being far. A list of when each refused input had reached each gate showed two other causes, and both clients mend them.
 
 - Most were a newcomer's first inputs. They could act, but their partner's welcome was still on its way, so they sent it no copy. A partner that has said `Ready` is now sent copies at once. It has seated the player by the time that they come, or else ignores them. That left 0.029%.
-- The others had no time to spare, and their one copy was up to 4 ms late by jitter. Such a copy now goes twice. That left 0.014%, of 71,000 inputs.
+- The others had no time to spare, and their one copy was up to 4 ms late by jitter. Such a copy now goes twice, unless the player has a lower budget, which has no room for the repeated answers. That left 0.014%, of 71,000 inputs.
 
 `one_slow_gate_costs_far_players_no_input` was expected to fail, and passes as it stood. On a line with much more jitter the second cause remains: see [bug 194](bug-194-far-inputs-while-a-gate-fails.md).
 

@@ -138,7 +138,7 @@ impl Session {
         let Some(call) = self.standby.call else { return false };
         let (start, round_trip) = (out.len(), self.round_trip());
         if let Some(inputs) = self.inputs.as_mut().filter(|_| call.may_take_copies()) {
-            inputs.write_copies(now, seat, out);
+            inputs.write_copies(now, self.viewing.has_lower_budget(), seat, out);
         }
         let asks = self.standby.ask(now, round_trip);
         if self.tells_partner_of_cues() {
@@ -297,7 +297,9 @@ impl Session {
             (Duty::Hushed, Some(inputs)) if inputs.due() <= now => {
                 inputs.write(now, round_trip, false, seat, out)
             }
-            (Duty::Covers, Some(inputs)) => inputs.write_copies(now, seat, out),
+            (Duty::Covers, Some(inputs)) => {
+                inputs.write_copies(now, self.viewing.has_lower_budget(), seat, out)
+            }
             _ => {}
         }
         !out.is_empty()

@@ -346,16 +346,16 @@ impl Inputs {
             .max(self.backlogged_until)
     }
 
-    pub fn write_copies(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) {
+    pub fn write_copies(&mut self, now: Duration, has_lower_budget: bool, seat: Seat, out: &mut Vec<u8>) {
         if now < self.copies_due() {
             return;
         }
-        self.copy_again_at = match self.unanswered.back() {
-            // It has no time to spare, so a little jitter could make one copy late though its own gate had it in time.
-            Some(newest) if newest.last_chance == newest.acted && now < newest.acted + INPUT_WINDOW => now,
-            _ if now < self.wary_until => now + REPEAT_GAP,
-            _ => NEVER,
-        };
+        self.copy_again_at = if now < self.wary_until { now + REPEAT_GAP } else { NEVER };
+        // With no time to spare, a little jitter could make one copy late though the player's own gate had the input in time.
+        let is_tight = |it: &Unanswered| it.last_chance == it.acted && now < it.acted + INPUT_WINDOW;
+        if !has_lower_budget && self.unanswered.back().is_some_and(is_tight) {
+            self.copy_again_at = now;
+        }
         let mut copies = Vec::new();
         for it in self.unanswered.iter_mut().rev().take_while(|it| it.copies < MOST_COPIES) {
             it.copies += 1;

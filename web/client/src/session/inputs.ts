@@ -234,12 +234,13 @@ export class Inputs {
     return this.#message(sent);
   }
 
-  takeCopies(now: number): Up[] {
+  takeCopies(now: number, hasLowerBudget: boolean): Up[] {
     if (now < this.copiesDue) return [];
     this.#copyAgainAt = now < this.#waryUntil ? now + REPEAT_GAP : NEVER;
-    // It has no time to spare, so a little jitter could make one copy late though its own gate had it in time.
+    // With no time to spare, a little jitter could make one copy late though the player's own gate had the input in time.
     const newest = this.#unanswered.at(-1)!;
-    if (newest.lastChance === newest.acted && now < newest.acted + INPUT_WINDOW) this.#copyAgainAt = now;
+    if (!hasLowerBudget && newest.lastChance === newest.acted && now < newest.acted + INPUT_WINDOW)
+      this.#copyAgainAt = now;
     const copied = this.#latest((it) => it.copies < MOST_COPIES);
     copied.forEach((it) => (it.copies += 1));
     // Beyond that only its answer is at stake, and the player's own gate is asked for that.

@@ -241,7 +241,7 @@ export class Session {
 
   #dueToStandby(now: number): Up[] {
     const { call, naming } = this.standby;
-    const copies = (call?.mayTakeCopies && this.#inputs?.takeCopies(now)) || [];
+    const copies = (call?.mayTakeCopies && this.#inputs?.takeCopies(now, this.viewing.hasLowerBudget)) || [];
     const asks = this.standby.ask(now, this.roundTrip);
     const first = [...copies, ...(this.#tellsPartnerOfCues ? this.#cues.takeForPartner(asks) : [])];
     if (!asks) return first;
@@ -261,7 +261,7 @@ export class Session {
     const [old, inputs] = [this.#oldSeat, this.#inputs];
     if (!old || now < this.#nextToOldGate) return [];
     const told = old.takeDue(now);
-    if (old.duty === "covers") return [...told, ...inputs!.takeCopies(now)];
+    if (old.duty === "covers") return [...told, ...inputs!.takeCopies(now, this.viewing.hasLowerBudget)];
     return inputs!.due <= now ? [...told, ...inputs!.take(now, this.roundTrip, false)] : told;
   }
 

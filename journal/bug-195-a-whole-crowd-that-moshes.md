@@ -13,6 +13,7 @@
 | 400 wander | 22.0 | 20.7 | **20.2** | 20.2 | 20.6 |
 
 **Tests.** `those_who_mosh_are_drawn_on_curves` at the gate, which is 52 cm out without it, and "one who turns is drawn on a curve" in TypeScript.
+The rehearsal was played once more, and held that guard at about 44 cm. Its computer was so busy that the run was void.
 
 **Cost.** About 20 bytes for each body in each showing that a client keeps. Nothing more is sent.
 

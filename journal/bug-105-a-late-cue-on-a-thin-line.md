@@ -38,3 +38,6 @@ The simulator's test first held its shows at 100 kbit to 100, and was eased when
 
 **Seven a second at 100 kbit.** A page that leaves news behind is now paid for at half of the budget, not a quarter, unless a partner is being billed. The ceiling holds it as before. `nor_do_they_at_100_kbit` was an expected failure, and passes with its body unchanged.
 To hurry only within a second of a cue's tick made none late, but the player stayed six cues behind. The cost is less provisional state on a low budget, while cues catch up. This was not tried on real processes.
+
+**Review of that.** The script that lost one page among seven long cues a second was run again on real processes. All 70 came at least 0.8 s early, at each of 100, 140, 200 and 300 kbit. The test fails without the fix.
+`a_partner_that_becomes_the_gate…` was moved from 150 kbit to 180 for bug 148. There it still fails if the partner keeps its debt, so it is as strict for that. A copy that waits 700 ms for the partner's first page passed at 100 and 150, and failed there with the debt kept.

@@ -22,3 +22,6 @@ With the gap mended, that case passes. After a venue-wide wait spectators change
 **A gate that hears nobody.** A tester of the clients found that one which is cut from its partners too, or wakes from a pause, still denied ticks that its partners had sent. It now says `TryAgain` of a tick whose window has closed,
 unless it has heard a partner since then, and in the last 75 ms. It does not say so of every overdue tick: that would hide a late venue from the audit. `nor_does_one_that_hears_no_partner_deny_a_tick_that_may_be_final` failed without the fix.
 On real processes the tester's cut and pauses then drew 14 and 8 `TryAgain`, and no `NotFinalYet`. The cost is that a question in the few milliseconds between a window's close and its tick's announcement may get `TryAgain`.
+
+**Review of that.** On real processes the tester's cut and pauses drew no `NotFinalYet`. Nor did two cuts and ten pauses while players asked for every tick as it came. The test fails without the fix.
+But a gate that was cut from everything except the other gates still denied the first two ticks that it had missed, in three runs of three: it believes a partner only once that is three ticks ahead.

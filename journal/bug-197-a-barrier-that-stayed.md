@@ -9,3 +9,5 @@
 **Test.** `the_terms_of_a_gate_that_has_missed_a_change_and_its_undoing_are_newer_than_that_change`, which failed without the fix. In the tester's story on real processes, all three who came back at that gate then had the right venue.
 
 **Cost.** None. The version of the terms may rise though nothing else in them has changed, as it always could at a change of gate.
+
+**Review.** The tester's story was played again on real processes. All twelve players had the right venue, six of them at the gate that had been cut off. The test fails without the fix. Nothing was found.

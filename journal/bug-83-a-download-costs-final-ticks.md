@@ -37,3 +37,6 @@ out of the thread's share, so [bug 73](bug-73-allowances.md) is no worse. Of 104
 **Cost.** A player's meter is 8 bytes larger. A greedy player has 128 more ticks at once, and one more a second, but only if the thread's share has room.
 
 **Still open.** `nor_one_of_three_that_builds_up_over_eight_seconds` and `nor_one_of_four_seconds` are expected to fail. An allowance without end changed neither: by the time that the player's question comes, those ticks are over 256 old.
+
+**Review of the allowance.** On real processes, over WebSockets, ten players' lines stalled for 6.5 s, and one gate stood still meanwhile. With the gates of f0d449a0 each went without 31 to 44 final ticks, and with the fix without none. Its test fails without it. The change to the window was only read.
+A gate of e83258b does more than refuse the longer `Missed`: it closes with `Malformed`, and the client ends for good. All ten did, in two runs. So servers must be upgraded before clients.

@@ -70,3 +70,5 @@ The whole crowd's guards held in all four.
 
 **Still open.** Answers of 28 to 30 s still take up to 2 s, and single ones 12 s. That has not been traced. Most of the small copy's refusals are from the two seconds after the gate's death, as in bug 194, and the last run's from the bad line.
 `audit/quick.txt` has an expected failure for the acknowledgements, and one for the inputs, which showed in one of these two runs.
+
+**Review of the slow answers.** The test fails without the fix. On real processes 15 clients, of three ages and up to 290 ms away, lost one packet in fifty and met a pause, a death and a stall of 6.5 s. Each of about 4,600 inputs was answered, and no two gates gave different answers. How long the answers took was not measured.

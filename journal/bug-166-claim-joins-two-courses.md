@@ -41,3 +41,7 @@ On real processes a running cluster's folders were copied, and later put back in
 The story `store-rots` rolls a store back, and its `claim` still needs no flag.
 
 It costs a write of 16 bytes for each segment, which is not synced, and a file of up to 4 MB. A store that was rolled back needs the flag if the archive that wrote its last segment is down, has lost its folder or ran an earlier build, or if that is over six days ago.
+
+**Review** of the third fix, on real processes. The snapshot was refused in two runs of two, once by the new rule and once by an older one, which also refused it in the one run with the build before. One that had rightly been given the store kept its original out, which stopped for the store's receipt.
+Stores that were put back from a backup needed no flag: plain, idle, pruned, emptied, twice in a row, and of an upgraded world of e83258b. One that f0d449a had written, and one whose archive had lost its folder, needed it, as the cost says.
+Each then went on through a restart, an `upgrade` and a `restore`. The stories `claim`, `claim-of-another-store` and `store-rots` pass. An original that runs all the while was not tried.

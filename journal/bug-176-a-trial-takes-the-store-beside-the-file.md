@@ -1,4 +1,4 @@
-# Bug 176: a backup that was tried out with production's `cluster.toml` took over production's store
+# Bug 176: a backup that was tried out with production's `cluster.toml` took over production's store (partly open)
 
 **How it showed.** Found by a tester of the operators' commands. The cluster's file was in one folder, with the default `store = "history"`, and the disks in another. A copy of the disks was run with the same file.
 It claimed the store, its ban went into production's history, and production was refused its store from then on.
@@ -64,3 +64,11 @@ So did a world of e83258b that was gathered and upgraded with `--take-over`. Wit
 
 **Cost.** A world that needed `claim --data` on its machines needs it again on one that is replaced together with its store, as a moved first generation always did. `status` says so when duty passes to that archive, and history waits in the live log.
 `upgrade --anew --take-over` ends that. Such a name has 40 random bits, and one other name in 16 million begins so by chance. A trial that an earlier build has named is known only by its folders, as before.
+
+**Review** of the last fix, on real processes. A tried-out backup, a trial upgrade, and a trial restore with an archive's folder lost wrote nothing to production's stores. A restored world went on unasked on each archive in stores that were filled from `restore`'s copy,
+and so did an upgraded world of e83258b. One that f0d449a had restored needed `claim --data`, as it did with that build. The stories `a-store-on-each-machine` and `upgrade-with-a-store-on-each-machine` pass.
+
+The change to the tests' helper is right, but it let two older tests pass by the mark alone, so that they no longer tried the rules for names without one. Both try such a name again. The test in `first_format.rs` only gained an argument.
+
+**Still open.** A trial that f0d449a had restored, and that ran with this build and an archive's folder lost, wrote to that machine's store, in one run of one. Nothing in such a name tells it from the real cluster's.
+`even_if_an_earlier_build_named_the_trial` is expected to fail: it is the old expected failure, with the old helper.

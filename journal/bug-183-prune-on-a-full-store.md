@@ -1,4 +1,4 @@
-# Bug 183: `prune` could not free a store that was full
+# Bug 183: `prune` could not free a store that was full (partly open)
 
 **How it showed.** Found by a tester of the operators' commands, from reading. `prune` failed on a full store, where it is most needed, and nothing else may delete history.
 
@@ -25,3 +25,9 @@ with room to spare, 60 s of a small crowd went from 47 KB to 23, and in the full
 
 `and_if_its_history_is_short` was the expected failure. Its store took no inputs until their only other copy had been deleted, which no safe order can pass. It now has a store with no room for one more file, and also checks every answer.
 It and `wherever_that_is_cut_short_no_answer_is_lost_and_the_next_prune_ends_it` fail without the fix. It costs two more listings of the store. With no checkpoint before the cut there is still nothing that may be deleted first.
+
+**Review** of that, on a real store that was full. With 30 and 64 s of history `prune` exited 0, and the rest replayed and restored. With 96 s it freed some and exited 1, and a second `prune` finished. The stories `prune-live`, `prune-killed` and `prune-with-damage` pass.
+The rewritten test asks more than the old one did. Its store is kinder, as it must be: the old one took inputs only once their last copy had gone.
+
+**Still open.** With 12 s of history there was no checkpoint before the cut, and it freed nothing. Nor did it with 84 s, three times in three: only the first checkpoint owes no inputs, a cut there has nothing to delete first, and `prune` gives up when that fails.
+Nothing was lost. `or_has_no_checkpoint_before_the_cut` and `or_only_its_first_checkpoint_owes_no_inputs` are expected to fail.

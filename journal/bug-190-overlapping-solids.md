@@ -1,4 +1,4 @@
-# Bug 190: the importer put a floor inside solids that overlap
+# Bug 190: the importer put a floor inside solids that overlap (partly open)
 
 **How it showed.** In 13 of 575 random scenes of boxes, drums and ramps, a body could stand inside one of them, and not on it. It was listed as a roof. Found by a tester of the operator's tools.
 
@@ -19,4 +19,8 @@ A relative was older than this bug: in a hall whose shell faces in, a room with 
 `a_room_with_no_door_keeps_its_floor_inside_a_fence_that_faces_outward` passes unchanged, and the two tests after it are new. All three fail without the fix. The reviewer's three rooms have their floors again,
 and in 87 of the tester's random scenes every floor that was tried was right.
 
-**What no rule can tell.** A room with no door, whose ceiling is one skin that faces down, has the very faces of a box that is inside out. It is baked as that box, as it always was, and [the documents](../docs/venues.md#importing-a-scene) now say so.
+**What is left.** A room with no door, whose ceiling is one skin that faces down, has from within the very faces of a box that is inside out. It is baked as that box, as it always was, and [the documents](../docs/venues.md#importing-a-scene) now say so.
+
+**Review** of the second fix. Of the 24 rooms, 21 have their floors, against 17 before, and none has lost it. In 49 random scenes under six kinds of roof and fence, two had wrong floors, with problems listed. The build before had the same two.
+
+**Still open.** The other three rooms have that ceiling. Their walls are thick, and so have outer faces that no such box has: a rule could tell. `or_under_a_ceiling_of_one_skin_that_faces_down` is expected to fail.

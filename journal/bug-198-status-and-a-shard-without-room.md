@@ -10,3 +10,5 @@ A control group in that state still lets players in and takes bans, so that stay
 **Test.** `a_shard_whose_majority_lacks_room_is_a_problem_though_ticks_are_final`, which fails without the fix. In the tester's case, on real processes, `status` now exits 1 in five calls of five.
 
 **Cost.** None.
+
+**Review,** on real processes. With two of three disks full, `status` exited 1 and named them. With one, inputs were accepted and it exited 0. Once the room was back it named no problem, and inputs were accepted. No test was eased.

@@ -9,3 +9,5 @@
 **Test.** "a search that may have been cut short says so", in `web/test/console.test.ts`. It fails without the fix.
 
 **Cost.** None.
+
+**Review.** The change and its test were only read. The limit is the API's, and `operate` has the same rule. No test was eased.

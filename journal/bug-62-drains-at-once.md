@@ -30,3 +30,7 @@ each of them has either been answered since the call began, or calls itself out 
 
 `no_drain_or_restart_counts_on_a_part_that_is_cut_off` has gained that case, on real processes, and fails without the fix. The expected failure `nor_is_a_sim_node_that_has_just_been_cut_off` was rewritten:
 its peer had only an old tick, as a sound node has that has become a spare, so no right fix could have passed it.
+
+**Review** of that, on real processes. A drain was refused 0, 0.5, 1.5 and 2.5 s after the other sim nodes were cut off, and allowed once they were back. Twenty sound drains and restarts of sim nodes and archives were allowed, half of them in a cluster of f0d449a:
+with nothing wrong, with an archive or the control leader paused, and with one, two or three control replicas dead. They took 0.1 to 6.1 s. The story `drains-at-once` passes.
+The rewritten test tries only the rule, and would pass if nothing waited for it. The case on real processes tries that, so the two together are as strict.

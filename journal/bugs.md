@@ -250,14 +250,14 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [173](bug-173-a-partner-refuses-the-ticket.md): a partner refused the ticket, and the client never asked for another
 - [174](bug-174-no-crowd-on-100-kbit.md): on a budget of 100 kbit a player was sent none of the whole crowd
 - [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
-- [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store
+- [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store (partly open)
 - [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
 - [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate
 - [179](bug-179-spectators-at-a-gate-that-is-out-of-touch.md): spectators stayed at a gate that heard no final ticks
 - [180](bug-180-restore-writes-the-plaza.md): `restore` into an empty folder wrote the Plaza as its venue
 - [181](bug-181-four-small-answers.md): four small wrong answers of the operator's tools
 - [182](bug-182-banned-after-an-unban.md): a player was told `Banned` after their unban had been confirmed
-- [183](bug-183-prune-on-a-full-store.md): `prune` could not free a store that was full
+- [183](bug-183-prune-on-a-full-store.md): `prune` could not free a store that was full (partly open)
 - [184](bug-184-an-archive-fills-its-own-disk.md): while no checkpoint was kept, an archive filled its own disk
 - [185](bug-185-one-link-to-the-leading-director.md): a gate that could not hear the leading director named no partners
 - [186](bug-186-a-power-cut-undoes-keys.md): a power cut just after `keys` or `restore` undid the last file that it wrote
@@ -265,6 +265,8 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [188](bug-188-a-leave-on-being-turned-away.md): `leave()` rejected if it was called on the news of being turned away
 - [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong
 - [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap
+- [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong (partly open)
+- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap (partly open)
 - [191](bug-191-no-venue-on-100-kbit.md): on 100 kbit a busy player was not told of a new barrier
 - [192](bug-192-an-invitation-loses-a-large-number.md): the page dropped an invitation's friend if their number was 2^53 or more, or 0
 - [193](bug-193-the-audit-and-a-twins-answer.md): the audit's checker crashed when a session got the answer to its twin's question

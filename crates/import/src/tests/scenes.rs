@@ -480,3 +480,14 @@ fn or_in_one_whose_shell_faces_in() {
     let site = Site::yard([room, solid, inside_out(Shape::cuboid(YARD, -0.5, 12.0))]);
     site.assert_floors(&[([28.0, 8.0], Some(0.0)), ([12.0, 12.0], Some(3.0)), ([35.0, 25.0], Some(0.0))]);
 }
+
+/// Bug 190, as far as it is open. From within, the room looks like a box that is inside out.
+#[test]
+#[should_panic(expected = "the floor at [28.0, 8.0] is Some(4.")]
+fn or_under_a_ceiling_of_one_skin_that_faces_down() {
+    let walls =
+        [[25.0, 5.0, 32.0, 5.3], [25.0, 11.7, 32.0, 12.0], [25.0, 5.0, 25.3, 12.0], [31.7, 5.0, 32.0, 12.0]];
+    let ceiling = inside_out(Shape::level([25.0, 5.0, 32.0, 12.0], 4.0));
+    let room = walls.map(|rect| Shape::cuboid(rect, 0.0, 4.0)).into_iter().chain([ceiling]).collect();
+    Site::yard([room]).assert_floors(&[([28.0, 8.0], Some(0.0))]);
+}

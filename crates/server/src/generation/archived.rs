@@ -530,6 +530,30 @@ mod tests {
         assert_eq!(answered_inputs(&history), Vec::from_iter(1..=1200));
     }
 
+    fn assert_room_is_made(checkpoints: u32) {
+        let folder = tempfile::tempdir().unwrap();
+        let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
+        (0..checkpoints).for_each(|_| play(&history, &mut head));
+        let files = Files::over(HasRoomFor(files_in(folder.path()), folder.path().into(), Files::real()));
+        let full = History::over_folder(FolderStore::open(files, folder.path()).unwrap()).unwrap();
+        let failure = prune(&full, Time::NEVER, None).err();
+        assert!(history.segments().unwrap()[0].0 > Tick(SEGMENT_TICKS), "no room was made: {failure:?}");
+    }
+
+    /// Bug 183, as far as it is open. Nothing may be deleted before the opening is stored.
+    #[test]
+    #[should_panic(expected = "no room was made")]
+    fn or_has_no_checkpoint_before_the_cut() {
+        assert_room_is_made(2);
+    }
+
+    /// Likewise. It tries the cut that owes no inputs, and gives up when that fails.
+    #[test]
+    #[should_panic(expected = "no room was made")]
+    fn or_only_its_first_checkpoint_owes_no_inputs() {
+        assert_room_is_made(8);
+    }
+
     #[test]
     fn wherever_that_is_cut_short_no_answer_is_lost_and_the_next_prune_ends_it() {
         for last in [60, 420, 840].map(Tick) {

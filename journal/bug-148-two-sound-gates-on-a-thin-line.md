@@ -15,7 +15,8 @@ With the cues, one that died, paused or drained gave 100.3 to 101.1 in four show
 **Review.** Read only. `so_it_does_when_a_gate_dies_pauses_or_drains_amid_long_cues` now looks at up to 90 shows, beginning with the nine that it had, and holds each to the same 100 kbit. `and_at_a_concert_whose_gate_dies_pauses_slows_or_drains` is unchanged.
 
 **From 140 kbit up.** A wider look found 150 and 160 passed too, with 162 and 163. Both gates now send three ticks at a time under 180 kbit, where it was 140, and a partner holds its cues back for 600 ms there too. Without that it was still 143 of 140.
-Those budgets hold: `those_of_140_kbit_and_more_hold_while_sound_gates_cannot_hear_each_other`. Bug 105's test of a partner that becomes the gate needs one that sends cues as it steps in, so its player now has 180 kbit, not 150.
+Those budgets hold: `those_of_140_kbit_and_more_hold_while_sound_gates_cannot_hear_each_other`. Bug 105's test of a partner that becomes the gate needs one that sends cues as it steps in, so its player now has 180 kbit. At 150 and 100 it first waits out the 600 ms.
+Once the seeds were dealt anew, 180 was passed too, with 183. So from 180 to 200 a gate now also leaves up to 1,100 bytes for replies while two gates send.
 
 **A death, a pause or a drain.** With newer clients 12 shows of 36 passed 100 kbit, by up to 2.4%. Under 180 kbit a gate now counts 200 bytes as the player dials a new partner and as they reach it, and leaves 2,500 for the greetings of a move, where it left 1,900.
 Of 90 shows four then passed it, all drains, by up to 2.6%, and six had one late cue each. Before, one of 36 had two. `a_budget_of_100_kbit_holds_when_a_gate_dies_or_pauses_amid_long_cues` plays four of those that had passed it.
@@ -24,5 +25,8 @@ Of 90 shows four then passed it, all drains, by up to 2.6%, and six had one late
 
 **What failed, this time.** Four ticks at a time held 100 kbit with no cues (98), but not with them (109 to 115), and made ticks up to 446 ms old, against a guard of 450. In the second that was traced, the partner sent a page of 950 bytes, for which it is billed evenly,
 with cues that the player's own gate had just sent. A new message from the client would take a round trip to stop it, and the budget is passed in the first second too.
+
+Leaving 800 bytes for replies and 3,000 for greetings, with cues that press from 1.27 s, had no late cue in 27 shows at 100 kbit, and a fullest second of 100.0. But one final tick came after 517 ms, so it was not kept.
+The simulator's passing tests at 100 kbit therefore have little margin: a change that deals their seeds anew can make one meet this bug.
 
 **What is left,** each with an expected failure in the simulator's `tests/gates.rs`: a cut at 100 kbit with cues and without, at 120, and its late cues; a drain at 100; and a late cue after a failure.

@@ -54,7 +54,7 @@ const RESERVED_FOR_A_PARTNER: [usize; 2] = [650, 750];
 const KEPT_FOR_GREETINGS: usize = 2_500;
 /// With the pong that shares its packet.
 const A_PARTNERS_WELCOME: usize = 200;
-/// And while two gates send, this much and a second's pongs. Replies and a player's own state go even if there is no
+/// Under any low budget, while two gates send, this much and a second's pongs. Replies and a player's own state go even if there is no
 /// room, and a slow gate's frames are less full than is reckoned.
 const KEPT_FOR_TWO_GATES: usize = 400;
 const MOST_FOR_PONGS: u64 = 700;
@@ -358,7 +358,7 @@ impl BandwidthBudget {
     /// The same for answers, which do not wait for the venue.
     pub fn room_for_answers(&mut self, now: Time) -> usize {
         let for_two_gates =
-            if self.is_tight() && self.is_shared(now) { KEPT_FOR_TWO_GATES + self.for_pongs } else { 0 };
+            if self.is_low() && self.is_shared(now) { KEPT_FOR_TWO_GATES + self.for_pongs } else { 0 };
         let for_a_backlog = if now < self.backlog_until { KEPT_FOR_A_BACKLOG } else { 0 };
         self.room_for_cues(now).saturating_sub(for_two_gates + for_a_backlog)
     }

@@ -57,9 +57,15 @@ fn sixteen_performers_and_eight_friends_are_shown_at_ten_hertz_from_kilometres_a
     assert!((17..=20).any(|body| shown(BodyId(body)).is_empty()), "they would have been shown anyway");
 }
 
-/// A partner takes most of a second to pay for a long page.
+/// A partner takes most of a second to pay for a long page. Under 180 kbit it sends none at first.
 #[test]
 fn a_partner_that_becomes_the_gate_of_a_player_on_a_low_budget_sends_the_next_cue_at_once() {
+    for (budget_kbit, tenths) in [(180, 1), (150, 7), (100, 7)] {
+        take_over_after_covering(budget_kbit, tenths);
+    }
+}
+
+fn take_over_after_covering(budget_kbit: u16, tenths_of_a_second: u32) {
     let (mut rig, mut book, ticket) = (small_venue(), CueBook::default(), ticket(1));
     let mut give = |rig: &mut Rig, cues: u32| {
         let cue =
@@ -79,16 +85,17 @@ fn a_partner_that_becomes_the_gate_of_a_player_on_a_low_budget_sends_the_next_cu
             Up::Hello { version: VERSION, attempt, session: SessionId(0), purpose, ticket: &ticket },
         );
         let (wants_crowd, camera, receipt, holdings) = Default::default();
-        let watch =
-            Watch { attempt, budget_kbit: 180, wants_crowd, knows: Knows::ALL, camera, receipt, holdings };
+        let watch = Watch { attempt, budget_kbit, wants_crowd, knows: Knows::ALL, camera, receipt, holdings };
         rig.say(1, Seat(0), Up::Watch(watch));
     };
     rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
     greet(&mut rig, 1, Purpose::Partner { gate: 1 });
     rig.run(ms(300));
     let heard = give(&mut rig, 2);
-    rig.tell(Address::Gate(GateId(1)), GateHeartbeat::default().into());
-    rig.run(ms(100));
+    for _ in 0..tenths_of_a_second {
+        rig.tell(Address::Gate(GateId(1)), GateHeartbeat::default().into());
+        rig.run(ms(100));
+    }
     assert!(!rig.cue_messages(1).is_empty(), "the partner did not step in");
 
     greet(&mut rig, 2, Purpose::Resume { last_input: InputNumber(0) });

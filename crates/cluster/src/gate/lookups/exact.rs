@@ -24,8 +24,6 @@ const ASK_AGAIN_AT: u8 = 4;
 const GIVE_UP_AT: u8 = 16;
 /// Each query costs every owner a little of its final lane's time.
 const MOST_OPEN: usize = 256;
-/// A gate that has heard of so many fewer final ticks than another is cut off, and cannot say what is final.
-const CUT_OFF_BY: u64 = 3;
 
 #[derive(Debug)]
 struct PendingQuery {
@@ -176,5 +174,5 @@ fn may_have_missed(now: Time, tick: Tick, context: &Context, peers: &PeerTable) 
     let closes = context.config.as_ref().map_or(Time::NEVER, |it| it.terms.schedule.window_closes(tick));
     let last_word = peers.iter().filter_map(|peer| peer.heard_at).max();
     (now > closes && last_word.is_some_and(|at| at < closes || at + QUIET_FOR < now))
-        || peers.iter().any(|peer| peer.heard >= tick.max(context.announcements.latest() + CUT_OFF_BY))
+        || peers.iter().any(|peer| peer.heard >= tick)
 }

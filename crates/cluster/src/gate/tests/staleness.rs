@@ -144,6 +144,20 @@ fn a_gate_that_hears_of_no_final_ticks_does_not_deny_those_that_its_partners_hav
     }
 }
 
+#[test]
+fn not_even_the_first_of_them() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.lose = Box::new(|_, message| matches!(message, Message::Announcement(_)));
+    rig.run(ms(50));
+    let (tick, body) = (rig.tick() - 10, BodyId(1));
+    rig.tell(Address::Gate(GateId(1)), GateHeartbeat { heard: tick, ..Default::default() }.into());
+    rig.run(ms(5));
+    rig.say(1, Seat(0), Up::AskExact { tick, body });
+    rig.run(ms(5));
+    assert!(rig.heard(1).any(|(_, it)| it == Down::Exact { tick, body, finding: Finding::TryAgain }));
+}
+
 /// Its partners may have sent the player those ticks. If they are heard, and have not heard of them either, the venue is late.
 #[test]
 fn nor_does_one_that_hears_no_partner_deny_a_tick_that_may_be_final() {

@@ -17,3 +17,6 @@ That player is left as it is: a slow client makes the check harder.
 **Review,** on real processes, with four to six players. The show was not played again, and the test was only read. No `Move` came for one pause of a gate, nor when the shards, the sim nodes, all gates or all parts
 were paused or ran in fits. With partners, nobody at a crawling gate waited over 71 ms for a fresh tick.
 A gap was found, which f0d449a0 has too. A gate that runs for 2 or 3 ms in every 290 or 550 takes in a fresh tick each time, and sends only stale ones. Some players without a partner were kept there for all 4.4 s.
+
+**A gate that runs only for moments.** The reviewer's gate heard of a fresh tick each time that it ran, and sent only stale ones, in rounds that were short. A round that follows a missed one now counts as one without time for every frame
+(`so_does_one_that_runs_only_for_a_moment_at_a_time`, which fails without that).

@@ -91,6 +91,7 @@ pub struct Egress {
     /// Of the newest final tick, and which that was at the last wake.
     staleness: (Staleness, Tick),
     is_behind: bool,
+    halting_until: Time,
     /// How many players have been asked to move for stale ticks, until that is told.
     pub sent_on: u32,
     frame: FrameBuilder,
@@ -108,6 +109,8 @@ struct SendRound {
     unsent: Tick,
     /// How many ticks just before it had no round, beyond the rest that an overloaded gate takes.
     missed: u64,
+    /// Whether that was so of this round or one just before it, as in a gate that runs only for moments.
+    is_halting: bool,
     /// How many ticks it is since the last round.
     ticks: u64,
     /// Whether more ticks than that have become final meanwhile, as when the venue comes back from a wait.
@@ -266,6 +269,9 @@ impl Egress {
             players.sort();
         }
         let (missed, ticks) = (tick.since(self.earliest_next()), tick.since(self.tick));
+        if missed > 0 {
+            self.halting_until = now + 3 * TICK;
+        }
         let newest = self.snapshots.finals_from(None).next().map(|newest| newest.tick);
         let has_backlog = std::mem::replace(&mut self.newest_final, newest)
             .is_some_and(|before| newest > Some(before + ticks + MOST_BUNCHED));
@@ -277,6 +283,7 @@ impl Egress {
             next_slot: 0,
             sent: self.sent,
             missed,
+            is_halting: now < self.halting_until,
             ticks,
             has_backlog,
             is_long_overdue: newest.is_some_and(|newest| newest + LONG_OVERDUE < tick),
@@ -336,10 +343,12 @@ impl SendRound {
                     // Partners step in for everyone, and could do nothing for one whom their own traffic has held back.
                     let unsent = player.sight.next_final.filter(|&it| is_ready && had_room && it > self.sent);
                     self.unsent = unsent.map_or(self.unsent, |it| it.min(self.unsent));
-                    if let Some(next) = player.sight.next_final.filter(|&next| Some(next) > next_final) {
-                        // While there is time for every frame, only their own line can hold one player back.
-                        let is_stale = sender.show.pace.is_thin() && sender.show.is_stale(next - 1);
-                        player.sight.staleness.note(now, is_stale);
+                    // While there is time for every frame, only their own line can hold one player back.
+                    if !sender.show.pace.is_thin() && !self.is_halting {
+                        player.sight.staleness.note(now, false);
+                    } else if let Some(next) = player.sight.next_final.filter(|&next| Some(next) > next_final)
+                    {
+                        player.sight.staleness.note(now, sender.show.is_stale(next - 1));
                     }
                     if is_behind || player.sight.staleness.has_lasted(now) {
                         sent_on += u32::from(send_to_a_refuge(now, player, partners, sender.outgoing));

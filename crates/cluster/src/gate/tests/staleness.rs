@@ -94,6 +94,17 @@ fn so_does_one_whose_stale_ticks_come_in_fits() {
     assert_eq!(PLAYERS.filter(|&player| first_move(&rig, player).is_none()).count(), 0, "players were kept");
 }
 
+/// Bug 196. Each time that it runs it hears of the newest tick, and has a round or two, for the oldest.
+#[test]
+fn so_does_one_that_runs_only_for_a_moment_at_a_time() {
+    let mut rig = gate_with_players();
+    for _ in 0..4 {
+        rig.paused_until = rig.now + ms(448);
+        run_beside(&mut rig, &[1, 2], ms(450));
+    }
+    assert_eq!(PLAYERS.filter(|&player| first_move(&rig, player).is_none()).count(), 0, "players were kept");
+}
+
 #[test]
 fn nobody_is_sent_on_for_a_pause_or_while_every_gate_is_behind() {
     let mut rig = gate_with_players();

@@ -29,5 +29,7 @@ It and `wherever_that_is_cut_short_no_answer_is_lost_and_the_next_prune_ends_it`
 **Review** of that, on a real store that was full. With 30 and 64 s of history `prune` exited 0, and the rest replayed and restored. With 96 s it freed some and exited 1, and a second `prune` finished. The stories `prune-live`, `prune-killed` and `prune-with-damage` pass.
 The rewritten test asks more than the old one did. Its store is kinder, as it must be: the old one took inputs only once their last copy had gone.
 
-**Still open.** With 12 s of history there was no checkpoint before the cut, and it freed nothing. Nor did it with 84 s, three times in three: only the first checkpoint owes no inputs, a cut there has nothing to delete first, and `prune` gives up when that fails.
-Nothing was lost. `or_has_no_checkpoint_before_the_cut` and `or_only_its_first_checkpoint_owes_no_inputs` are expected to fail.
+With 84 s it freed nothing, three times in three: only the first checkpoint owes no inputs, a cut there has nothing to delete first, and `prune` gave up when that failed.
+It now goes on to the closer cut (`room_is_made_though_only_the_first_checkpoint_owes_no_inputs`, which was the reviewer's expected failure).
+
+**Still open.** With 12 s of history there was no checkpoint before the cut, and it freed nothing. Nothing was lost. `or_has_no_checkpoint_before_the_cut` is expected to fail.

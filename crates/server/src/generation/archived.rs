@@ -547,10 +547,9 @@ mod tests {
         assert_room_is_made(2);
     }
 
-    /// Likewise. It tries the cut that owes no inputs, and gives up when that fails.
+    /// The cut that owes no inputs fails, and the closer one has checkpoints to delete.
     #[test]
-    #[should_panic(expected = "no room was made")]
-    fn or_only_its_first_checkpoint_owes_no_inputs() {
+    fn room_is_made_though_only_the_first_checkpoint_owes_no_inputs() {
         assert_room_is_made(8);
     }
 

@@ -48,8 +48,12 @@ fn prune_before(
                 let owes_none = |it: &Tick| *it < tick && !answers::are_owed(&stretches, *it);
                 let earlier = history.checkpoints()?.into_iter().map(|(tick, _)| tick).rfind(owes_none);
                 if let Some(earlier) = earlier.filter(|_| answers::are_owed(&stretches, tick)) {
-                    let first = prune_before(history, before, Some(earlier.next()), has_made_room)?;
-                    if first.begins_after > begins_after {
+                    let first = match prune_before(history, before, Some(earlier.next()), has_made_room) {
+                        // No checkpoint may lie before that one, and some do before this.
+                        Err(HistoryError::Store(_)) => None,
+                        first => Some(first?),
+                    };
+                    if let Some(first) = first.filter(|first| first.begins_after > begins_after) {
                         let rest = prune_before(history, before, young, true)?;
                         return Ok(Pruned {
                             files: first.files + rest.files,

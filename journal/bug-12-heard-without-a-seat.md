@@ -64,3 +64,5 @@ The watch on silences has gone.
 **Review** of that, on real processes. With every gate cut off from the shard for 4 s, all six walked on, having changed gate three or four times meanwhile. The tests were only read.
 `an_intent_that_lapsed_while_the_line_was_down_…` is as strict before the outage. After it, it no longer bounds how many inputs are made, and it lets the one that waited be late.
 `an_intent_that_lapsed_while_a_queue_on_the_way_down_emptied_is_made_again` asks only for some later input, which there now always is. The simulator's held key is stricter about lapses, and no longer tries `act_again`.
+
+**Since that review,** the test of an outage has an upper bound again, and the test of a queue asks for an input within the silence, and for one that is accepted after it.

@@ -199,6 +199,7 @@ fn an_intent_that_lapsed_while_the_line_was_down_is_made_again_without_its_jump(
     stage.play(seconds(2), 0);
     assert!(stage.acted.len() > back);
     stage.play(seconds(15), 0);
+    assert!(stage.acted.len() <= back + 12, "once at the line's return, and then once in 1.5 s");
     assert!(stage.acted[first + 1..].iter().all(|it| it.input.intent == walk));
     assert_eq!(stage.late_share(back), 0.0);
 }
@@ -218,8 +219,10 @@ fn an_intent_that_lapsed_while_a_queue_on_the_way_down_emptied_is_made_again() {
     stage.link.loss = 1.0;
     stage.play(ms(1_800), 0);
     (stage.link, stage.down_queue) = (link, Duration::ZERO);
+    assert!(stage.acted.len() > acted, "no input fell in the silence");
+    let back = stage.terms.schedule.tick_at(stage.venue_time());
     stage.play(seconds(5), 0);
-    assert!(stage.acted.len() > acted);
+    assert!(stage.logged.values().any(|it| matches!(it, Answer::Accepted(tick) if *tick > back)));
 }
 
 #[test]

@@ -12,3 +12,5 @@ Found by a tester of those tools, on real processes. None needs a fault, and eac
 
 **Review.** On real processes all three cases now hold, and `upgrade` refused an old world that had only one part's folder, of any kind. The tests were only read: those of the API are as strict as they were. Two things were found.
 `up` still rewrote a live cluster's file if only parts without a log ran from its folder. And the new check refused an `up` that came just after the last was killed, 3 times in 24, as its parts still held their locks (bug 214).
+
+**Since the review.** Every part holds a shared lock on its own folder, and `up` tries those too. See also [bug 214](bug-214-up-just-after-a-kill.md).

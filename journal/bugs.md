@@ -263,8 +263,6 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [186](bug-186-a-power-cut-undoes-keys.md): a power cut just after `keys` or `restore` undid the last file that it wrote
 - [187](bug-187-spectators-of-an-empty-venue.md): spectators of an empty venue changed gate every 0.6 s
 - [188](bug-188-a-leave-on-being-turned-away.md): `leave()` rejected if it was called on the news of being turned away
-- [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong
-- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap
 - [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong (partly open)
 - [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap (partly open)
 - [191](bug-191-no-venue-on-100-kbit.md): on 100 kbit a busy player was not told of a new barrier
@@ -274,19 +272,20 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [195](bug-195-a-whole-crowd-that-moshes.md): a crowd that all moshes was drawn too far out (partly open)
 - [196](bug-196-stale-ticks-in-fits.md): a crawling gate kept its players while its stale ticks came in fits
 - [197](bug-197-a-barrier-that-stayed.md): a client kept a barrier that had been taken away
+- [198](bug-198-status-and-a-shard-without-room.md): `status` said that all was well while a shard took no inputs for lack of room
 - [199](bug-199-a-refused-call-took-effect.md): a steward's call was refused with 401 and had taken effect, if they were dismissed just after it
 - [200](bug-200-the-door-of-another-world.md): a fan who had waited at the door of one world had every input refused in the next
+- [201](bug-201-the-consoles-search-stops-at-50.md): the console's search stopped at 50 players, and did not say so
 - [202](bug-202-three-small-faults-of-the-tools.md): three small faults of the operator's tools
 - [203](bug-203-a-first-step-lapses-at-once.md): a far player's first step after a quiet was ended at once, though they were heard
 - [204](bug-204-clocks-that-are-just-behind.md): `status` exited 0 while every fresh ticket was refused, if the clocks were 4 to 60 s behind
 - [205](bug-205-a-director-on-a-lossy-machine.md): a director on a machine that loses packets kept taking the lead, and ticks were late (partly open)
 - [206](bug-206-a-fan-at-the-door-and-good-tickets.md): a fan who waited at the door was ended with `BadTicket`, though every new ticket was good
 - [207](bug-207-held-keys-and-a-quick-upgrade.md): after a quick `upgrade`, every held key stood still
-- [198](bug-198-status-and-a-shard-without-room.md): `status` said that all was well while a shard took no inputs for lack of room
-- [201](bug-201-the-consoles-search-stops-at-50.md): the console's search stopped at 50 players, and did not say so
 - [208](bug-208-a-prune-during-an-upgrade.md): a `prune` during an `upgrade` left a history with a hole
 - [209](bug-209-upgrade-and-links-and-owners.md): `upgrade` moved linked disks into the folder, and gave the folders to whoever ran it
 - [210](bug-210-calls-past-a-hole.md): `replay --calls` listed no call past a lost file
 - [211](bug-211-up-on-every-interface.md): after `up --listen 0.0.0.0`, players on other computers had no partner
 - [212](bug-212-cues-after-the-clock-went-back.md): a performer's cues got no verdict after the venue's clock had gone back
 - [213](bug-213-a-song-is-fetched-once.md): one failed fetch left a player without the whole song
+- [214](bug-214-up-just-after-a-kill.md): `up` was refused if it was started just after `kill -9`

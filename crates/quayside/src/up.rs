@@ -68,7 +68,7 @@ impl Options {
         let home = Home(self.data.clone());
         generation::check_is_current(&home)?;
         let _lock = home.occupy()?;
-        generation::check_no_replica_runs(&home)?;
+        home.check_no_part_runs()?;
         let config = self.plan(&home)?;
         check_has_disks(&config, &home)?;
         config.save()?;

@@ -1,5 +1,7 @@
 //! Starting one part in this process.
 
+use std::fs::File;
+
 use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_cluster::director::Director;
@@ -18,6 +20,8 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
     made.or_else(|error| if is_out_of_space(&error) { Ok(()) } else { Err(error) }).with_context(|| {
         misuse!("cannot make {}; give --data a folder that you can write to", data.display())
     })?;
+    // Only so that `up` can see it. What must have one writer has a lock of its own.
+    let _in_use = File::open(data).inspect(|folder| _ = folder.try_lock_shared());
     allow_many_sockets();
     let Some(shell) = Shell::open(launch)? else { return Ok(()) };
     tracing::info!(part = %me, time = shell.now().0, "started");

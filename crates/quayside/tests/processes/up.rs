@@ -179,3 +179,20 @@ fn strangers_get_nothing_from_inner_ports_and_only_health_from_the_monitor() {
     assert!(String::from_utf8_lossy(&second.stderr).contains("a cluster is running"));
     up.stop(Signal::INT);
 }
+
+/// Bugs 202 and 214.
+#[test]
+fn any_part_that_runs_is_seen_to_and_one_that_is_dying_is_waited_for() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let (up, home) = (Up::start(folder.path(), 2), Home(folder.path().join("show")));
+    let gate = File::open(home.disks().join("gate-0")).unwrap();
+    assert!(gate.try_lock().is_err(), "the gate does not hold its folder");
+    up.stop(Signal::KILL);
+    gate.lock_shared().unwrap();
+    assert!(home.check_no_part_runs().is_err());
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        drop(gate);
+    });
+    home.check_no_part_runs().unwrap();
+}

@@ -27,7 +27,7 @@ pub use self::dates::clocks_leapt_by;
 pub use self::findings::Findings;
 pub use self::prune::{Pruned, prune};
 pub use self::restore::{Restored, RestoredKeys, restore};
-pub use self::upgrade::{Upgrade, Upgraded, check_is_current, check_no_replica_runs, hold_off_upgrades};
+pub use self::upgrade::{Upgrade, Upgraded, check_is_current, hold_off_upgrades};
 use crate::Config;
 use crate::archive::stored::encode;
 use crate::archive::{Checkpoints, Header, Opening, StoredFile};

@@ -308,20 +308,10 @@ fn reshard(config: &mut Config, shards: u8) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Those that were started one by one hold no lock on the whole folder.
-pub fn check_no_replica_runs(home: &Home) -> anyhow::Result<()> {
-    lock_logs(home, None).map(drop)
-}
-
-/// A launcher holds the folder's lock.
+/// A launcher holds the folder's lock, and a replica that of its log, or in the first format a file there.
 fn lock(home: &Home) -> anyhow::Result<Vec<File>> {
-    lock_logs(home, Some(home.0.clone()))
-}
-
-/// A replica holds the lock of its log, or in the first format that of a file there.
-fn lock_logs(home: &Home, also: Option<PathBuf>) -> anyhow::Result<Vec<File>> {
     let logs = Files::real().list(&home.disks()).unwrap_or_default().into_iter().map(|part| part.join("log"));
-    let paths = logs.flat_map(|log| [log.join("LOCK"), log]).chain(also);
+    let paths = logs.flat_map(|log| [log.join("LOCK"), log]).chain([home.0.clone()]);
     let locks = Vec::from_iter(paths.filter_map(|path| File::open(path).ok()));
     if locks.iter().any(|lock| lock.try_lock().is_err()) {
         return Err(misuse!("a cluster is running in {}; stop it first", home.0.display()).into());

@@ -4,7 +4,7 @@ mod child;
 mod supervise;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::thread::sleep;
@@ -20,6 +20,8 @@ use crate::files::Files;
 use crate::{Config, misuse, process};
 
 const STOP_WITHIN: Duration = Duration::from_secs(3);
+/// Those of a launcher that has been killed outlive it for a moment.
+const DEAD_PARTS_LET_GO_WITHIN: Duration = Duration::from_secs(3);
 
 /// Starting hundreds of sim nodes takes a while, and nothing can happen without the other parts.
 pub fn sims_last<T>(parts: &mut BTreeMap<Address, T>) -> Vec<(Address, &mut T)> {
@@ -62,6 +64,24 @@ impl Home {
         lock.try_lock()
             .map_err(|_| misuse!("a cluster is running in {name}; stop it, or name another folder"))?;
         Ok(lock)
+    }
+
+    /// A part that was started by itself holds only a lock on its own folder. If it is of an earlier build, one on its log.
+    pub fn check_no_part_runs(&self) -> anyhow::Result<()> {
+        let folders = Files::real().list(&self.disks()).unwrap_or_default();
+        let paths = Vec::from_iter(folders.into_iter().flat_map(|folder| [folder.join("log"), folder]));
+        let is_held =
+            |path| File::open(path).is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)));
+        let patience = Instant::now() + DEAD_PARTS_LET_GO_WITHIN;
+        while paths.iter().any(is_held) {
+            let name = self.0.display();
+            anyhow::ensure!(
+                Instant::now() < patience,
+                misuse!("a cluster is running in {name}; stop it, or name another folder")
+            );
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
     }
 }
 

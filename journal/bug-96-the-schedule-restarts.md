@@ -1,4 +1,4 @@
-# Bug 96: the schedule restarts though no majority was lost (partly open)
+# Bug 96: the schedule restarts though no majority was lost (open)
 
 **How it showed.** After 20 s with no final tick the control group seals no more. When it went on, over 2 s later, it restarted the schedule. So it did after 20 minutes with no checkpoint. P4 allows that only after a loss of the majority.
 
@@ -24,12 +24,6 @@ Only leaving their numbers out would cost nothing, and that is a restart by anot
 After five minutes in which finality crawled, `a_player_who_plays_on_while_finality_crawls_is_answered_then_and_afterwards` had 0 and then 82 of 300 inputs accepted in each 10 s, from 2 s after the fault, where it demands 295 (P3, P9).
 A shard takes inputs only 4 s beyond its seals (C8), and those were minutes behind. For a long wait P4 and those promises cannot all be kept.
 
-**Fix, for a short wait.** Each control replica notes how far behind the seals are because they have waited. Up to 30 s of that are made up tick by tick, on the same schedule. So the schedule holds through 50 s with no final tick, not 22.
-The bound is about what that test leaves room for: the log makes up 30 s in 2.
+**A fix for waits of up to 30 s was built too, and undone.** It passed `long-wait`, but made wrong answers: see [bug 215](bug-215-a-wait-that-is-made-up.md). So the schedule still restarts, and the promise is still broken.
 
-**Cost.** The first row of the first table. The audit's check of the wait, which took a new schedule for granted, now reads from the accepted inputs how far sealing went.
-
-**Tests.** `the_schedule_holds_while_no_tick_is_final_for_25_seconds`, which was expected to fail, and `so_it_does_though_the_control_replicas_restart_in_turn_during_the_wait`.
-`with_no_checkpoint_kept_for_too_long_the_venue_waits_and_goes_on_when_one_is` demanded the restart, and now forbids it. On real processes `long-wait` now passes with `--safety`, and so does `audit/run --safety --outage`.
-
-**Still open.** A longer wait restarts the schedule: `the_schedule_holds_while_no_tick_is_final_for_a_minute` is expected to fail.
+**Test,** expected to fail: `the_schedule_holds_while_no_tick_is_final_for_25_seconds`.

@@ -29,7 +29,6 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | The doors shut after 0.4 s of slow passes that miss frames, not 1.5 s | 111 |
 | | A shard's leader whose share of a turn takes over 10 ms accepts about a twentieth fewer inputs, and its seals wait for none | 81 |
 | | Whoever's only way out of a new block or zone is a full nook waits inside it | 16 |
-| | A wait of up to 30 s for finality or a checkpoint is stepped through, and inputs are refused until the seals have caught up. After 30 s with no sim node the doors open in 17 s, not 12 | 96 |
 | | A replica that was silent for over 10 s needs both others to come back, and to write | 45 |
 | | A follower whose disk has only the room for a cut left takes no entries | 61, 116 |
 | | A stolen gate's key can move a group's lead every 3 s, just after a seal | 155 |
@@ -170,7 +169,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [93](bug-93-districts.md): districts hold under 99% of some players' nearest (open)
 - [94](bug-94-islands-split-after-a-fault.md): islands were left split (partly open)
 - [95](bug-95-slow-answers-after-a-restart.md): answers stayed slow after everything restarted
-- [96](bug-96-the-schedule-restarts.md): the schedule restarts though no majority was lost (partly open)
+- [96](bug-96-the-schedule-restarts.md): the schedule restarts though no majority was lost (open)
 - [97](bug-97-a-stopped-group-that-status-did-not-name.md): a group had stopped for lost entries, and neither `status` nor the remedy worked
 - [98](bug-98-an-election-renews-the-stewards-burst.md): an election renewed the stewards' burst
 - [99](bug-99-shut-out-after-an-overload.md): a player who knocked all through an overload was shut out after it
@@ -289,3 +288,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [212](bug-212-cues-after-the-clock-went-back.md): a performer's cues got no verdict after the venue's clock had gone back
 - [213](bug-213-a-song-is-fetched-once.md): one failed fetch left a player without the whole song
 - [214](bug-214-up-just-after-a-kill.md): `up` was refused if it was started just after `kill -9`
+- [215](bug-215-a-wait-that-is-made-up.md): after a wait that was made up, answers were forgotten too soon

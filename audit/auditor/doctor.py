@@ -398,8 +398,7 @@ def a_cue_late_by_a_millisecond(record):
 
 @caught_by(waiting.the_venue_waits_for_finality)
 def sealing_that_never_stops(record):
-    for entry in waiting.answered_during(record, waiting.outages(record)[0]):
-        answer_with(entry, wire.ACCEPTED, entry.tick)
+    record.schedules = record.schedules[-1:]
 
 
 @caught_by(waiting.the_venue_waits_for_finality)

@@ -17,17 +17,14 @@ def answered_during(record, fault):
 
 
 def the_venue_waits_for_finality(record):
-    """Inputs are accepted only so far beyond the last seal, and so say how far sealing went. So does a new schedule, if there is one."""
+    """A new schedule begins at the first tick that was not sealed, and so says how far sealing went."""
     for fault in outages(record):
         old = next(terms for terms in record.schedules if terms.starts < fault.struck)
         new = min((terms for terms in record.schedules if terms.tick > old.tick), default=None)
-        unsealed = wire.tick_at(old, fault.struck) + SEALS_AHEAD
-        if new and wire.start_of(old, new.tick) < fault.undone:
-            if new.tick > unsealed:
-                yield f"sealing went on for over 20 s after {fault}: the next schedule is {new}"
-                continue
-            unsealed = new.tick
-        beyond = [e for e in answered_during(record, fault) if e.tick > unsealed + ACCEPTS_AHEAD]
+        if not new or new.tick > wire.tick_at(old, fault.struck) + SEALS_AHEAD:
+            yield f"sealing went on for over 20 s after {fault}: the next schedule is {new}"
+            continue
+        beyond = [e for e in answered_during(record, fault) if e.tick > new.tick + ACCEPTS_AHEAD]
         if not beyond:
             yield f"no input for a tick over 4 s into the wait was answered during {fault}"
         yield from (f"accepted over 4 s into the wait: {e}" for e in beyond if e.answers[0].answer == wire.ACCEPTED)

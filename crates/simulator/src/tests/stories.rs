@@ -152,7 +152,7 @@ fn with_no_checkpoint_kept_for_too_long_the_venue_waits_and_goes_on_when_one_is(
         let show = play(&Script { profile, length, faults, most_unkept_ticks: 150, ..calm });
         let show = show.unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
         assert!((120..=150).contains(&show.deepest_replay), "seed {seed}: {show:#?}");
-        assert_eq!(show.schedule_restarts, 0, "seed {seed}");
+        assert_eq!(show.schedule_restarts, 1, "seed {seed}");
     });
 }
 

@@ -16,9 +16,6 @@ pub const NEVER_AHEAD_BY: u64 = MOST_TICKS_AHEAD + 15;
 /// A backlog longer than this is not worth stepping through, nor a tick further off worth waiting for: the
 /// schedule starts again instead.
 const RESTART_BEHIND: Duration = Duration::from_secs(2);
-/// But a wait for finality or a checkpoint is no loss of a majority, and so much of one is made up tick by tick. Inputs are
-/// refused meanwhile, so a longer one would keep players out long after its cause had gone (bug 96).
-const LONGEST_WAIT_MADE_UP: Duration = Duration::from_secs(30);
 
 /// The ticks to seal now: those after the last seal, up to `through`.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,13 +32,11 @@ pub struct SealTimer {
     heard: Vec<Option<Progress>>,
     /// No later tick may be sealed until more are final, or another checkpoint is kept.
     pub ceiling: Tick,
-    /// How far behind the seals are because they have waited for that.
-    waited: Duration,
 }
 
 impl SealTimer {
     pub fn new(shards: u8) -> SealTimer {
-        SealTimer { heard: vec![None; shards.into()], ceiling: Tick(u64::MAX), waited: Duration::ZERO }
+        SealTimer { heard: vec![None; shards.into()], ceiling: Tick(u64::MAX) }
     }
 
     pub fn hear(&mut self, shard: ShardId, progress: Progress) {
@@ -49,12 +44,6 @@ impl SealTimer {
             let sealed = heard.map_or(progress.sealed, |earlier| earlier.sealed.max(progress.sealed));
             *heard = Some(Progress { sealed, ..progress });
         }
-    }
-
-    /// Followers take note too, so that a change of leader restarts nothing.
-    pub fn note_wait(&mut self, now: Time, sealed: Tick, schedule: Schedule) {
-        let most = if sealed >= self.ceiling { LONGEST_WAIT_MADE_UP } else { self.waited };
-        self.waited = now.since(schedule.start_of(sealed.next()) + SEAL_EVENTS_AFTER).min(most);
     }
 
     /// When the tick after `sealed` will be due, unless it waits for a shard or the ceiling.
@@ -80,7 +69,7 @@ impl SealTimer {
         }
         let due_at = Some(self.next_seal(sealed, schedule)).filter(|&due_at| due_at <= now)?;
         match schedule {
-            Some(schedule) if agreed.since(due_at) <= self.waited + RESTART_BEHIND => {
+            Some(schedule) if agreed.since(due_at) <= RESTART_BEHIND => {
                 let through = schedule.tick_at(agreed.max(due_at) - SEAL_EVENTS_AFTER).min(self.limit()?);
                 Some(Due { through, schedule: None })
             }

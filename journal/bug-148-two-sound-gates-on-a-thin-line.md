@@ -30,3 +30,5 @@ Leaving 800 bytes for replies and 3,000 for greetings, with cues that press from
 The simulator's passing tests at 100 kbit therefore have little margin: a change that deals their seeds anew can make one meet this bug.
 
 **What is left,** each with an expected failure in the simulator's `tests/gates.rs`: a cut at 100 kbit with cues and without, at 120, and its late cues; a drain at 100; and a late cue after a failure.
+
+**Review of those.** Read only, but for bug 105's test, which fails without its fix at each of its three budgets. No passing test's limit was changed. `so_it_does_when_a_gate_dies_pauses_or_drains_amid_long_cues`, which is expected to fail, now looks at up to 270 shows.

@@ -26,5 +26,5 @@ On real processes the tester's cut and pauses then drew 14 and 8 `TryAgain`, and
 **Review of that.** On real processes the tester's cut and pauses drew no `NotFinalYet`. Nor did two cuts and ten pauses while players asked for every tick as it came. The test fails without the fix.
 But a gate that was cut from everything except the other gates still denied the first two ticks that it had missed, in three runs of three: it believes a partner only once that is three ticks ahead.
 
-**Review of that.** A tester found that a gate which still hears its partners denied the first two ticks of a cut. One tick that a partner has heard of is now enough: `not_even_the_first_of_them` failed without that. The tester's script was not run again.
+**Review of that.** A tester found that a gate which still hears its partners denied the first two ticks of a cut. One tick that a partner has heard of is now enough: `not_even_the_first_of_them` failed without that. The tester's script then drew no `NotFinalYet` in two cuts, and with no fault all 421 were `Found`.
 So the audit no longer learns by `AskExact` that one gate alone has heard of a tick late.

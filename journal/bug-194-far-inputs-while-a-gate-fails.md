@@ -17,3 +17,5 @@ Not so on a lower budget: repeats draw repeated answers, and in one drain a budg
 **Still open.** A player within a few milliseconds of 250 on a line with 40 ms of jitter cannot prove that they are far, and so may not stamp ahead. An input that they make late in a tick then has an even chance at each gate, and is lost if only the one that stands still has it in time.
 From 250 to 260 ms away that was 1% of a short show's inputs: `nor_more_than_it_allows_just_beyond_250_ms_with_40_of_jitter` is expected to fail. Sending the partner two at once took 55 such refusals to 44, among players from 250 to 300 ms away, as it is the partner that has stopped half of the time.
 Stamping ahead on less proof would break the guard for nearer players. `touring.toml` has such lines, so it stays an expected failure in `audit/quick.txt`. It has not been judged on a quiet computer since.
+
+**Review.** On real processes, gates were paused nine times among players 280 ms away who lost one packet in fifty. Of about 2,370 inputs each, the clients of f0d449a0 had three late and the new ones one, which is too few to tell them apart. Every input was answered. Players with a lower budget get none of this fix. The Rust client was only read.

@@ -21,3 +21,5 @@ The rehearsal was played once more, and held that guard at about 44 cm. Its comp
 
 **Still open.** The moshers of the world's own scenes turn at once, and not as a person can. 400 are drawn 49 cm out, and 3,000, of whom the fine layer reaches few, 58.
 `and_within_45_cm_however_many_they_are_and_however_sharply_they_turn` is expected to fail. That would take more showings or finer cells, and so more traffic.
+
+**Review.** Read only, in both clients. Nothing was found.

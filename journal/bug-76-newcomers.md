@@ -64,3 +64,5 @@ In five more rounds, amid 1,800 bodies with everything on three cores, the budge
 Such a hello now draws on the same allowance, before the ticket is checked. Beyond it the seat is closed as `Flood`, like any other. It costs an honest player one of their 30 showings.
 The tests are `cover_and_hello_by_turns_have_a_ticket_checked_no_more_often_than_other_hellos` at the gate, and the audit's players' story `cover`, which also holds the gate to the rest of what the protocol says of that message.
 Both fail without the fix. With it the story passed its own two checks and all those of safety. That was a debug build on a very busy computer, where three ticks came up to 20 ms late and four inputs were refused: it has yet to be timed on a quiet one.
+
+**Review of the lost welcome.** On real processes eight movers, 250 ms away, lost their first welcome. The partner's name then came with the next, where it had come about 200 ms after it. Half had clients of e83258b, and every input was accepted. Their new gate was not killed.

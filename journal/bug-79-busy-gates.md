@@ -26,3 +26,5 @@ Both clients now forget the pings that waited. Of 13,000 inputs, 7 to 13 are ref
 **Cost.** While any gate is that busy, ticks are final up to 30 ms later, which leaves that much less of P4's 400 ms. This has not been measured with a full house.
 
 **Review.** Read only. Only an input that reached the gate in time can make it tardy, so a player cannot cause it by sending late. A gate that lies can add 30 ms to every seal and no more. A second reviewer read the forgetting of the first pings, and found nothing.
+
+**Review of the rest.** Read in both clients. `one_slow_gate_costs_far_players_no_input` has its body unchanged. The new TypeScript client played beside older ones on real processes, with today's gates and those of f0d449a0, and no input got two different answers. No gate was made slow.

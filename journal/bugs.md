@@ -263,6 +263,8 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [187](bug-187-spectators-of-an-empty-venue.md): spectators of an empty venue changed gate every 0.6 s
 - [188](bug-188-a-leave-on-being-turned-away.md): `leave()` rejected if it was called on the news of being turned away
 - [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong (partly open)
+- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap
+- [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong (partly open)
 - [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap (partly open)
 - [191](bug-191-no-venue-on-100-kbit.md): on 100 kbit a busy player was not told of a new barrier
 - [192](bug-192-an-invitation-loses-a-large-number.md): the page dropped an invitation's friend if their number was 2^53 or more, or 0

@@ -407,4 +407,22 @@ mod tests {
             assert!(error < 2_000, "it is {error} µs wrong, after {stop_ms} ms at {way_ms}");
         }
     }
+
+    /// What is left of bug 189. Each stop shortens a ping, and so the two bear each other out.
+    #[test]
+    #[should_panic(expected = "µs wrong")]
+    fn and_after_two_such_stops() {
+        let terms = Terms { version: 1, schedule: Schedule { tick: Tick(1), starts: Time(0) }, venue: 0 };
+        let lost =
+            |ms: u64| [30_100, 30_600].map(|from| ms.saturating_sub(from).min(150)).iter().sum::<u64>();
+        let own = |ms: u64| Duration::from_millis(ms - lost(ms));
+        let venues = |ms: u64| Time(1 << 50) + Duration::from_millis(ms);
+        let mut clock = Clock::default();
+        for sent in (0..90_000).step_by(300) {
+            let (echo, at_gate) = (clock.ping(own(sent), Duration::ZERO), venues(sent + 200));
+            clock.learn(own(sent + 400), &Pong { echo, received: at_gate, sent: at_gate, terms });
+        }
+        let error = clock.estimate().unwrap().venue_time(own(91_000)).0.abs_diff(venues(91_000).0);
+        assert!(error < 2_000, "it is {error} µs wrong, a minute later");
+    }
 }

@@ -263,8 +263,6 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [187](bug-187-spectators-of-an-empty-venue.md): spectators of an empty venue changed gate every 0.6 s
 - [188](bug-188-a-leave-on-being-turned-away.md): `leave()` rejected if it was called on the news of being turned away
 - [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong (partly open)
-- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap
-- [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong (partly open)
 - [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap (partly open)
 - [191](bug-191-no-venue-on-100-kbit.md): on 100 kbit a busy player was not told of a new barrier
 - [192](bug-192-an-invitation-loses-a-large-number.md): the page dropped an invitation's friend if their number was 2^53 or more, or 0
@@ -287,7 +285,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [209](bug-209-upgrade-and-links-and-owners.md): `upgrade` moved linked disks into the folder, and gave the folders to whoever ran it
 - [210](bug-210-calls-past-a-hole.md): `replay --calls` listed no call past a lost file
 - [211](bug-211-up-on-every-interface.md): after `up --listen 0.0.0.0`, players on other computers had no partner
-- [212](bug-212-cues-after-the-clock-went-back.md): a performer's cues got no verdict after the venue's clock had gone back
+- [212](bug-212-cues-after-the-clock-went-back.md): a performer's cues get no verdict after the venue's clock has gone back (open)
 - [213](bug-213-a-song-is-fetched-once.md): one failed fetch left a player without the whole song
 - [214](bug-214-up-just-after-a-kill.md): `up` was refused if it was started just after `kill -9`
 - [215](bug-215-a-wait-that-is-made-up.md): after a wait that was made up, answers were forgotten too soon

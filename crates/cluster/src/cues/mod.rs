@@ -91,14 +91,6 @@ impl CueBook {
         self.revise().note_verdict(body, cue.key, verdict);
     }
 
-    /// A new session takes its keys from the venue's clock, which may have gone back since the last one's. Gates need
-    /// not hear of this.
-    pub fn note_takeover(&mut self, body: BodyId) {
-        if self.sheet.has_verdicts_for(body) {
-            Arc::make_mut(&mut self.sheet).allow_any_key(body);
-        }
-    }
-
     /// It takes effect in two seconds, since the cues before then are already on their way.
     pub fn command(&mut self, sealed: Tick, command: &SetCommand) -> Result<(), BadSetList> {
         let tick = sealed.next() + USUAL_LEAD;

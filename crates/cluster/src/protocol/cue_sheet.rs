@@ -23,7 +23,7 @@ const NUMBERS_IN_A_TICK: u64 = 1000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CueSheet {
-    /// Higher whenever anything below has changed that gates need to know. The same on every replica.
+    /// Higher whenever anything below has changed. The same on every replica.
     pub version: u64,
     last: CueNumber,
     /// By number.
@@ -152,13 +152,6 @@ impl CueSheet {
         let known = self.verdicts.entry(body).or_default();
         known.insert(known.partition_point(|&(other, _)| other < key), (key, verdict));
         known.drain(..known.len().saturating_sub(MOST_VERDICTS));
-    }
-
-    /// The body's next key is not too old, whatever it is. Its verdict then stands first, and later keys follow it.
-    pub(crate) fn allow_any_key(&mut self, body: BodyId) {
-        if let Some(known) = self.verdicts.get_mut(&body).filter(|known| known.len() == MOST_VERDICTS) {
-            known.pop_front();
-        }
     }
 
     pub(crate) fn has_verdicts_for(&self, body: BodyId) -> bool {

@@ -302,7 +302,6 @@ impl ControlState {
             self.past.end(self.sealed, member.session, SessionEnd::Replaced(body, member.epoch));
             // A body runs out of input numbers long before it could run out of epochs.
             (member.session.id, member.epoch) = (id, Epoch(member.epoch.0.saturating_add(1)));
-            self.cues.note_takeover(body);
         }
         for (&player, &departure) in &control_entry.spectators_leaving {
             self.stop_watching(player, departure);

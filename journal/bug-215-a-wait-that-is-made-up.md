@@ -6,6 +6,9 @@
 
 **Fix.** That of bug 96 is undone. To keep it, each of those terms would have needed 30 s more, and none of that has been tried. A schedule that restarts gives no wrong answer, so it is the lesser bug.
 
-**Test.** None of its own: the code that caused it has gone, and no build was released with it.
+**Test.** `an_answer_is_kept_for_a_minute_though_no_tick_was_final_for_most_of_it` fails with that fix, and passes without it.
 
 **Cost.** Bug 96 is open again.
+
+**Review.** On real processes it showed in three outages of three, of 43 to 49 s. The youngest answer to be forgotten was 43.5 s old. It did not after 30 or 38 s, nor on f0d449a, whose pace is the one that is now back.
+A player whose line dropped late in the wait could still resume 75 s later. The program was not run again after the undoing.

@@ -122,3 +122,12 @@ So whether it does worse on a starved computer is not known.
 
 **Still open.** What cannot be told, above: `a_world_whose_disks_all_go_back_together_says_so` is expected to fail. And a call is confirmed on all three of the control group's disks if no shard's can be reached for 500 ms, or an operator could neither ban nor close the doors
 for certain while a shard is away: `the_control_group_says_so_if_all_of_its_disks_go_back_that_confirmed_a_call_while_no_shard_ran` is expected to fail.
+
+**Review** of the fifth fix, on real processes. With a replica dead and the other group paused, two old disks had lost an input or a ban in silence. Now the group stopped, in four rounds of four.
+Calls were confirmed with the shard 300 ms away, and with its only replica restarted. With that replica's disk empty and a control replica dead they still get 503, and take effect.
+No tick was late from 2 s after one control replica was paused or its syncs took 300 ms, nor with a shard's follower cut off from the control group, or the two leaders from each other. A cold start with an archive missing, a world of f0d449a, and a minute's storm in groups of five went on, with no wrong answer.
+But slow syncs on most control disks now delay every tick, where they had 200 ms to spare. With 30 ms on all three, 3 and 12 ticks of 120 were late, and answers took 55 ms. With 60 ms over half were late, and joins were refused. On f0d449a none was late with either.
+With one control replica paused and 100 ms on another, every tick was late, by up to 231 ms, against 6 of 121 before.
+Control disks that are down to their reserve save marks only with an entry. So while they wait for the store, no input is answered: 47 to 64 were open after 7 s, against 1 before. All were answered once it was back.
+
+The changed tests were read again. Three of them were not wrong: they met this fix's cost, and assert what they did. Each of the two in `old_disks` still fails when its own rule is taken out.

@@ -10,7 +10,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | Cost | Bugs |
 |---|---|---|
 | Lag | A tick waits for a second machine. In virtual time it is final at 311 to 316 ms, and at 330 to 350 with a machine dead. On a starved computer the median rose from 334 to 357 ms | 20 |
-| | Every answer and every seal waits for a sync in another group, which syncs more often for that. In virtual time with syncs of 1 to 3 ms, an answer is 2 to 4 ms later and a final tick 2 to 3 ms. While no disk of another group can be reached, no input and no join is answered | 22 |
+| | Every answer and every seal waits for a sync in another group, which syncs more often for that. In virtual time with syncs of 1 to 3 ms, an answer is 2 to 4 ms later and a final tick 2 to 3 ms. If most control disks take 30 ms to sync some ticks are late, and at 60 ms over half. While no disk of another group can be reached, no input and no join is answered. Nor is an input while the control group waits on disks that are down to their reserve | 22 |
 | | For 5 s after a gate has said that it is tardy, a shard seals up to 30 ms later | 79 |
 | | A call takes two commits, and so does a read. A spectator's join takes one. A change to the venue is confirmed 0.4 to 0.8 s later | 2, 3, 14, 32, 54 |
 | | A welcome takes three to five round trips longer: 0.2 s nearby, 1.8 to 3 s from 300 ms away, and 5 s if a firewall hides the partner | 76 |

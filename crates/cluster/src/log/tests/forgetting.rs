@@ -186,3 +186,24 @@ fn a_player_who_plays_on_while_finality_crawls_is_answered_then_and_afterwards()
         "{unanswered} inputs had no answer; then, of 300 in each 10 s: {accepted:?}"
     );
 }
+
+/// P2, bug 215. If the ticks of a wait are sealed afterwards, they must not age the answers a second time.
+#[test]
+fn an_answer_is_kept_for_a_minute_though_no_tick_was_final_for_most_of_it() {
+    let mut rig = Rig::small(1);
+    rig.witness.chatter = 0.0;
+    let mut rig = rig.with_players(1);
+    let body = rig.witness.admitted(0).body;
+    let first = rig.ask(body, 1, 0);
+    assert!(matches!(first, Some(Answer::Accepted(_))), "{first:?}");
+
+    rig.witness.last_final = rig.last_seal(SHARD);
+    for number in 2..580 {
+        if number == 490 {
+            rig.witness.last_final = Tick(u64::MAX);
+        }
+        rig.send_now(body, number);
+        rig.run_for(ms(100));
+    }
+    assert_eq!(rig.ask(body, 1, 0), first, "it was forgotten within 58 s");
+}

@@ -1,4 +1,4 @@
-# Bug 4: one rotten bit, and `restore` dropped all later history
+# Bug 4: one rotten bit, and `restore` dropped all later history (partly open)
 
 **How it showed.** With one bit flipped in an old segment, `restore` went back to there, without any later player, ban or dismissal. In the first segment, or in an opening, it failed.
 

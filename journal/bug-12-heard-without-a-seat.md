@@ -1,4 +1,4 @@
-# Bug 12: an intent ended while its player was heard
+# Bug 12: an intent ended while its player was heard (partly open)
 
 **How it showed.** With the control group away for 6 s, nearly every held key was ended, although gates read those players' hellos ten times a second. So were a few of far players who
 redialled just as a gate began to drain.

@@ -1,4 +1,4 @@
-# Bug 16: a large block or closed zone on a crowd stopped the show
+# Bug 16: a large block or closed zone on a crowd stopped the show (partly open)
 
 **How it showed.** With a block of 2.6 km on 200 walkers, 70 ticks became final in 74 s. Taking it away did not help, nor did a restart, as the ticks with the block were sealed.
 

@@ -1,4 +1,4 @@
-# Bug 189: after a short stop of a far player's clock, their venue clock stayed wrong
+# Bug 189: after a short stop of a far player's clock, their venue clock stayed wrong (partly open)
 
 **How it showed.** Found by a tester of the clients, on real processes. A player 200 ms or more away whose monotonic clock lost 100 to 400 ms, as a paused virtual machine's does, stayed behind by half of that for good.
 

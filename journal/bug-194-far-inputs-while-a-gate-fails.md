@@ -1,4 +1,4 @@
-# Bug 194: far players on lossy lines lost too many inputs while their gate failed
+# Bug 194: far players on lossy lines lost too many inputs while their gate failed (partly open)
 
 **How it showed.** Found by a tester of the rehearsals. In `touring.toml`, 99.79% of the in-window inputs from 250 to 300 ms away were accepted, against 99.9, and 99.86% on a00f081. That is eleven inputs, and each was answered. The worst seconds were those in which a gate was paused or killed. The cores were 85% idle.
 
@@ -19,3 +19,12 @@ From 250 to 260 ms away that was 1% of a short show's inputs: `nor_more_than_it_
 Stamping ahead on less proof would break the guard for nearer players. `touring.toml` has such lines, so it stays an expected failure in `audit/quick.txt`. It has not been judged on a quiet computer since.
 
 **Review.** On real processes, gates were paused nine times among players 280 ms away who lost one packet in fifty. Of about 2,370 inputs each, the clients of f0d449a0 had three late and the new ones one, which is too few to tell them apart. Every input was answered. Players with a lower budget get none of this fix. The Rust client was only read.
+
+**Still open on a lower budget,** which is any under 300 kbit/s. Of about 23,500 in-window inputs in eight of the first test's shows, these were refused, where the guard allows 23:
+
+| Packets lost | 300 kbit | 200 | 150 | 100 |
+|---|---|---|---|---|
+| 2% | | 26 | 18 | 14 |
+| 5% | 10 | 28 | | 18 |
+
+`nor_on_a_lower_budget` is expected to fail. Repeats for budgets from 200 up have not been tried by themselves.

@@ -1,4 +1,4 @@
-# Bug 195: a crowd that all moshes was drawn too far out
+# Bug 195: a crowd that all moshes was drawn too far out (partly open)
 
 **How it showed.** Found by a tester of the rehearsals. In `redial-at-a-drain.toml` the whole crowd's error was 45.5 cm at p99, against 45, and 45.7 on a00f081. Every other guard held. It was much the same in all seconds, so the drains were not the cause.
 

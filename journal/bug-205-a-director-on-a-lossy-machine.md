@@ -32,3 +32,6 @@ The expected failure is `the_onset_of_loss_at_the_leading_directors_machine_cost
 **Review,** on real processes. With 30% lost inwards at each machine in turn, none of 2,080 ticks was late from 2 s after the onset, and the directors' lead changed twice.
 To make every director doubt its line, all links between machines were stalled for 300 ms. The leader, or its machine, was killed or paused 4 s later, and no tick was late in four rounds. Whether they did doubt it was not seen.
 The new tests were not run again without the fix.
+
+**A cut between two directors.** If the leader and one standby cannot hear each other, and all else is sound, they pass the lead back and forth: in virtual time 200 to 290 times in 10 s. That is not mended, but we found no promise that it breaks.
+In 16 such shows no tick was late and no door was shut. In 16 more, an owner, a whole lot or a gate was killed during the cut, or a lot's understudies were paused, and that cost what it does with no cut. It was not tried on real processes.

@@ -1,4 +1,4 @@
-# Bug 22: two old disks of three lost acknowledged entries, and nothing was said
+# Bug 22: two old disks of three lost acknowledged entries, and nothing was said (partly open)
 
 **How it showed.** One replica was down, and the disks of the other two went back a second. All 447 inputs that had been accepted in that second were gone, or a ban was. The group went on.
 

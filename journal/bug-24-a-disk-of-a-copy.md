@@ -1,4 +1,4 @@
-# Bug 24: one disk of a copy that had run changed sealed ticks
+# Bug 24: one disk of a copy that had run changed sealed ticks (partly open)
 
 **How it showed.** A cluster was copied by snapshots of its machines, and the copy was run. One of its disks was then put in the live cluster, whose control group had not started since. Its log had a later term, so it won, and sealed ticks changed or the shard stopped.
 

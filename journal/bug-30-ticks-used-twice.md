@@ -1,4 +1,4 @@
-# Bug 30: `restore` used final ticks, and body ids, a second time
+# Bug 30: `restore` used final ticks, and body ids, a second time (partly open)
 
 **How it showed.** In three ways: a generation had stored no segment; the clocks had been ahead at a cold start; or one store was restored from twice.
 

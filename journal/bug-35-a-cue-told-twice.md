@@ -1,4 +1,4 @@
-# Bug 35: a cue was told twice across `upgrade` or `restore`
+# Bug 35: a cue was told twice across `upgrade` or `restore` (partly open)
 
 **How it showed.** A client that stayed open was told a pending cue again, under a new number and for a later tick, and could play it twice.
 

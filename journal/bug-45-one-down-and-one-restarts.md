@@ -1,4 +1,4 @@
-# Bug 45: one replica was down and another restarted, and the venue stopped
+# Bug 45: one replica was down and another restarted, and the venue stopped (partly open)
 
 **How it showed.** Two of three replicas ran, on sound disks, and waited until the third was back. So did a cluster after a power cut in which one machine did not boot.
 
@@ -28,7 +28,7 @@ gone back, which P10 says is survived. A and B see the same in both cases, and t
 A clean stop does not help by itself. If C leaves a third of a second before the others, it is evicted. If all three are told to leave at once, A's stop says nothing of what B and C still committed, and a backup of B may have a clean stop too.
 Any rule by which every pair may go on from a common stop lets B and C do so unknown to A, and then B go back to it. Gates and the store lag behind the log, so they can show that something is missing, but never that nothing is.
 
-**Tests.** `two_replicas_of_three_go_on_though_either_restarts_after_the_third_has_died` and the three after it in `log::tests::old_disks`, of which the last is expected to fail.
+**Tests.** `two_replicas_of_three_go_on_though_either_restarts_after_the_third_has_died` and those after it in `log::tests::old_disks`. Expected to fail are `after_a_power_cut_the_venue_goes_on_though_one_machine_does_not_boot` and the one after it.
 
 **Review.** Without evictions two of its tests fail. The model's usual tests, and the adversary on new seeds in groups of three and five, found nothing. Nor did 150 seeds of a new storm whose faults last long enough for evictions, and in which
 the evicted return while others are down or old: `a_group_of_three_gives_no_wrong_answer_as_its_replicas_are_evicted_and_return`. By reading, one more cost: while the link between a trusted replica and a restarted one is broken, the third cannot recover from a restart either.

@@ -1,4 +1,4 @@
-# Bug 54: a new spectator passes closed doors and overload by claiming to resume
+# Bug 54: a new spectator passes closed doors and overload by claiming to resume (partly open)
 
 **How it showed.** A spectator who had never been in said "resume", and was shown the venue.
 

@@ -1,4 +1,4 @@
-# Bug 73: new hellos renew allowances, and old ticks triple a gate's searches
+# Bug 73: new hellos renew allowances, and old ticks triple a gate's searches (partly open)
 
 **How it showed.** By saying hello again a performer gave 200 cues in 2 s, against 16, and a player had 200 questions about names answered, against 22. And 100 players who asked for every old tick added 12,200 searches to 6,000 frames.
 

@@ -1,4 +1,4 @@
-# Bug 76: a newcomer's gate failed before they had a partner
+# Bug 76: a newcomer's gate failed before they had a partner (partly open)
 
 **How it showed.** A far player whose gate died within two or three round trips of their welcome got final ticks up to 2.4 s late, lost some, and had in-window inputs refused.
 

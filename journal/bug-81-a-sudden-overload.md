@@ -1,4 +1,4 @@
-# Bug 81: a sudden overload of a shard set off elections, and made ticks late
+# Bug 81: a sudden overload of a shard set off elections, and made ticks late (partly open)
 
 **How it showed.** A shard's replicas became so slow that they could do a quarter of what they were sent. All of 12 shows then had late ticks, the worst of each 439 to 953 ms. No answer was wrong.
 

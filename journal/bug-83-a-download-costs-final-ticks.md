@@ -1,4 +1,4 @@
-# Bug 83: a download cost a third of all final ticks
+# Bug 83: a download cost a third of all final ticks (partly open)
 
 **How it showed.** A download that added 1.5 s to the way down, within a second, cost a third of a player's final ticks for as long as it lasted. One of 1 s cost 13 to 27.
 
@@ -12,6 +12,7 @@ no old tick fitted before it was out of reach. So one that is 100 ticks old no l
 **Tests.** `a_download_that_builds_a_queue_costs_no_final_tick` in `crates/transport`, and `a_final_tick_can_still_be_had_after_eight_seconds` and `final_ticks_that_a_download_has_cost...` in `gate::tests`.
 
 **Cost.** A gate holds 256 final ticks of the crowd, not 64: by arithmetic, 200 to 300 MB more at a full house. `Missed` has a longer form, which an older gate refuses.
+So servers are upgraded before clients. A tester of the gates stalled ten new TypeScript clients for 6.5 s at gates of e83258b, twice. Each then lacked a tick that was over 64 old, and was ended for good as `Malformed`, with the wrong advice to update it.
 
 **A queue that comes all at once.** One of 1.5 s still skipped more than the 128 ticks that a player may ask for, and 14 never came. The gate waited three long round trips: for the first acknowledgement, for the window to drain, and for the probe.
 But nothing except the trickle had left during the first, so it had been draining all along. The drain now counts from the last packet that filled the window, which saves a round trip and proves as much.

@@ -1,4 +1,4 @@
-# Bug 85: the whole crowd's worst frame
+# Bug 85: the whole crowd's worst frame (partly open)
 
 **How it showed.** The worst frame was 107 cm out when many left, 88 when many came, and 103 or more two seconds after a far player's gate had died. The guard is 75.
 

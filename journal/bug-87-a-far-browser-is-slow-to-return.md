@@ -1,4 +1,4 @@
-# Bug 87: a far browser was not back within 2 s of its line
+# Bug 87: a far browser was not back within 2 s of its line (partly open)
 
 **How it showed.** From 300 ms away, after an outage of up to 10 s, a browser took up to 3.1 s to be back, and 4.5 s by WebSocket.
 

@@ -11,6 +11,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 |---|---|---|
 | Lag | A tick waits for a second machine. In virtual time it is final at 311 to 316 ms, and at 330 to 350 with a machine dead. On a starved computer the median rose from 334 to 357 ms | 20 |
 | | Every answer and every seal waits for a sync in another group, which syncs more often for that. In virtual time with syncs of 1 to 3 ms, an answer is 2 to 4 ms later and a final tick 2 to 3 ms. If most control disks take 30 ms to sync some ticks are late, and at 60 ms over half. While no disk of another group can be reached, no input and no join is answered. Nor is an input while the control group waits on disks that are down to their reserve | 22 |
+| | Every answer and every seal waits for a sync in another group, which syncs more often for that. In virtual time with syncs of 1 to 3 ms, an answer is 2 to 4 ms later and a final tick 2 to 3 ms. With syncs of 4 to 8 ms an answer is 8 to 10 ms later. Acknowledgements may now miss their guard on real machines. While no disk of another group can be reached, no input and no join is answered | 22 |
 | | For 5 s after a gate has said that it is tardy, a shard seals up to 30 ms later | 79 |
 | | A call takes two commits, and so does a read. A spectator's join takes one. A change to the venue is confirmed 0.4 to 0.8 s later | 2, 3, 14, 32, 54 |
 | | A welcome takes three to five round trips longer: 0.2 s nearby, 1.8 to 3 s from 300 ms away, and 5 s if a firewall hides the partner | 76 |
@@ -23,9 +24,10 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | A gate keeps 256 final ticks, not 64: by arithmetic, 200 to 300 MB more at a full house | 83 |
 | | A large and lively crowd takes about twice the coding. Districts share one level, so a pit of 100,000 is 55 cm out, not 37 | 39 |
 | | A crowd that presses on tiers or a wall takes about a tenth more instructions to step | 16 |
+| | A client keeps about 20 bytes more for each body in each showing of the whole crowd | 195 |
 | | The control group's state is encoded and stored with each of history's checkpoints | 4 |
 | Availability | No tick is final without a second machine. While archives verify, a stolen archive's key can raise an alarm | 20 |
-| | A gate that sends only stale final ticks for 500 ms gives its players to its partners, whether or not they have room | 104 |
+| | A gate that sends only stale final ticks for 500 ms gives its players to its partners, whether or not they have room. So does one that is paused for that long just after a stale tick | 104, 196 |
 | | The doors shut after 0.4 s of slow passes that miss frames, not 1.5 s | 111 |
 | | A shard's leader whose share of a turn takes over 10 ms accepts about a twentieth fewer inputs, and its seals wait for none | 81 |
 | | Whoever's only way out of a new block or zone is a full nook waits inside it | 16 |
@@ -49,7 +51,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | For 1.4 s after final ticks have come in a rush, everyone is sent 40 kbit less of the farther crowd and of old ticks | 109 |
 | | Under 300 kbit a client sends its partner a packet for each new page of cues. Cues that are catching up take half of the budget from provisional state | 105 |
 | | From over about 210 ms away, on a line that has lost a frame in the last 10 s, an input takes up to four packets, not two. One with no time to spare is copied twice on any line | 79, 194 |
-| | A moving player sends their partner up to two small packets a second | 12 |
+| | A moving player sends their partner up to two small packets a second. One who holds a key sends an input every 1.5 s | 12 |
 | | A partner that covers is billed 5 kbit/s more, for the coarse grid. It may send a stalled player 1.5 kB of answers unbilled | 86 |
 | | A resume takes a round trip between control replicas, and so does an ending that a gate sees for itself. A banned player is told so only after a commit | 154, 158, 159 |
 | | A shard whose leader has restarted or been paused is back up to half a second later, if anyone was moving | 156 |
@@ -58,19 +60,25 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `who` fails for a body that has never joined, and a leave waits for the join or the cues before it | 124, 143, 144 |
 | | A cut between the control leader and any gate moves the lead | 147 |
 | | A sheet has up to 384 cues, not 128. An ended seat is kept for 41 s, not 10, and a dead gate is sent scenes for 4 s, not 1.5 | 123, 154, 168 |
-| | `upgrade` refuses linked disks, and does not run beside `prune`. `up` refuses `--listen 0.0.0.0` | 208, 209, 211 |
+| | `upgrade` refuses linked disks and a world that has never run, and does not run beside `prune`. `up` refuses `--listen 0.0.0.0`, and takes 3 s to refuse a folder from which parts run | 202, 208, 209, 211, 214 |
+| | A steward's retry that spans the change from an earlier program to this one is taken for a new call. An action with a bad token is refused up to 5 s later if a director hangs | 199, 202 |
+| | `status` also exits 1 if its own machine's clock is over 3 s ahead, and for clocks that are 3 s behind though no ticket has an `nbf` | 204 |
+| | While a performer's keys are below those of their session before, only the latest cue's verdict is kept. An old key that a new session repeats as its first is judged again | 212 |
+| | A song with a wrong address draws a request from each player every 16 to 32 s | 213 |
+| | A question about a tick in the moment before it is announced may get `TryAgain` | 179 |
 | | `up` gives a cluster new ports if another `up` has reserved their block | 169 |
-| | A drain or restart takes 2 s longer while one of the part's peers is cut off, and up to a second longer for any sim node or archive. An unban takes a second | 62, 182 |
+| | A drain or restart takes 2 s longer while one of the part's peers is cut off, and up to a second longer for any sim node or archive, or 4 s just after a cut. An unban takes a second | 62, 182 |
 | | A player who changes gate or partner has three connections for two to four round trips, and a draining gate waits for that | 76, 168 |
 | | A part that is behind asks a second control replica, up to ten times a second. Every director tells a gate its partners | 171, 185 |
 | | Spectators change gate once after the whole venue has waited for 0.7 s. An idle player then takes up to 2.4 s to leave a dead gate | 179, 187 |
 | | An archive's disk needs room for 40 checkpoints. Two archives that were each left alone take up to a minute to keep one | 184 |
-| | After a power cut that fills the computer, gates declared overload in 3 runs of 4, against none before. The servers took 2 to 3% more cores. It has not been traced | Unknown |
-| | A dead leading director is replaced after 1.5 s, not 0.3, if every standby that is left is on a line that loses packets | 205 |
+| | After a power cut that fills the computer, gates once declared overload in 3 runs of 4, against none before, and the servers took 2 to 3% more cores. [The overload did not repeat](../docs/audit.md) as a difference between the builds | Unknown |
+| | A dead leading director is replaced after 1.5 s, not 0.3, if every standby that is left is on a line that loses packets. Such a standby waits up to 10 s for a fit one that cannot reach the log | 205 |
 | Formats | Rules 5, inner protocol 9, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
 | | Worlds of the builds in between, with folders of format 3 or 4, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95, 167 |
 | | A `prune` that cuts within 65 s of history's end keeps those seconds' inputs, in a new kind of file | 165 |
 | | The players' protocol is still 2. `Missed` has a longer form, and `Cover` is new. A client may ask for checked fine pieces, bodies' sizes, notes on who came and went, and cues' places | 35, 40, 76, 83, 85, 91 |
+| | Servers must be upgraded before clients: a gate of e83258b ends a client for good when it sends the longer `Missed` | 83 |
 
 ## The pages
 

@@ -240,6 +240,16 @@ fn the_schedule_holds_while_no_tick_is_final_for_25_seconds() {
     assert_eq!(shows[0].schedule_restarts, 0, "the schedule restarted");
 }
 
+/// Five seconds stand for the 20 minutes.
+#[test]
+#[should_panic(expected = "the schedule restarted")]
+fn so_it_does_while_the_venue_waits_for_a_checkpoint() {
+    let faults = vec![fault(Harm::Kill, Victim::MostArchives, 3, 10)];
+    let script =
+        |calm| Script { length: seconds(15), faults: faults.clone(), most_unkept_ticks: 150, ..calm };
+    assert_eq!(shows(1, script)[0].schedule_restarts, 0, "the schedule restarted");
+}
+
 #[test]
 fn a_cluster_of_two_nodes_goes_on_while_one_cannot_hear_the_log() {
     let faults = vec![fault(Harm::LoseLog, Victim::Owner, 4, 4)];

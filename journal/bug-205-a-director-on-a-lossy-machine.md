@@ -27,7 +27,7 @@ To ask the third director whether it hears the leader was considered, and not bu
 
 **Still open.** A director that leads when its machine begins to lose packets takes 0.6 to 2.3 s to give way, and may drop sound lanes meanwhile. In 2 of 19 such spells ticks were late until 4 and 6 s after the onset, the worst final at 921 ms.
 Both came 3 s after a spell at another machine. To hear the sim nodes' links too would be quicker, and was not tried.
-The expected failure is `the_onset_of_loss_at_the_leading_directors_machine_costs_no_late_tick`. In virtual time 9 shows of 24 had late ticks, but were over them within 2 s.
+The expected failure is `the_onset_of_loss_at_the_leading_directors_machine_costs_no_late_tick`. In virtual time 9 shows of 24 had late ticks, but were over them within 2 s. Since then one show has had one 2.5 s after the onset, which the test counts too.
 
 **Review,** on real processes. With 30% lost inwards at each machine in turn, none of 2,080 ticks was late from 2 s after the onset, and the directors' lead changed twice.
 To make every director doubt its line, all links between machines were stalled for 300 ms. The leader, or its machine, was killed or paused 4 s later, and no tick was late in four rounds. Whether they did doubt it was not seen.

@@ -10,8 +10,7 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | Cost | Bugs |
 |---|---|---|
 | Lag | A tick waits for a second machine. In virtual time it is final at 311 to 316 ms, and at 330 to 350 with a machine dead. On a starved computer the median rose from 334 to 357 ms | 20 |
-| | Every answer and every seal waits for a sync in another group, which syncs more often for that. In virtual time with syncs of 1 to 3 ms, an answer is 2 to 4 ms later and a final tick 2 to 3 ms. If most control disks take 30 ms to sync some ticks are late, and at 60 ms over half. While no disk of another group can be reached, no input and no join is answered. Nor is an input while the control group waits on disks that are down to their reserve | 22 |
-| | Every answer and every seal waits for a sync in another group, which syncs more often for that. In virtual time with syncs of 1 to 3 ms, an answer is 2 to 4 ms later and a final tick 2 to 3 ms. With syncs of 4 to 8 ms an answer is 8 to 10 ms later. Acknowledgements may now miss their guard on real machines. While no disk of another group can be reached, no input and no join is answered | 22 |
+| | Every answer and every seal waits for a sync in another group, which syncs more often for that. In virtual time with syncs of 1 to 3 ms, an answer is 2 to 4 ms later and a final tick 2 to 3 ms. With syncs of 4 to 8 ms an answer is 8 to 10 ms later, and on real machines acknowledgements may now miss their guard. If most control disks take 30 ms to sync some ticks are late, and at 60 ms over half. While no disk of another group can be reached, no input and no join is answered. Nor is an input while the control group waits on disks that are down to their reserve | 22 |
 | | For 5 s after a gate has said that it is tardy, a shard seals up to 30 ms later | 79 |
 | | A call takes two commits, and so does a read. A spectator's join takes one. A change to the venue is confirmed 0.4 to 0.8 s later | 2, 3, 14, 32, 54 |
 | | A welcome takes three to five round trips longer: 0.2 s nearby, 1.8 to 3 s from 300 ms away, and 5 s if a firewall hides the partner | 76 |
@@ -63,7 +62,6 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 | | `upgrade` refuses linked disks and a world that has never run, and does not run beside `prune`. `up` refuses `--listen 0.0.0.0`, and takes 3 s to refuse a folder from which parts run | 202, 208, 209, 211, 214 |
 | | A steward's retry that spans the change from an earlier program to this one is taken for a new call. An action with a bad token is refused up to 5 s later if a director hangs | 199, 202 |
 | | `status` also exits 1 if its own machine's clock is over 3 s ahead, and for clocks that are 3 s behind though no ticket has an `nbf` | 204 |
-| | While a performer's keys are below those of their session before, only the latest cue's verdict is kept. An old key that a new session repeats as its first is judged again | 212 |
 | | A song with a wrong address draws a request from each player every 16 to 32 s | 213 |
 | | A question about a tick in the moment before it is announced may get `TryAgain` | 179 |
 | | `up` gives a cluster new ports if another `up` has reserved their block | 169 |

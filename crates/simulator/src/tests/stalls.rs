@@ -399,12 +399,16 @@ fn a_director_on_a_machine_that_loses_packets_leaves_the_lead_to_the_others() {
 #[test]
 #[should_panic(expected = "late ticks in each show")]
 fn the_onset_of_loss_at_the_leading_directors_machine_costs_no_late_tick() {
-    let shows = shows(16, |calm| Script {
-        profile: FaultProfile::SingleFaults,
-        ..with_a_lossy_machine(calm, 8, 0, &[])
-    });
-    let late = Vec::from_iter(shows.iter().map(|show| show.late_ticks));
-    assert!(late.iter().all(|&ticks| ticks == 0), "late ticks in each show: {late:?}");
+    let late_ticks = |seed| {
+        let script = with_a_lossy_machine(Script::with_profile(FaultProfile::Calm, seed), 8, 0, &[]);
+        match play(&Script { profile: FaultProfile::SingleFaults, ..script }) {
+            // The oracle ends a show at a tick that is late after the 2 s that are allowed.
+            Err(breach) if breach.promise != 7 => panic!("seed {seed}: {breach}"),
+            show => show.map(|it| it.late_ticks).map_err(|breach| breach.to_string()),
+        }
+    };
+    let late: Vec<_> = (0..16).into_par_iter().map(late_ticks).collect();
+    assert!(late.iter().all(|ticks| *ticks == Ok(0)), "late ticks in each show: {late:?}");
 }
 
 #[test]

@@ -56,7 +56,7 @@ The name is in every cluster state, so an archive with an empty folder knows it.
 
 **The standbys.** If each machine is to have its own store, `restore` leaves a claim in its copy of the history. So every archive goes on unasked in a store that was filled from that copy.
 
-**Tests.** `nor_does_its_archive_that_has_lost_its_folder` passes. Its helper now draws the copy's start as a control replica does. New are `a_copy_is_known_by_its_name_however_often_it_has_started`, and on real processes
+**Tests.** `nor_does_its_archive_that_has_lost_its_folder` passes. Its set-up now draws the copy's start as a control replica does. New are `a_copy_is_known_by_its_name_however_often_it_has_started`, and on real processes
 `a_trial_that_has_lost_an_archives_folder_writes_to_no_machines_store_but_one_that_its_history_was_copied_to`. The first and the last were seen to fail without the fix.
 
 **On real processes,** one run each. A restored world went on unasked, on each archive in turn, with a shared store, with `parts/` beside the file, and with the history copied to each machine or to one host.
@@ -68,7 +68,7 @@ So did a world of e83258b that was gathered and upgraded with `--take-over`. Wit
 **Review** of the last fix, on real processes. A tried-out backup, a trial upgrade, and a trial restore with an archive's folder lost wrote nothing to production's stores. A restored world went on unasked on each archive in stores that were filled from `restore`'s copy,
 and so did an upgraded world of e83258b. One that f0d449a had restored needed `claim --data`, as it did with that build. The stories `a-store-on-each-machine` and `upgrade-with-a-store-on-each-machine` pass.
 
-The change to the tests' helper is right, but it let two older tests pass by the mark alone, so that they no longer tried the rules for names without one. Both try such a name again. The test in `first_format.rs` only gained an argument.
+The change to the tests' set-up is right, but it let two older tests pass by the mark alone, so that they no longer tried the rules for names without one. Both try such a name again. The test in `first_format.rs` only gained an argument.
 
 **Still open.** A trial that f0d449a had restored, and that ran with this build and an archive's folder lost, wrote to that machine's store, in one run of one. Nothing in such a name tells it from the real cluster's.
-`even_if_an_earlier_build_named_the_trial` is expected to fail: it is the old expected failure, with the old helper.
+`even_if_an_earlier_build_named_the_trial` is expected to fail: it is the old expected failure, with the old set-up.

@@ -33,3 +33,5 @@ With 84 s it freed nothing, three times in three: only the first checkpoint owes
 It now goes on to the closer cut (`room_is_made_though_only_the_first_checkpoint_owes_no_inputs`, which was the reviewer's expected failure).
 
 **Still open.** With 12 s of history there was no checkpoint before the cut, and it freed nothing. Nothing was lost. `or_has_no_checkpoint_before_the_cut` is expected to fail.
+
+**Review** of the closer cut, on a real store that was full, with 78 s of history. `prune` exited 0, and the rest replayed and restored. That was one run, with the cluster stopped. The test was only read.

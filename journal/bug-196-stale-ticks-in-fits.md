@@ -20,3 +20,6 @@ A gap was found, which f0d449a0 has too. A gate that runs for 2 or 3 ms in every
 
 **A gate that runs only for moments.** The reviewer's gate heard of a fresh tick each time that it ran, and sent only stale ones, in rounds that were short. A round that follows a missed one now counts as one without time for every frame
 (`so_does_one_that_runs_only_for_a_moment_at_a_time`, which fails without that).
+
+**Review** of that, on real processes. In six such crawls nobody went over 1.2 s without a fresh tick before they were asked to move, or left. No `Move` came for one pause of a gate or two, for stops of 80 ms,
+or when all gates, the sim nodes or all parts ran in fits. There were four to six players. The test was only read.

@@ -14,3 +14,5 @@ Found by a tester of those tools, on real processes. None needs a fault, and eac
 `up` still rewrote a live cluster's file if only parts without a log ran from its folder. And the new check refused an `up` that came just after the last was killed, 3 times in 24, as its parts still held their locks (bug 214).
 
 **Since the review.** Every part holds a shared lock on its own folder, and `up` tries those too. See also [bug 214](bug-214-up-just-after-a-kill.md).
+
+**Second review,** on real processes. With only parts without a log running from its folder, `up` was refused, and the file was kept. By reading, it does not see such parts of an earlier build, which hold no lock.

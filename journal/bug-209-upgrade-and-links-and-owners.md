@@ -9,3 +9,7 @@
 **Test.** `upgrade_refuses_to_move_a_linked_disk_into_the_folder` and `an_upgrade_by_root_leaves_everything_to_its_owner`. Both fail without the fix, the second only when root runs it.
 
 **Cost.** Linked disks must be moved in for an upgrade, and back. What `upgrade` writes outside the folder, as to a shared store, still belongs to whoever runs it.
+
+**Review,** on the real program. A linked `parts/` was refused. Moved in from another file system, upgraded and moved back, the world went on. After an upgrade by root every file was its owner's, and that user could start `up`.
+No document or deployment file asks for linked disks. The tests were only read. One case is as it was: if only a part's `log/` is a link, `upgrade` says nothing, and the new log is on the folder's own disk.
+And a `history` that is a link counts as outside the folder, so what root writes there stays root's.

@@ -9,3 +9,6 @@
 **Test.** `calls_are_listed_past_a_hole_and_the_hole_is_told`, which fails without the fix.
 
 **Cost.** None.
+
+**Review,** on the real program. The later call was listed, each hole was told, and it exited 1: without the first segment, without three in a row, without three apart, with a damaged one, and with a hole in an earlier generation.
+A whole store and a pruned one exit 0. So does one that has lost only its last segment, as that leaves no hole. The test was only read.

@@ -10,3 +10,6 @@ old keys in a new session (S8). And it changed what old entries mean, so the rep
 The log cannot tell a low key from a late repeat, so a whole fix must tell a new session its body's last key. That is a change to the players' protocol, and has not been tried.
 
 **Test,** expected to fail: `a_performers_new_session_gives_each_cue_once_though_the_clock_of_its_keys_has_gone_back`.
+
+**Review,** on real processes, once the fix was undone. The state machine's code is again as it was. In a new session no repeat of 20 old keys was logged again. A world of f0d449a0, with one replica's snapshot from before a takeover,
+went on and numbered each cue once. With the fix, in three runs of three, the next cue after a low key got no verdict there, and in the one that was looked into it had the same number.

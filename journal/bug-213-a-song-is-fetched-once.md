@@ -9,3 +9,5 @@
 **Test.** "a song is heard though its first fetches fail", which fails without the fix.
 
 **Cost.** A wrong address draws a request from each player every 16 to 32 s while its cue holds.
+
+**Review.** The test passes, and fails without the fix. The change was read, and nothing was found. It was not played in a browser again.

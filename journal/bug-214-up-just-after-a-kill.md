@@ -9,3 +9,5 @@
 **Test.** `any_part_that_runs_is_seen_to_and_one_that_is_dying_is_waited_for`. It calls the new check, and so could not be run without it.
 
 **Cost.** `up` takes 3 s to refuse a folder from which parts run.
+
+**Review,** on real processes. None of 30 restarts just after `kill -9` was refused. The test was only read.

@@ -13,3 +13,5 @@
 **Review,** on the real program. A linked `parts/` was refused. Moved in from another file system, upgraded and moved back, the world went on. After an upgrade by root every file was its owner's, and that user could start `up`.
 No document or deployment file asks for linked disks. The tests were only read. One case is as it was: if only a part's `log/` is a link, `upgrade` says nothing, and the new log is on the folder's own disk.
 And a `history` that is a link counts as outside the folder, so what root writes there stays root's.
+
+**Since the review.** A linked `log/` is refused too. It is a third case of the same test.

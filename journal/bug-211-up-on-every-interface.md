@@ -11,3 +11,5 @@
 **Cost.** `up` listens on one address. For every interface, give `run` a [host name as `public`](../docs/running.md).
 
 **Review,** on the real program. `0.0.0.0` and `::` are refused. The same address written `::ffff:0.0.0.0` is not. No document, script or deployment file gives `up` such an address. The test was only read.
+
+**Since the review.** `up` and `demo` refuse that spelling too.

@@ -59,7 +59,7 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         anyhow::ensure!(
-            !self.listen.is_unspecified(),
+            !self.listen.to_canonical().is_unspecified(),
             misuse!(
                 "players are sent to --listen, so give one address of this computer, not {}",
                 self.listen

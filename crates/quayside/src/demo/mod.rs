@@ -112,7 +112,7 @@ impl Options {
 
     fn bind_outer_site(&self) -> anyhow::Result<Option<Site>> {
         match self.listen {
-            Some(ip) if ip.is_unspecified() => {
+            Some(ip) if ip.to_canonical().is_unspecified() => {
                 Err(misuse!("players are sent to --listen, so give one address of this computer, not {ip}")
                     .into())
             }

@@ -471,7 +471,7 @@ fn prune_and_upgrade_do_not_work_on_one_store_at_once() {
 
 #[test]
 fn upgrade_refuses_to_move_a_linked_disk_into_the_folder() {
-    for disk in ["show/parts", "show/parts/control-1"] {
+    for disk in ["show/parts", "show/parts/control-1", "show/parts/control-1/log"] {
         let top = old_world();
         let (link, elsewhere) = (top.path().join(disk), top.path().join("fast-disk"));
         fs::rename(&link, &elsewhere).unwrap();

@@ -34,6 +34,7 @@ fn bad_usage_exits_2_and_says_what_to_change() {
         ("init --hosts a,b --out other", "three machines"),
         ("init --hosts a,b,c --out show", "exists"),
         ("up --nodes 0 --data d", "--nodes"),
+        ("up --listen ::ffff:0.0.0.0 --data bad.toml/d", "one address of this computer"),
         ("up --listen 0.0.0.0 --data bad.toml/d", "one address of this computer"),
         ("up --data bad.toml/d", "name a folder that you can write to"),
         ("rehearse bad.toml --out r", "bad.toml:2"),

@@ -339,7 +339,7 @@ fn lock_store(
 
 /// Only what is in the folder can be exchanged in one step, so the new disks would not be where the links lead.
 fn check_has_no_linked_disk(home: &Home, config: &Config) -> anyhow::Result<()> {
-    let disks = config.parts.keys().map(|&part| home.disk(part));
+    let disks = config.parts.keys().flat_map(|&part| [home.disk(part), home.disk(part).join("log")]);
     let Some(link) = [home.disks()].into_iter().chain(disks).find(|it| it.is_symlink()) else {
         return Ok(());
     };

@@ -295,3 +295,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [213](bug-213-a-song-is-fetched-once.md): one failed fetch left a player without the whole song
 - [214](bug-214-up-just-after-a-kill.md): `up` was refused if it was started just after `kill -9`
 - [215](bug-215-a-wait-that-is-made-up.md): after a wait that was made up, answers were forgotten too soon
+- [216](bug-216-slow-control-disks.md): slow disks under most control replicas make ticks late (open)

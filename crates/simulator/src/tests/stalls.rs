@@ -450,3 +450,18 @@ fn checkpoints_are_kept_while_any_director_reaches_most_of_the_archives() {
     let shows = shows(2, |calm| Script { faults: faults.clone(), length, most_unkept_ticks, ..calm });
     stand_still_for_at_most(ms(500), &shows);
 }
+
+/// Bug 216. A shard's seal waits for the control group's disks.
+#[test]
+#[should_panic(expected = "slow control disks made a tick take")]
+fn no_tick_is_late_though_every_control_replica_takes_up_to_60_ms_to_sync() {
+    let control = |id| Victim::Part(Address::Log(Group::Control, ReplicaId(id)));
+    let faults = Vec::from_iter((0..3).map(|id| fault(Harm::SlowJobs, control(id), 3, 6)));
+    let (longest_slow_job, length) = (ms(60), seconds(10));
+    for show in
+        shows(4, |calm| Script { faults: faults.clone(), longest_slow_job, length, steady: true, ..calm })
+    {
+        let worst = show.received.worst_finality;
+        assert!(worst <= quayside_wire::FINAL_WITHIN, "slow control disks made a tick take {worst:?}");
+    }
+}

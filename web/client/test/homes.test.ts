@@ -192,6 +192,54 @@ test.fails.each([
   },
 );
 
+/** How long after an outage a player hears a gate again, if connections try ever more seldom meanwhile, as TCP's do. */
+async function backOverTcp(delayMs: number, outageMs: number): Promise<number> {
+  const gates = Object.assign(new Gates(delayMs), { handshakeTrips: 3 });
+  let [isDown, returned, back] = [false, Infinity, Infinity];
+  const onceUp = (waitMs: number, then: () => void): unknown =>
+    isDown ? setTimeout(() => onceUp(2 * waitMs, then), waitMs) : then();
+  const oneWay = () => {
+    const held: (() => void)[] = [];
+    return (arrive: () => void) => {
+      if (held.push(arrive) === 1) onceUp(200 + 2 * delayMs, () => held.splice(0).forEach((it) => it()));
+    };
+  };
+  const dial: Dial = (route, listener) => {
+    const [up, down] = [oneWay(), oneWay()];
+    let [line, isOpen] = [undefined as ReturnType<Dial> | undefined, true];
+    const received = (packet: Uint8Array) =>
+      down(() => {
+        if (!isOpen) return;
+        if (returned < Infinity) back = Math.min(back, performance.now());
+        listener.received(packet);
+      });
+    onceUp(1_000, () => isOpen && (line = gates.dial(route, { ...listener, received })));
+    return {
+      send(packet) {
+        const copy = packet.slice();
+        up(() => line?.send(copy));
+      },
+      close: () => ((isOpen = false), line?.close()),
+    };
+  };
+  new Client(ADMISSION, { dial });
+  await pass(12_000);
+  isDown = true;
+  await pass(outageMs);
+  [isDown, returned] = [false, performance.now()];
+  await pass(10_000);
+  return back - returned;
+}
+
+test("over TCP a player who is 40 ms away is back within 2 s of an outage of 9 s", async () => {
+  expect(await backOverTcp(40, 9_000)).toBeLessThan(2_000);
+});
+
+// More of bug 87: TCP's next try can come a second or two after the line is back.
+test.fails("over TCP one who is 255 ms away is too", async () => {
+  expect(await backOverTcp(255, 9_000)).toBeLessThan(2_000);
+});
+
 test("a gate whose handshake has failed is dialled again only once it answers a knock, or has a new certificate", async () => {
   const [handshake, listener] = [
     vi.fn(() => ({ send() {}, close() {} })),

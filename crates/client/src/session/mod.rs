@@ -247,9 +247,10 @@ impl Session {
         self.terms.into_iter().for_each(|terms| self.questions.on_venue_tag(terms.venue));
     }
 
-    /// Gives a cue, as a performer. Returns the key of the [`Event::CueJudged`] that will follow.
+    /// Gives a cue, as a performer who is not leaving. Returns the key of the [`Event::CueJudged`] that will follow.
     pub fn give_cue(&mut self, now: Duration, draft: CueDraft) -> Result<u64, CueRefusal> {
-        let time = self.venue_time(now).filter(|_| self.inputs.is_some());
+        let is_staying = self.inputs.is_some() && !matches!(self.wish, Wish::Leave { .. });
+        let time = self.venue_time(now).filter(|_| is_staying);
         self.cues.give(time.ok_or(CueRefusal::NotAllowed)?, draft)
     }
 

@@ -158,7 +158,8 @@ export class Session {
 
   /** Gives a cue, as a performer. Returns the key of the `cueJudged` that will follow. */
   giveCue(now: number, draft: CueDraft): number | CueRefusal {
-    return this.#inputs ? this.#cues.give(now + this.path!.offset, draft) : "NotAllowed";
+    const isStaying = this.#inputs && this.#wish.to !== "leave";
+    return isStaying ? this.#cues.give(now + this.path!.offset, draft) : "NotAllowed";
   }
 
   /** The next connection action that is due, which the session takes to be done. */

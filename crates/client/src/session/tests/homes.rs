@@ -239,6 +239,16 @@ fn a_leave_waits_for_the_verdict_on_a_cue() {
     assert!(stage.left);
 }
 
+/// Bug 217. It would wait for their verdicts too.
+#[test]
+fn a_leave_is_not_put_off_by_further_cues() {
+    let mut stage = Stage::joined(1, Link { loss: 0.0, ..usual(20) });
+    stage.session.leave(stage.now);
+    assert!(stage.session.give_cue(stage.now, 9).is_none());
+    stage.play(ms(300), 0);
+    assert!(stage.left);
+}
+
 /// From the line's return to the player's next frame.
 fn slowest_return(handshake: u32, delay_ms: u64, outages_ms: impl Iterator<Item = u64>) -> Duration {
     let time_to_return = |outage_ms: u64| {

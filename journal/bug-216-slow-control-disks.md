@@ -9,3 +9,6 @@ f0d449a0 had none. One slow control disk makes no tick late.
 Nor can the mark be saved any sooner: bug 22's page says why. So the control group needs disks as quick as a shard's.
 
 **Test,** expected to fail: `no_tick_is_late_though_every_control_replica_takes_up_to_60_ms_to_sync`. A tick takes 422 ms. With seals that do not wait, none is late.
+
+**In the simulator.** Seed 1,600,614 has groups of five whose syncs all take up to 17 ms. Its ticks are final 13 ms later than on f0d449a0, and the doors stay shut for overload until 17 s after the storm, not 5.
+That the one causes the other is by reading: a tick that is final after 370 ms counts as strain. `the_doors_open_again_after_a_storm_on_slow_disks` is expected to fail.

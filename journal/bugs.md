@@ -5,7 +5,8 @@ A page with no review has had none yet. [The README](../README.md#known-issues) 
 
 ## What the fixes cost
 
-Little of this has been measured on a quiet computer, and nothing at a full house.
+Little of this has been measured on a quiet computer, and nothing at a full house. The fixes between f0d449a0 and acee069b have, by three runs each of `club.toml` with `--nodes 4`, on 32 quiet cores. All six held every guard.
+Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms at p99 before and after, but the slowest took 49 to 104 ms, against 48 to 54. The CPU time was within its range.
 
 | | Cost | Bugs |
 |---|---|---|
@@ -296,3 +297,4 @@ Little of this has been measured on a quiet computer, and nothing at a full hous
 - [214](bug-214-up-just-after-a-kill.md): `up` was refused if it was started just after `kill -9`
 - [215](bug-215-a-wait-that-is-made-up.md): after a wait that was made up, answers were forgotten too soon
 - [216](bug-216-slow-control-disks.md): slow disks under most control replicas make ticks late (open)
+- [217](bug-217-a-performer-who-cannot-leave.md): a far performer who went on giving cues never left

@@ -465,3 +465,12 @@ fn no_tick_is_late_though_every_control_replica_takes_up_to_60_ms_to_sync() {
         assert!(worst <= quayside_wire::FINAL_WITHIN, "slow control disks made a tick take {worst:?}");
     }
 }
+
+/// Bug 216. Every sync takes up to 17 ms, and ticks are final so near their deadline that the doors stay shut.
+#[test]
+#[should_panic(expected = "is not playing again")]
+fn the_doors_open_again_after_a_storm_on_slow_disks() {
+    if let Err(breach) = play(&Script::from_seed(1_600_614)) {
+        panic!("{breach}");
+    }
+}

@@ -79,11 +79,13 @@ def rehearse(entry, program, out):
     return False, f"NOT SHOWN: {entry.story} should miss '{entry.check}', for bug {entry.bug}\n{said[-1000:]}"
 
 
-def play(entry, program, out):
+def play(entry, program, out, port):
     """Whether the story went as the list says, and what to say of it."""
     if entry.whose == "rehearse":
         return rehearse(entry, program, out)
     command = [Path(__file__).with_name("run"), entry.whose, "--program", program, "--only", entry.story, "--out", out]
+    if entry.whose == "operators":
+        command += ["--port", str(port)]
     if entry.whose == "players" and not PLAYERS_CHECKS[entry.check].timed:
         command.append("--safety")
     (code, said), file = run(command, 240 if entry.check else 900), out / entry.story / "breaches.json"
@@ -114,7 +116,8 @@ def main():
     def passes(entry):
         out = Path(tempfile.mkdtemp(prefix=f"{entry.whose}-"))
         try:
-            as_listed, said = play(entry, options.program, out)
+            # Ports of its own, as two stories may draw the same loopback addresses.
+            as_listed, said = play(entry, options.program, out, 23000 + 100 * entries.index(entry))
         except Exception:
             as_listed, said = False, f"{entry.story} could not be judged:\n{traceback.format_exc()}"
         print(said + f"\nIts record is in {out}" * (not as_listed), flush=True)

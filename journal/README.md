@@ -2,20 +2,30 @@
 
 One page for each decision: the problem, the options with their numbers, what was chosen, and what failed. Pages tell what was
 true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](../docs) describe the system as it is.
-Many pages use [old names](#old-names).
+Many pages use [old names](#old-names). The work was done by language models. A *review* or an *independent check* was made by one that had not written the code.
 
-## The whole
+## The whole system
 
 - [Before the design](before-the-design.md): what throw-away prototypes measured of physics, barriers, transports and logs.
+- [The baseline](baseline.md): what Quayside is measured against.
 - [A tick in two halves](a-tick-in-two-halves.md): doing a tick's physics while its window is still open.
-- [A full house](a-full-house.md): 40,000 players on a hundred machines.
 - [From the seal to the gates](from-the-seal-to-the-gates.md): what leaves first, and followers that commit without their leader.
+- [No seal waits for a gate](no-seal-waits-for-a-gate.md): a fixed grace, and what else was tried against noisy neighbours.
+- [Inputs at a stalled gate](inputs-at-a-stalled-gate.md): why timely inputs were refused among noisy neighbours; a leader that sealed before it read, and proving sooner that one is far.
+- [A full house](a-full-house.md): 40,000 players on a hundred machines.
 - [A full house with partners](a-full-house-with-partners.md): the same, timed at the players, and what it now costs.
 - [A full house on one computer](a-full-house-on-one-computer.md): the same crowd, with cluster and bots sharing cores.
-- [The bugs of e83258b](bugs.md): a page for each, and what the fixes cost.
-- [The baseline](baseline.md): what Quayside is measured against.
+- [A full house on shared machines](a-full-house-on-shared-machines.md): where its late ticks wait, on machines as they come.
+- [A hundred thousand, and a festival](a-hundred-thousand.md): what we expected of them, and what broke first.
+- [Spreading back](spreading-back.md): players return to a zone that is back, in waves that grow only while they arrive.
+- [A zone comes back](a-zone-comes-back.md): gates that catch up must not hold up the lanes.
+- [Seeing trouble](seeing-trouble.md): a probe from outside, and naming the slow disk, link or machine.
+- [Shutting out a key](shutting-out-a-key.md): editions of a certificate, in place of a list of revoked ones.
+- [Failure zones](failure-zones.md): dealing replicas, lanes and partners so that any one zone can go.
+- [The headliner on one computer](the-headliner-on-one-computer.md): which threads run out first, and two void runs.
+- [Who goes first when cores are short](who-goes-first.md): priorities on one computer.
 
-## Physics
+## Physics and the crowd
 
 - [Two substeps, and ballast](two-substeps-and-ballast.md): a stable crush with few stages that read a neighbour.
 - [Making the step fast](making-the-step-fast.md): from 607 to 87 ns a body.
@@ -23,91 +33,177 @@ Many pages use [old names](#old-names).
 - [A crowd that is alive](a-crowd-that-is-alive.md): from a crystal to a pit that sways, and what real steering showed.
 - [Finishing the crowd](finishing-the-crowd.md): a step in SIMD throughout, gates that no crowd drives, circle pits that hold, and 2,000 random venues.
 - [Where joiners land](where-joiners-land.md): dealing out places without knowing where anyone is.
-- [The shape of a venue](the-shape-of-a-venue.md): convex slabs and not a height map, telling a roof from a floor, and a terrain that travels once.
 - [Easing newcomers in](easing-newcomers-in.md): why a joiner starts as a speck on the floor, and why feet kick it.
+
+## Venues
+
+- [The shape of a venue](the-shape-of-a-venue.md): convex slabs and not a height map, telling a roof from a floor, and a terrain that travels once.
+- [Two floors over one spot](two-floors-over-one-spot.md): undersides, one height for every body, zones on one floor, and a nearest that knows height.
+- [What the importer reads, and what the page is given](what-the-importer-reads.md): glTF as editors write it.
+- [Leaving a closed zone whose way out is full](leaving-a-closed-zone.md): letting those who wait at a nook walk out.
+- [Fetching a venue that keeps changing](fetching-a-venue-that-changes.md): parts that are named by their contents.
 
 ## Sharing out the world
 
 - [Keeping islands whole, and cutting the rest](keeping-islands-whole.md): the planner.
 - [What has lasted a second](what-has-lasted-a-second.md): the guard on islands, whose reading was changed after it was missed.
 - [Halos and understudies](halos-and-understudies.md): what lanes send each other, and why a lot is stepped twice.
+- [What a sim node costs](what-a-sim-node-costs.md): halos as differences, fewer wakes, larger lots, and when to ask twice.
 - [Rollback](rollback.md): one pass a frame, why it skips nothing, and its rim.
+- [A pass before the seal](a-pass-before-the-seal.md): previews on shared machines, cheaper resends, and copies to a dead partner.
 - [Busy, hung or dead](busy-hung-or-dead.md): one slow tick that froze the venue, and a wait that never ended.
 - [A wrong result](a-wrong-result.md): why a checkpoint waits for a second lane, and a tick does not.
+- [Work that was repeated](work-that-was-repeated.md): a director's announcements and assignments, made once.
 - [One way to recover](one-way-to-recover.md): every loss is mended from the kept checkpoint.
 
-## The log, the archive and the clock
+## The log, consensus and the clock
 
 - [The log as its own snapshot](the-log-as-its-own-snapshot.md): repeating any answer for a minute.
 - [Electing the log's leaders](electing-log-leaders.md): quick elections without random time-outs.
 - [A leader that is slow but alive](a-leader-that-is-slow-but-alive.md): late words count as silence, and lanes spare the leader.
+- [A stall of any length](a-stall-of-any-length.md): why the back-off made ticks late, and what replaced it.
+- [What the log costs](what-the-log-costs.md): wakes and syncs, not inputs; hops in series; and turns that grew with the crowd.
 - [A leader out of touch](a-leader-out-of-touch.md): one that reaches its own group, and not the others, or not the gates.
 - [Old disks](old-disks.md): a replica that may have forgotten its promises.
 - [Trusting a restarted replica](trusting-a-restarted-replica.md): five faults in those first rules, and the model that checks the new ones.
+- [Who keeps a mark](who-keeps-a-mark.md): confirming calls while every shard is away.
+- [Repair with nobody there](repair-with-nobody-there.md): spares, moves, and why two of three still wait after a power cut.
+- [Faults where features meet](faults-where-features-meet.md): four that were found by reading, between idle ticks, rules, slots, repair and a live change.
+- [Entries that overtake](entries-that-overtake.md): where acknowledgements wait, and no sync behind another.
+- [Marks that overtake](marks-that-overtake.md): keeping ticks in time on slow disks.
+- [A shadow for snapshots](a-shadow-for-snapshots.md): encoding the control group's state off the thread that seals.
 - [A disk that rots](a-disk-that-rots.md): the bytes that no checksum covers.
 - [A full disk](a-full-disk.md): our worst loss of data, and faults under the real storage engine.
 - [Slow disks and slow names](slow-disks-and-slow-names.md): two queues that did only work that nobody wanted any more.
-- [Archiving history](archiving-history.md): the layout of a segment, and carrying inputs out of the log.
-- [An empty venue](an-empty-venue.md): from 51,840 files a day to 48, with no election and no hole.
-- [Naming a world](naming-a-world.md): why there are lineages, claims and generations.
 - [The venue's clock](the-venues-clock.md): why one wrong clock cannot move it.
 
-## Processes
+## History, restoring and upgrading
+
+- [Archiving history](archiving-history.md): the layout of a segment, and carrying inputs out of the log.
+- [A feed of events](a-feed-of-events.md): deriving it from history, and what a reader is told of a gap.
+- [History at a festival](history-at-a-festival.md): packing, replaying and restoring 250,000 players.
+- [Bans in checkpoints](bans-in-checkpoints.md): storing a long list every five minutes, not every ten seconds.
+- [An empty venue](an-empty-venue.md): from 51,840 files a day to 48, with no election and no hole.
+- [A copy of history on each machine](a-copy-of-history-on-each-machine.md): surviving a lost disk without a shared store.
+- [Pruning history, and parts that come back](pruning-and-twins.md): three things that go wrong on day two.
+- [Naming a world](naming-a-world.md): why there are lineages, claims and generations.
+- [Changing a running cluster](changing-a-running-cluster.md): one short switch, who decides it, and what it costs.
+- [Reviewing `change`](reviewing-change.md): cues that came twice, what a stop waives, and a token that could bring code.
+- [Two machines check an opening](two-machines-check-an-opening.md): no generation starts on one machine's word.
+- [Formats that can change](formats-that-can-change.md): reading old records by name, from each format's frozen shapes.
+
+## Networks, keys and security
 
 - [The inner network](the-inner-network.md): TCP on each part's own thread, and what happens after a cut.
-- [Stewards and bans](stewards-and-bans.md): who checks a token, how a gate hears of a ban, and a director that was paused.
-- [A lease on the ban list](a-lease-on-the-ban-list.md): how a gate that is cut off or paused knows that it may have missed a ban.
-- [The headliner on one computer](the-headliner-on-one-computer.md): which threads run out first, and two void runs.
-- [Pruning history, and parts that come back](pruning-and-twins.md): three things that go wrong on day two.
-- [Who goes first when cores are short](who-goes-first.md): priorities on one computer.
-
-## Gates and players
-
-- [A gate for each machine](a-gate-for-each-machine.md): the whole crowd at every gate, and a thread for each core.
-- [What a player costs](what-a-player-costs.md): packets, five tries at cheaper ones, and fewer bytes between machines.
-- [The cost of a packet](the-cost-of-a-packet.md): the transports, and congestion control for frames that go stale.
-- [The cost of a gate](the-cost-of-a-gate.md): waiting for memory, the longest turn, and a path that is really bad.
-- [Frames that stand alone](frames-that-stand-alone.md): 96 bodies a tick in 300 kbit/s.
-- [The whole crowd](the-whole-crowd.md): 40,000 more in the same 300 kbit/s, lower budgets, thin lines and spectators.
-- [Finding each player's nearest](finding-the-nearest.md): exact neighbours, 2.4 million times a second.
-- [Catching up under overload](catching-up-under-overload.md): provisional state gives way to final ticks.
-- [Relieving a gate](relieving-a-gate.md): moving players off a slow machine.
-- [Changing gate](changing-gate.md): a queue of handshakes that never got shorter, and the standby.
-- [One ticket in one place](one-ticket-in-one-place.md): sessions in the log, and a fence between their input numbers.
-- [When an intent ends](when-an-intent-ends.md): players who vanish, and inputs from before an outage.
-- [A starved gate](a-starved-gate.md): joins that got no answer, and a loop that woke itself.
-- [A slow log](a-slow-log.md): a collapse that fed itself, and how a shard now sheds what it cannot do.
-- [Declaring overload](declaring-overload.md): a node says so before it misses frames, and a scenario that shows it on any computer.
-- [Spells of slowness](spells-of-slowness.md): a gate that was three times slower sent a sixth of its frames.
-- [Cues, performers and who is who](cues-and-who-is-who.md): a set list that the log runs, and how cues were lost, late and doubled.
+- [Other people's networks and keys](other-peoples-networks-and-keys.md): IPv6, NAT, strict TLS, and keys as people paste them.
+- [Certificates that renew themselves](certificates-that-renew-themselves.md): self-signed certificates with no restart, and hashes known in advance.
 - [Who pays](who-pays.md): strangers, ticket-holders and stolen keys.
 - [The price of a handshake](the-price-of-a-handshake.md): a library's default that we paid for everywhere.
-- [The edge of the window](the-edge-of-the-window.md): knowing an input's arrival to a fraction of a millisecond.
-- [Guards that were missed for a reason](guards-missed-for-a-reason.md): a newcomer's first inputs, inputs that missed the seal, and final ticks that waited for a frame.
-- [Near and far players](near-and-far-players.md): when a client stamps ahead.
+
+## Gates: what they send, and what it costs
+
+- [A gate for each machine](a-gate-for-each-machine.md): the whole crowd at every gate, and a thread for each core.
+- [A backend that only passes things on](a-backend-that-only-passes-on.md): the crowd on other threads, answers routed, and batches on a beat.
+- [What following the crowd costs](what-following-the-crowd-costs.md): why each gate still codes the far crowd, and a limit on a plan's handoffs.
+- [Few, large gates](few-large-gates.md): ten layouts for 10,000 players, and why the cheapest were no good.
+- [Frames that stand alone](frames-that-stand-alone.md): 96 bodies a tick in 300 kbit/s.
+- [A broadcast of files](a-broadcast-of-files.md): who writes a show for those outside, what it costs, and what could name a fan.
+- [The whole crowd](the-whole-crowd.md): 40,000 more in the same 300 kbit/s, lower budgets, thin lines and spectators.
+- [Finding each player's nearest](finding-the-nearest.md): exact neighbours, 2.4 million times a second.
+- [The cost of a packet](the-cost-of-a-packet.md): the transports, and congestion control for frames that go stale.
+- [Our own data path](own-data-path.md): carrying open QUIC connections without the general library.
+- [The cost of sockets](the-cost-of-sockets.md): what is left of a packet's cost, acknowledgements that need not exist, and a handshake.
+- [XDP](xdp.md): going past the kernel's stack, on several threads, and why it is not the default.
+- [Cheaper frames](cheaper-frames.md): a vector packer and prefetching, with the same bytes.
+- [A frontend's logic](a-frontends-logic.md): tables by slot, waiting for memory together, final ticks that do not wait, and stalls that thin nothing.
+- [The bytes of a frame](the-bytes-of-a-frame.md): their entropy, lists by columns, and a hidden page.
+- [When bytes count](when-bytes-count.md): a player's budget through a stall and a slow move.
+- [The last player](the-last-player.md): final ticks, the ceiling and the whole crowd when single threads stall.
+- [A gate's last core](a-gates-last-core.md): prefetches that did not arrive, and what a player's packets are.
+- [One bucket](one-bucket.md): a token bucket for each of a player's gates in place of fourteen reserves, and one message of roles.
+- [The cost of a gate](the-cost-of-a-gate.md): waiting for memory, the longest turn, and a path that is really bad.
+- [What a player costs](what-a-player-costs.md): packets, five tries at cheaper ones, and fewer bytes between machines.
+
+## When a gate or a line fails
+
+- [Changing gate](changing-gate.md): a queue of handshakes that never got shorter, and the standby.
+- [Partners](partners.md): a second gate for each player; a last-chance copy against sending twice, and four partners against one.
+- [Every final tick](every-final-tick.md): a player asks for the ticks that they lack; newcomers; and why the standby stays.
+- [An attack on partners](an-attack-on-partners.md): the stalls, cuts, moves and restarts that still cost final ticks.
+- [An attack on missed ticks and budgets](an-attack-on-missed-ticks.md): a window that had grown, a lost answer that cost a gate, and what asking for old ticks cost.
 - [Players at home](players-at-home.md): downloads, outages and firewalls, and two sessions that must say the same.
 
-## Pages
+## Overload
+
+- [Declaring overload](declaring-overload.md): a node says so before it misses frames, and a scenario that shows it on any computer.
+- [Doors close for load, not for lateness](doors-close-for-load.md): fewer players make no disk quicker.
+- [Catching up under overload](catching-up-under-overload.md): provisional state gives way to final ticks.
+- [A rush at the doors](a-rush-at-the-doors.md): three kinds of traffic that grew as the log slowed, and stopped a festival.
+- [A fair queue](a-fair-queue.md): where a place lives, what waiting costs, and knockers.
+- [Admitting against room](admitting-against-room.md): places, the median machine, and relief that stops.
+- [One failure detector for the directors](one-failure-detector.md): a vote in place of four guesses, and why eight others stay.
+- [A starved gate](a-starved-gate.md): which symptoms were the product's, and which those of frozen bots.
+- [Relieving a gate](relieving-a-gate.md): moving players off a slow machine.
+- [A starved gate](a-starved-gate.md): joins that got no answer, and a loop that woke itself.
+- [Spells of slowness](spells-of-slowness.md): a gate that was three times slower sent a sixth of its frames.
+- [A slow log](a-slow-log.md): a collapse that fed itself, and how a shard now sheds what it cannot do.
+
+## Players and their inputs
+
+- [Any id for a player](any-id-for-a-player.md): text ids from a login service, and the numbers that others see.
+- [One ticket in one place](one-ticket-in-one-place.md): sessions in the log, and a fence between their input numbers.
+- [When an intent ends](when-an-intent-ends.md): players who vanish, and inputs from before an outage.
+- [An intent as a lease: built, and taken out](an-intent-is-a-lease.md): why leases stopped held keys, and how lapses were mended instead.
+- [The edge of the window](the-edge-of-the-window.md): knowing an input's arrival to a fraction of a millisecond.
+- [Near and far players](near-and-far-players.md): when a client stamps ahead.
+- [Guards that were missed for a reason](guards-missed-for-a-reason.md): a newcomer's first inputs, inputs that missed the seal, and final ticks that waited for a frame.
+
+## Running a show
+
+- [Cues, performers and who is who](cues-and-who-is-who.md): a set list that the log runs, and how cues were lost, late and doubled.
+- [A show's own rules](a-shows-own-rules.md): a module that is called for each body, what it costs, and how a show without one pays nothing.
+- [Stewards and bans](stewards-and-bans.md): who checks a token, how a gate hears of a ban, and a director that was paused.
+- [A lease on the ban list](a-lease-on-the-ban-list.md): how a gate that is cut off or paused knows that it may have missed a ban.
+- [Answers that claimed too much](answers-that-claimed-too-much.md): open doors that let nobody in, and other answers that were not quite true.
+- [Looking in from outside](looking-in-from-outside.md): a console that shows every body and steps none.
+- [A console that tells the truth](a-console-that-tells-the-truth.md): a ban that fell on the wrong fan, and confirming only what happened.
+
+## Clients and the page
 
 - [A client for game engines](a-client-for-game-engines.md): a C library that never waits or aborts, and the release.
 - [The page and the demo](the-page-and-the-demo.md): a browser joins without a certificate warning.
 - [Drawing everyone, and playing in time](drawing-everyone.md): one person on two clocks, 40,000 in a few milliseconds, and music.
 - [Drawing one's own body](drawing-ones-own-body.md): predicting the legs alone.
-- [Looking in from outside](looking-in-from-outside.md): a console that shows every body and steps none.
+- [A browser is one player](a-browser-is-one-player.md): so that bans, invitations and friends outlast a new name or tab.
+- [Pages for an installed program](pages-for-an-installed-program.md): building them in `cargo install`.
 
-## Checking
+## Testing and checking
 
+- [Shows that mix features](shows-that-mix-features.md): what fresh seeds found, all planted bugs in one build, and the model at its widest.
 - [Hunting with the simulator](hunting-with-the-simulator.md): what it found, and what planted bugs showed that it missed.
-- [An attack on our own mending](an-attack-on-our-own-mending.md): what someone who had not written it found in the new code for stores, sessions and limits.
-- [Partners](partners.md): a second gate for each player; a last-chance copy against sending twice, and four partners against one.
-- [Every final tick](every-final-tick.md): a player asks for the ticks that they lack; newcomers; and why the standby stays.
-- [An attack on missed ticks and budgets](an-attack-on-missed-ticks.md): a window that had grown, a lost answer that cost a gate, and what asking for old ticks cost.
-- [An attack on partners](an-attack-on-partners.md): the stalls, cuts, moves and restarts that still cost final ticks.
-- [An attack on the venue and the stewards](an-attack-on-the-venue.md): random building sites, a steward's token as a weapon, and what `restore` forgot.
-- [What the audit takes off](what-the-audit-takes-off.md): a check that was changed after it was missed.
+- [Tests that fail once](tests-that-fail-once.md): the tests on real clocks, run again and again, and each failure's cause.
 - [Checking a run](checking-a-run.md): holding 200 million inputs against a replay.
 - [What the bots record](what-the-bots-record.md): sums of hashes in place of lists or samples.
 - [What bots cost](what-bots-cost.md): fitting a full house's players into ten cores.
+- [Bots that read on a thread of their own](bots-read-on-their-own-thread.md): built, and taken out.
+- [Cheaper bots](bots-at-a-third.md): our own QUIC and batches, with a control that keeps them honest.
+- [Bots that stand in for each other](bots-that-stand-in.md): what can be done when a host stops one core.
+- [The bill, and slow hardware](the-bill-and-slow-hardware.md): a show's cost in its report, and conditions that excuse nothing.
+- [A share of 191%](a-share-of-191-percent.md): two sides of a figure that were counted apart.
+- [What the audit takes off](what-the-audit-takes-off.md): a check that was changed after it was missed.
+- [An attack on our own mending](an-attack-on-our-own-mending.md): what an independent review found in the new code for stores, sessions and limits.
+- [An attack on the venue and the stewards](an-attack-on-the-venue.md): random building sites, a steward's token as a weapon, and what `restore` forgot.
+
+## Bugs and past runs
+
+- [Bugs](bugs/README.md): a page for each, and what the fixes cost.
+- [Rehearsals](runs/rehearsals.md): every report, the bad ones too.
+- [Old worlds and old programs](runs/old-worlds-and-programs.md): what earlier releases stored and documented, tried on this one.
+- [A long night](runs/a-long-night.md): two hours, with 60 faults.
+- [From a clean clone](runs/from-a-clean-clone.md): the tutorial, another game, and files as people save them.
+- [Runs of the audit](runs/audit.md), and [of the simulator](runs/simulator.md).
+- [Small measurements](runs/small-measurements.md): the page, the fuzzers, the step and the tests.
+- What was missed [before partners](runs/before-partners.md), and [by d39c311a](runs/misses.md).
 
 ## Old names
 

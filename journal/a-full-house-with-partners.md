@@ -5,7 +5,7 @@
 Every late tick of [the earlier full houses](a-full-house.md) was one gate. Now each player has [a partner](partners.md), ticks are timed at the players, everyone is sent
 the whole crowd, and the crowd moves. We wanted three full houses in a row with no late tick, at 1.3 times the players for each core of [the baseline](baseline.md#the-second-baseline).
 
-**We have neither yet,** after [a second try](#the-second-try) too. Late ticks are far fewer than the baseline's, and the server costs about 1.4 times as much. [All the reports](../benchmarks/README.md#with-partners-and-the-whole-crowd) are kept.
+**We have neither yet,** after [a second try](#the-second-try) too. Late ticks are far fewer than the baseline's, and the server costs about 1.4 times as much. [All the reports](runs/rehearsals.md#with-partners-and-the-whole-crowd) are kept.
 
 ## What was measured
 
@@ -27,7 +27,7 @@ packet had reached the bots' machine by 461 ms, and a bot was slow to read it. P
 
 | Miss | What we know |
 |---|---|
-| Cost | Gates are four fifths of it. With 10,000 on one computer they rose from 6.6 cores to 9.5, and the whole-crowd stream was [no part of that](../benchmarks/README.md#players-for-each-core-and-the-whole-crowds-share). Threads cost up to 17%, and the backend over a fifth of a core in each gate. The share of partners' connections and of bit-packed frames has not been measured |
+| Cost | Gates are four fifths of it. With 10,000 on one computer they rose from 6.6 cores to 9.5, and the whole-crowd stream was [no part of that](runs/rehearsals.md#players-for-each-core-and-the-whole-crowds-share). Threads cost up to 17%, and the backend over a fifth of a core in each gate. The share of partners' connections and of bit-packed frames has not been measured |
 | 495 MB/s between machines, against 350 | It includes the bots' traffic to partners and to witnesses. It grows with the number of gates, and our rig needs 60, since bots take half of each gate's machine |
 | 99.75 to 99.87% accepted from 250 to 300 ms away | Nearly all in the first seconds of a sudden lag, and also on idle machines. Either copies that cross a real network are counted as in time when they were not, or looking for packets every 5.6 ms loses some at the window's edge. Counting the network's least delay did not cure it. [Later told apart, in part](guards-missed-for-a-reason.md#the-windows-edge) |
 | An input missing from provisional state for 150 ms | It comes at 53 s in `peak.toml` and 270 s in `full-house.toml`, at any size, just as those who left come back. So it is likely a fault in how a new body's first inputs are shown, and not a stall. [It was](guards-missed-for-a-reason.md#a-newcomers-inputs) |

@@ -11,7 +11,7 @@ a worst of 346 ms. We had expected to spend most of our effort on the lanes. Wit
 
 ## The first five-minute runs
 
-All are in [benchmarks/](../benchmarks/README.md). None passes. Stages are p50 in ms: sealed 313, stepped 317, announced 318, heard by the last gate 325.
+All are in [benchmarks/](runs/rehearsals.md). None passes. Stages are p50 in ms: sealed 313, stepped 317, announced 318, heard by the last gate 325.
 
 | Seed | Worst tick, ms | What was missed, and why |
 |---|---|---|
@@ -29,7 +29,7 @@ run made 17,000 a second.
 machines, and only once the record showed that machine over 10 ms from the venue's clock: nothing kept these clocks in step, and the worst gained 3 ms a minute. Stepping the wall clocks
 during seed 102 changed nothing, since bots count on the monotonic one. With clocks slewed, as NTP does it, seeds 103 and 104 had none.
 
-## The second round
+## The second attempt
 
 Those runs left two enemies: gates that had no room on slow machines, and the seal. We made [gates cheaper](the-cost-of-a-gate.md), had directors [relieve them](relieving-a-gate.md),
 had followers [replace a slow leader](a-leader-that-is-slow-but-alive.md), made lots larger, and had gates batch every 5 ms in place of 2, since a leader hears from every gate. These went in together, and
@@ -70,7 +70,7 @@ another machine, 20 to a connection, so their handshakes cost the other gates le
 `doors-open.toml` answered 4,159 joins in a second, with a worst tick of 357 ms; it failed because near players stamped 3 inputs ahead. In `half-the-house.toml` 20,000 players came back at once, in 1.9 s at p99 and 3.0 s at most.
 The worst tick was 350 ms, and gates were overloaded for 4 s.
 
-## The third round
+## The third attempt
 
 The second had left two kinds of late tick: a leader that is slow for a moment, and a gate that hears late. We [shortened the way from the seal to the gates](from-the-seal-to-the-gates.md), had followers commit without their leader,
 made [a slow gate bend](spells-of-slowness.md), and stopped picking machines. A real-time thread slept on every core, to show when the host stopped one.
@@ -133,7 +133,7 @@ change gate as they walk. Then a director, at 0.2 of its one core now, and the r
 
 ![Memory and live log through two hours](../benchmarks/long-night.png)
 
-`long-night.toml`, 5,000 players at 10 to a connection, on one machine of 8 cores, at b5dfb76 (before the second round). Of 216,000 ticks none was late, and the worst took 369 ms. All 373 million inputs were answered, the replay matches, and an input took 1.36 bytes of archive.
+`long-night.toml`, 5,000 players at 10 to a connection, on one machine of 8 cores, at b5dfb76 (before the second attempt). Of 216,000 ticks none was late, and the worst took 369 ms. All 373 million inputs were answered, the replay matches, and an input took 1.36 bytes of archive.
 A shard's live log stayed between 42 and 105 MB. Memory is flat after the first peak, but for gates, which [crept](#what-creeps-in-a-gate). The verdict is *fail*: one input was stamped ahead, and an input took 100.3 ms to show. The venue called itself overloaded for a fifth of the time.
 
 ### What creeps in a gate

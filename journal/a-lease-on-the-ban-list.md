@@ -2,7 +2,7 @@
 
 ## The problem
 
-A ban must hold at every gate within a second. [The audit](../docs/audit.md#a-gate-that-missed-a-ban) found gates that were cut off, or were waking from a pause, letting a banned
+A ban must hold at every gate within a second. [The audit](runs/audit.md#a-gate-that-missed-a-ban) found gates that were cut off, or were waking from a pause, letting a banned
 spectator or standby in up to 2.3 s after the ban. The log never hears of either, so only the gate's own copy of the list stood in their way, and a gate took silence for "no news".
 The simulator had not seen it: it had no spectators, and did not time a gate that was itself the victim of a fault.
 

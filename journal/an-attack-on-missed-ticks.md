@@ -1,6 +1,6 @@
 # An attack on missed ticks and budgets
 
-Someone who had not written them read [asking for final ticks](every-final-tick.md), [the window's edge](guards-missed-for-a-reason.md) and [the billing of partners](the-whole-crowd.md#the-ceiling)
+An independent review read [asking for final ticks](every-final-tick.md), [the window's edge](guards-missed-for-a-reason.md) and [the billing of partners](the-whole-crowd.md#the-ceiling)
 against the promises, and played simulated shows with fresh seeds. Nothing on this page was run on more than one computer.
 
 ## The window

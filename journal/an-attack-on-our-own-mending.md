@@ -1,7 +1,7 @@
 # An attack on our own mending
 
-An outside review of 0b08bf4 led to much new code: worlds with names, chained history, `restore` and `upgrade`, sessions, and limits on what a player
-may cost. Someone who had written none of it then read it, looking for lost data, wrong answers, a world that is stuck, and one player hurting others. Each
+A review of 0b08bf4 led to much new code: worlds with names, chained history, `restore` and `upgrade`, sessions, and limits on what a player
+may cost. An independent review then read it, looking for lost data, wrong answers, a world that is stuck, and one player hurting others. Each
 suspicion became a test or a run that failed before its fix, except the three marked †, which were plain from reading and were tested afterwards.
 
 ## What was found

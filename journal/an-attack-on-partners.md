@@ -1,7 +1,7 @@
 # An attack on partners
 
 [Partners](partners.md) promise that no one gate costs a player a final tick. Their tests had one fault at a time, of a few lengths, each of which
-stopped a gate altogether. Someone who had not written the code read it, and then gave the simulator what those tests had left out: other
+stopped a gate altogether. An independent review read it, and then gave the simulator what those tests had left out: other
 lengths, a gate that loses only some of its links, relief, two drains, and a restart followed by a stall.
 
 ## What broke

@@ -1,6 +1,6 @@
 # An attack on the venue and the stewards
 
-Someone who had written none of it attacked the living crowd, terrain and zones, the importer, cues, the stewards' API and `upgrade`, with the source open.
+An independent review attacked the living crowd, terrain and zones, the importer, cues, the stewards' API and `upgrade`, with the source open.
 
 The most fruitful tool was `crates/world/src/tests/building_sites.rs`. It draws a venue at random (stairs, a ramp, cliffs, thin slanting walls, blocks, closed and calm zones),
 starts a riot with surfers in it, has a steward move people, and rebuilds it under them three times. Nine of its first 40 sites left bodies stuck, and on one a fan went

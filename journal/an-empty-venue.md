@@ -25,3 +25,15 @@ Two things are kept on purpose. Ticks are stored for 30 s after the last event, 
 the last stored one, and `prune` needs somewhere to cut.
 
 A rehearsal's check wants every tick. If the venue is empty when the script ends, `rehearse` makes one operator's call that changes nothing, and the history is then written up to date.
+
+## A nearly empty one
+
+One player who only stood still cost all 51,840 files. Longer segments would cure that, but `restore` would lose more of their inputs. So the same rule now holds for a crowd of one lot: a segment with no input and no event is left out.
+One is stored each minute, with a checkpoint, which is 2,880 files a day. A player who makes an input every half minute still costs as much as before.
+
+- **We hoped that a body at rest has a constant hash,** so that digests could be made again as an empty venue's are. But it counts its own age. The span keeps only its last digest, which is chained from all the others.
+  So `replay` still finds a wrong state there, but names only the minute. A single digest that was logged wrongly, and that the next does not follow from, would go unseen.
+- **On real processes the venue was never idle,** though the archive's own tests passed. The director plans again and again while there are bodies, and each plan had a new number. Now only a plan with a handoff or an assignment has.
+  We first marked such ticks' plans as unknown, but the check of P6 would then have had to pass over them.
+- The kept checkpoint may now lie beyond the store's last file. An archive that must rebuild it steps on with no inputs, and compares the digest.
+- `upgrade` writes an older format's last segments by the older rule, as that build's archives may have stored some of them.

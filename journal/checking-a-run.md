@@ -46,7 +46,7 @@ Each of these would have passed a run that should fail, and each has a test.
 
 ## Tests that were changed after they failed
 
-Six tests or measures had been loosened by whoever ran into them. Someone who had written none of them then asked of each whether
+Six tests or measures had been loosened by whoever ran into them. An independent review then asked of each whether
 the first form was wrong, and whether the second was as strict.
 
 | Change | Was the first form wrong? | What was done |

@@ -24,4 +24,4 @@ The load has to be what decides, on any computer. So one node's provisional lane
 We first stopped the whole node for 6 ms in every 7. That showed the story, but made a node that stalls: its scenes were late at any load, and players were shown 88% of their frames outside overload.
 
 Now the doors closed at 37 s with 1,950 in, and opened 2.6 s after those had left. 1,750 were refused, no tick was late, and players were shown 99.9% of their frames outside overload and 76% over all.
-The server took 1.9 cores. In a second run the doors opened twice more on the way, as the load hovered at the limit. Both runs [miss a guard on the whole crowd](../benchmarks/misses.md#operating) in one second.
+The server took 1.9 cores. In a second run the doors opened twice more on the way, as the load hovered at the limit. Both runs [miss a guard on the whole crowd](runs/misses.md#operating) in one second.

@@ -53,3 +53,12 @@ the network in the clear. So `--listen` serves the page over TLS with the gates'
 imitation of a phone.
 
 **Not measured:** the frame rate on any graphics card, and how the music sounds: a test holds only that it is on the beat and does not clip.
+
+## Two commits in turn
+
+On a quiet computer of 32 cores, two commits ran in turn, three times each. The limit is 4 ms, and one run missed it:
+
+| Commit | The 40,000 add, ms: from the pit | From the stage | From the air | Decoding, ms a tick |
+|---|---|---|---|---|
+| 97cc1e8 | 2.75, 2.75, 3.12 | 2.78, 3.23, 2.86 | 1.77, 2.00, 2.21 | 2.28, 1.97, 2.31 |
+| 4747e49 | 2.66, 3.35, **4.13** | 2.50, 3.13, 2.74 | 1.78, 1.89, 2.00 | 3.02, 2.21, 2.47 |

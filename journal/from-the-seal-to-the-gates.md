@@ -9,7 +9,7 @@ for a moment, and a single gate that heard late.
 
 We had only guessed. So on 16 machines each gate logged its long turns, with the time that it ran and waited and its page faults, beside a real-time thread on each core that only slept.
 In the one turn of 50 ms the gate waited 2 ms for a core and had one page fault, and that core's real-time thread lost 44 ms too. The host had stopped one core. That is one case, and the three others were under 27 ms.
-[On a hundred machines](a-full-house.md#the-third-round) it was under half of the story.
+[On a hundred machines](a-full-house.md#the-third-attempt) it was under half of the story.
 
 A second thread could hear announcements while the first stands still. It would improve our figure and no player's lot, so we did not build it. What is left is to be done sooner, so that a stall has more room.
 
@@ -45,7 +45,7 @@ A slow follower costs what it did, and there are no more elections. Players' ans
 
 ## Trying to break the followers' commit
 
-A second reader went through it against old disks, groups of five, entries overwritten before their sync, failing disks and terms, and found no fault. But the simulator
+A second review went through it against old disks, groups of five, entries overwritten before their sync, failing disks and terms, and found no fault. But the simulator
 checked disks only as a *leader's* answer left. It now checks them as any replica hands out inputs, and with that finds a copy that is sent before its sync in 969 seeds of 1,000.
 
 Counting an acknowledgement of an earlier term was still missed in all 1,000. In a group of three it seems to do no harm: what one follower has synced is never overwritten, as a

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every late tick of the last round's full houses was one gate. The log had sealed on time, the lanes had finished, and the other gates had the tick. But a virtual
+Every late tick of the earlier full houses was one gate. The log had sealed on time, the lanes had finished, and the other gates had the tick. But a virtual
 machine stops now and then, and while a gate is stopped its players get no final state, and the inputs that wait in its socket miss their seal.
 With 60 gates, some gate always has a bad moment. Making gates faster does not help with that.
 
@@ -71,7 +71,7 @@ on busy gates it lost more, in every seed. The shards did not notice it.
 had more overload, more players sent elsewhere, and more in-window inputs lost. Late and skipped ticks went both ways. With void runs that is weak evidence, but it agrees with the estimate that we began from:
 in pairs a gate must stay under 42% busy to have room to cover, and with four under 68%.
 
-The price of these gates as a whole is in [the measured runs](../benchmarks/README.md#players-for-each-core-and-the-whole-crowds-share): 0.72 times the players for each core, where the aim was 1.1.
+The price of these gates as a whole is in [the measured runs](runs/rehearsals.md#players-for-each-core-and-the-whole-crowds-share): 0.72 times the players for each core, where the aim was 1.1.
 
 ## What failed first
 

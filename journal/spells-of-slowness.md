@@ -2,7 +2,7 @@
 
 ## The problem
 
-The audit of ae7a669 [failed P7](../docs/audit.md): one gate went from 0.35 of a core to a whole one with no more players, and 17 of them had no fresh final state. `chaos` and `gatecrash` had
+The audit of ae7a669 [failed P7](runs/audit.md): one gate went from 0.35 of a core to a whole one with no more players, and 17 of them had no fresh final state. `chaos` and `gatecrash` had
 failed in the same way, with a gate overloaded on a computer that was mostly idle. A profile showed spells of up to 2 s, in one or two gates at a time, in which every function took about three times as long.
 
 We first looked for the cause of the spells, and blamed huge pages. Without them it was worse. A loop that only touches memory, with no code of ours in it, has such spells too: 1.7 times as slow for 1.5 s, while

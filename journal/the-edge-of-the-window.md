@@ -75,6 +75,16 @@ now doubted for six pings. The last input stamped ahead, worst of 100 seeds in v
 |---|---|---|---|---|---|
 | After the lag ends, ms | 210 | 300 | 540 | 960 | 840 |
 
+Full houses whose gates stalled still had 1 to 84 such inputs beyond the grace. We tried 600 players at 104 to 134 ms, whom a lag of 150 ms makes far. Old frames were our first guess, but at 20, 80 and 120 ms none stamped ahead.
+With a stall of 150 ms just after the lag none did either, and with one of 350 ms, 430 did: a quick frame counted for 300 ms, and then the player was far again until two pongs had come.
+
+| | Of 600 |
+|---|---|
+| A quick pong counts too, for a second | 88 |
+| **A quick frame or answer counts until a slow pong says otherwise** | 0 of the first 200 |
+
+That is the only way that we found, and the real runs' records cannot say whether it was theirs. A player who hears nothing at all between the lag's end and the end of their grace still cannot know.
+
 ## Gates given up, too soon and too late
 
 An outage of 15 s in a run without faults was accounting: a leaver's, which nothing closed, so it ran to the end of the record. But that

@@ -1,6 +1,6 @@
 # The headliner on one computer
 
-`headliner.toml` [failed three times](../benchmarks/README.md#the-headliner) on a quiet computer with 32 cores. Finality was never late. Ticks were late on their way to a player, in two runs from 46 and 49 s on.
+`headliner.toml` [failed three times](runs/rehearsals.md#the-headliner) on a quiet computer with 32 cores. Finality was never late. Ticks were late on their way to a player, in two runs from 46 and 49 s on.
 
 ## What was measured
 
@@ -24,4 +24,4 @@ We read each thread's time on a core, and its time waiting for one (`/proc/PID/t
 A thread of bots now has 700 players on shared connections, not 2,000. And a scenario with a band made every bot unpack every scene to look for performers; unpacking was 15% of the bots' time. They now leave out the farther bodies,
 which can only make that check stricter. Dealing connections to the emptiest thread was not built: a connection's load is not known when it is accepted. Share them by 100 or fewer.
 
-After that, at full size on a quiet computer, [two seeds of three passed](../benchmarks/README.md#the-headliner). The third failed in another way: five ticks at 12 s were never sent to one player.
+After that, at full size on a quiet computer, [two seeds of three passed](runs/rehearsals.md#the-headliner). The third failed in another way: five ticks at 12 s were never sent to one player.

@@ -56,7 +56,7 @@ The same runs, each with one trick switched off:
 | QUIC's keys and connections | 11.12, 10.41, 10.50 | 1.02, 1.00, 1.00 | 5%. Connections stay |
 | Players | 10.55, 9.97, 9.83 | 0.97, 0.98, 0.98 | About 3% for each core of bots, and 2% on shared connections: within the drift. Removed in 4747e49, whose cost we did not measure by itself |
 
-To learn whether prefetching players pays where connections are shared, we also tried it in [the headliner](../benchmarks/README.md#the-headliner), on af8dd29 with 100 players to a connection. The two builds ran in turn with the same three seeds:
+To learn whether prefetching players pays where connections are shared, we also tried it in [the headliner](runs/rehearsals.md#the-headliner), on af8dd29 with 100 players to a connection. The two builds ran in turn with the same three seeds:
 
 | | Gates' cores | For each core of bots |
 |---|---|---|

@@ -21,7 +21,7 @@ island that is growing.
 4. **By contact** (3dcafc0), which is now judged. The islands of the first reading; those who have been in one for a second must
    share an owner, and a newcomer has its second.
 
-A review by someone who had not made these changes called the second reading a softening: it passed by counting 646
+An independent review called the second reading a softening: it passed by counting 646
 body-ticks where there had been 103,337, and it dropped lasting contacts inside young islands, which rule 4 is about. It named the
 fourth as the reading of rule 4 ("brought together within a second if the contact lasts"). We had measured that one early,
 found it missed too (94.3% in the crush), and passed it over. That was the wrong turn: **it was missed because the planner

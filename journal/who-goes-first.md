@@ -26,4 +26,4 @@ Provisional lanes have since joined the gates at 3. On a quiet computer with 15%
 9 and 10 s, while players were still joining and a fifth of the cores were idle. A frame waits for the pass, then the gate, then the bots, so there is no
 sense in the first of them giving way to the other two. That is again a judgement: it went in with other changes, and was not measured alone.
 
-On many machines, bots now run at 10, below their gate: see [the third round](a-full-house.md#the-third-round).
+On many machines, bots now run at 10, below their gate: see [the third attempt](a-full-house.md#the-third-attempt).

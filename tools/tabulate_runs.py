@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Rewrites the tables of benchmarks/README.md from the reports in benchmarks/runs/."""
+"""Rewrites the tables of journal/runs/rehearsals.md from the reports in benchmarks/runs/."""
 
 import json
 import re
@@ -23,7 +23,7 @@ def row(path):
     report = json.loads(path.read_text())
     lag, ticks = report["finality_ms"], report["ticks"]
     cells = [
-        f"[{path.stem}]({path.relative_to(BENCHMARKS)})",
+        f"[{path.stem}](../../benchmarks/{path.relative_to(BENCHMARKS)})",
         report["verdict"],
         " / ".join(f"{lag[at]:.0f}" for at in ("p50", "p99", "max")),
         f"{ticks['late']} ({ticks['late_outside_faults']})",
@@ -37,5 +37,5 @@ def table(marker):
     return marker[1] + HEAD + "".join(map(row, sorted((BENCHMARKS / marker[2]).glob("*.json"))))
 
 
-readme = BENCHMARKS / "README.md"
-readme.write_text(re.sub(r"(<!-- (runs/\S+) -->\n)(\|.*\n)*", table, readme.read_text()))
+page = BENCHMARKS.parent / "journal/runs/rehearsals.md"
+page.write_text(re.sub(r"(<!-- (runs/\S+) -->\n)(\|.*\n)*", table, page.read_text()))

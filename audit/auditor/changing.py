@@ -1,4 +1,4 @@
-"""The checks of standbys, `Hush` and `Move`. Inputs that cross a change of gate are held by the checks of all inputs."""
+"""The checks of standbys, a hush and `Move`. Inputs that cross a change of gate are held by the checks of all inputs."""
 
 from collections import defaultdict
 
@@ -35,7 +35,7 @@ def a_standby_gets_nothing(record):
 def hush_silences_only_its_own_seat(record):
     for name, should, frames in record.silencings:
         if frames > 0 if should else frames < ENOUGH_FRAMES:
-            yield f"{frames} frames came after `Hush`: {name}"
+            yield f"{frames} frames came after a hush: {name}"
 
 
 def a_move_names_another_gate(record):

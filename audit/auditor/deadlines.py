@@ -9,6 +9,8 @@ from .wire import MS, SECOND
 FINAL_BY, RECOVERY, RECOVERY_OF_A_MAJORITY = 400 * MS, 2 * SECOND, 10 * SECOND
 # What has been final for this long must have reached some player: a frame a tick, and 64 ms for a round (docs/gates.md).
 SEEN_BY = FINAL_BY + 100 * MS
+# A gate that has heard of a tick asks the nodes for this long before it says `TryAgain`.
+GIVES_UP_AFTER = 400 * MS
 
 
 def pairs(numbers):
@@ -39,12 +41,29 @@ def calm(record, moment):
     return record.began < moment < record.ended and not recovering(record, moment + SEEN_BY, moment, lambda _: True)
 
 
+def unheard_of(record):
+    """Questions about a tick of which the gate had not heard.
+
+    Players ask within the rate limit. So a prompt `TryAgain` shows it, unless the gate had answered about that tick or a later one.
+    """
+    known = defaultdict(list)
+    for exact in sorted(record.exacts, key=lambda exact: exact.heard):
+        answered = known[exact.gate]
+        if exact.finding in (wire.FOUND, wire.ABSENT) and (not answered or exact.tick > answered[-1][1]):
+            answered.append((exact.heard, exact.tick))
+        elif exact.finding == wire.NOT_FINAL_YET:
+            yield exact
+        elif exact.finding == wire.TRY_AGAIN and exact.heard < exact.asked + GIVES_UP_AFTER:
+            if next((tick for heard, tick in reversed(answered) if heard < exact.asked), 0) < exact.tick:
+                yield exact
+
+
 def proofs_of_lateness(record):
-    """Questions asked after a tick's 400 ms, which a sound gate answered with `NotFinalYet`."""
-    for exact in record.exacts:
+    """Questions asked after a tick's 400 ms, of a sound gate that had not heard of it."""
+    for exact in unheard_of(record):
         due, gate = record.start(exact.tick) + FINAL_BY, record.gates[exact.gate]
         unsound = any(gate in f.parts and f.struck < exact.heard and exact.asked < f.undone + RECOVERY for f in record.faults)
-        if exact.finding == wire.NOT_FINAL_YET and record.began < due < exact.asked and not unsound:
+        if record.began < due < exact.asked and not unsound:
             yield due, exact
 
 

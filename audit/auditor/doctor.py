@@ -56,8 +56,9 @@ def a_tick_soon_after_a_recovery(record):
 
 def make_late(record, tick):
     asked = record.start(tick) + 401 * MS
+    record.exacts[:] = [exact for exact in record.exacts if exact.tick < tick or exact.heard >= asked]
     for gate in range(len(record.gates)):
-        record.exacts.append(record.exacts[0]._replace(asked=asked, heard=asked, gate=gate, tick=tick, finding=wire.NOT_FINAL_YET))
+        record.exacts.append(record.exacts[0]._replace(asked=asked, heard=asked, gate=gate, tick=tick, finding=wire.TRY_AGAIN))
 
 
 def leave_waiting(record, tick):

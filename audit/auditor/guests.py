@@ -185,11 +185,16 @@ class Guests:
             await asyncio.sleep(1)
 
     async def first_banned(self):
-        """It goes on trying, through every fault."""
+        """It goes on trying, through every fault, and after the last until a gate has answered."""
         while self.playing():
             await asyncio.sleep(3)
             for player, _, _ in self.notes["bans"][:1]:
                 await self.knock_everywhere(player)
+        over = now()
+        for player, _, _ in self.notes["bans"][:1]:
+            while not any(who == player and sent > over and any(answers) for who, _, _, sent, _, *answers in self.notes["knocks"]):
+                await self.knock_everywhere(player)
+                await asyncio.sleep(0.3)
 
     async def knock_everywhere(self, player):
         ways = itertools.product(range(len(self.venue.gates)), ("join", "standby", "spectator"))

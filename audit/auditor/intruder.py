@@ -23,7 +23,7 @@ from .venue import address, token
 from .watch import get
 
 PATIENCE_S = 60
-FOR_PLAYERS_ONLY = {wire.WELCOME, wire.FRAME, wire.ANSWERS, wire.EXACT, wire.LEFT, wire.VENUE_PART}
+FOR_PLAYERS_ONLY = {wire.WELCOME, wire.FRAME, wire.ANSWERS, wire.EXACT, wire.LEFT, wire.VENUE_PART, wire.VENUE_ROOT}
 
 
 class Caller:

@@ -1,4 +1,4 @@
-"""Attempts on P11 by `StandBy` and `Hush`. What comes back is written down, and judged with the rest of the record."""
+"""Attempts on P11 by `StandBy` and a hush. What comes back is written down, and judged with the rest of the record."""
 
 import asyncio
 import time
@@ -11,7 +11,7 @@ ENOUGH_FRAMES = 10
 
 
 def prying(victim):
-    return b"".join(meddling(victim, 1)) + wire.ask_exact(1, victim) + wire.message(wire.ASK_VENUE, bytes(4))
+    return b"".join(meddling(victim, 1)) + wire.ask_exact(1, victim) + wire.message(wire.ASK_VENUE, bytes(8))
 
 
 async def standing_by(venue, transport, name, ticket, packet, good):
@@ -49,7 +49,7 @@ async def as_a_standby(venue, stranger, victim_player, victim):
 
 
 def frames_for(body, heard, final):
-    """How many of a body's frames hold final state, or else provisional state, which is what `Hush` stops."""
+    """How many of a body's frames hold final state, or else provisional state, which is what a hush stops."""
     frames = (wire.read_frame(contents) for kind, contents in heard if kind == wire.FRAME)
     own = (f for f in frames if any(s.section in (wire.OWN, wire.FINAL) and s.count and s.lead.body == body for s in f))
     return sum(any((scene.section == wire.FINAL) == final for scene in frame) for frame in own)
@@ -82,7 +82,7 @@ async def hushing(venue, victim_player, accomplice, stranger):
         await asyncio.gather(*(caller.repeat(wire.hush(1), set(), 0.5) for caller in (other, standby, nobody)))
         elsewhere = await frames_after(victim, body, wire.ping(0), PATIENCE_S)
         neighbour = await sit(victim, accomplice, 1)
-        beside = await frames_after(victim, body, wire.hush(1, seat=1) + wire.hush(1, seat=2) + wire.hush(2), PATIENCE_S)
+        beside = await frames_after(victim, body, wire.hush(1, seat=1) + wire.hush(1, seat=2) + wire.hush(0), PATIENCE_S)
         for _ in range(30):
             if not (own := await frames_after(victim, neighbour, wire.hush(1, seat=1), 1)):
                 break
@@ -90,7 +90,7 @@ async def hushing(venue, victim_player, accomplice, stranger):
     await go_out(venue, accomplice)
     return [
         ("another player's, a standby's and a stranger's, on other connections", False, elsewhere),
-        ("those of other seats of its connection, and its own for another attempt", False, beside),
+        ("those of other seats of its connection, and its own that names no later attempt", False, beside),
         ("a player's own", True, own),
         ("a player's own, which must leave it its final ticks", False, finals),
     ]

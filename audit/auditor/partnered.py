@@ -63,7 +63,7 @@ class Partnered(Player):
         if self.partner.ended() or now() > self.partner.heard + 3 * SECOND:
             self.stands(wire.GIVEN_UP)
         if not self.offer and self.every("report", 0.5):
-            await self.send(wire.partnered(self.serial, self.state))
+            await self.send(wire.roles(self.attempt, self.serial, self.state))
         if self.state == wire.DIALLING and self.partner.link and self.every("greet", 0.3):
             await self.partner.send(wire.hello(self.partner_attempt, self.ticket, session=self.session, partner_of=self.named))
         if self.state == wire.WELCOMED and self.every("ping the partner", 1):
@@ -91,7 +91,7 @@ class Partnered(Player):
             self.be_given(*struct.unpack_from("<IIH", contents), contents[10:].decode())
         elif line is self.line and kind == wire.MOVE:
             self.sent_to, self.until = self.venue.publics().index(contents.decode()) if contents else None, 0
-        elif line is self.line or kind in (wire.ANSWERS, wire.CUES):
+        elif line is self.line or kind in (wire.ANSWERS, *wire.CUE_PAGES):
             self.hear(kind, contents)
         elif line is self.partner and self.state != wire.GIVEN_UP:
             line.heard = now()
@@ -107,7 +107,7 @@ class Partnered(Player):
         earlier = [line for line in (self.partner, self.earlier_partner) if line]
         if any(not line.ended() and now() < line.framed + KEPT_AFTER_COVERING for line in earlier):
             if self.every("report", 0.5):
-                await self.send(wire.partnered(0, wire.WELCOMED))
+                await self.send(wire.roles(self.attempt, self.serial, wire.WELCOMED, has_former=True))
             return
         for line in earlier:
             line.abort()

@@ -109,7 +109,7 @@ class Player:
             if self.every("hello", 0.3):
                 resume_at = None if self.body is None else self.last_input
                 hello = wire.hello(self.attempt, self.ticket, session=self.session, resume_at=resume_at)
-                await self.send(hello + wire.ask_for_sizes() if self.number % 2 else hello)
+                await self.send(hello)
             return
         if self.owes_receipt:
             self.owes_receipt = False
@@ -192,8 +192,8 @@ class Player:
         elif kind == wire.ANSWERS:
             body, entries = wire.read_answers(contents)
             self.answered += [n for n, _, _ in entries if body == self.body and self.unanswered.pop(n, None)]
-        elif kind == wire.CUES:
-            self.cues_heard, self.owes_receipt = wire.take_cues(contents, self.cues_heard)[1], True
+        elif kind in wire.CUE_PAGES:
+            self.cues_heard, self.owes_receipt = wire.take_cues(kind, contents, self.cues_heard)[1], True
         elif kind == wire.PONG:
             trip, ahead, terms = wire.read_pong(contents, now())
             self.trips.append((trip, ahead))

@@ -65,7 +65,7 @@ class TapeReader:
     def __init__(self):
         self.record, self.bodies, self.asked, self.seen = Record(), {}, {}, defaultdict(set)
         self.record.finals, self.record.provisionals = defaultdict(numbers), defaultdict(numbers)
-        self.record.traffic, self.cues_heard, self.partnered = Counter(), Counter(), set()
+        self.record.traffic, self.cues_heard, self.partnered, self.attempts = Counter(), Counter(), set(), {}
 
     def sent(self, time, player, gate, kind, contents):
         record, body = self.record, int.from_bytes(contents[:4], "little")
@@ -78,13 +78,16 @@ class TapeReader:
                     record.sendings.setdefault((body, number), {}).setdefault(gate, time)
         elif kind == wire.HELLO:
             record.began = record.began or time
-        elif kind == wire.PARTNERED:
-            self.partnered.add(player)
-            record.partnerings.append((time, player, gate, contents[4]))
+            self.attempts[player, gate] = int.from_bytes(contents[2:6], "little")
+        elif kind == wire.ROLES:
+            attempt, _, _, state, _ = wire.ROLES_FIELDS.unpack(contents)
+            if attempt > self.attempts.get((player, gate), attempt):
+                record.hushes.append((time, player, gate))
+            else:
+                self.partnered.add(player)
+                record.partnerings.append((time, player, gate, state))
         elif kind == wire.LEAVE:
             record.leaves.setdefault(body, time)
-        elif kind == wire.HUSH:
-            record.hushes.append((time, player, gate))
         elif kind == wire.ASK_EXACT:
             self.asked.setdefault((player, *struct.unpack("<QI", contents)), time)
 
@@ -115,8 +118,8 @@ class TapeReader:
             record.welcomes.append((time, player, welcome))
             record.terms.add(welcome.terms)
             self.bodies.setdefault(player, set()).add(welcome.body)
-        elif kind == wire.CUES:
-            cues, self.cues_heard[player] = wire.take_cues(contents, self.cues_heard[player])
+        elif kind in wire.CUE_PAGES:
+            cues, self.cues_heard[player] = wire.take_cues(kind, contents, self.cues_heard[player])
             record.cues += [(time, player, cue) for cue in cues]
         elif kind == wire.CUE_VERDICT:
             record.verdicts.append(struct.unpack_from("<QQ", contents))

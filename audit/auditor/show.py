@@ -77,11 +77,11 @@ def local(options):
     capacity = options.bots + options.players + 2 * options.switchers + SPARE_PLACES
     cluster = Cluster(options.program, options.out / "cluster", capacity, small=options.safety)
     try:
-        cluster.open()
+        cluster.start()
         watch = Watch(cluster.venue)
         must(lambda: watch.advances(1, 1), "the cluster to start")
         if options.bots:
-            cluster.start_bots(options.bots, options.area)
+            cluster.bots(options.bots, options.area)
             must(lambda: watch.bodies() >= options.bots, "the bots to be let in")
         saboteur = Saboteur(cluster, watch, rest_ticks=45 if options.safety else 135)
 

@@ -30,7 +30,7 @@ def counts(record):
         "inputs answered by both gates of a change": (sum(1 for _ in across_a_change(record)), record.switchers),
         "of those, after a `Move`": (sum(1 for _ in across_a_change(record, moved=True)), sum(f.do == "drain" for f in record.faults)),
         "`Move`s to a named gate": (sum(bool(address) for *_, address in record.moves), 0),
-        "attempts by standby and by `Hush`": (len(record.standbys) + len(record.silencings), 27),
+        "attempts by standby and by a hush": (len(record.standbys) + len(record.silencings), 27),
         "inputs answered by both a gate and its partner": (covering.answered_by_both(record), record.switchers),
         "partnered players whose own gate failed": (len(covering.victims(record)), 0 if record.attached else 1),
         "final ticks owed to partnered players while a gate failed": (len(ages), 0),

@@ -5,9 +5,11 @@ import struct
 import time
 from collections import namedtuple
 
-HELLO, PING, INPUTS, LEAVE, ASK_EXACT, ASK_VENUE, BYE, STAND_BY, HUSH, PARTNERED = range(1, 11)
+HELLO, PING, INPUTS, LEAVE, ASK_EXACT, ASK_VENUE, BYE, STAND_BY, ROLES = range(1, 10)
 CUES_HEARD, GIVE_CUE, PARTNER, CUES, CUE_VERDICT, PLACED_CUES = 32, 33, 140, 160, 161, 164
-WATCH, COVER, KNOWS_PLACES = 11, 13, 1 << 6
+WATCH, VENUE_ROOT = 11, 142
+NO_GATE, ROLES_FIELDS = 0xFFFF, struct.Struct("<IHIB?")
+VERSION, CUE_PAGES = 3, (CUES, PLACED_CUES)
 CLOSE, WELCOME, TURNED_AWAY, PONG, ANSWERS, SLOW_DOWN, FRAME, LEFT, EXACT, VENUE_PART, MOVE, READY = range(128, 140)
 ACCEPTED, LATE, EARLY, NO_BODY, TOO_OLD = range(5)
 FOUND, ABSENT, NOT_FINAL_YET, NO_LONGER_KEPT, TRY_AGAIN = range(5)
@@ -20,7 +22,7 @@ MS, SECOND = 1_000, 1_000_000
 
 INPUT = struct.Struct("<IQ4s")
 Terms = namedtuple("Terms", "version tick starts venue")
-Welcome = namedtuple("Welcome", "attempt player body since last_input terms")
+Welcome = namedtuple("Welcome", "attempt player body since last_input terms cluster")
 View = namedtuple("View", "body x y z facing pose")
 # `note` is the last input of an Own section, and the digest of a Final one. `base` is the scene that its list is written against.
 # `sizes` has one for each view, in eighths, or none.
@@ -50,7 +52,7 @@ def new_session():
     return secrets.randbits(64)
 
 
-def hello(attempt, ticket, version=2, seat=0, session=None, resume_at=None, partner_of=None):
+def hello(attempt, ticket, version=VERSION, seat=0, session=None, resume_at=None, partner_of=None):
     """With no `session`, it begins a new one. `resume_at` is the last input of one that only resumes."""
     session = new_session() if session is None else session
     purpose = b"\0" if resume_at is None else struct.pack("<BI", 1, resume_at)
@@ -58,30 +60,21 @@ def hello(attempt, ticket, version=2, seat=0, session=None, resume_at=None, part
     return message(HELLO, struct.pack("<HIQ", version, attempt, session) + purpose + ticket.encode(), seat)
 
 
-def knows(additions):
-    """For the packet of a hello."""
-    return message(WATCH, struct.pack("<IHB", 0, 300, additions))
-
-
 def stand_by(ticket):
     return message(STAND_BY, ticket.encode())
 
 
+def roles(attempt, serial=0, state=0, has_former=False, covers_for=NO_GATE, seat=0):
+    return message(ROLES, ROLES_FIELDS.pack(attempt, covers_for, serial, state, has_former), seat)
+
+
 def hush(attempt, seat=0):
-    return message(HUSH, struct.pack("<I", attempt), seat)
+    """The player has moved on from the seat of this attempt."""
+    return roles(attempt + 1, seat=seat)
 
 
 def cover(attempt, gate):
-    return message(COVER, struct.pack("<IH", attempt, gate))
-
-
-def partnered(serial, state):
-    return message(PARTNERED, struct.pack("<IB", serial, state))
-
-
-def ask_for_sizes():
-    """A Watch of no attempt, which says only what its client knows."""
-    return message(11, struct.pack("<IHB", 0, 300, 1 << 5))
+    return roles(attempt + 1, covers_for=gate)
 
 
 def cues_heard(through):
@@ -122,8 +115,9 @@ def split(packet):
 
 
 def read_welcome(contents):
-    fields = struct.unpack("<IQIQIQQQI", contents)
-    return Welcome(*fields[:5], Terms(*fields[5:]))
+    fields, rest = struct.unpack_from("<IQIQIQQQI", contents), contents[56:]
+    # The program of `--old-program` names no cluster.
+    return Welcome(*fields[:5], Terms(*fields[5:]), struct.unpack("<Q", rest)[0] if rest else None)
 
 
 def read_pong(contents, arrived):
@@ -132,8 +126,8 @@ def read_pong(contents, arrived):
     return arrived - echo - (sent - received), (received - echo + sent - arrived) // 2, Terms(*terms)
 
 
-def take_cues(contents, heard, had=None):
-    """The cues that are new to a client, and how far it has heard then. For `PlacedCues`, it adds to the places that it has `had`."""
+def take_cues(kind, contents, heard, had=None):
+    """The cues that are new to a client, and how far it has heard then. It adds to the places that it has `had`."""
     (after, through), at, cues, places = struct.unpack_from("<QQ", contents), 16, [], {}
     while at < len(contents):
         fields, at = list(struct.unpack_from("<QIQII", contents, at)), at + 28
@@ -141,13 +135,13 @@ def take_cues(contents, heard, had=None):
             end = at + 2 + struct.unpack_from("<H", contents, at)[0]
             fields, at = [*fields, contents[at + 2 : end].decode()], end
         cues.append(Cue(*fields))
-        if had is not None:
+        if kind == PLACED_CUES:
             (places[cues[-1].number],), at = struct.unpack_from("<Q", contents, at), at + 8
     if after > heard:
         return [], heard
-    cues = [cue for cue in cues if cue.number > heard and not (had and places[cue.number] in had)]
+    cues = [cue for cue in cues if cue.number > heard and not (had and places.get(cue.number) in had)]
     if had is not None:
-        had |= {places[cue.number] for cue in cues} - {0}
+        had |= {places.get(cue.number, 0) for cue in cues} - {0}
     return cues, max(heard, through)
 
 
@@ -220,33 +214,45 @@ def read_views(scene):
         value, bits = bits & (1 << count) - 1, bits >> count
         return value
 
-    def deeds(wz):
-        if not take(1):
-            return 0, 0
-        z, airborne = take(wz), take(1)
-        return z, take(8) if take(1) else 2 * airborne
+    def column(count, width):
+        values = [0] * count
+        for shift in range(0, width, 8):
+            values = [value | take(min(8, width - shift)) << shift for value in values]
+        return values
+
+    def field(count, width_bits):
+        width = take(width_bits)
+        if not width or not take(1):
+            return column(count, width)
+        flags = column(count, 1)
+        given = iter(column(sum(flags), width))
+        return [next(given) if flag else 0 for flag in flags]
+
+    def changed(olds, are_strangers):
+        ground, views = take(take(4)), []
+        fields = [field(len(olds), width_bits) for width_bits in (5, 5, 4, 3, 4, 4)]
+        for old, x, y, facing, low, high, pose in zip(olds, *fields, strict=True):
+            z = ground + low + high if are_strangers else old.z + signed(low + high)
+            facing, pose = (old.facing + signed(facing)) % 256, (old.pose & ~2 | 2 * (z > ground)) ^ pose
+            views.append(View(old.body, old.x + signed(x), old.y + signed(y), z, facing, pose))
+        return views
 
     def signed(value):
         return value >> 1 ^ -(value & 1)
 
     views = [scene.lead]
     if kept := [view for view in (read_views(scene.base)[1:] if scene.base else []) if take(1)]:
-        wx, wy, wz, wf = take(5), take(5), take(4), take(4)
-        for old in kept[: scene.count - 1]:
-            x, y = old.x + signed(take(wx)), old.y + signed(take(wy))
-            facing = (old.facing + signed(take(wf))) % 256 if take(1) else old.facing
-            z, pose = deeds(wz)
-            views.append(View(old.body, x, y, old.z + signed(z), facing, old.pose ^ pose))
-    wx, wy, wz, wf = take(5), take(5), take(4), take(4)
-    ground, stride, k, body = take(take(4)), 6 if take(1) else 1, take(5), take(take(5) + 1)
-    while len(views) < scene.count:
-        x, y, facing = scene.lead.x + signed(take(wx)), scene.lead.y + signed(take(wy)), take(wf)
-        z, pose = deeds(wz)
-        views.append(View(body, x, y, ground + z, facing, pose))
-        while take(1):
-            body += stride << k
-        body += stride * take(k)
-    return views
+        views += changed(kept[: scene.count - 1], False)
+    if len(views) == scene.count:
+        return views
+    stride, turn = (6, take(3)) if take(1) else (1, 0)
+    k, high = take(5), take(take(5) + 1)
+    strangers: list[View] = []
+    for low in column(scene.count - len(views), k):
+        while strangers and take(1):
+            high += 1
+        strangers.append(scene.lead._replace(body=(high << k | low) * stride + turn, pose=0))
+    return views + changed(strangers, True)
 
 
 def read_exact(contents):

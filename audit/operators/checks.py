@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter, defaultdict
+from itertools import combinations
 
 ACCEPTED, TOO_OLD = 0, 4
 ANSWERS = ["Accepted", "Late", "Early", "Absent", "TooOldToTell"]
@@ -116,7 +117,7 @@ def calls_are_in_history(record):
 
 
 def act_twice(record):
-    call = next(c for c in actions(record) if c.get("unique"))
+    call = next(c for c in actions(record) if c.get("unique") and c["key"])
     record["calls"].append(call | {"reply": call["reply"] | {"tick": call["reply"]["tick"] + 1}})
 
 
@@ -341,9 +342,17 @@ def swap_a_body(record):
     record["guests"][1]["events"].append(welcome)
 
 
+def abandoned(record, era, seen_from):
+    """Whether a restore between two eras went back to before the restore that led to the first, and so cannot know of it."""
+    opened = max((loss.get("opens_after", 0) for loss in record["lost"] if loss["era"] < era), default=0)
+    return lost(record, era, opened, seen_from)
+
+
 @check(swap_a_body)
 def bodies_stay_with_their_players(record):
-    """P6: no body's number is given to two players, and a player who stays keeps theirs, unless a restore lost their join."""
+    """P6: no body's number is given to two players, and a player who stays keeps theirs, unless a restore lost their join.
+
+    Only two restores of one history may give the same number, and their clusters' names must differ."""
     owners = defaultdict(set)
     for guest in record["guests"]:
         body, era, since = None, 0, 0
@@ -351,13 +360,35 @@ def bodies_stay_with_their_players(record):
             if event["what"] in ("Removed", "Banned"):
                 body = None
             elif event["what"] == "welcome":
-                owners[event["body"]].add(guest["player"])
+                owners[event["body"]].add((event["era"], guest["player"], event.get("cluster")))
                 if body not in (None, event["body"]) and not lost(record, era, since, event["era"]):
                     yield f"player {guest['player']} had body {body}, and after restart {event['era']} has {event['body']}"
                 if body != event["body"]:
                     body, era = event["body"], event["era"]
                     since = next((row[0] for row in guest["finals"] if row[2] == body), 10**18)
-    yield from (f"body {body} was given to players {sorted(players)}" for body, players in owners.items() if len(players) > 1)
+    for body, welcomes in owners.items():
+        for (era, player, cluster), (later, other, its_cluster) in combinations(sorted(welcomes, key=lambda it: it[0]), 2):
+            if player != other and (cluster == its_cluster or not abandoned(record, era, later)):
+                yield f"body {body} was given to players {player} and {other}"
+
+
+def all_welcomes(record):
+    return sorted((event for guest in record["guests"] for event in guest["events"] if event["what"] == "welcome"), key=lambda it: it["era"])
+
+
+def keep_the_name(record):
+    first, last = all_welcomes(record)[0], all_welcomes(record)[-1]
+    assert lost(record, first["era"], 10**18, last["era"])
+    first["cluster"] = last["cluster"]
+
+
+@check(keep_the_name)
+def a_restored_cluster_has_a_new_name(record):
+    """Clients tell two branches of a history apart by the name in their welcome."""
+    names = sorted({(event["era"], event["cluster"]) for event in all_welcomes(record) if event.get("cluster") is not None})
+    for (era, name), (later, its_name) in combinations(names, 2):
+        if name == its_name and lost(record, era, 10**18, later):
+            yield f"the cluster is called {name:016x} both before and after the restore that led to restart {later}"
 
 
 def double_a_cue(record):
@@ -380,7 +411,7 @@ def told_twice(cues):
 def a_cue_plays_once(record):
     """No player is told one moment under two numbers.
 
-    The second asks for no places. What a set list gave them in ticks that a restore lost is judged by `set-list-and-an-older-client`.
+    The second ignores places, and so shows any cue that the venue gives twice. Only a set list may, in ticks that a restore lost.
     """
     for n, guest in enumerate(record["guests"][:2]):
         yield from told_twice(c for c in guest["cues"] if not (n and c["topic"] == "beat" and lost(record, c["era"], c["tick"], 10**9)))

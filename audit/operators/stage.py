@@ -66,7 +66,7 @@ class Stage:
         self.old_program = options.old_program
         self.random, self.began = random.Random(f"{options.seed} {name}"), time.monotonic()
         (self.root / "logs").mkdir()
-        lists = "calls effects surveys guests histories facts deaths lost void waived".split()
+        lists = "calls effects surveys guests fans histories facts deaths lost void waived".split()
         self.record = {"story": name, "seed": options.seed} | {key: [] for key in lists}
         self.settling_turns = 30  # For how many turns of 0.3 s a player resends on a seat whose session has ended.
         self.era, self.clusters, self.guests, self.mounts = 0, [], [], []
@@ -334,7 +334,7 @@ class Stage:
             with open(export) as file:
                 places = {f"{r[0]} {r[1]}": [float(r[2]), float(r[3])] for r in csv.reader(file) if r[1] in bodies}
             export.unlink()
-        lines = [re.match(r"tick (\d+)  (\S+): (.*?)( \[they .*?\]| \[body \d+\]| \(body \d+\))?( \[refused: .*\])?$", line) for line in listed.out.splitlines()]
+        lines = [re.match(r"tick (\d+)  (\S+): (.*?)( \[they .*?\]| \[body \d+\]| \(body \d+\))?( \[refused: .*\])?( \[named .*\])?$", line) for line in listed.out.splitlines()]
         calls = [[int(m[1]), m[2], m[3], bool(m[5])] for m in lines if m]
         found = {"label": label, "era": self.era, "at": mark, "since": since, "through": through, "places": places, "calls": calls}
         self.record["histories"].append(found | {"codes": [ran.code, listed.code], "said": (ran.out + ran.err + listed.err)[-400:]})
@@ -346,11 +346,11 @@ class Stage:
             raise Stuck(f"`upgrade {' '.join(map(str, flags))}` succeeds ({ran.err.strip()[-300:]})")
         return ran
 
-    async def restore(self, name, take_over=False, keys=True, store=None):
+    async def restore(self, name, take_over=False, keys=True, store=None, environment=None):
         """Restores into a new folder. What it says is lost is no longer owed."""
         store = store or self.cluster.store
         heir = await self.cluster.successor(name, keys)
-        ran = await heir.run("restore", "--store", store, "--data", heir.folder, *["--take-over"] * take_over)
+        ran = await heir.run("restore", "--store", store, "--data", heir.folder, *["--take-over"] * take_over, environment=environment)
         if ran.code != 0:
             raise Stuck(f"`restore` succeeds ({ran.err.strip()[-300:]})")
         said = json.loads(ran.out.splitlines()[-1])

@@ -8,7 +8,7 @@ import tarfile
 
 import zstandard
 
-from auditor import CHECKOUT
+from auditor import CHECKOUT, wire
 
 from .cluster import Cluster, until
 from .guest import Guest
@@ -36,7 +36,7 @@ async def old_show(s):
     if not s.old_program:
         raise Skipped("it needs --old-program")
     c = Cluster(s)
-    c.program = s.old_program
+    c.program, c.protocol = s.old_program, 2
     await s.prepare(await c.init())
     await s.open()
     await c.archived(await s.furnish("a") + 300)
@@ -45,7 +45,7 @@ async def old_show(s):
     tick = (await s.set_venue(ON_THE_CROWD)).body["tick"]
     await until("players are shown the block's first ticks", lambda: s.guests[0].final.tick > tick + 8, step=0.02)
     s.blackout()
-    c.program = s.program
+    c.program, c.protocol = s.program, wire.VERSION
     return c
 
 

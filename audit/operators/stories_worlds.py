@@ -13,7 +13,6 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from auditor import CHECKOUT
 
-from .checks import told_twice
 from .cluster import Cluster, until
 from .guest import Guest
 from .stage import Skipped, story
@@ -513,20 +512,6 @@ async def set_list_goes_on(s):
     await s.insist("POST", "/set-list/resume", effect=("set_list", "paused", False))
     await asyncio.sleep(3)
     await s.survey("resumed")
-
-
-@story(25)
-async def set_list_and_an_older_client(s):
-    """A set list with a moment each second, through a `restore`. A client that asks for no places is also told every moment once."""
-    await s.open(bots=False)
-    await s.run_set_list("list", 1, 100, range(1, 100))
-    cues = next(guest for guest in s.guests if not guest.asks_for_places).notes["cues"]
-    await until("the set list goes on", lambda: len(cues) >= 7)
-    s.blackout()
-    await s.come_back((await s.restore("restored"))[0], bots=False)
-    count = len(cues)
-    await until("the set list goes on", lambda: len(cues) >= count + 4)
-    s.expect("an_older_client_plays_a_cue_once", "moments that were told twice", list(told_twice(cues)), [])
 
 
 @story(50)

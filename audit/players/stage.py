@@ -13,8 +13,8 @@ import time
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP, SIGTERM
 
-import auditor
 from auditor.crowd import Crowd
+from auditor.launcher import Launcher
 from auditor.player import Phase
 from auditor.venue import Venue
 from auditor.watch import Watch, wait_for
@@ -46,67 +46,53 @@ class Stuck(Exception):
     """The venue did not go on. That is a breach."""
 
 
-class Stage:
+class Stage(Launcher):
     def __init__(self, options, folder, name):
-        self.options, self.folder, self.program = options, folder, options.program
+        super().__init__(options.program, folder, deaths=[])
+        self.options = options
         self.random = random.Random(f"{options.seed} {name}")
-        self.processes, self.mounts, self.crowds, self.watch, self.awkward = {}, [], [], None, None
-        self.notes = {"story": name, "seed": options.seed, "faults": [], "deaths": [], "stuck": [], "players": {}, "seen": {}}
+        self.cuts, self.mounts, self.crowds, self.watch, self.awkward = {}, [], [], None, None
+        self.notes = {"story": name, "seed": options.seed, "faults": [], "deaths": self.deaths, "stuck": [], "players": {}, "seen": {}}
         self.seen, self.numbers = self.notes["seen"], iter(range(2**40, 2**41))
 
     # The cluster
 
-    def layout(self, replicas):
+    def layout(self, replicas, machines=MACHINES):
         teams = {"control": (replicas, 0), "shard0": (replicas, 2), "shard1": (replicas, 3), "director": (3, 1), "archive": (3, 2)}
-        teams |= {"sim": (5, 0), "gate": (5, 0)}
-        return {f"{team}-{n}": (first + n) % MACHINES for team, (count, first) in teams.items() for n in range(count)}
+        teams |= {"sim": (machines, 0), "gate": (machines, 0)}
+        return {f"{team}-{n}": (first + n) % machines for team, (count, first) in teams.items() for n in range(count)}
 
-    def open(self, replicas=3, threads=2, cuts=None, small_disks=(), wrong_clocks=False, bots=300, bots_rate=10, players=72, awkward=8, bridges=False, **lines):
+    def open(self, replicas=3, threads=2, cuts=None, small_disks=(), wrong_clocks=False, bots=300, bots_rate=10, players=72, awkward=8, bridges=False, zones=(), **lines):
         """`cuts` maps a name to two lists of prefixes of parts, whose links to each other go through a relay.
 
-        With `bridges`, datagram lines run over real WebTransport.
+        With `bridges`, datagram lines run over real WebTransport. `zones` names the failure zone of each machine.
         """
-        self.machines, self.wrong_clocks = self.layout(replicas), wrong_clocks
-        self.network, port = f"127.{random.randrange(2, 255)}.{random.randrange(256)}", self.options.first_port
-        self.config = self.folder / "cluster.toml"
+        self.machines, self.cuts, port = self.layout(replicas, len(zones) or MACHINES), cuts or {}, self.options.first_port
         text = f'keys = "keys"\nstore = "history"\nbodies_per_node = 300\n[layout]\nshards = 2\nreplicas = {replicas}\ndirectors = 3\narchives = 3\n'
         for n, (name, machine) in enumerate(self.machines.items()):
-            at = lambda k: f'"{self.network}.{machine + 1}:{port + 3 * n + k}"'
+            at = lambda k: f'"{self.host(machine)}:{port + 3 * n + k}"'
             text += f"[parts.{name}]\nmachine = {machine}\ninner = {at(0)}\nmonitor = {at(1)}\n"
+            text += f'zone = "{zones[machine]}"\n' if zones else ""
             text += f"public = {at(2)}\nthreads = {threads}\n" if name.startswith("gate") else ""
         self.config.write_text(text)
         subprocess.run([self.program, "keys", "--config", self.config], check=True, capture_output=True)
         self.venue = Venue(self.config)
         self.gates = self.venue.gates
-        (self.folder / "logs").mkdir()
-        configs, self.routes = dict.fromkeys(self.machines, text), {}
-        for n, (cut, (these, those)) in enumerate((cuts or {}).items()):
-            these = self.named(*these)
-            those, routes = [name for name in self.named(*those) if name not in these], set()
-            for a, b in [(a, b) for a in these for b in those] + [(b, a) for a in these for b in those]:
-                inner = self.venue.parts[b]["inner"]
-                relayed = f"{self.network}.{100 + n}:{inner.split(':')[1]}"
-                configs[a] = configs[a].replace(f'"{inner}"', f'"{relayed}"')
-                routes.add(f"{relayed}={inner}")
-            self.routes[cut] = sorted(routes)
-            self.start([cut])
-        for name in self.machines:
-            (self.folder / f"{name}.toml").write_text(configs[name])
-            (self.folder / "disks" / name).mkdir(parents=True)
+        self.load()
+        for name in self.parts:
+            self.data(name).mkdir(parents=True)
             if wrong_clocks:
-                (self.folder / f"{name}.clock").write_bytes(bytes(24))
-        for name in self.named(*small_disks):
-            disk = self.folder / "disks" / name
+                (clock := self.folder / f"{name}.clock").write_bytes(bytes(24))
+                self.environment[name] = os.environ | {"LD_PRELOAD": os.environ["AUDIT_WRONG_CLOCK"], "WRONG_CLOCK": str(clock)}
+        for disk in map(self.data, self.named(tuple(small_disks))):
             if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=96m", "tmpfs", disk], capture_output=True).returncode:
                 raise Skipped("a tmpfs cannot be mounted here")
             self.mounts.append(disk)
-        self.start(self.machines)
+        self.start()
         self.watch = Watch(self.venue)
         self.need(lambda: self.watch.advances(1, 1), "the cluster to start")
         if bots:
-            (self.folder / "bots.toml").write_text(BOTS.format(count=bots, rate=bots_rate, area=AREA))
-            files = [self.folder / "bots.toml", "--config", self.config, "--out", self.folder / "bots"]
-            self.spawn("bots", [self.program, "bots", *files, "--players-per-connection", "25", "--threads", "1"])
+            self.start_bots(self.folder, BOTS.format(count=bots, rate=bots_rate, area=AREA), "--players-per-connection", 25, "--threads", 1)
         self.awkward = Crowd(self.venue, self.folder, awkward, 0, 0, AREA, self.options.seed, 2**50)
         for n in range(6):
             command = ["node", Path(__file__).with_name("crowd.mjs"), self.folder / f"honest-{n}.tape", str(self.random.getrandbits(32))]
@@ -124,42 +110,18 @@ class Stage:
         process = self.processes[f"relay-to-web-transport-{n}"] = subprocess.Popen([sys.executable, "-m", "players.bridge"], stdout=subprocess.PIPE, stderr=log, text=True)
         return process.stdout.readline().strip()
 
-    def named(self, *prefixes):
-        return [name for name in self.machines if name.startswith(prefixes)]
+    def relay_between(self, one, other):
+        def leads(start, end, these, those):
+            return start.startswith(these) and end.startswith(those) and not end.startswith(these)
 
-    def on_machine(self, machine):
-        return self.venue.on_machine(machine)
+        sides = {cut: (tuple(these), tuple(those)) for cut, (these, those) in self.cuts.items()}
+        return next((cut for cut in sides if leads(one, other, *sides[cut]) or leads(other, one, *sides[cut])), None)
+
+    def data(self, name):
+        return self.folder / "disks" / name
 
     def leader(self, group):
         return self.watch.most(group, "leads")
-
-    def spawn(self, name, command, env=None):
-        with open(self.folder / "logs" / f"{name}.log", "ab") as log:
-            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, env=env, stdin=subprocess.DEVNULL)
-
-    def start(self, names):
-        for name in names:
-            if name in self.routes:
-                self.spawn(name, [sys.executable, Path(auditor.__file__).with_name("relay.py"), *self.routes[name]])
-                continue
-            clock = {"LD_PRELOAD": os.environ["AUDIT_WRONG_CLOCK"], "WRONG_CLOCK": str(self.folder / f"{name}.clock")}
-            command = [self.program, "run", "--config", self.folder / f"{name}.toml", "--data", self.folder / "disks" / name, name]
-            self.spawn(name, command, os.environ | clock if self.wrong_clocks else None)
-
-    def signal(self, names, number):
-        for name in names:
-            self.processes[name].send_signal(number)
-
-    def kill(self, names):
-        victims = {name: self.processes.pop(name) for name in list(names)}
-        self.notes["deaths"] += [f"{name} ended with {p.returncode}" for name, p in victims.items() if p.poll() is not None]
-        for process in victims.values():
-            process.kill()
-        for process in victims.values():
-            process.wait()
-
-    def disk(self, name):
-        return self.folder / "disks" / name / "parts" / name
 
     def operate(self, *words):
         return subprocess.run([self.program, "operate", "--config", self.config, *map(str, words)], capture_output=True, text=True)
@@ -339,7 +301,7 @@ class Stage:
         if self.watch:
             self.watch.stopped.set()
             self.notes |= {"polls": dict(self.watch.polls), "gates": self.gates}
-        self.kill(self.processes)
+        self.kill()
         if self.watch:
             self.watch.stop()
         for disk in self.mounts:

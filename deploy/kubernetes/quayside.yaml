@@ -1,5 +1,8 @@
-# A venue for about 2,000 players, on at least four nodes. docs/operating.md says how to make its ConfigMap
-# and Secrets. There are no CPU limits: a throttled part misses ticks.
+# A venue for about 2,000 players, in three zones. docs/deploying.md says how to make its ConfigMap and Secrets.
+# It needs Kubernetes 1.31, and meets the Pod Security level `restricted`. There are no CPU limits: a throttled part misses ticks.
+#
+# A pod's index is its `machine` and its `zone` in cluster.toml. The affinities make that true: pods of two indexes never
+# share a zone, and so never a node. Those without a disk follow those with one, which cannot change zone.
 apiVersion: v1
 kind: Service
 metadata: { name: quayside }
@@ -29,15 +32,22 @@ spec:
   minReadySeconds: 30
   selector: { matchLabels: { app: quayside, team: control } }
   template:
-    metadata: { labels: { app: quayside, team: control } }
+    metadata: { labels: { app: quayside, team: control, disk: own } }
     spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
       affinity:
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside, disk: own } }
+              matchLabelKeys: [apps.kubernetes.io/pod-index]
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
-            - { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside, team: control } } }
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside } }
+              mismatchLabelKeys: [apps.kubernetes.io/pod-index]
       containers:
         - name: quayside
           image: quayside:0.1.0
@@ -77,15 +87,22 @@ spec:
   minReadySeconds: 30
   selector: { matchLabels: { app: quayside, team: shard0 } }
   template:
-    metadata: { labels: { app: quayside, team: shard0 } }
+    metadata: { labels: { app: quayside, team: shard0, disk: own } }
     spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
       affinity:
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside, disk: own } }
+              matchLabelKeys: [apps.kubernetes.io/pod-index]
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
-            - { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside, team: shard0 } } }
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside } }
+              mismatchLabelKeys: [apps.kubernetes.io/pod-index]
       containers:
         - name: quayside
           image: quayside:0.1.0
@@ -131,9 +148,16 @@ spec:
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
       affinity:
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside, disk: own } }
+              matchLabelKeys: [apps.kubernetes.io/pod-index]
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
-            - { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside, team: director } } }
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside } }
+              mismatchLabelKeys: [apps.kubernetes.io/pod-index]
       containers:
         - name: quayside
           image: quayside:0.1.0
@@ -171,15 +195,22 @@ spec:
   minReadySeconds: 30
   selector: { matchLabels: { app: quayside, team: archive } }
   template:
-    metadata: { labels: { app: quayside, team: archive } }
+    metadata: { labels: { app: quayside, team: archive, disk: own } }
     spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
       affinity:
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside, disk: own } }
+              matchLabelKeys: [apps.kubernetes.io/pod-index]
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
-            - { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside, team: archive } } }
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside } }
+              mismatchLabelKeys: [apps.kubernetes.io/pod-index]
       containers:
         - name: quayside
           image: quayside:0.1.0
@@ -215,7 +246,7 @@ kind: StatefulSet
 metadata: { name: sim }
 spec:
   serviceName: quayside
-  replicas: 4
+  replicas: 3
   podManagementPolicy: Parallel
   minReadySeconds: 30
   selector: { matchLabels: { app: quayside, team: sim } }
@@ -226,15 +257,69 @@ spec:
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
       affinity:
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside, disk: own } }
+              matchLabelKeys: [apps.kubernetes.io/pod-index]
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
-            - { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside, team: sim } } }
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside } }
+              mismatchLabelKeys: [apps.kubernetes.io/pod-index]
       containers:
         - name: quayside
           image: quayside:0.1.0
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
           env:
             - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+          readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
+          livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
+          resources: { requests: { cpu: "1", memory: 256Mi } }
+          securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
+          volumeMounts:
+            - { name: config, mountPath: /etc/quayside }
+            - { name: keys, mountPath: /etc/quayside-keys }
+            - { name: data, mountPath: /var/lib/quayside }
+      volumes:
+        - { name: config, configMap: { name: quayside } }
+        - { name: keys, secret: { secretName: quayside-sim } }
+        - { name: data, emptyDir: {} }
+---
+# Three more sim nodes: sim-10, sim-11 and sim-12. Add further ones, or gates, by such sets of three.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: { name: sim1 }
+spec:
+  serviceName: quayside
+  replicas: 3
+  podManagementPolicy: Parallel
+  minReadySeconds: 30
+  selector: { matchLabels: { app: quayside, team: sim } }
+  template:
+    metadata: { labels: { app: quayside, team: sim } }
+    spec:
+      automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 10
+      securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
+      affinity:
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside, disk: own } }
+              matchLabelKeys: [apps.kubernetes.io/pod-index]
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside } }
+              mismatchLabelKeys: [apps.kubernetes.io/pod-index]
+      containers:
+        - name: quayside
+          image: quayside:0.1.0
+          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, sim-1$(INDEX)]
+          env:
+            - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
             - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
@@ -272,9 +357,16 @@ spec:
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
       affinity:
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside, disk: own } }
+              matchLabelKeys: [apps.kubernetes.io/pod-index]
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
-            - { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside, team: gate } } }
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside } }
+              mismatchLabelKeys: [apps.kubernetes.io/pod-index]
       containers:
         - name: quayside
           image: quayside:0.1.0
@@ -283,8 +375,8 @@ spec:
             - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           ports:
-            - { containerPort: 7443, hostPort: 7443, protocol: UDP }
-            - { containerPort: 7443, hostPort: 7443, protocol: TCP }
+            - { containerPort: 7443, protocol: UDP }
+            - { containerPort: 7443, protocol: TCP }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
           resources: { requests: { cpu: "1", memory: 256Mi } }
@@ -297,3 +389,41 @@ spec:
         - { name: config, configMap: { name: quayside } }
         - { name: keys, secret: { secretName: quayside-gate } }
         - { name: data, emptyDir: {} }
+---
+# A gate's address is its Service's, whichever node it runs on. `Local` keeps players' own addresses, and a gate that
+# drains is not ready, but still serves.
+apiVersion: v1
+kind: Service
+metadata: { name: gate-0 }
+spec:
+  type: LoadBalancer
+  externalTrafficPolicy: Local
+  publishNotReadyAddresses: true
+  selector: { app: quayside, statefulset.kubernetes.io/pod-name: gate-0 }
+  ports:
+    - { name: webtransport, port: 7443, protocol: UDP }
+    - { name: websocket, port: 7443, protocol: TCP }
+---
+apiVersion: v1
+kind: Service
+metadata: { name: gate-1 }
+spec:
+  type: LoadBalancer
+  externalTrafficPolicy: Local
+  publishNotReadyAddresses: true
+  selector: { app: quayside, statefulset.kubernetes.io/pod-name: gate-1 }
+  ports:
+    - { name: webtransport, port: 7443, protocol: UDP }
+    - { name: websocket, port: 7443, protocol: TCP }
+---
+apiVersion: v1
+kind: Service
+metadata: { name: gate-2 }
+spec:
+  type: LoadBalancer
+  externalTrafficPolicy: Local
+  publishNotReadyAddresses: true
+  selector: { app: quayside, statefulset.kubernetes.io/pod-name: gate-2 }
+  ports:
+    - { name: webtransport, port: 7443, protocol: UDP }
+    - { name: websocket, port: 7443, protocol: TCP }

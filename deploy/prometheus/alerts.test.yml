@@ -171,6 +171,19 @@ tests:
         eval_time: 2m
         exp_samples: [{ labels: "{}", value: 1 }]
 
+  - name: one archive's copy of the history falls behind
+    interval: 5s
+    input_series:
+      - { series: 'quayside_copy_lacks{part="archive-0"}', values: 0x8 7x24 }
+      - { series: 'quayside_copy_lacks{part="archive-1"}', values: 0x32 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideHistoryCopyBehind", alertstate="firing"}) or vector(0)
+        eval_time: 30s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideHistoryCopyBehind", alertstate="firing"}) or vector(0)
+        eval_time: 2m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
   - name: one archive finds a hole in history
     interval: 5s
     input_series:
@@ -248,4 +261,192 @@ tests:
         exp_samples: [{ labels: "{}", value: 1 }]
       - expr: count(ALERTS{alertname="QuaysideWrongClock", alertstate="firing"}) or vector(0)
         eval_time: 45s
+        exp_samples: [{ labels: "{}", value: 0 }]
+
+  - name: one gate out of reach is no page, and all are
+    interval: 5s
+    input_series:
+      - { series: 'quayside_probe_success{instance="a", visit="gate-0"}', values: 0x40 }
+      - { series: 'quayside_probe_success{instance="a", visit="gate-1"}', values: 1x20 0x20 }
+      - { series: 'quayside_probe_success{instance="a", visit="player"}', values: 1x40 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideNobodyCanConnect", alertstate="firing"}) or vector(0)
+        eval_time: 100s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideNobodyCanConnect", alertstate="firing"}) or vector(0)
+        eval_time: 125s
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: one failed visit is no page, and several in a row are
+    interval: 5s
+    input_series:
+      - { series: 'quayside_probe_success{instance="a", visit="player"}', values: 1x4 0x3 1x11 0x20 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideNobodyCanPlay", alertstate="firing"}) or vector(0)
+        eval_time: 45s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideNobodyCanPlay", alertstate="firing"}) or vector(0)
+        eval_time: 3m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: a gate that restarts is no ticket, and one that stays out of reach is
+    interval: 5s
+    input_series:
+      - { series: 'quayside_probe_success{instance="a", visit="gate-0"}', values: 1x4 0x3 1x11 0x20 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideGateUnreachable", alertstate="firing"}) or vector(0)
+        eval_time: 45s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideGateUnreachable", alertstate="firing"}) or vector(0)
+        eval_time: 3m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: a gate that keeps needing a WebSocket is a ticket
+    interval: 5s
+    input_series:
+      - { series: 'quayside_probe_web_socket{visit="gate-0"}', values: 0x4 1x3 0x11 1x40 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideUdpBlocked", alertstate="firing"}) or vector(0)
+        eval_time: 45s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideUdpBlocked", alertstate="firing"}) or vector(0)
+        eval_time: 4m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: a probe that has gone is missed
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quayside-probe"}', values: 1x10 0x10 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideNoProbe", alertstate="firing"}) or vector(0)
+        eval_time: 10m
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideNoProbe", alertstate="firing"}) or vector(0)
+        eval_time: 18m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: a few slow syncs are no ticket, and a fifth are
+    interval: 5s
+    input_series:
+      - { series: 'quayside_sync_seconds_count{role="shard", part="shard0-0", machine="0"}', values: 0+100x60 }
+      - { series: 'quayside_sync_seconds_bucket{role="shard", part="shard0-0", machine="0", le="0.02"}', values: 0+95x30 2930+80x29 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideSlowDisk", alertstate="firing"}) or vector(0)
+        eval_time: 150s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideSlowDisk", alertstate="firing"}) or vector(0)
+        eval_time: 270s
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: a link that loses 15% of its packets is a ticket within 70 s
+    interval: 5s
+    input_series:
+      - { series: 'quayside_round_trip_seconds_count{machine="4", peer="control-0"}', values: 0+20x60 }
+      - { series: 'quayside_round_trip_seconds_bucket{machine="4", peer="control-0", le="0.02"}', values: 0+19x30 587+17x29 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideSlowLink", alertstate="firing"}) or vector(0)
+        eval_time: 150s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideSlowLink", alertstate="firing"}) or vector(0)
+        eval_time: 220s
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: a machine that is robbed of its time is a ticket
+    interval: 5s
+    input_series:
+      - { series: 'quayside_stolen_ratio{machine="0"}', values: 0.02x20 0.3x20 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideTimeStolen", alertstate="firing"}) or vector(0)
+        eval_time: 100s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideTimeStolen", alertstate="firing"}) or vector(0)
+        eval_time: 3m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: so is one whose parts wait for a core
+    interval: 5s
+    input_series:
+      - { series: 'quayside_kept_waiting_ratio{machine="0"}', values: 0.1x20 0.4x20 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideShortOfCores", alertstate="firing"}) or vector(0)
+        eval_time: 100s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideShortOfCores", alertstate="firing"}) or vector(0)
+        eval_time: 3m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: a few elections are no ticket, and a stream of them is
+    interval: 1m
+    input_series:
+      - { series: 'quayside_elections_total{team="control"}', values: 0+1x10 14+4x10 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideManyElections", alertstate="firing"}) or vector(0)
+        eval_time: 10m
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideManyElections", alertstate="firing"}) or vector(0)
+        eval_time: 16m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: a certificate is a ticket two weeks before its end
+    interval: 1m
+    input_series:
+      - { series: 'quayside_certificate_expiry_seconds', values: 1209900x10 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideCertificateExpiring", alertstate="firing"}) or vector(0)
+        eval_time: 4m
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideCertificateExpiring", alertstate="firing"}) or vector(0)
+        eval_time: 6m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: and a page on its last day
+    interval: 1m
+    input_series:
+      - { series: 'quayside_certificate_expiry_seconds', values: 86700x10 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideCertificateAboutToExpire", alertstate="firing"}) or vector(0)
+        eval_time: 4m
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideCertificateAboutToExpire", alertstate="firing"}) or vector(0)
+        eval_time: 6m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: a store that will be full in six hours is a ticket
+    interval: 1m
+    input_series:
+      - { series: 'quayside_disk_size_bytes{machine="0", holds="store"}', values: 10000x90 }
+      - { series: 'quayside_disk_free_bytes{machine="0", holds="store"}', values: 8000-20x90 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideDiskFilling", alertstate="firing"}) or vector(0)
+        eval_time: 30m
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideDiskFilling", alertstate="firing"}) or vector(0)
+        eval_time: 55m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: and a page in its last half hour
+    interval: 1m
+    input_series:
+      - { series: 'quayside_disk_free_bytes{machine="0", holds="store"}', values: 1000-20x45 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideDiskAboutToFill", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideDiskAboutToFill", alertstate="firing"}) or vector(0)
+        eval_time: 26m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: halted rules are a page, until a module is loaded again
+    interval: 1m
+    input_series:
+      - { series: 'quayside_rules_halted{role="director", part="director-0"}', values: 0 0 1 1 0 0 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideRulesHalted", alertstate="firing"}) or vector(0)
+        eval_time: 1m
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideRulesHalted", alertstate="firing"}) or vector(0)
+        eval_time: 3m
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - expr: count(ALERTS{alertname="QuaysideRulesHalted", alertstate="firing"}) or vector(0)
+        eval_time: 5m
         exp_samples: [{ labels: "{}", value: 0 }]

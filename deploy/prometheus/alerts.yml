@@ -113,6 +113,14 @@ groups:
           summary: "The object store has lost a file of history, and a replay would stop there"
           runbook: docs/worlds.md#the-store-has-one-live-cluster
 
+      - alert: QuaysideHistoryCopyBehind
+        expr: quayside_copy_lacks > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The copy of the history at {{ $labels.part }} lacks files that the other archives have"
+          runbook: docs/archive.md#a-copy-on-each-machine
+
       - alert: QuaysideOverloaded
         expr: max(quayside_overloaded) == 1
         for: 30s
@@ -144,3 +152,125 @@ groups:
         annotations:
           summary: "Over 5% of the inputs at {{ $labels.part }} miss their window"
           runbook: docs/operating.md#overload
+
+      - alert: QuaysideNobodyCanConnect
+        expr: max by (instance) (quayside_probe_success{visit!="player"}) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "The probe at {{ $labels.instance }} is served by no gate"
+          runbook: docs/operating.md#players-cannot-get-in
+
+      - alert: QuaysideNobodyCanPlay
+        expr: quayside_probe_success{visit="player"} == 0
+        for: 45s
+        labels: { severity: page }
+        annotations:
+          summary: "The probe at {{ $labels.instance }} cannot join, act and see that become final"
+          runbook: docs/operating.md#players-cannot-get-in
+
+      - alert: QuaysideGateUnreachable
+        expr: quayside_probe_success{visit!="player"} == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The probe at {{ $labels.instance }} is not served by {{ $labels.visit }}"
+          runbook: docs/operating.md#players-cannot-get-in
+
+      - alert: QuaysideUdpBlocked
+        expr: quayside_probe_web_socket{visit!="player"} == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.visit }} can be reached only over TCP"
+          runbook: docs/operating.md#players-cannot-get-in
+
+      - alert: QuaysideNoProbe
+        expr: (max(up{job="quayside-probe"}) or vector(0)) == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "No probe runs, so nothing would tell if players could not get in"
+          runbook: docs/operating.md#players-cannot-get-in
+
+      - alert: QuaysideSlowDisk
+        expr: |
+          sum by (part, machine) (rate(quayside_sync_seconds_bucket{role=~"control|shard", le="0.02"}[30s]))
+          / sum by (part, machine) (rate(quayside_sync_seconds_count{role=~"control|shard"}[30s])) < 0.9
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Over a tenth of the syncs of {{ $labels.part }} on machine {{ $labels.machine }} take over 20 ms"
+          runbook: docs/operating.md#a-disk-link-or-machine-is-slow
+
+      - alert: QuaysideSlowLink
+        expr: |
+          sum by (machine, peer) (rate(quayside_round_trip_seconds_bucket{le="0.02"}[30s]))
+          / sum by (machine, peer) (rate(quayside_round_trip_seconds_count[30s])) < 0.9
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: "Over a tenth of the round trips from machine {{ $labels.machine }} to {{ $labels.peer }} take over 20 ms"
+          runbook: docs/operating.md#a-disk-link-or-machine-is-slow
+
+      - alert: QuaysideTimeStolen
+        expr: max by (machine) (quayside_stolen_ratio) > 0.1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The host of machine {{ $labels.machine }} steals over a tenth of its time"
+          runbook: docs/operating.md#a-disk-link-or-machine-is-slow
+
+      - alert: QuaysideShortOfCores
+        expr: max by (machine) (quayside_kept_waiting_ratio) > 0.25
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A part on machine {{ $labels.machine }} waits for a core over a quarter of the time"
+          runbook: docs/operating.md#a-disk-link-or-machine-is-slow
+
+      - alert: QuaysideManyElections
+        expr: sum by (team) (increase(quayside_elections_total[5m])) > 10
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.team }} has changed its leader over ten times in five minutes"
+          runbook: docs/operating.md#a-disk-link-or-machine-is-slow
+
+      - alert: QuaysideRulesHalted
+        expr: max(quayside_rules_halted) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The show's own rules are halted, so its games have stopped"
+          runbook: docs/rules.md#limits
+
+      - alert: QuaysideCertificateExpiring
+        expr: min(quayside_certificate_expiry_seconds) - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "A gate's certificate expires within two weeks"
+          runbook: docs/certificates.md#your-own-certificate
+
+      - alert: QuaysideCertificateAboutToExpire
+        expr: min(quayside_certificate_expiry_seconds) - time() < 86400
+        labels: { severity: page }
+        annotations:
+          summary: "A gate's certificate expires within a day, or has expired"
+          runbook: docs/certificates.md#your-own-certificate
+
+      - alert: QuaysideDiskFilling
+        expr: |
+          min by (machine, holds) (quayside_disk_free_bytes / quayside_disk_size_bytes) < 0.1
+          or min by (machine, holds) (predict_linear(quayside_disk_free_bytes[1h], 6 * 3600)) < 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk with the {{ $labels.holds }} on machine {{ $labels.machine }} is nine tenths full, or will be full in six hours"
+          runbook: docs/operating.md#a-disk-is-filling
+
+      - alert: QuaysideDiskAboutToFill
+        expr: min by (machine, holds) (predict_linear(quayside_disk_free_bytes[10m], 1800)) < 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk with the {{ $labels.holds }} on machine {{ $labels.machine }} will be full in half an hour"
+          runbook: docs/operating.md#a-disk-is-filling

@@ -12,3 +12,7 @@ scrape_configs:
     tls_config: { ca_file: authority.pem, server_name: monitor.quayside.internal }
     authorization: { credentials_file: viewer.token }
     file_sd_configs: [{ files: [targets.json] }]
+
+  # Run: quayside probe --config FILE --listen 127.0.0.1:7402
+  - job_name: quayside-probe
+    static_configs: [{ targets: ["127.0.0.1:7402"] }]

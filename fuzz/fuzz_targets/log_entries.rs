@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use quayside_cluster::log::{check_entry, check_snapshot};
+use quayside_log::{check_entry, check_snapshot};
 use quayside_cluster::protocol::address::{Group, ShardId};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {

@@ -8,7 +8,7 @@ use std::ffi::OsString;
 use std::sync::LazyLock;
 use std::{fs, io};
 
-use quayside_cluster::log::{Disk, HardState, Write};
+use quayside_log::{Disk, HardState, Write};
 use quayside_cluster::protocol::entry::Entry;
 use quayside_server::files::Files;
 use quayside_server::log::EngineDisk;

@@ -34,7 +34,7 @@ static SOUND: LazyLock<(Vec<u8>, Vec<u32>)> = LazyLock::new(|| {
             let bytes = pieces.bytes(code);
             writer.fragment(Fragment { tick, kind, offset: 0, is_last: true, bytes });
         }
-        writer.fine(tick, &pieces.fine, pieces.fine.disc([1_000, 500], 3), quayside_wire::Knows::ALL);
+        writer.fine(tick, &pieces.fine, pieces.fine.disc([1_000, 500], 3));
         checksums.push(Slice::decode(tick, pieces.bytes(Code::Key), None).expect("it is sound").checksum());
     }
     (packet, checksums)

@@ -15,16 +15,20 @@ namespace Quayside
         // `renews` gains a way back in after the first ticket has expired. Off, because the client would wait for a
         // game that never answers. Turn it on if the game can ask its login service again. No gain was measured. See
         // journal/a-client-for-game-engines.md for the library; no page is on this alone.
+        // `queues` gains a fair turn at a full venue. Off, because joining may then take hours. Turn it on if the game
+        // shows the place. See journal/a-fair-queue.md.
         /// <summary>Starts to join. The first event says how it went.</summary>
         /// <param name="gates">Each is host:port.</param>
         /// <param name="certificates">The hashes of self-signed certificates, if the gates have those.</param>
         /// <param name="renews">Whether the game answers <see cref="EventKind.Renew"/>, so that the ticket may expire.</param>
-        public Client(string[] gates, string ticket, string[] certificates = null, bool renews = false)
+        /// <param name="queues">Whether to wait in the queue where there is no room. <see cref="EventKind.Queued"/> tells the place.</param>
+        public Client(string[] gates, string ticket, string[] certificates = null, bool renews = false, bool queues = false)
         {
             fixed (byte* g = Utf8(gates), c = Utf8(certificates), t = Utf8(ticket))
             {
                 var admission = new Admission { Gates = g, Certificates = c, Ticket = t };
-                handle = new Handle(Native.quayside_connect(&admission, (byte)(renews ? 1 : 0)));
+                byte renewing = (byte)(renews ? 1 : 0);
+                handle = new Handle(queues ? Native.quayside_queue(&admission, renewing) : Native.quayside_connect(&admission, renewing));
             }
             if (handle.IsInvalid)
                 throw new ArgumentException("A client needs a gate and a ticket, and a certificate's hash has 64 hex digits.");
@@ -67,13 +71,29 @@ namespace Quayside
             fixed (Event* into = &next) return Native.quayside_poll(handle, into) == Status.Ok;
         }
 
-        /// <summary>Sends an input, at most 30 times a second. If it returns Ok, one event with this request answers it.</summary>
+        /// <summary>Sends an input, at most 30 times a second. If it returns Ok, one event with this request answers it. A field out of its range gives BadArgument.</summary>
         public Status Act(Intent intent, ulong request = 0) => Native.quayside_act(handle, &intent, request);
+
+        /// <summary>Says a word to the show's own rules, such as a vote. It is answered as Act is, and is heard once if it is accepted.</summary>
+        public Status Say(ushort word, ulong request = 0) => Native.quayside_say(handle, word, request);
+
+        /// <summary>The board of the show's own rules, as of the last Update, if it has any. An Emote above 8 is then the badge Emote - 8.</summary>
+        public bool TryGetBoard(out Board board)
+        {
+            board = default(Board);
+            fixed (Board* into = &board) return Native.quayside_board(handle, into) == Status.Ok;
+        }
 
         public Status View(Viewing viewing) => Native.quayside_view(handle, &viewing);
 
         /// <summary>Asks whose a body is, to come as <see cref="EventKind.Person"/>. That never changes, so keep it.</summary>
         public Status Who(uint body, ulong request = 0) => Native.quayside_who(handle, body, request);
+
+        /// <summary>Asks which number the player with this id has, to come as the Number of an <see cref="EventKind.Accepted"/>.</summary>
+        public Status NumberOf(string id, ulong request = 0)
+        {
+            fixed (byte* text = Utf8(id)) return Native.quayside_number_of(handle, text, request);
+        }
 
         /// <summary>Has up to eight players shown wherever they are, in place of any before.</summary>
         public Status Follow(ulong[] players)
@@ -117,9 +137,14 @@ namespace Quayside
             return index;
         }
 
-        // The library would read only up to a NUL. So text that has one becomes what is not UTF-8, and is refused as a bad argument.
-        static byte[] Utf8(string text) =>
-            text != null && text.IndexOf('\0') >= 0 ? new byte[] { 0xff, 0 } : Encoding.UTF8.GetBytes(text + "\0");
+        // The library would read only up to a NUL, and half of a surrogate pair has no UTF-8. So text that has either
+        // becomes what is not UTF-8, and is refused as a bad argument.
+        static byte[] Utf8(string text)
+        {
+            byte[] bytes = Encoding.UTF8.GetBytes(text + "\0");
+            bool isWhole = Encoding.UTF8.GetString(bytes, 0, Array.IndexOf(bytes, (byte)0)) == (text ?? "");
+            return isWhole ? bytes : new byte[] { 0xff, 0 };
+        }
 
         static byte[] Utf8(string[] list) => Utf8(list == null ? "" : string.Join(",", list));
     }

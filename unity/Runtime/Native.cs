@@ -23,12 +23,16 @@ namespace Quayside
         const string Library = "quayside_c";
 
         [DllImport(Library)] public static extern IntPtr quayside_connect(Admission* admission, byte renews);
+        [DllImport(Library)] public static extern IntPtr quayside_queue(Admission* admission, byte renews);
         [DllImport(Library)] public static extern void quayside_free(IntPtr client);
         [DllImport(Library)] public static extern Status quayside_poll(Handle client, Event* next);
         [DllImport(Library)] public static extern Status quayside_frame(Handle client, Frame* frame);
         [DllImport(Library)] public static extern Status quayside_act(Handle client, Intent* intent, ulong request);
+        [DllImport(Library)] public static extern Status quayside_say(Handle client, ushort word, ulong request);
+        [DllImport(Library)] public static extern Status quayside_board(Handle client, Board* board);
         [DllImport(Library)] public static extern Status quayside_view(Handle client, Viewing* viewing);
         [DllImport(Library)] public static extern Status quayside_who(Handle client, uint body, ulong request);
+        [DllImport(Library)] public static extern Status quayside_number_of(Handle client, byte* id, ulong request);
         [DllImport(Library)] public static extern Status quayside_follow(Handle client, ulong* players, uint count);
         [DllImport(Library)] public static extern Status quayside_cue(Handle client, Cue* cue, ulong request);
         [DllImport(Library)] public static extern Status quayside_renew(Handle client, Admission* admission);

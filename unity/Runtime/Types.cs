@@ -11,8 +11,12 @@ namespace Quayside
 
     public enum EventKind : uint
     {
-        Connected, Reconnecting, Accepted, Refused, Unknown, Cue, Person, Friend, Renew,
+        /// <summary>Its Number names the cluster. Keep that with any body id that is to outlast this client.</summary>
+        Connected,
+        Reconnecting, Accepted, Refused, Unknown, Cue, Person, Friend, Renew,
         Left, TurnedAway, Ended, Panicked, CueMoved,
+        /// <summary>Its Number is the place in the queue. Its Lasts is a guess of the wait in seconds, or 0.</summary>
+        Queued,
     }
 
     public enum Layer : byte { Own, Near, Far }
@@ -62,9 +66,16 @@ namespace Quayside
         public byte Size;
     }
 
+    /// <summary>The public part of the board of a show's own rules, at the end of a final tick.</summary>
+    public unsafe struct Board
+    {
+        public ulong Tick, Module;
+        public fixed byte Bytes[256];
+    }
+
     public struct Block
     {
-        public float West, South, East, North, Height;
+        public float West, South, East, North, Height, Underside;
     }
 
     /// <summary>Its kind says which fields it uses. It holds no pointer, so it can be kept.</summary>

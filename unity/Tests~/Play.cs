@@ -56,15 +56,23 @@ static class Play
         client.Who(body, request: 7);
         var person = Await(EventKind.Person);
         Console.WriteLine($"person {person.Request} {person.Number} {person.GetName()} {person.GetText()}");
-        client.Follow(new[] { person.Number + 1 });
+        client.NumberOf($"{person.Number + 1}", request: 8);
+        Event friend;
+        do friend = Await(EventKind.Accepted); while (friend.Request != 8);
+        client.Follow(new[] { friend.Number });
         Console.WriteLine($"friend {Await(EventKind.Friend).Number}");
         Console.WriteLine($"a cue with a NUL: {client.GiveCue("solo", "cut\0short")}");
+        Console.WriteLine($"half a pair: {client.GiveCue("solo", "\ud83c")}, too fast: {client.Act(new Intent { Pace = 5 })}");
         client.GiveCue("solo", "é", lasts: 30);
         Event cue;
         do cue = Await(EventKind.Cue); while (cue.Body != body);
         Console.WriteLine($"cue {cue.GetName()} {cue.GetText()} {cue.Lasts}");
 
         for (var number = 0; mostBodies < int.Parse(args[3]) || answers == 0; number++) Frame(number);
+        // The demo has rules, so this ends.
+        for (var number = 0; !client.TryGetBoard(out var board) || board.Module == 0; number++) Frame(number);
+        if (client.Say(0) != Status.BadArgument || client.Say(1, request: 9) != Status.Ok) throw new Exception("no word was said");
+        for (Event next; !client.Poll(out next) || next.Request != 9;) Thread.Sleep(1);
         answers = 0;
         var bytes = Allocated(() => { for (var number = 0; number < 500 || answers == 0; number++) Frame(number); });
         Console.WriteLine($"frames allocated {bytes} bytes; the counter sees an object: {Allocated(() => kept = new object()) > 0}");

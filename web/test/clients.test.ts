@@ -30,7 +30,7 @@ test.each([
   expect(stdout).toMatch(/^a second later I am at \D?\d/);
 });
 
-test("the request in docs/clients.md gets an admission from the demo", async () => {
+test("the request in docs/tickets.md gets an admission from the demo", async () => {
   const admission = await (await fetch(`${demo.url}/api/admission`, { method: "POST" })).json();
   await (await Client.join(admission)).leave();
 });
@@ -86,6 +86,15 @@ test("a gate whose certificate is not the pinned one is never opened", async () 
       const line = dial({ gate: gates[0]!, certificates, plainWebSocket: false }, listener);
     });
   expect(await Promise.all([certificates!, ["00".repeat(32)], []].map(opens))).toEqual([true, false, false]);
+});
+
+test("Node is shown the certificate that it has pinned, though the gates' present one is another", async () => {
+  const admission = await demo.admit(10);
+  await (await Client.join(admission)).leave();
+  const coming: string[] = await (await fetch(`http://${admission.gates[0]}/certificates`)).json();
+  expect(coming[0]).toBe(admission.certificates![0]);
+  const certificates = [coming[36]!.toUpperCase()];
+  await (await Client.join({ ...(await demo.admit(11)), certificates, plainWebSocket: false })).leave();
 });
 
 test.each(["SIGKILL", "SIGTERM"] as const)(

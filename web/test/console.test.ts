@@ -2,12 +2,14 @@ import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { Client } from "quayside-client";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import type { Board } from "../console/src/board.js";
 import { launchChromium } from "./chromium.js";
 import { BUILD, Demo, PATIENCE_MS } from "./demo.js";
+import { eventually, openPage, press } from "./pages.js";
 
 const BOTS = 300;
 const SEGMENTS_TO_A_CHECKPOINT = 5;
@@ -21,24 +23,8 @@ beforeAll(async () => {
 });
 afterAll(() => Promise.all([browser?.close(), demo?.stop()]));
 
-const eventually = <T>(look: () => T | Promise<T>) =>
-  expect.poll(look, { timeout: PATIENCE_MS / 2, interval: 200 });
 const figure = async (page: Page, id: string) => Number((await page.innerText(`#${id}`)).replaceAll(",", ""));
-const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
-
-/** The test fails if the page has an error, or fetches anything from elsewhere. */
-async function open(url: string): Promise<Page> {
-  const [page, complaints] = [
-    await browser.newPage({ viewport: { width: 1000, height: 600 } }),
-    [] as string[],
-  ];
-  page.setDefaultTimeout(PATIENCE_MS / 2);
-  page.on("pageerror", (error) => complaints.push(String(error)));
-  page.on("request", (it) => it.url().startsWith(new URL(url).origin) || complaints.push(it.url()));
-  onTestFinished(() => page.close().then(() => expect(complaints).toEqual([])));
-  await page.goto(url);
-  return page;
-}
+const open = (url: string) => openPage(browser, url);
 
 /** Runs a command that serves the console until the test is over, and gives the address that it prints. */
 async function serve(...command: string[]): Promise<string> {
@@ -89,6 +75,17 @@ test("a console opens from the configuration file, only to the operator's token,
   await page.getByText(/up to [1-9]\d* ticks stepped again/).waitFor();
 });
 
+test.for([true, false])("an address to play at is printed only if there is a page (%s)", async (hasPages) => {
+  const options = ["--config", join(demo.folder, "cluster.toml"), "--box-office", "--port", "0"];
+  const pages = hasPages ? [] : ["--pages", join(demo.folder, "no-pages")];
+  const child = spawn(join(BUILD, "quayside"), ["console", ...options, ...pages]);
+  onTestFinished(() => void child.kill("SIGINT"));
+  let said = "";
+  child.stdout.on("data", (words) => (said += words));
+  await eventually(() => said).toContain("Open ");
+  expect(said.includes("Play at")).toBe(hasPages);
+});
+
 test("an operator closes the doors, and draws, moves and removes a barrier", async () => {
   const page = await open(`${demo.url}/console/#${token}`);
   await press(page, "Close the doors");
@@ -112,6 +109,7 @@ test("an operator closes the doors, and draws, moves and removes a barrier", asy
   await page.getByText("A barrier has changed").waitFor();
   const drawn = (await barrier())!;
 
+  await page.mouse.click(230, 255);
   await drag([230, 255], [230, 300]);
   await press(page, "Apply");
   await page.getByText("A barrier has changed").nth(1).waitFor();
@@ -120,6 +118,7 @@ test("an operator closes the doors, and draws, moves and removes a barrier", asy
 
   await page.mouse.click(230, 300);
   await press(page, "Remove");
+  await press(page, "Remove it");
   await eventually(barrier).toBeUndefined();
 });
 
@@ -140,7 +139,7 @@ test("a steward finds a player by name and by clicking, moves, bans and unbans t
   expect(await page.isVisible("#doors")).toBe(false);
   await eventually(() => figure(page, "bodies")).toBe(BOTS + 1);
   await page.fill("#search", "eve");
-  await press(page, name);
+  await press(page, `${name} #77777`);
   await press(page, "Fit venue");
   await press(page, "Move");
   const farCorner = [100, 160] as const;
@@ -149,16 +148,24 @@ test("a steward finds a player by name and by clicking, moves, bans and unbans t
 
   await page.mouse.click(10, 300);
   await page.locator("#player").waitFor({ state: "hidden" });
-  await eventually(() => page.mouse.click(...farCorner).then(() => page.isVisible("#player"))).toBe(true);
+  // A click drops the last choice at once, so none is made while a look-up may be on its way.
+  await page.route(/players\?body=/, (route) => sleep(300).then(() => route.continue()));
+  const lookedUp = page.waitForRequest(/players\?body=/).then(() => true);
+  await eventually(() =>
+    page.mouse.click(...farCorner).then(() => Promise.race([lookedUp, sleep(1000)])),
+  ).toBe(true);
+  await page.locator("#player").waitFor();
   expect([await page.innerText("#player-name"), await page.locator("img").count()]).toEqual([name, 0]);
   await page.fill("#reason", "shoving");
   await press(page, "Ban");
+  await press(page, "Ban them");
   expect(await ended).toBe("Banned");
   await eventually(() => figure(page, "bodies")).toBe(BOTS);
 
   await page.getByText("Banned", { exact: true }).click();
   await page.getByText("ada: ban player 77777 (shoving)").waitFor();
   await press(page, "Unban");
+  await press(page, "Unban them");
   await page.getByText("may come in again").waitFor();
   expect(run("operate", ...config, "bans")).toContain("Nobody");
 });
@@ -222,6 +229,7 @@ test("the crowd carries on when an owner is killed, and when one is drained", as
     await page.click(`#parts button[value="${owner}"]`);
     await press(page, deed);
     await page.locator(`#parts button[value="${owner}"][data-health="${health}"]`).waitFor();
+    await eventually(() => page.innerText("#verdict")).toContain(`${owner} is ${health}`);
     await page.getByText(`over from ${owner}`).first().waitFor();
     const tick = await figure(page, "tick");
     await eventually(() => figure(page, "tick")).toBeGreaterThan(tick + 60);

@@ -1,16 +1,15 @@
 // What 40,000 cost the page's thread. docs/page.md says how to record the stream that this plays.
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
-import type { Page } from "playwright-core";
 import type { Showing } from "quayside-client";
 import { expect, onTestFinished, test } from "vitest";
 import { CrowdDecoder } from "../client/src/crowd/decoder.js";
 import type { Quayside } from "../venue/src/main.js";
 import { launchChromium } from "./chromium.js";
 import { Demo, PATIENCE_MS, PROGRAM } from "./demo.js";
+import { costOfAPicture, MEASURED_MS, skipRasterising } from "./picture-cost.js";
 
 const { QUAYSIDE_FULL_HOUSE: RECORDING, QUAYSIDE_SCREENSHOTS: SCREENSHOTS } = process.env;
-const MEASURED_MS = 5_000;
 
 declare const quayside: Quayside;
 declare const rig: { pictures: number; rasterises: boolean };
@@ -53,39 +52,6 @@ function playInstead([source, json]: string[]): void {
   world.farCrowd.add = () => {};
   worker.onmessage = ({ data }) => add(data);
   worker.postMessage({ json, first: { tick, at: performance.timeOrigin + link.timeOf(tick + 12) } });
-}
-
-/** Runs in the page. With no graphics card a picture takes a second, so all is done but the rasterising. */
-function skipRasterising(): void {
-  Object.assign(window, { rig: { pictures: 0, rasterises: false } });
-  const context = WebGL2RenderingContext.prototype as unknown as Record<string, (...all: unknown[]) => void>;
-  for (const name of ["drawArrays", "drawElements", "drawElementsInstanced", "clear", "blitFramebuffer"]) {
-    const real = context[name]!;
-    context[name] = function (...all) {
-      if (rig.rasterises) real.apply(this, all);
-    };
-  }
-  const count = () => (rig.pictures++, requestAnimationFrame(count));
-  count();
-}
-
-/** Milliseconds of the thread's own processor time for each picture: all its work, and what of that is scripts. */
-async function costOfAPicture(page: Page): Promise<{ all: number; scripts: number; pictures: number }> {
-  const tools = await page.context().newCDPSession(page);
-  await tools.send("Performance.enable", { timeDomain: "threadTicks" });
-  const read = async () => {
-    const { metrics } = await tools.send("Performance.getMetrics");
-    const ms = (name: string) => 1000 * metrics.find((it) => it.name === name)!.value;
-    return [ms("TaskDuration"), ms("ScriptDuration"), await page.evaluate(() => rig.pictures)];
-  };
-  const before = await read();
-  await page.waitForTimeout(MEASURED_MS);
-  const [all, scripts, pictures] = (await read()).map((it, nth) => it - before[nth]!) as [
-    number,
-    number,
-    number,
-  ];
-  return { all: +(all / pictures).toFixed(2), scripts: +(scripts / pictures).toFixed(2), pictures };
 }
 
 test.skipIf(!RECORDING)(

@@ -65,10 +65,9 @@ export class HomeLine {
         this.#closers.push(() => from.destroy());
       }
     });
-    await once(tcp.listen(0, "127.0.0.1"), "listening");
-    const front = (tcp.address() as AddressInfo).port;
+    const udp = await listenOnBoth(tcp);
+    const front = udp.address().port;
     this.#listeners.set(front, tcp);
-    const udp = createSocket("udp4").bind(front, "127.0.0.1");
     const pass = (flow: { count: number }, way: Way, bytes: Buffer, send: () => void) =>
       this.#isDown || this.dropsDatagram(bytes.length, ++flow.count) || this.#carry(way, send);
     udp.on("message", (bytes, from) => {
@@ -83,6 +82,22 @@ export class HomeLine {
     });
     this.#closers.push(() => (tcp.close(), udp.close()));
     return `127.0.0.1:${front}`;
+  }
+}
+
+/** Gives the UDP socket at the server's port. A port that is free for TCP may be taken for UDP. */
+async function listenOnBoth(tcp: Server): Promise<Socket> {
+  for (;;) {
+    await once(tcp.listen(0, "127.0.0.1"), "listening");
+    const udp = createSocket("udp4");
+    try {
+      await once(udp.bind((tcp.address() as AddressInfo).port, "127.0.0.1"), "listening");
+      return udp;
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code !== "EADDRINUSE") throw error;
+      udp.close();
+      await once(tcp.close(), "close");
+    }
   }
 }
 

@@ -121,6 +121,7 @@ test.concurrent("in C#, a performer plays among the whole crowd, and frames allo
     "person 7 9006 Zoë hat",
     "friend 9007",
     "a cue with a NUL: BadArgument",
+    "half a pair: BadArgument, too fast: BadArgument",
     "cue solo é 30",
     "frames allocated 0 bytes; the counter sees an object: True",
     "last: Left TurnedAway Ended Panicked",

@@ -31,7 +31,7 @@ function builtRepository(folder: string): string {
   const repository = join(folder, "quayside");
   mkdirSync(join(repository, "target"), { recursive: true });
   symlinkSync(BUILD, join(repository, "target/release"));
-  symlinkSync(join(REPOSITORY, "web"), join(repository, "web"));
+  for (const name of ["web", "rules"]) symlinkSync(join(REPOSITORY, name), join(repository, name));
   return repository;
 }
 
@@ -61,6 +61,7 @@ test(
     expect(said).toMatch(/Play at http:\S+\/venue\//);
     expect(said).toMatch(/announcement +\{"text": "Good evening!"\}/);
     expect(said).toContain('in item 1 of 2, "Opener"');
+    expect(said).toMatch(/The rules \w+ are in the log/);
     expect(said).toContain('"mismatches":0');
     expect(said).toMatch(/end of kill \w+-\d, /);
     const { violations } = JSON.parse(read("rehearsal/report.json"));

@@ -37,6 +37,7 @@ enum QuaysideEventKind
 #endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
  {
   // The player is in, or back, with `body`. A spectator's is 0.
+  // `number` names the cluster. Keep it with any body id that is to outlast this client.
   QUAYSIDE_EVENT_KIND_CONNECTED,
   // A gate has failed. Inputs can still be made.
   QUAYSIDE_EVENT_KIND_RECONNECTING,
@@ -66,6 +67,8 @@ enum QuaysideEventKind
   QUAYSIDE_EVENT_KIND_PANICKED,
   // The world has been restored or upgraded, and the cue `number` starts at a later `tick` than it did. Its fields are a cue's.
   QUAYSIDE_EVENT_KIND_CUE_MOVED,
+  // The player has place `number` in the queue. `lasts` is a guess of the wait in seconds, or 0 if there is none.
+  QUAYSIDE_EVENT_KIND_QUEUED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -145,13 +148,15 @@ typedef struct QuaysideBody {
   uint8_t size;
 } QuaysideBody;
 
-// Something solid that rises from the ground, such as the stage or a barrier. An operator may move it.
+// Something solid with a level top, such as the stage, a barrier or a bridge. An operator may move it.
 typedef struct QuaysideBlock {
   float west;
   float south;
   float east;
   float north;
   float height;
+  // 0 if it stands on the ground.
+  float underside;
 } QuaysideBlock;
 
 // All that there is to draw. Its arrays are the library's, and last until the next `quayside_frame` or `quayside_free`.
@@ -186,6 +191,15 @@ typedef struct QuaysideIntent {
   uint8_t emote;
 } QuaysideIntent;
 
+// The public part of the board of a show's own rules.
+typedef struct QuaysideBoard {
+  // The final tick at whose end it was so.
+  uint64_t tick;
+  // The id of the module, whose author says what the bytes mean.
+  uint64_t module;
+  uint8_t bytes[256];
+} QuaysideBoard;
+
 // What the player wants to be sent. All zeros is what a new client has.
 typedef struct QuaysideViewing {
   float camera_x;
@@ -219,6 +233,11 @@ extern "C" {
 struct QuaysideClient *quayside_connect(const struct QuaysideAdmission *admission,
                                         bool renews);
 
+// As `quayside_connect`, but where there is no room the player waits their turn. `QUAYSIDE_EVENT_KIND_QUEUED` tells
+// their place. To stop waiting, leave or free the client.
+struct QuaysideClient *quayside_queue(const struct QuaysideAdmission *admission,
+                                      bool renews);
+
 // Hangs up. The body stays for 90 s, and the same ticket finds it again. The client's threads end by themselves
 // a moment later, so never unload the library.
 void quayside_free(struct QuaysideClient *client);
@@ -230,16 +249,33 @@ QuaysideStatus quayside_poll(struct QuaysideClient *client, struct QuaysideEvent
 QuaysideStatus quayside_frame(struct QuaysideClient *client, struct QuaysideFrame *frame);
 
 // Sends an input. Call it when the intent changes, and at most 30 times a second. If it returns `QUAYSIDE_STATUS_OK`,
-// one event answers it, with `request`, which is any number.
+// one event answers it, with `request`, which is any number. A field out of its range gives `QUAYSIDE_STATUS_BAD_ARGUMENT`.
 QuaysideStatus quayside_act(struct QuaysideClient *client,
                             const struct QuaysideIntent *intent,
                             uint64_t request);
+
+// Says a word from 1 to 65,535 to the show's own rules, such as a vote. It is answered as `quayside_act` is. The rules
+// hear it once if it is accepted, and otherwise never.
+QuaysideStatus quayside_say(struct QuaysideClient *client,
+                            uint16_t word,
+                            uint64_t request);
+
+// Copies the board of the show's own rules, as of the last `quayside_frame`. Gives `QUAYSIDE_STATUS_NOT_YET` if the show
+// has none. If it has, a body whose `emote` is above 8 wears the badge `emote - 8`.
+QuaysideStatus quayside_board(struct QuaysideClient *client,
+                              struct QuaysideBoard *board);
 
 // Says what the player wants to be sent. It may be called in every frame, and before the player has joined.
 QuaysideStatus quayside_view(struct QuaysideClient *client, const struct QuaysideViewing *viewing);
 
 // Asks whose a body is. That never changes, so keep the answer. About 40 are answered in a second.
 QuaysideStatus quayside_who(struct QuaysideClient *client, uint32_t body, uint64_t request);
+
+// Asks which number the player with this id has, whether or not they have ever come. It comes as the `number` of a
+// `QUAYSIDE_EVENT_KIND_ACCEPTED`, and never changes. Five are answered in a second.
+QuaysideStatus quayside_number_of(struct QuaysideClient *client,
+                                  const char *id,
+                                  uint64_t request);
 
 // Has up to eight players shown wherever they are, in place of any before.
 QuaysideStatus quayside_follow(struct QuaysideClient *client, const uint64_t *players, uint32_t count);

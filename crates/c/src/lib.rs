@@ -39,7 +39,15 @@ pub unsafe extern "C" fn quayside_connect(
     admission: Option<&Admission>,
     renews: bool,
 ) -> Option<Box<Handle>> {
-    let connect = || Some(Box::new(Handle::connect(unsafe { admission?.read() }?, renews)));
+    let connect = || Some(Box::new(Handle::connect(unsafe { admission?.read() }?, renews, false)));
+    catch_unwind(AssertUnwindSafe(connect)).ok().flatten()
+}
+
+/// As `quayside_connect`, but where there is no room the player waits their turn. `QUAYSIDE_EVENT_KIND_QUEUED` tells
+/// their place. To stop waiting, leave or free the client.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn quayside_queue(admission: Option<&Admission>, renews: bool) -> Option<Box<Handle>> {
+    let connect = || Some(Box::new(Handle::connect(unsafe { admission?.read() }?, renews, true)));
     catch_unwind(AssertUnwindSafe(connect)).ok().flatten()
 }
 
@@ -75,10 +83,30 @@ pub extern "C" fn quayside_frame(
 }
 
 /// Sends an input. Call it when the intent changes, and at most 30 times a second. If it returns `QUAYSIDE_STATUS_OK`,
-/// one event answers it, with `request`, which is any number.
+/// one event answers it, with `request`, which is any number. A field out of its range gives `QUAYSIDE_STATUS_BAD_ARGUMENT`.
 #[unsafe(no_mangle)]
 pub extern "C" fn quayside_act(client: Option<&mut Handle>, intent: Option<&Intent>, request: u64) -> Status {
     guard(client, |client| Some(client.request(Command::Act(request, intent?.packed()?))))
+}
+
+/// Says a word from 1 to 65,535 to the show's own rules, such as a vote. It is answered as `quayside_act` is. The rules
+/// hear it once if it is accepted, and otherwise never.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_say(client: Option<&mut Handle>, word: u16, request: u64) -> Status {
+    guard(client, |client| (word != 0).then(|| client.request(Command::Say(request, word))))
+}
+
+/// Copies the board of the show's own rules, as of the last `quayside_frame`. Gives `QUAYSIDE_STATUS_NOT_YET` if the show
+/// has none. If it has, a body whose `emote` is above 8 wears the badge `emote - 8`.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_board(
+    client: Option<&mut Handle>,
+    board: Option<&mut MaybeUninit<Board>>,
+) -> Status {
+    guard(client, |client| {
+        let board = board?;
+        Some(client.board().map(|it| board.write(it)).map_or(Status::NotYet, |_| Status::Ok))
+    })
 }
 
 /// Says what the player wants to be sent. It may be called in every frame, and before the player has joined.
@@ -95,6 +123,19 @@ pub extern "C" fn quayside_view(client: Option<&mut Handle>, viewing: Option<&Vi
 #[unsafe(no_mangle)]
 pub extern "C" fn quayside_who(client: Option<&mut Handle>, body: u32, request: u64) -> Status {
     guard(client, |client| Some(client.request(Command::Who(request, BodyId(body)))))
+}
+
+/// Asks which number the player with this id has, whether or not they have ever come. It comes as the `number` of a
+/// `QUAYSIDE_EVENT_KIND_ACCEPTED`, and never changes. Five are answered in a second.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn quayside_number_of(
+    client: Option<&mut Handle>,
+    id: *const c_char,
+    request: u64,
+) -> Status {
+    guard(client, |client| {
+        Some(client.request(Command::NumberOf(request, unsafe { text(id) }?.parse().ok()?)))
+    })
 }
 
 /// Has up to eight players shown wherever they are, in place of any before.

@@ -110,10 +110,11 @@ impl Stage {
         let Some((venue, _)) = &self.venue else { return };
         picture.size = [venue.size.x, venue.size.y].map(|units| metres(units) as f32);
         picture.blocks.clear();
-        picture.blocks.extend(venue.blocks.iter().map(|&world::Block { rect, height }| {
-            let [west, south, east, north, height] =
-                [rect.min.x, rect.min.y, rect.max.x, rect.max.y, height].map(|units| metres(units) as f32);
-            Block { west, south, east, north, height }
+        picture.blocks.extend(venue.blocks.iter().map(|&world::Block { rect, height, underside }| {
+            let [west, south, east, north, height, underside] =
+                [rect.min.x, rect.min.y, rect.max.x, rect.max.y, height, underside]
+                    .map(|units| metres(units) as f32);
+            Block { west, south, east, north, height, underside }
         }));
     }
 
@@ -121,7 +122,10 @@ impl Stage {
     fn far(&self, figure: &Figure) -> Body {
         let [x, y, z] = figure.metres;
         let place = Place::from_metres(x.into(), y.into());
-        let floor = self.venue.as_ref().and_then(|(_, ground)| ground.floor_at(place, PlayerRole::Performer));
+        let floor = self
+            .venue
+            .as_ref()
+            .and_then(|(_, ground)| ground.floor_under(place, world::units(z.into()), PlayerRole::Performer));
         let floor = floor.map(|units| metres(units) as f32).filter(|floor| (z..z + 0.5).contains(floor));
         let facing = figure.facing.map_or(f32::NAN, radians);
         Body::new(figure.body, [x, y, floor.unwrap_or(z)], facing, figure.pose, figure.size, Layer::Far)

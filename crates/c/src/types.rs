@@ -59,15 +59,19 @@ pub struct Intent {
 impl Intent {
     pub(crate) fn packed(self) -> Option<world::Intent> {
         let stance = world::Stance::numbered(self.stance)?;
+        let (scale, most) = match stance {
+            world::Stance::Press => (255.0, 1.0),
+            _ => (world::Intent::PACE_PER_METRE_A_SECOND, 4.0),
+        };
+        // It is judged once it is rounded, so that a stick's 4.0000001 is still a sprint.
+        let pace = (self.pace * scale).round();
         let is_sound =
-            [self.heading, self.facing, self.pace].iter().all(|it| it.is_finite()) && self.emote < 16;
+            self.heading.is_finite() && self.facing.is_finite() && (0.0..=most * scale).contains(&pace);
         let steps = |radians: f32| (radians * STEPS_PER_RADIAN).round() as i64 as u8;
-        let scale =
-            if stance == world::Stance::Press { 255.0 } else { world::Intent::PACE_PER_METRE_A_SECOND };
-        let intent = world::Intent::new(stance, steps(self.heading), (self.pace * scale).round() as u8);
+        let intent = world::Intent::new(stance, steps(self.heading), pace as u8);
         let intent = if self.jump != 0 { intent.and_jump() } else { intent };
         let intent = if self.shove != 0 { intent.and_shove() } else { intent };
-        is_sound.then_some(world::Intent { facing: steps(self.facing), ..intent.and_emote(self.emote) })
+        is_sound.then_some(world::Intent { facing: steps(self.facing), ..intent.try_emote(self.emote)? })
     }
 }
 
@@ -138,7 +142,7 @@ impl Body {
     }
 }
 
-/// Something solid that rises from the ground, such as the stage or a barrier. An operator may move it.
+/// Something solid with a level top, such as the stage, a barrier or a bridge. An operator may move it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 #[repr(C)]
 pub struct Block {
@@ -147,6 +151,19 @@ pub struct Block {
     pub east: f32,
     pub north: f32,
     pub height: f32,
+    /// 0 if it stands on the ground.
+    pub underside: f32,
+}
+
+/// The public part of the board of a show's own rules.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct Board {
+    /// The final tick at whose end it was so.
+    pub tick: u64,
+    /// The id of the module, whose author says what the bytes mean.
+    pub module: u64,
+    pub bytes: [u8; 256],
 }
 
 /// All that there is to draw. Its arrays are the library's, and last until the next `quayside_frame` or `quayside_free`.
@@ -169,6 +186,7 @@ pub struct Frame {
 #[repr(u32)]
 pub enum EventKind {
     /// The player is in, or back, with `body`. A spectator's is 0.
+    /// `number` names the cluster. Keep it with any body id that is to outlast this client.
     Connected,
     /// A gate has failed. Inputs can still be made.
     Reconnecting,
@@ -198,6 +216,8 @@ pub enum EventKind {
     Panicked,
     /// The world has been restored or upgraded, and the cue `number` starts at a later `tick` than it did. Its fields are a cue's.
     CueMoved,
+    /// The player has place `number` in the queue. `lasts` is a guess of the wait in seconds, or 0 if there is none.
+    Queued,
 }
 
 /// Its kind says which fields it uses. The rest are zero. It holds no pointer, so it can be kept.
@@ -287,6 +307,17 @@ mod tests {
     use super::*;
 
     /// Also one that has room in an intent's bits, and no meaning yet.
+    #[test]
+    fn a_pace_or_an_emote_out_of_range_is_refused_and_not_sent_as_another() {
+        let sent = |stance, pace, emote| Intent { stance, pace, emote, ..Intent::default() }.packed();
+        for (stance, pace, emote) in [(0, -1.0, 0), (0, 4.1, 0), (0, f32::NAN, 0), (1, 1.3, 0), (0, 1.0, 16)]
+        {
+            assert_eq!(sent(stance, pace, emote), None, "{stance}, {pace}, {emote}");
+        }
+        assert_eq!(sent(0, 4.000_001, 15).map(|it| (it.pace, it.emote())), Some((200, 15)));
+        assert_eq!(sent(1, 1.0, 0).map(|it| it.pace), Some(255));
+    }
+
     #[test]
     fn a_stance_is_sent_as_it_was_given_or_refused() {
         for stance in 0..=u8::MAX {

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quayside_client::{Admission, Backlog, Client, Error, Figure, Update};
-use quayside_wire::{Answer, Cue, CueDraft, Person, PlayerId, Refusal, Watch};
+use quayside_client::{Admission, Backlog, Client, Error, Figure, Update, Waiting};
+use quayside_wire::{Answer, Cue, CueDraft, LoginId, Person, PlayerId, Refusal, Watch};
 use quayside_world::{BodyId, Intent, Place, TICKS_PER_SECOND, Tick};
 use tokio::sync::{Notify, mpsc::Receiver};
 use tokio::time::{Instant as TimerInstant, sleep_until};
@@ -27,8 +27,10 @@ const MOST_UNREAD: isize = 1_024;
 /// The first number of a request is the caller's name for it.
 pub enum Command {
     Act(u64, Intent),
+    Say(u64, u16),
     Cue(u64, CueDraft),
     Who(u64, BodyId),
+    NumberOf(u64, LoginId),
     Follow(Vec<PlayerId>),
     View(Viewing),
     Leave,
@@ -38,7 +40,11 @@ pub enum Command {
 impl Command {
     pub fn request(&self) -> Option<u64> {
         match *self {
-            Command::Act(request, _) | Command::Cue(request, _) | Command::Who(request, _) => Some(request),
+            Command::Act(request, _)
+            | Command::Say(request, _)
+            | Command::Cue(request, _)
+            | Command::Who(request, _)
+            | Command::NumberOf(request, _) => Some(request),
             Command::Follow(_) | Command::View(_) | Command::Leave | Command::Panic => None,
         }
     }
@@ -61,6 +67,7 @@ impl Clock {
 pub struct Buffer {
     pub picture: Picture,
     pub clock: Option<Clock>,
+    pub board: Option<quayside_wire::Board>,
     pub is_new: bool,
 }
 
@@ -72,6 +79,8 @@ pub struct Shared {
     /// Held only to swap.
     pub waiting: Mutex<Buffer>,
     pub was_taken: Notify,
+    /// Commands are not read until the player is in.
+    pub wants_to_leave: Notify,
 }
 
 impl Shared {
@@ -96,19 +105,21 @@ pub struct Worker {
     clock: Option<Clock>,
     /// The budget, and whether the whole crowd is wanted.
     wish: Option<(u16, bool)>,
+    cluster: u64,
     replies: FuturesUnordered<LocalBoxFuture<'static, Event>>,
 }
 
 impl Worker {
     pub fn new(events: mpsc::Sender<Event>, shared: Arc<Shared>) -> Worker {
-        let (news, stage, crowd, drawn, clock, wish, replies) = Default::default();
-        Worker { events, news, shared, stage, crowd, drawn, clock, wish, replies }
+        let (news, stage, crowd, drawn, clock, wish, cluster, replies) = Default::default();
+        Worker { events, news, shared, stage, crowd, drawn, clock, wish, cluster, replies }
     }
 
     /// Returns the last event.
     pub fn run(
         mut self,
         admission: Admission,
+        queues: bool,
         renewals: Option<mpsc::Receiver<Admission>>,
         commands: &mut Receiver<Command>,
         freed: &Notify,
@@ -117,7 +128,7 @@ impl Worker {
         let outcome = runtime.map_err(Error::from).and_then(|runtime| {
             runtime.block_on(async {
                 tokio::select! {
-                    outcome = self.play(admission, renewals, commands) => outcome,
+                    outcome = self.play(admission, queues, renewals, commands) => outcome,
                     () = freed.notified() => Ok(()),
                 }
             })
@@ -142,18 +153,27 @@ impl Worker {
     async fn play(
         &mut self,
         Admission { gates, trust, ticket }: Admission,
+        queues: bool,
         renewals: Option<mpsc::Receiver<Admission>>,
         commands: &mut Receiver<Command>,
     ) -> Result<(), Error> {
-        let mut client = Client::join(&gates, &trust, &ticket).await?;
-        if let Some(renewals) = renewals {
-            let (events, shared) = (self.events.clone(), self.shared.clone());
-            client.renew_with(move || {
+        let (events, shared) = (self.events.clone(), self.shared.clone());
+        let mut renew = renewals.map(|renewals| {
+            move || {
                 shared.has_room().then(|| shared.tell(&events, Event::new(EventKind::Renew)))?;
                 let first = renewals.recv_timeout(RENEWAL_PATIENCE).ok()?;
                 renewals.try_iter().last().or(Some(first))
-            })?;
-        }
+            }
+        });
+        let mut client = if queues {
+            let waiting = Client::queue(&gates, &trust, &ticket).await?;
+            renew.take().map(|renew| waiting.renew_with(renew)).transpose()?;
+            let Some(client) = self.wait(waiting).await? else { return Ok(()) };
+            client
+        } else {
+            Client::join(&gates, &trust, &ticket).await?
+        };
+        renew.map(|renew| client.renew_with(renew)).transpose()?;
         self.shared.has_joined.store(true, Ordering::Release);
         let mut redraw = TimerInstant::now();
         loop {
@@ -173,14 +193,35 @@ impl Worker {
         }
     }
 
+    /// None if the player leaves the queue.
+    async fn wait(&self, mut waiting: Waiting) -> Result<Option<Client>, Error> {
+        let mut next = waiting.next().await;
+        while let Some(told) = next {
+            let lasts = told.wait.map_or(0, |wait| wait.as_secs() as u32);
+            if self.shared.has_room() {
+                self.tell(Event { number: told.place.into(), lasts, ..Event::new(EventKind::Queued) });
+            }
+            next = tokio::select! {
+                biased;
+                next = waiting.next() => next,
+                () = self.shared.wants_to_leave.notified() => return Ok(None),
+            };
+        }
+        waiting.enter().await.map(Some)
+    }
+
     fn obey(&mut self, client: &Client, command: Command) {
         match command {
             Command::Act(request, intent) => self.reply(request, client.act(intent), answered),
+            Command::Say(request, word) => self.reply(request, client.say(word), answered),
             Command::Cue(request, draft) => self.reply(request, client.cue(draft), |number| Event {
                 number: number.0,
                 ..Event::new(EventKind::Accepted)
             }),
             Command::Who(request, body) => self.reply(request, client.who(body), move |it| found(body, it)),
+            Command::NumberOf(request, id) => self.reply(request, client.number_of(id.as_str()), |player| {
+                Event { number: player.0, ..Event::new(EventKind::Accepted) }
+            }),
             Command::Follow(friends) => client.follow(&friends).expect("the caller has counted them"),
             Command::View(viewing) => {
                 let camera = Place::from_metres(viewing.camera_x.into(), viewing.camera_y.into());
@@ -189,7 +230,7 @@ impl Worker {
                 let wish = (budget.unwrap_or(*Watch::BUDGETS_KBIT.end()), viewing.whole_crowd != 0);
                 // A camera moves in every frame, and rides with other packets. These two are sent at once.
                 if self.wish.replace(wish) != Some(wish) {
-                    client.set_budget(wish.0);
+                    client.set_budget(wish.0).expect("`quayside_view` has checked it");
                     client.watch_crowd(wish.1);
                 }
             }
@@ -217,7 +258,7 @@ impl Worker {
     fn hear(&mut self, client: &Client, update: Update) {
         match update {
             Update::Connected { body, .. } => {
-                self.stage.own = body;
+                (self.stage.own, self.cluster) = (body, client.cluster());
                 self.news.push(update);
             }
             Update::Venue(venue) => self.stage.set_venue(venue),
@@ -245,7 +286,7 @@ impl Worker {
                 unreachable!("it is drawn, and not told")
             }
             Update::Connected { body, .. } => {
-                self.tell(Event { body: body.0, ..Event::new(EventKind::Connected) })
+                self.tell(Event { body: body.0, number: self.cluster, ..Event::new(EventKind::Connected) })
             }
             Update::Reconnecting => self.tell(Event::new(EventKind::Reconnecting)),
             Update::Cue(cue) => self.tell_cue(EventKind::Cue, cue),
@@ -268,6 +309,7 @@ impl Worker {
     fn draw(&mut self, client: &Client) -> TimerInstant {
         client.crowd(&mut self.crowd);
         self.stage.draw(self.now(), &self.crowd, &mut self.drawn.picture);
+        self.drawn.board = client.board();
         (self.drawn.clock, self.drawn.is_new) = (self.clock, true);
         std::mem::swap(&mut self.drawn, &mut self.shared.waiting.lock().expect("a swap cannot panic"));
         TimerInstant::now() + REDRAW_AFTER

@@ -8,9 +8,9 @@ mod client;
 mod crowd;
 mod session;
 
-pub use client::{Admission, Backlog, Client, Error, Update};
+pub use client::{Admission, Backlog, BadBudget, Client, Error, Update, Waiting};
 pub use crowd::{Figure, WholeCrowd};
 pub use quayside_transport as transport;
 pub use quayside_wire as wire;
 pub use quayside_world as world;
-pub use session::{Acted, CannotAct, ConnectionAction, CrowdWish, Event, Session};
+pub use session::{Acted, CannotAct, ConnectionAction, CrowdWish, Event, QueuePlace, Session};

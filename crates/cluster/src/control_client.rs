@@ -10,7 +10,7 @@ use quayside_world::Tick;
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::control::{ClusterState, Proposal};
 use crate::protocol::cue_sheet::CueSheet;
-use crate::protocol::message::{ControlUpdate, LogEnd, NotLeader, PullControl, Receipt};
+use crate::protocol::message::{ControlUpdate, NotLeader, PullControl, Receipt};
 use crate::protocol::tick_events::TickEvents;
 use crate::timeouts::SEAL_EVENTS_AFTER;
 use crate::{Address, Layout, Outbox};
@@ -118,10 +118,8 @@ impl ControlClient {
 
     pub fn hear(&mut self, from: Address, control_update: ControlUpdate) {
         if let Some(new) = control_update.receipt {
-            // A later term may be that of a group which has forgotten. Then this receipt is the evidence, and must stay.
-            let goes_on =
-                |old: LogEnd| new.entry > old && (new.entry.term == old.term || control_update.found == old);
-            self.receipt = self.receipt.filter(|old| !goes_on(old.entry)).or(Some(new));
+            let stays = |old: &Receipt| !new.entry.may_replace(old.entry, control_update.found);
+            self.receipt = self.receipt.filter(stays).or(Some(new));
         }
         let before = self.pull();
         self.leader = control_update.leader.unwrap_or(self.leader);
@@ -133,8 +131,10 @@ impl ControlClient {
                 .as_ref()
                 .map(|known| known.venue.terrain.clone())
                 .or(control_update.terrain)
+            && let Some(cluster_state) =
+                cluster_state.on(&terrain).with_code_of(self.cluster_state.as_deref())
         {
-            self.cluster_state = Some(cluster_state.on(&terrain).into());
+            self.cluster_state = Some(cluster_state.into());
         }
         if let Some(cues) =
             control_update.cues.filter(|cues| before.cues.is_some_and(|has| cues.version > has))
@@ -206,7 +206,14 @@ impl ControlClient {
 
     fn pull(&self) -> PullControl {
         let cues = self.cues.as_ref().map(|cues| cues.version);
-        PullControl { cluster_state: self.version(), from: self.awaited(), cues, receipt: self.receipt }
+        let modules = self.cluster_state.as_ref().map_or(0, |known| known.modules_tag());
+        PullControl {
+            cluster_state: self.version(),
+            from: self.awaited(),
+            cues,
+            receipt: self.receipt,
+            modules,
+        }
     }
 
     fn version(&self) -> u64 {

@@ -35,22 +35,26 @@ impl<'a> Lookahead<'a> {
             hash: tick.0.is_multiple_of(CHECKPOINT_EVERY).then(|| LotHash::of(bodies)),
             read: Vec::new(),
             ahead: self.ahead(lot, bodies),
+            show: None,
         }
     }
 
-    /// Where the bodies of `lot` are, by the lot that they will be in at the horizon.
+    /// Where the bodies of `lot` are, by the lot that they will be in at the horizon. They are by id.
     pub fn ahead(&self, lot: LotId, bodies: &[Body]) -> Vec<(LotId, Bounds)> {
-        let gives =
-            |tick_events: &&TickEvents| tick_events.handoffs.iter().any(|handoff| handoff.giver == lot);
-        if !self.tick_events.iter().any(gives) {
-            return Bounds::around(bodies.iter().map(Body::place))
-                .map(|all| (lot, all))
-                .into_iter()
-                .collect();
-        }
-        merge(
-            bodies.iter().map(|body| (lot_after(body.id, lot, &self.tick_events), Bounds::at(body.place()))),
-        )
+        let handoffs = self.tick_events.iter().flat_map(|tick_events| &tick_events.handoffs);
+        let given = handoffs.filter(|handoff| handoff.giver == lot).flat_map(|handoff| &handoff.bodies);
+        let mut leaving =
+            Vec::from_iter(given.filter_map(|id| bodies.binary_search_by_key(id, |body| body.id).ok()));
+        leaving.sort_unstable();
+        leaving.dedup();
+        let ends = leaving.iter().copied().chain([bodies.len()]);
+        let between = [0].into_iter().chain(leaving.iter().map(|at| at + 1)).zip(ends);
+        let staying =
+            between.filter_map(|(from, to)| Bounds::around(bodies[from..to].iter().map(Body::place)));
+        let leaving = leaving.iter().map(|&at| &bodies[at]);
+        let leaving =
+            leaving.map(|body| (lot_after(body.id, lot, &self.tick_events), Bounds::at(body.place())));
+        merge(staying.map(|bounds| (lot, bounds)).chain(leaving))
     }
 
     /// The footprint map of the horizon's tick, from every lot's [`Lookahead::ahead`] and the joins and relocations

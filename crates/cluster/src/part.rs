@@ -21,7 +21,12 @@ pub trait Part {
 
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Self::Job>);
 
-    /// A job has ended. Jobs end in the order in which they began.
+    /// Which of its workers does a job. Each has a thread of its own, and most parts have only one.
+    fn worker_of(_: &Self::Job) -> usize {
+        0
+    }
+
+    /// A job has ended. One worker's jobs end in the order in which they began.
     fn finish(&mut self, now: Time, done: Self::Done, out: &mut Outbox<Self::Job>);
 
     /// Does whatever has become possible or due. May be called at any time.

@@ -97,7 +97,7 @@ fn is_theirs_to_say(from: Address, to: Address, message: &Message) -> bool {
 
 fn proposer(proposal: &Proposal) -> Kind {
     match proposal {
-        Proposal::Archived(..) => Kind::Archive,
+        Proposal::Archived(..) | Proposal::Tuned(_) => Kind::Archive,
         Proposal::Lead { .. } | Proposal::Plan(_) | Proposal::Overloaded(_) | Proposal::Kept { .. } => {
             Kind::Director
         }
@@ -213,7 +213,7 @@ mod tests {
     #[test]
     fn one_gates_flood_of_questions_is_cut_short_and_costs_other_gates_nothing() {
         let mut permissions = Permissions::new(CONTROL);
-        let pull = PullControl { cluster_state: 0, from: None, cues: None, receipt: None };
+        let pull = PullControl { cluster_state: 0, from: None, cues: None, receipt: None, modules: 0 };
         let mut ask = |from| permissions.check(Duration::ZERO, from, pull.into()).is_ok();
         assert_eq!((0..10_000).filter(|_| ask(GATE)).count(), 256);
         assert!(ask(Address::Gate(GateId(1))));

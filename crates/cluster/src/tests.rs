@@ -8,30 +8,40 @@ type Imports = BTreeMap<String, BTreeSet<String>>;
 
 #[test]
 fn no_top_level_modules_import_in_a_circle() {
-    let imports = imports_within(&[]);
-    assert!(imports["gate"].contains("protocol"), "the imports were not found");
+    let imports = imports_within("cluster", &[]);
+    assert!(imports["control_client"].contains("protocol"), "the imports were not found");
     assert_eq!(in_circles(imports), Imports::new());
 }
 
 #[test]
 fn no_modules_of_the_protocol_import_in_a_circle() {
-    let imports = imports_within(&["protocol"]);
+    let imports = imports_within("cluster", &["protocol"]);
     assert!(imports["message"].contains("control"), "the imports were not found");
     assert_eq!(in_circles(imports), Imports::new());
 }
 
 #[test]
+fn no_modules_of_a_gate_import_in_a_circle() {
+    let parts = imports_within("gate", &[]);
+    assert!(parts["egress"].contains("players"), "the imports were not found");
+    for part in parts.keys() {
+        assert_eq!(in_circles(imports_within("gate", &[part])), Imports::new(), "within {part}");
+    }
+    assert_eq!(in_circles(parts), Imports::new());
+}
+
+#[test]
 fn the_protocol_imports_nothing_else_of_the_crate() {
-    assert_eq!(imports_within(&[])["protocol"], BTreeSet::new());
+    assert_eq!(imports_within("cluster", &[])["protocol"], BTreeSet::new());
 }
 
 #[test]
 fn only_the_code_that_keeps_raft_safe_uses_the_raft_library() {
     let uses_raft = |code: &str| code.split(|c| !is_in_path(c)).any(|path| path.starts_with("raft::"));
-    let users: Vec<_> = sources().into_iter().filter(|(_, code)| uses_raft(code)).collect();
+    let users: Vec<_> = sources("log").into_iter().filter(|(_, code)| uses_raft(code)).collect();
     assert!(!users.is_empty(), "the imports were not found");
     for (module, _) in users {
-        assert!(module.join("::").starts_with("log::consensus::safety"), "{module:?} uses `raft`");
+        assert!(module.join("::").starts_with("consensus::safety"), "{module:?} uses `raft`");
     }
 }
 
@@ -50,12 +60,12 @@ fn in_circles(mut imports: Imports) -> Imports {
 }
 
 /// Among the children of `parent`.
-fn imports_within(parent: &[&str]) -> Imports {
+fn imports_within(of_crate: &str, parent: &[&str]) -> Imports {
     let child = |path: &[String]| {
         let is_inside = path.len() > parent.len() && path[..parent.len()] == *parent;
         is_inside.then(|| path[parent.len()].clone())
     };
-    let sources = sources();
+    let sources = sources(of_crate);
     let root = sources.iter().find(|(module, _)| module.is_empty()).expect("lib.rs");
     let exported: Vec<_> = root.1.split("pub use ").skip(1).flat_map(paths_at).collect();
 
@@ -96,9 +106,10 @@ fn is_in_path(c: char) -> bool {
 }
 
 /// Each module's path and its code, without comments and without tests, which may import anything.
-fn sources() -> Vec<(Vec<String>, String)> {
+fn sources(of_crate: &str) -> Vec<(Vec<String>, String)> {
     let mut sources = Vec::new();
-    let mut unread = vec![(Vec::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("src"))];
+    let mut unread =
+        vec![(Vec::new(), Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name(of_crate).join("src"))];
     while let Some((module, folder)) = unread.pop() {
         for entry in folder.read_dir().unwrap() {
             let path = entry.unwrap().path();

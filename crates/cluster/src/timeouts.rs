@@ -15,8 +15,8 @@ pub const SEAL_EVENTS_AFTER: Duration = Duration::from_millis(100);
 
 /// Busy frontends look for packets at the same moments, so the first one's inputs wait this long for the others'.
 pub const GATHER_FOR: Duration = Duration::from_micros(700);
-/// A batch does not wait for the gap between batches, once a window closes within this long.
-pub const LAST_CALL: Duration = Duration::from_millis(3);
+/// They look this long before a window closes, and again as it does. Its inputs then leave without waiting for a beat.
+pub const LAST_CALL: Duration = Duration::from_millis(2);
 /// A tick is sealed this long after its window closes, for an input that reached its gate just inside it.
 pub const GRACE: Duration = Duration::from_millis(8);
 
@@ -34,7 +34,7 @@ const _: () = {
 
 // A shard that is sent more than it can do (P9).
 
-/// The longest that a seal waits for inputs which have reached the leader, and which it has had no time for, or for busy gates.
+/// The longest that a seal waits for inputs which have reached the leader, and which it has had no time for.
 pub const SEAL_WAITS_FOR: Duration = Duration::from_millis(30);
 /// A gate whose inputs have been left over in every wake for this long is told that the shard is backlogged, and as often again.
 pub const BACKLOGGED_AFTER: Duration = Duration::from_millis(100);
@@ -150,17 +150,31 @@ const _: () = {
     );
 };
 
+// The venue's room (`director::room`).
+
+/// How often a part tells the directors how busy it is.
+pub const LOAD_TOLD_EVERY: Duration = RENEW_ANNOUNCEMENTS_EVERY;
+/// Of a tick's 33 ms, for one provisional pass over each of a node's lots. The rest is for hiccups.
+pub const FRAME_BUDGET: Duration = Duration::from_millis(24);
+/// How long the control group goes by a director's count of the places.
+pub const PLACES_BELIEVED_FOR: Duration = Duration::from_secs(1);
+
+const _: () = assert!(
+    outlasts(PLACES_BELIEVED_FOR, FATAL_SILENCE, 2),
+    "a change of director would let in everyone who is waiting"
+);
+
 // Directors: who is alive, and who leads.
 
 /// How often a node with lanes tells the directors how it is.
 pub const NODE_HEARTBEAT_EVERY: Duration = Duration::from_millis(50);
-/// Heartbeats that a node must miss to be taken for dead. Its understudies carry the show meanwhile.
-pub const MISSED_HEARTBEATS: u32 = 4;
-/// The soonest after a link fails that the node at its other end can be taken for dead. A director that has not heard
-/// the log for this long may itself be the one that is cut off, and judges nobody.
-pub const SHORTEST_FATAL_SILENCE: Duration = NODE_HEARTBEAT_EVERY.saturating_mul(MISSED_HEARTBEATS - 1);
+/// A director misses a node or a director that has been silent for this long. A node's understudies carry the show meanwhile.
+pub const FATAL_SILENCE: Duration = Duration::from_millis(200);
 /// How often a spare, of which there may be hundreds, tells the directors how it is.
 pub const SPARE_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
+/// How often a dormant spare tells the directors how it is. A wake costs a tenth of a millisecond,
+/// and 350 spares took a core between them.
+pub const DORMANT_HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
 /// A machine counts as one that can step lots for this long after a heartbeat from it.
 pub const MACHINE_COUNTS_FOR: Duration = Duration::from_millis(250);
 /// A director that has counted too few for this long calls the archives as verifiers. The rest of P7's 2 s is for catching up.
@@ -176,15 +190,14 @@ pub const BLACKOUT: Duration = Duration::from_millis(180);
 pub const SETTLE_AFTER_BLACKOUT: Duration = Duration::from_millis(300);
 /// How often a director tells the others how it is.
 pub const DIRECTOR_HEARTBEAT_EVERY: Duration = Duration::from_millis(50);
-/// How long the leading director may be silent or unfit. Each later standby waits a little longer than the one before.
-pub const SUCCEED_AFTER: Duration = Duration::from_millis(200);
-/// A link between directors that is silent for this long, and then brings what was sent meanwhile, was held up.
-pub const HELD_UP_AFTER: Duration = Duration::from_millis(140);
+/// A director's word of whom it hears counts for this long. It outlasts two retransmissions of one packet, and leaves most of
+/// P7's 2 s to a director that is left alone.
+pub const VOTE_COUNTS_FOR: Duration = Duration::from_millis(800);
 
 const _: () = {
     assert!(
-        outlasts(SHORTEST_FATAL_SILENCE, WAITING_EVERY, 1),
-        "while the log waits, one lost message would keep a dead node from being replaced"
+        outlasts(FATAL_SILENCE, NODE_HEARTBEAT_EVERY, 2),
+        "two lost heartbeats would cost a node its lanes"
     );
     assert!(
         outlasts(MACHINE_COUNTS_FOR, SPARE_HEARTBEAT_EVERY, 0)
@@ -192,7 +205,7 @@ const _: () = {
         "a director would call verifiers before it had heard the spares"
     );
     assert!(
-        outlasts(VERIFIER_STAYS_FOR, SUCCEED_AFTER, 4),
+        outlasts(VERIFIER_STAYS_FOR, FATAL_SILENCE, 4),
         "a change of director would send the verifiers home"
     );
     assert!(outlasts(BLACKOUT, WAITING_EVERY, 2), "a log that waits would seem to be gone");
@@ -201,23 +214,19 @@ const _: () = {
         "a director would judge spares that it has had no time to hear"
     );
     assert!(
-        outlasts(SUCCEED_AFTER, DIRECTOR_HEARTBEAT_EVERY, 2),
+        outlasts(FATAL_SILENCE, DIRECTOR_HEARTBEAT_EVERY, 2),
         "two lost heartbeats would change the leading director"
-    );
-    assert!(
-        outlasts(HELD_UP_AFTER, DIRECTOR_HEARTBEAT_EVERY, 1) && micros(HELD_UP_AFTER) < micros(SUCCEED_AFTER),
-        "one lost packet would count against a line, or a silence that changes the leader would not"
     );
 };
 
 // Raft: heartbeats and elections.
 
-/// How often a leader sends its followers a heartbeat.
+/// The longest that a leader sends its followers nothing.
 pub const RAFT_HEARTBEAT_EVERY: Duration = Duration::from_millis(10);
 /// A follower that has heard its leader within this time refuses pre-votes.
-pub const LEASE: Duration = Duration::from_millis(30);
+pub const LEASE: Duration = Duration::from_millis(21);
 /// The first replica in the order campaigns after this much silence, and each of the others a little later.
-pub const FIRST_CAMPAIGNS_AFTER: Duration = Duration::from_millis(40);
+pub const FIRST_CAMPAIGNS_AFTER: Duration = Duration::from_millis(31);
 /// A leader that has not heard a majority for this long steps down.
 pub const QUORUM_PATIENCE: Duration = Duration::from_millis(200);
 

@@ -8,6 +8,8 @@ use std::ops::Range;
 use parry3d_f64::math::Vector2;
 
 use crate::geometry::{EPSILON, Line, Polygon, Segment};
+use crate::limits::MOST_WORK;
+use crate::progress::Progress;
 use crate::soup::{Soup, Surface};
 
 /// What a body needs above its floor, in metres. Doors are 2 m high.
@@ -60,12 +62,14 @@ pub struct Partition {
 
 impl Partition {
     /// Exact if that can be afforded, and else with tangles. If that cannot either, gives the cell with the most surfaces.
-    pub fn new(soup: &Soup, size: Vector2) -> Result<Partition, Cell> {
+    pub fn new(soup: &Soup, size: Vector2, progress: &Progress) -> Result<Partition, Cell> {
         let creases = soup.creases();
         let attempt = |leaves_tangles: bool| {
             let work_left = (WORK + WORK_A_CREASE * creases.len()) * if leaves_tangles { 10 } else { 1 };
-            let mut partition = Partition { leaves_tangles, work_left, ..Partition::default() };
-            partition.divide(soup, Polygon::rectangle(Vector2::ZERO, size), creases.clone());
+            let mut partition =
+                Partition { leaves_tangles, work_left: work_left.min(MOST_WORK), ..Partition::default() };
+            let note_done = |area: f64| progress.advance(area / size.element_product());
+            partition.divide(soup, Polygon::rectangle(Vector2::ZERO, size), creases.clone(), &note_done);
             match partition.work_left {
                 0 => Err(partition
                     .cells
@@ -75,14 +79,17 @@ impl Partition {
                 _ => Ok(partition),
             }
         };
-        attempt(false).or_else(|_| attempt(true))
+        attempt(false).or_else(|_| {
+            progress.begin("cutting the ground plan again, more coarsely where faces are tangled");
+            attempt(true)
+        })
     }
 
-    pub fn borders(&self) -> Vec<Border> {
-        self.cuts.iter().flat_map(|cut| cut.borders(|cell| Some(&self.cells[cell].outline))).collect()
+    pub fn borders(&self) -> impl Iterator<Item = Border> {
+        self.cuts.iter().flat_map(|cut| cut.borders(|cell| Some(&self.cells[cell].outline)))
     }
 
-    fn divide(&mut self, soup: &Soup, outline: Polygon, mut creases: Vec<Segment>) {
+    fn divide(&mut self, soup: &Soup, outline: Polygon, mut creases: Vec<Segment>, note_done: &impl Fn(f64)) {
         if self.work_left == 0 {
             return;
         }
@@ -92,7 +99,7 @@ impl Partition {
             if surfaces.len() > TANGLE_SURFACES {
                 let is_tangle =
                     !creases.is_empty() || crossings(&surfaces, middle).any(|it| outline.split(it).is_some());
-                return self.add(Cell { is_tangle, outline, middle, surfaces });
+                return self.add(Cell { is_tangle, outline, middle, surfaces }, note_done);
             }
         }
         let is_large = (most - least).max_element() > FINEST;
@@ -105,20 +112,22 @@ impl Partition {
         };
         let surfaces = if halves.is_none() { soup.surfaces(middle) } else { Vec::new() };
         let Some((line, halves)) = halves.or_else(|| crossings(&surfaces, middle).find_map(cut)) else {
-            return self.add(Cell { is_tangle: false, outline, middle, surfaces });
+            return self.add(Cell { is_tangle: false, outline, middle, surfaces }, note_done);
         };
         let parts = Vec::from_iter(creases.into_iter().map(|crease| crease.split(line)));
         let mut side = 0;
         let sides = halves.map(|half| {
             let (first, within) = (self.cells.len(), parts.iter().filter_map(|parts| parts[side]));
-            self.divide(soup, half, within.filter(|crease| crease.length() > EPSILON).collect());
+            self.divide(soup, half, within.filter(|crease| crease.length() > EPSILON).collect(), note_done);
             side += 1;
             first..self.cells.len()
         });
         self.cuts.push(Cut { line, sides });
     }
 
-    fn add(&mut self, cell: Cell) {
+    fn add(&mut self, mut cell: Cell, note_done: &impl Fn(f64)) {
+        cell.surfaces.shrink_to_fit();
+        note_done(cell.outline.area());
         self.work_left = self.work_left.saturating_sub(1 + cell.surfaces.len());
         self.cells.push(cell);
     }

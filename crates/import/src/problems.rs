@@ -25,6 +25,8 @@ pub enum Fault {
     Hole,
     OutOfHeight,
     Tangle,
+    Sealed,
+    InsideOut,
 }
 
 /// Where one cell has a fault.
@@ -52,7 +54,7 @@ impl Fault {
                 "{node} is a roof or an overhang with no way up; it is drawn, and one stands under it"
             ),
             Fault::Overhang => {
-                format!("{node} is an overhang; there is one floor at each point, so nobody can go under it")
+                format!("{node} is an overhang with less than 1.9 m of headroom, so nobody can go under it")
             }
             Fault::Steep => format!("{node} slopes by over 40 degrees, too steep to stand on; it is a wall"),
             Fault::ThinGap => {
@@ -63,15 +65,22 @@ impl Fault {
             Fault::Tangle => format!(
                 "{node} is a tangle of faces; floors and walls there may be off by a metre, unless you name it \"decor\""
             ),
+            Fault::Sealed => {
+                format!("a place on {node} is sealed: nobody can walk out of it, as it has no door")
+            }
+            Fault::InsideOut => format!(
+                "{node} covers a sealed place and faces into it, so it is baked as a solid that is inside out; if it is a \
+                 room, give it a door or walls with a thickness"
+            ),
             Fault::OutOfHeight => {
                 format!("{node} is over 30 m above or below the other floors; it is a wall")
             }
         }
     }
 
-    /// Less than this is a bevel or a wall that leans, and is as its maker meant it.
+    /// Less than this is a bevel, a wall that leans or a hollow post, and is as its maker meant it.
     fn least_size(self) -> f64 {
-        if self == Fault::Steep { 1.0 } else { 0.0 }
+        if matches!(self, Fault::Steep | Fault::Sealed | Fault::InsideOut) { 1.0 } else { 0.0 }
     }
 }
 

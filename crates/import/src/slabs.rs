@@ -6,12 +6,15 @@ use quayside_world::{Footing, Slab, metres, units};
 
 use crate::geometry::{EPSILON, Plane, Polygon, Segment, grid_hull};
 use crate::partition::{Cell, Partition};
-use crate::survey::{Survey, Top};
+use crate::survey::{Sheet, Survey, Top};
 
 /// Tops that differ by less than this are the same.
 const FLUSH: f64 = 0.003;
 /// Half the thickness that a wall is given if it has none.
 const HALF_SHEET: f64 = 0.05;
+
+/// A ceiling that slopes is made of level ones, each so much higher than the last.
+const CEILING_STEP: f64 = 0.1;
 
 struct Piece {
     outline: Polygon,
@@ -19,12 +22,29 @@ struct Piece {
 }
 
 pub fn join(partition: &Partition, survey: &Survey, size: Vector2) -> Vec<Slab> {
-    let piece = |(cell, &top): (&Cell, &Top)| {
-        let is_bare = top.footing != Footing::Wall
-            && agree(top.plane, Some(Plane::level(survey.lowest)), &cell.outline);
+    let mut sheets = Vec::<Piece>::new();
+    for sheet in survey.sheets.iter().map(Piece::sheet) {
+        match sheets.last().and_then(|last| last.joined(&sheet)) {
+            Some(joined) => *sheets.last_mut().expect("it was joined") = joined,
+            None => sheets.push(sheet),
+        }
+    }
+    let pieces = survey.layers.iter().flat_map(|tops| join_layer(partition, tops, survey.lowest));
+    pieces
+        .chain(sheets)
+        .flat_map(Piece::stepped)
+        .filter_map(|piece| piece.slab(survey.lowest, size))
+        .collect()
+}
+
+fn join_layer(partition: &Partition, tops: &[Option<Top>], lowest: f64) -> impl Iterator<Item = Piece> {
+    let piece = |(cell, &top): (&Cell, &Option<Top>)| {
+        let top = top?;
+        let is_bare =
+            top.footing != Footing::Wall && agree(top.plane, Some(Plane::level(lowest)), &cell.outline);
         (!is_bare).then(|| Piece { outline: cell.outline.clone(), top })
     };
-    let mut pieces = Vec::from_iter(partition.cells.iter().zip(&survey.tops).map(piece));
+    let mut pieces = Vec::from_iter(partition.cells.iter().zip(tops).map(piece));
     for cut in &partition.cuts {
         for border in cut.borders(|cell| pieces[cell].as_ref().map(|piece| &piece.outline)) {
             let [a, b] = border.cells;
@@ -33,20 +53,12 @@ pub fn join(partition: &Partition, survey: &Survey, size: Vector2) -> Vec<Slab> 
             }
         }
     }
-    let mut sheets = Vec::<Piece>::new();
-    for sheet in survey.sheets.iter().map(|&(segment, height)| Piece::sheet(segment, height)) {
-        match sheets.last().and_then(|last| last.joined(&sheet)) {
-            Some(joined) => *sheets.last_mut().expect("it was joined") = joined,
-            None => sheets.push(sheet),
-        }
-    }
-    pieces.into_iter().flatten().chain(sheets).filter_map(|piece| piece.slab(survey.lowest, size)).collect()
+    pieces.into_iter().flatten()
 }
 
 impl Piece {
-    fn sheet(Segment(from, to): Segment, height: f64) -> Piece {
+    fn sheet(&Sheet { segment: Segment(from, to), top }: &Sheet) -> Piece {
         let aside = (to - from).normalize().perp() * HALF_SHEET;
-        let top = Top { footing: Footing::Wall, plane: Some(Plane::level(height)) };
         Piece { outline: Polygon(vec![from - aside, to - aside, to + aside, from + aside]), top }
     }
 
@@ -54,6 +66,8 @@ impl Piece {
     fn joined(&self, other: &Piece) -> Option<Piece> {
         let larger = if self.outline.area() > other.outline.area() { self } else { other };
         let is_alike = self.top.footing == other.top.footing
+            && (self.top.underside.or(other.top.underside).is_none()
+                || [self, other].iter().all(|it| agree(larger.top.underside, it.top.underside, &it.outline)))
             && match self.top.footing {
                 Footing::Wall => self.top.plane.is_some() == other.top.plane.is_some(),
                 _ => [self, other].iter().all(|it| agree(larger.top.plane, it.top.plane, &it.outline)),
@@ -62,6 +76,24 @@ impl Piece {
         let gained = outline.area() - self.outline.area() - other.outline.area();
         (gained.abs() < EPSILON * self.outline.perimeter().min(other.outline.perimeter()))
             .then_some(Piece { outline, top: larger.top })
+    }
+
+    fn lowest_underside(&self) -> Option<f64> {
+        self.top.underside.and_then(|plane| self.outline.0.iter().map(|&at| plane.at(at)).reduce(f64::min))
+    }
+
+    /// In strips, under each of which the ceiling is nearly level.
+    fn stepped(mut self) -> Vec<Piece> {
+        let mut strips = Vec::new();
+        while let Some((plane, lowest)) = self.top.underside.zip(self.lowest_underside())
+            && let Some(line) = plane.above(Plane::level(lowest), CEILING_STEP, self.outline.0[0])
+            && let Some([outline, rest]) = self.outline.split(line)
+        {
+            strips.push(Piece { outline, top: self.top });
+            self.outline = rest;
+        }
+        strips.push(self);
+        strips
     }
 
     /// None if nothing is left of it once it is rounded.
@@ -77,7 +109,14 @@ impl Piece {
         let first = Vector2::new(metres(corners.first()?.x), metres(corners[0].y));
         let plane = self.top.plane.unwrap_or(Plane::level(lowest));
         let height = units((plane.at(first) - lowest).clamp(0.0, 1000.0));
-        Some(Slab { corners, height, slope: plane.slope.to_array().map(units), footing: self.top.footing })
+        let underside = self.lowest_underside().map_or(0, |it| units((it - lowest).clamp(0.0, 1000.0)));
+        Some(Slab {
+            corners,
+            height,
+            underside,
+            slope: plane.slope.to_array().map(units),
+            footing: self.top.footing,
+        })
     }
 }
 

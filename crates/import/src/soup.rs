@@ -13,6 +13,8 @@ use crate::geometry::{EPSILON, Plane, Segment};
 
 /// A face whose plan is thinner than this is upright: a line on the ground, and no surface over it.
 const THIN: f64 = 0.004;
+/// Of those that have no top.
+const THICKEST_WALL: f64 = 1.5;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Face {
@@ -187,10 +189,34 @@ impl<'a> Soup<'a> {
         depth
     }
 
-    /// How many more of the surfaces over a point face up than down, and at least one if the nearest faces up.
-    fn lids_over(&self, point: Vector3) -> i32 {
+    /// Whether the face that is seen at `distance`, from under a ceiling that faces down, is the near side of a wall
+    /// that has a thickness. Behind the side of a solid that is inside out there is open air.
+    pub fn is_thick_wall(&self, from: Vector3, toward: Vector2, distance: f64) -> bool {
+        let behind = from + toward.extend(0.0) * (distance + THIN);
+        let far_side = self.look(behind, toward, f64::MAX, true);
+        let Some(far_side) = far_side.filter(|hit| hit.normal.truncate().dot(toward) > 0.0) else {
+            return false;
+        };
+        let [room, wall] =
+            [from, behind + toward.extend(0.0) * far_side.distance / 2.0].map(|at| self.over(at));
+        let tops = |above: &[Surface]| above.iter().filter(|it| it.faces_up).count();
+        // A wall that reaches the ceiling needs no top of its own, but then only its thinness tells it from a solid.
+        let is_ceiling = |it: &Surface| {
+            room.first().is_some_and(|lid| (lid.height - it.plane.at(from.truncate())).abs() < THIN)
+        };
+        tops(&wall) > tops(&room) || far_side.distance < THICKEST_WALL && wall.iter().any(is_ceiling)
+    }
+
+    /// From the lowest.
+    fn over(&self, point: Vector3) -> Vec<Surface> {
         let mut above = self.surfaces(point.truncate());
         above.retain(|surface| surface.height > point.z);
+        above
+    }
+
+    /// How many more of the surfaces over a point face up than down, and at least one if the nearest faces up.
+    fn lids_over(&self, point: Vector3) -> i32 {
+        let above = self.over(point);
         let lids = above.iter().map(|it| if it.faces_up { 1 } else { -1 }).sum::<i32>();
         if above.first().is_some_and(|nearest| nearest.faces_up) { lids.max(1) } else { lids }
     }

@@ -1,9 +1,9 @@
 //! All that a client needs in order to join: a ticket, the gates' addresses, and how to trust them.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 
-use quayside_client::transport::Trust;
 use quayside_server::{Config, gate};
+use quayside_wire::Time;
 use serde::Serialize;
 
 /// The part of an admission that is the same for everyone.
@@ -26,13 +26,11 @@ pub struct Admission<'a> {
 }
 
 impl WayIn {
-    pub fn of(config: &Config) -> anyhow::Result<WayIn> {
-        let certificates = match gate::trust(config)? {
-            Trust::Pinned(hashes) => hashes.iter().map(ToString::to_string).collect(),
-            Trust::Authorities => Vec::new(),
-        };
+    /// For tickets that expire by `until`.
+    pub fn of(config: &Config, until: Time) -> anyhow::Result<WayIn> {
+        let certificates = gate::pins(config, until)?.iter().map(ToString::to_string).collect();
         let gates = Vec::from_iter(config.gates().map(|(_, address)| address.to_owned()));
-        let is_local = |gate: SocketAddr| gate.ip() == Ipv4Addr::LOCALHOST || gate.ip().is_unspecified();
+        let is_local = |gate: SocketAddr| gate.ip().is_loopback() || gate.ip().is_unspecified();
         let plain_web_socket = gates.iter().all(|gate| gate.parse().is_ok_and(is_local));
         Ok(WayIn { gates, certificates, plain_web_socket })
     }

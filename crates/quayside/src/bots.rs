@@ -63,11 +63,6 @@ pub struct Options {
     /// [default: webtransport, or websocket for shared connections, whose packets it can send together]
     #[arg(long, value_parser = ["webtransport", "websocket"])]
     transport: Option<String>,
-    // Gains nothing, so it is off and hidden: it is taken only so that older commands still run. There is no
-    // reason to turn it on, and the journal has no page on it.
-    /// Changes nothing: players always pick their gates whatever their place
-    #[arg(long, hide = true)]
-    gates_in_turn: bool,
     /// [default: by the number of players]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
@@ -114,6 +109,7 @@ impl Options {
             routes: quayside_rehearsal::bots::Routes::plan(&scenario).into(),
             scenario: Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario },
             gates,
+            gate_threads: config.gates().map(|(gate, _)| config.parts[&gate].threads).collect(),
             trust: gate::trust(&config)?,
             issuer: keys::ticket_issuer(&config)?,
             start: self.start.map_or(wall_time() + Duration::from_secs(2), Time),

@@ -25,11 +25,11 @@ pub struct Options {
     // Gains a store that has lost its tail while the cluster was moved, or whose last file no archive remembers, or that was
     // copied from before an `upgrade` or a `restore`. Off, because it looks just like one in which another cluster has gone
     // on, whose calls would be lost. Turn it on when `claim` asks for it, and you know that none has.
-    // See journal/bug-166-claim-joins-two-courses.md.
+    // See journal/bugs/bug-166-claim-joins-two-courses.md.
     /// No other cluster has added to the store's history since this one parted from it, though nothing shows that
     #[arg(long)]
     same_history: bool,
-    /// As for `run`, after those disks have been moved, or made without --take-over: gives the store beside FILE to the archive in DIR. It needs no token
+    /// As for `run`, after those disks have been moved, or made without --take-over: gives the store beside FILE to the archive in DIR. If that has it already, accepts its holes. It needs no token
     #[arg(long, value_name = "DIR", conflicts_with = "same_history")]
     data: Option<PathBuf>,
 }
@@ -89,6 +89,11 @@ fn claim_on_this_machine(config: &Config, home: &Home) -> anyhow::Result<ExitCod
     let (history, cannot) = (History::create(&place)?, |error| misuse!("cannot claim {place}: {error}"));
     for archive in config.layout.archives() {
         Outbox::of(&home.disk(archive)).check_follows(&history, &ours).map_err(cannot)?;
+    }
+    if let Some(claim) = history.claim().map_err(cannot)?.filter(|claim| claim.is_of(&ours)) {
+        history.accept_losses(&claim).map_err(cannot)?;
+        println!("{place} was claimed by {ours} already. Whatever it has lost is now accepted.");
+        return Ok(ExitCode::SUCCESS);
     }
     history.rename_claim(&ours).map_err(cannot)?;
     println!("{place} is now claimed by {ours}.");

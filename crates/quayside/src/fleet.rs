@@ -10,7 +10,7 @@ use quayside_server::misuse;
 use quayside_wire::Time;
 
 use crate::progress::Progress;
-use crate::sizing::Sizing;
+use crate::sizing::{Sizing, zone_of_each};
 
 /// Plays a scenario, with its faults, on many machines, and checks every promise.
 #[derive(clap::Args)]
@@ -39,8 +39,11 @@ struct PlanOptions {
     /// The scenario
     file: PathBuf,
     /// The machines, in this order: the log's, the sim nodes', the gates', the witnesses'. One may be named more than once
-    #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = quayside_server::config::address::read_host, required = true)]
     hosts: Vec<String>,
+    /// The failure zone of each host, in the same order. Give each kind of machine some in every zone
+    #[arg(long, value_name = "ZONE,...", value_delimiter = ',')]
+    zones: Vec<String>,
     /// The new folder
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -114,7 +117,7 @@ impl Options {
 impl PlanOptions {
     fn run(self) -> anyhow::Result<ExitCode> {
         let players = Scenario::load(&self.file).map_err(|error| misuse!("{error}"))?.players();
-        let size = Size::for_machines(self.hosts.len() as u16, self.sizing.nodes, players);
+        let size = Size::for_machines(self.hosts.len() as u16, self.sizing.nodes, players, None);
         let size = self.sizing.or(Size { gates: self.gate_machines, ..size });
         let plan = Plan {
             witness_machines: self.witness_machines,
@@ -125,6 +128,7 @@ impl PlanOptions {
             ..Plan::default()
         };
         let machines = Machines {
+            zones: zone_of_each(&self.hosts, &self.zones)?,
             hosts: self.hosts,
             first_only_checks: self.first_only_checks,
             log: self.log_machines,

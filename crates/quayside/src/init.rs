@@ -2,14 +2,15 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use quayside_cluster::protocol::address::MachineId;
 use quayside_rehearsal::scenario::Scenario;
 use quayside_server::archive::StorePlace;
-use quayside_server::config::{Ports, Size};
+use quayside_server::config::{Ports, Size, Spare, address};
 use quayside_server::files::Files;
 use quayside_server::launcher::Home;
 use quayside_server::{Config, Misuse, bundles, keys, misuse};
 
-use crate::sizing::Sizing;
+use crate::sizing::{Sizing, zone_of_each};
 
 /// Writes a configuration file and keys for a cluster on several machines.
 #[derive(clap::Args)]
@@ -18,8 +19,14 @@ use crate::sizing::Sizing;
 )]
 pub struct Options {
     /// The machines' names or addresses: at least three. The first is machine 0
-    #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true, value_parser = address::read_host)]
     hosts: Vec<String>,
+    /// The failure zone of each host and then of each spare, in the same order, as in a,a,b,b,c,c. With three, the show outlives any one
+    #[arg(long, value_name = "ZONE,...", value_delimiter = ',')]
+    zones: Vec<String>,
+    /// Machines that take over a dead one's log replicas by themselves
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = address::read_host)]
+    spares: Vec<String>,
     /// The folder for cluster.toml, keys/, and a bundle for each machine in machines/
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -31,10 +38,10 @@ pub struct Options {
     /// Take the venue, its capacity and the number of players from this scenario
     #[arg(long, value_name = "FILE", conflicts_with = "players")]
     scenario: Option<PathBuf>,
-    /// Each machine's parts take ports from this one up
+    /// Each machine's parts take ports from this one up, and its supervisor the one below
     #[arg(long, value_name = "PORT", default_value_t = 7400)]
     first_port: u16,
-    /// Where the archives put history: a URL such as s3://bucket/prefix, or a folder that they share
+    /// Where the archives put history: a URL such as s3://bucket/prefix, or a folder that they share [default: a copy on each archive's machine]
     #[arg(long, value_name = "URL")]
     store: Option<String>,
 }
@@ -61,11 +68,7 @@ impl Options {
             keys.display()
         );
         if self.store.is_none() {
-            eprintln!(
-                "warning: without --store, each archive keeps its part of the history on its own machine, and a lost \
-                 disk loses that part. For a real show, set `store` in {file} to s3://bucket/prefix or to a folder that \
-                 the machines share, and run `quayside keys --config {file}`."
-            );
+            println!("Each archive keeps a whole copy of the history, in NUMBER/history on its machine.");
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -77,10 +80,21 @@ impl Options {
         let scenario =
             self.scenario.as_deref().map(Scenario::load).transpose().map_err(|error| misuse!("{error}"))?;
         let players = scenario.as_ref().map_or(self.players, Scenario::players);
-        let size = self.sizing.or(Size::for_machines(machines, self.sizing.nodes, players));
+        let size = self.sizing.or(Size::for_machines(
+            machines,
+            self.sizing.nodes,
+            players,
+            self.sizing.gate_threads,
+        ));
 
         let mut config = Config::new(Home(self.out.clone()).config(), size.layout());
-        config.place(size, Ports::on_hosts(&self.hosts, self.first_port))?;
+        let zones = zone_of_each(&[&self.hosts[..], &self.spares].concat(), &self.zones)?;
+        config.place_in_zones(size, Ports::on_hosts(&self.hosts, self.first_port), &zones)?;
+        for (host, number) in self.spares.iter().cloned().zip(machines..) {
+            let (machine, zone) = (MachineId(number), zones.get(usize::from(number)).cloned());
+            config.spares.push(Spare { machine, zone, host, first_port: self.first_port });
+        }
+        config.supervise(&[&self.hosts[..], &self.spares].concat(), self.first_port);
         config.store = self.store.clone().unwrap_or(config.store);
         StorePlace::of(&config)?;
         if let Some(scenario) = scenario {

@@ -1,24 +1,34 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use quayside_cluster::Address;
 use quayside_server::{Config, bundles, keys};
 
-/// Makes the keys that a cluster lacks, as after adding a part to its file. No key is overwritten.
+/// Makes the keys that a cluster lacks, as after adding a part to its file. No key is overwritten, but by --replace.
 ///
-/// A self-signed certificate with under two days left is renewed. If your own has expired, that is an error.
+/// If the gates have a certificate of yours and it has expired, that is an error.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  quayside keys --config show/cluster.toml")]
 pub struct Options {
     /// The cluster's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Give these parts new keys, and shut out all their earlier ones, as when a machine is stolen or retired
+    #[arg(long, value_name = "PART,...", value_delimiter = ',')]
+    replace: Vec<Address>,
 }
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let config = Config::load(&self.config)?;
         bundles::check_holds_only_copies(&config)?;
-        keys::make_missing(&config)?;
+        keys::replace(&config, &self.replace)?;
+        for part in &self.replace {
+            println!("Each part shuts out the earlier keys of {part} once it has the new authority.pem.");
+            if config.parts.contains_key(part) {
+                println!("Start {part} again, with its new key.");
+            }
+        }
         println!("Every part has its keys in {}.", config.keys_folder().display());
         let bundles = bundles::folder(&config);
         if bundles.exists() {

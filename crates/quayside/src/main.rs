@@ -1,8 +1,10 @@
 //! The command line. Each command has a file of its own, with its options and a `run`.
 
 mod admission;
+mod aftermovie;
 mod bench;
 mod bots;
+mod change;
 mod check;
 mod claim;
 mod console;
@@ -11,13 +13,17 @@ mod demo;
 mod fleet;
 mod init;
 mod keys;
+mod locate;
 mod logging;
 mod operate;
+mod probe;
 mod progress;
 mod prune;
 mod rehearse;
+mod repair;
 mod replay;
 mod restore;
+mod rules;
 mod run;
 mod site;
 mod sizing;
@@ -28,6 +34,7 @@ mod ticket;
 mod up;
 mod upgrade;
 mod venue;
+mod watch_page;
 
 use std::io;
 use std::process::ExitCode;
@@ -58,15 +65,23 @@ enum Command {
     Replay(replay::Options),
     Restore(restore::Options),
     Upgrade(upgrade::Options),
+    Change(change::Options),
+    #[command(hide = true)]
+    CheckStaged(change::CheckStaged),
     Venue(venue::Options),
+    Rules(rules::Options),
+    WatchPage(watch_page::Options),
     Prune(prune::Options),
     Claim(claim::Options),
     Status(status::Options),
+    Probe(probe::Options),
     Targets(targets::Options),
+    Locate(locate::Options),
     Console(console::Options),
     Operate(operate::Options),
     Ticket(ticket::Options),
     Init(init::Options),
+    Repair(repair::Options),
     Keys(keys::Options),
     Run(run::Options),
     Bench(bench::Options),
@@ -86,15 +101,22 @@ fn main() -> ExitCode {
         Command::Replay(options) => options.run(),
         Command::Restore(options) => options.run(),
         Command::Upgrade(options) => options.run(),
+        Command::Change(options) => options.run(),
+        Command::CheckStaged(options) => options.run(),
         Command::Venue(options) => options.run(),
+        Command::Rules(options) => options.run(),
+        Command::WatchPage(options) => options.run(),
         Command::Prune(options) => options.run(),
         Command::Claim(options) => options.run(),
         Command::Status(options) => options.run(),
+        Command::Probe(options) => options.run(),
         Command::Targets(options) => options.run(),
+        Command::Locate(options) => options.run(),
         Command::Console(options) => options.run(),
         Command::Operate(options) => options.run(),
         Command::Ticket(options) => options.run(),
         Command::Init(options) => options.run(),
+        Command::Repair(options) => options.run(),
         Command::Keys(options) => options.run(),
         Command::Run(options) => options.run(),
         Command::Bench(options) => options.run(),

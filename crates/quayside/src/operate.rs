@@ -1,9 +1,12 @@
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_server::api::ApiClient;
+use quayside_server::api::queue::{Queue, Rate};
+use quayside_server::api::replies::{Doors, Record};
 use quayside_server::monitor::access::api_pass;
 use quayside_server::operator::Rebuild;
 use quayside_server::{Config, Operator, misuse};
@@ -40,12 +43,31 @@ enum Call {
     Restart { part: Address },
     #[command(flatten)]
     Cueing(crate::cueing::Call),
+    /// Load or unload the show's own rules. Each takes effect in two seconds
+    #[command(
+        subcommand,
+        after_help = "Example:\n  quayside operate --config show/cluster.toml rules load games.wasm"
+    )]
+    Rules(crate::rules::Call),
     /// Refuse new joins. Those who are inside stay, and can reconnect
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml close-doors")]
     CloseDoors,
-    /// Let players in again
+    /// Undo `close-doors`, and say whether anything else keeps newcomers out
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml open-doors")]
     OpenDoors,
+    /// Say whether a newcomer would get in now, and if not, why
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml doors")]
+    Doors,
+    /// Say how long the queue is, and how fast it moves
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml queue --rate 200")]
+    Queue {
+        /// First hold newcomers to so many a second. To let none in, use `close-doors`
+        #[arg(long, value_name = "N")]
+        rate: Option<NonZeroU32>,
+        /// First undo `--rate`
+        #[arg(long, conflicts_with = "rate")]
+        any_rate: bool,
+    },
     /// List the venue's blocks, with their numbers
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml barriers")]
     Barriers,
@@ -97,8 +119,8 @@ impl Options {
             let Call::Stewarding(call) = self.call else {
                 return Err(misuse!("only the operator may do that; leave out --token").into());
             };
-            let token =
-                std::fs::read_to_string(path).with_context(|| misuse!("cannot read {}", path.display()))?;
+            let token = quayside_server::keys::read_text(path)
+                .with_context(|| misuse!("cannot read {}", path.display()))?;
             println!("{}", call.make(&ApiClient::with_token(&config, token.trim())?)?);
             return Ok(ExitCode::SUCCESS);
         }
@@ -108,8 +130,11 @@ impl Options {
             Call::Drain { part } => operator.drain(part).map(|()| format!("{part} takes no more work.")),
             Call::Restart { part } => operator.restart(part).map(|()| format!("{part} is leaving.")),
             Call::Cueing(call) => call.make(&operator.api),
-            Call::CloseDoors => operator.set_doors(true).map(|()| "The doors are closed.".into()),
-            Call::OpenDoors => operator.set_doors(false).map(|()| "The doors are open.".into()),
+            Call::Rules(call) => call.make(&operator.api),
+            Call::CloseDoors => operator.set_doors(true),
+            Call::OpenDoors => operator.set_doors(false),
+            Call::Doors => operator.api.call("GET", "doors", "").map(|doors: Doors| doors.words),
+            Call::Queue { rate, any_rate } => queue(&operator.api, rate, any_rate),
             Call::Pass => Ok(api_pass(&operator.token)),
             Call::Revoke => operator.revoke().map(|stewards| {
                 let lines = stewards.iter().map(|name| format!("\nThe steward {name} is dismissed."));
@@ -126,6 +151,13 @@ impl Options {
         println!("{}", report?);
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn queue(api: &ApiClient, rate_per_s: Option<NonZeroU32>, any_rate: bool) -> anyhow::Result<String> {
+    if rate_per_s.is_some() || any_rate {
+        let _: Record = api.call("PUT", "queue", &serde_json::to_string(&Rate { rate_per_s })?)?;
+    }
+    api.call("GET", "queue", "").map(|queue: Queue| queue.words)
 }
 
 fn list_blocks(operator: &Operator) -> anyhow::Result<String> {

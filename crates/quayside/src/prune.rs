@@ -25,7 +25,7 @@ pub struct Options {
     // Gains the deletion of history that has aged across a reboot, or that e83258b wrote. Off, because a
     // clock that was behind would have young history deleted. Turn it on when `prune` says that it has kept
     // some for that reason, and you know that the stop was real. No gain was measured. See
-    // journal/bug-06-prune-with-clocks-behind.md.
+    // journal/bugs/bug-06-prune-with-clocks-behind.md.
     /// The clocks were right when the history was written. Without this, a stop counts towards its age only if the
     /// archive's machine has not booted since
     #[arg(long)]

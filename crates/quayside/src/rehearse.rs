@@ -2,9 +2,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use quayside_rehearsal::manifest::RunFolder;
-use quayside_rehearsal::run::{Observer, Rehearsal};
+use quayside_rehearsal::run::{CoreSplit, Observer, Rehearsal};
 use quayside_rehearsal::scenario::Scenario;
-use quayside_server::config::Size;
+use quayside_server::config::{Size, numbered_zones};
+use quayside_server::launcher::Cores;
 use quayside_server::misuse;
 
 use crate::progress::Progress;
@@ -20,6 +21,9 @@ pub struct Options {
     file: PathBuf,
     #[command(flatten)]
     sizing: Sizing,
+    /// Deal the machines among this many failure zones
+    #[arg(long, value_name = "N")]
+    zones: Option<u8>,
     /// The folder for the record and the report. An earlier rehearsal in it is replaced
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -32,18 +36,30 @@ pub struct Options {
     /// In place of the scenario's seed
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
+    /// Keep the servers to these cores, as in 0-3,8 [default: those that --bot-cores leaves, or all]
+    #[arg(long, value_name = "LIST")]
+    server_cores: Option<Cores>,
+    /// Keep the bots to these cores [default: those that --server-cores leaves, or all]
+    #[arg(long, value_name = "LIST")]
+    bot_cores: Option<Cores>,
 }
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let mut scenario = Scenario::load(&self.file).map_err(|error| misuse!("{error}"))?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
+        let allowed = Cores::allowed()?;
+        let split = CoreSplit::new(&allowed, self.server_cores, self.bot_cores)?;
+        let server_cores = split.as_ref().map_or(&allowed, |split| &split.servers);
+        let size = server_cores.confine(|| Size::for_this_computer(self.sizing.nodes, scenario.players()))?;
         let rehearsal = Rehearsal {
             program: std::env::current_exe()?,
             folder: RunFolder(self.out),
-            size: self.sizing.or(Size::for_this_computer(self.sizing.nodes, scenario.players())),
+            size: self.sizing.or(size),
+            zones: numbered_zones(self.zones, size.machines)?,
             players_per_connection: self.players_per_connection,
             transport: self.transport,
+            split,
             scenario,
         };
         rehearsal.play(&self.file, &mut Progress::new())?;

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
+use quayside_server::change::{Agent, SWITCHED, start_again};
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
+use quayside_server::repair::Roster;
 use quayside_server::{Config, Launch, misuse};
 
 use crate::logging;
@@ -29,6 +31,12 @@ pub struct Options {
     /// Each part keeps what it must in DIR/parts/NAME
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    // Gains an upgrade with nothing to copy first. Off, because whoever has the operator's token could then run any program
+    // on this machine. Turn it on where the same people hold the token and look after the machines. See
+    // journal/changing-a-running-cluster.md.
+    /// Let `quayside change` bring a program of its own. Otherwise it must be in DIR/programs already
+    #[arg(long, conflicts_with = "part")]
+    accept_programs: bool,
     /// Record events in this folder, for `quayside check`
     #[arg(long, value_name = "DIR")]
     record: Option<PathBuf>,
@@ -39,15 +47,15 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Options { part, machine, config, data, record, sabotage } = self;
+        let Options { part, machine, config, data, accept_programs, record, sabotage } = self;
         if let Some(Address::Gate(_) | Address::Log(..)) = part {
             quayside_server::process::start_again_with_huge_pages();
         }
         logging::never_block()?;
-        let (config, home) = (Config::load(&config)?, Home(data));
+        let home = Home(data);
         match (part, machine) {
             (Some(me), _) => quayside_server::run(Launch {
-                config,
+                config: Config::load(&config)?.at_home_as(&home.0, me)?,
                 me,
                 data: home.disk(me),
                 record,
@@ -55,29 +63,45 @@ impl Options {
                 build: crate::BUILD,
             })?,
             (None, machine) => {
-                let launcher = Launcher::new(&std::env::current_exe()?, config, home);
+                // A machine that has been changed may have a file that only its new program can read.
+                let lock = home.changes().exists().then(|| home.occupy()).transpose()?;
+                if let Some(program) = Agent::recover(&home, &config)? {
+                    return Err(start_again(&program, &[]));
+                }
+                drop(lock);
+                let launcher =
+                    Launcher::new(&std::env::current_exe()?, Config::load(&config)?.at_home(&home.0)?, home);
                 let machine = MachineId(machine.expect("one of the two is required"));
-                run_machine(launcher.recording(record).sabotaged(sabotage), machine)?;
+                run_machine(launcher.recording(record).sabotaged(sabotage), machine, accept_programs)?;
             }
         }
         Ok(ExitCode::SUCCESS)
     }
 }
 
-fn run_machine(launcher: Launcher, machine: MachineId) -> anyhow::Result<()> {
+fn run_machine(mut launcher: Launcher, machine: MachineId, accepts_programs: bool) -> anyhow::Result<()> {
     let parts: Vec<_> = launcher.config.parts_on(machine).collect();
-    if parts.is_empty() {
+    // One whose parts have all been moved away runs idle.
+    if !Config::load(&launcher.config.path)?.machines_and_idle_ones().contains(&machine) {
         let file = launcher.config.path.display();
         return Err(misuse!("no part in {file} has `machine = {}`; name another", machine.0).into());
     }
     let _lock = launcher.home.occupy()?;
     let interrupt = Interrupt::catch()?;
     let names = Vec::from_iter(parts.iter().map(Address::to_string)).join(", ");
+    let names = if parts.is_empty() { "no part for now" } else { &names };
     logging::say(&format!("Running {names}. Their logs are in {}.", launcher.home.logs().display()));
+    let roster = Roster::watch(launcher.config.clone(), machine);
+    let mut agent = Agent::start(&mut launcher, Some(machine), crate::BUILD, accepts_programs)?;
     let mut supervisor = Supervisor::new(launcher, parts);
     while !interrupt.has_come() {
+        if !agent.is_changing() {
+            roster.tend(&mut supervisor).iter().for_each(|news| logging::say(news));
+        }
         supervisor.tend()?.iter().for_each(|news| logging::say(news));
-        std::thread::sleep(Duration::from_millis(50));
+        if let Some(program) = agent.attend(&mut supervisor, Duration::from_millis(50))? {
+            return Err(start_again(&program, &[(SWITCHED, String::new())]));
+        }
     }
     if interrupt.asks_to_drain() {
         supervisor.drain();

@@ -1,4 +1,5 @@
 use quayside_server::config::Size;
+use quayside_server::{Misuse, misuse};
 
 /// Options that every command which lays out a cluster shares.
 #[derive(clap::Args)]
@@ -9,9 +10,9 @@ pub struct Sizing {
     /// How many gates to run [default: by the number of players]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
     gates: Option<u16>,
-    /// How many threads of each gate serve players [default: on one computer by the number of players, else one a core]
+    /// How many threads of each gate serve players [default: on one computer by the number of players, else by its cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
-    gate_threads: Option<u16>,
+    pub gate_threads: Option<u16>,
     /// How many shards a new world's log has [default: by the number of players]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     shards: Option<u8>,
@@ -23,4 +24,13 @@ impl Sizing {
         let gate_threads = self.gate_threads.map(|each| each * gates).or(size.gate_threads);
         Size { gates, gate_threads, shards: self.shards.unwrap_or(size.shards), ..size }
     }
+}
+
+/// What `--zones` says of `--hosts`. It may say nothing.
+pub fn zone_of_each(hosts: &[String], zones: &[String]) -> Result<Vec<String>, Misuse> {
+    let zones = Vec::from_iter(zones.iter().map(|zone| zone.trim().to_owned()));
+    if !zones.is_empty() && (zones.len() != hosts.len() || zones.contains(&String::new())) {
+        return Err(misuse!("--zones takes a name for each of the {} hosts, in the same order", hosts.len()));
+    }
+    Ok(zones)
 }

@@ -1,6 +1,5 @@
 //! The calls of `operate` that go through the API, and so need no more than a token.
 
-use std::fs;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -8,6 +7,7 @@ use quayside_cluster::protocol::calls::{CALLS_REMEMBERED, MOST_FOUND};
 use quayside_server::api::replies::{Player, Record};
 use quayside_server::api::{ApiClient, token_hash};
 use quayside_server::{keys, misuse};
+use quayside_wire::{LoginId, TicketChecker};
 use serde_json::{Value, json};
 
 #[derive(clap::Subcommand)]
@@ -23,18 +23,28 @@ pub enum Call {
     /// Put a player's body in a zone, or near a point
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml move 7 100 120")]
     Move {
-        /// Their number, from `find`
-        player: u64,
+        /// Their id: their ticket's `sub`, which `find` shows
+        #[arg(allow_hyphen_values = true)]
+        player: LoginId,
         /// A zone's name, or X and Y in metres
         #[arg(required = true, num_args = 1..=2)]
         to: Vec<String>,
     },
     /// Take a player out, and refuse every ticket of theirs
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml ban 7 --reason shoving")]
-    Ban(Offender),
+    Ban {
+        #[command(flatten)]
+        offender: Offender,
+        /// For the player to read, now and whenever they try to join
+        #[arg(long, default_value = "", hide_default_value = true)]
+        message: String,
+    },
     /// Let a banned player in again
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml unban 7")]
-    Unban { player: u64 },
+    Unban {
+        #[arg(allow_hyphen_values = true)]
+        player: LoginId,
+    },
     /// List who is banned, by whom, and why
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml bans")]
     Bans,
@@ -62,8 +72,9 @@ pub enum Call {
 
 #[derive(clap::Args)]
 pub struct Offender {
-    /// Their number, from `find`
-    player: u64,
+    /// Their id: their ticket's `sub`, which `find` shows
+    #[arg(allow_hyphen_values = true)]
+    player: LoginId,
     /// For the record. The player is not shown it
     #[arg(long, default_value = "", hide_default_value = true)]
     reason: String,
@@ -80,19 +91,19 @@ impl Call {
                 .call::<Vec<_>>("GET", &format!("players?name={}", escaped(&name)), "")
                 .map(|it| table(&it)),
             Call::Remove(Offender { player, reason }) => {
-                act("POST", format!("players/{player}/remove"), json!({ "reason": reason }))
+                act("POST", naming(&player, "players/-/remove"), json!({ "reason": reason }))
             }
             Call::Move { player, to } => {
                 let to = match &to[..] {
                     [x, y] => json!([metres(x)?, metres(y)?]),
                     zone => json!(zone[0]),
                 };
-                act("POST", format!("players/{player}/move"), json!({ "to": to }))
+                act("POST", naming(&player, "players/-/move"), json!({ "to": to }))
             }
-            Call::Ban(Offender { player, reason }) => {
-                act("PUT", format!("bans/{player}"), json!({ "reason": reason }))
+            Call::Ban { offender: Offender { player, reason }, message } => {
+                act("PUT", naming(&player, "bans/-"), json!({ "reason": reason, "message": message }))
             }
-            Call::Unban { player } => act("DELETE", format!("bans/{player}"), json!({})),
+            Call::Unban { player } => act("DELETE", naming(&player, "bans/-"), json!({})),
             Call::Bans => all_bans(api).map(|bans| list(&bans, "Nobody is banned.")),
             Call::Calls => api.call::<Vec<_>>("GET", "calls?all", "").map(|calls| {
                 let older = "\nThere may be older calls. `quayside replay DIR --calls` lists them all.";
@@ -117,26 +128,26 @@ impl Call {
             }
             Call::TicketKeys { files } => {
                 let read = |path: &PathBuf| {
-                    fs::read_to_string(path).with_context(|| misuse!("cannot read {}", path.display()))
+                    let key = || anyhow::Ok(TicketChecker::from_pem(&keys::read_text(path)?)?.to_pem());
+                    key().with_context(|| {
+                        misuse!("cannot use {}; name the public half of each key", path.display())
+                    })
                 };
                 let keys: Vec<_> = files.iter().map(read).collect::<Result<_, _>>()?;
-                anyhow::ensure!(
-                    !keys.iter().any(|key| key.contains("PRIVATE")),
-                    misuse!("name the public half of each key")
-                );
                 act("PUT", "ticket-keys".into(), json!({ "keys": keys }))
             }
         }
     }
 }
 
-pub fn describe(Record { tick, by, action, player, body, refused, .. }: &Record) -> String {
+pub fn describe(Record { tick, by, action, player, body, name, refused, .. }: &Record) -> String {
     let outcome = match refused {
         Some(why) => format!(" [refused: {why}]"),
         None if player.is_some() && body.is_none() => " [they had no body in the venue]".into(),
         None => String::new(),
     };
-    format!("tick {tick}  {by}: {action}{outcome}")
+    let named = if name.is_empty() { String::new() } else { format!(" [named {name:?}]") };
+    format!("tick {tick}  {by}: {action}{outcome}{named}")
 }
 
 fn list(records: &[Record], if_none: &str) -> String {
@@ -144,7 +155,10 @@ fn list(records: &[Record], if_none: &str) -> String {
 }
 
 fn table(found: &[Player]) -> String {
-    let row = |it: &Player| format!("\n{:>20} {:>10}  {}", it.player, it.body, it.name);
+    let row = |it: &Player| {
+        let id = it.player.parse::<LoginId>().map(|id| id.to_string()).unwrap_or_default();
+        format!("\n{id:>20} {:>10}  {}", it.body, it.name)
+    };
     let more = if found.len() == MOST_FOUND { "\nThere may be more. Give more of the name." } else { "" };
     format!("{:>20} {:>10}  name{}{more}", "player", "body", String::from_iter(found.iter().map(row)))
 }
@@ -153,7 +167,7 @@ fn all_bans(api: &ApiClient) -> anyhow::Result<Vec<Record>> {
     let (mut bans, mut from) = (Vec::new(), Some(0));
     while let Some(first) = from {
         let page: Vec<Record> = api.call("GET", &format!("bans?from={first}"), "")?;
-        from = page.last().and_then(|last| last.player.as_ref()?.parse::<u64>().ok()?.checked_add(1));
+        from = page.last().and_then(|last| last.number.as_ref()?.parse::<u64>().ok()?.checked_add(1));
         bans.extend(page);
     }
     Ok(bans)
@@ -161,6 +175,10 @@ fn all_bans(api: &ApiClient) -> anyhow::Result<Vec<Record>> {
 
 fn metres(text: &str) -> anyhow::Result<f64> {
     text.parse().with_context(|| misuse!("`{text}` is no number; give a zone's name, or X and Y"))
+}
+
+fn naming(player: &LoginId, path: &str) -> String {
+    format!("{path}?player={}", escaped(player.as_str()))
 }
 
 fn escaped(text: &str) -> String {
@@ -173,7 +191,7 @@ mod tests {
 
     #[test]
     fn a_search_that_may_have_been_cut_short_says_so() {
-        let player = json!({ "player": "1", "body": 1, "name": "ada", "since": 1 });
+        let player = json!({ "player": "1", "number": "1", "body": 1, "name": "ada", "since": 1 });
         let found =
             |count| serde_json::from_value::<Vec<Player>>(vec![player.clone(); count].into()).unwrap();
         assert_eq!(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, keys, misuse};
-use quayside_wire::{Area, PlayerId, Profile, Ticket};
+use quayside_wire::{Area, BadTicket, LoginId, MAX_TICKET_BYTES, PlayerId, Profile, Ticket};
 use quayside_world::{PlayerRole, Venue};
 
 use crate::admission::WayIn;
@@ -17,10 +17,10 @@ pub struct Options {
     /// The cluster's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// The player's number. The same number comes back to the same body
-    #[arg(long, value_name = "NUMBER", default_value_t = 1)]
-    player: u64,
-    /// Also for the players that follow, this many in all
+    /// The player's id: any text of up to 255 bytes. The same id comes back to the same body
+    #[arg(long, value_name = "ID", allow_hyphen_values = true, default_value = "1")]
+    player: LoginId,
+    /// Also for the numbers that follow, this many in all. The id must be a number
     #[arg(long, value_name = "N", default_value_t = 1)]
     count: usize,
     /// The zone in which the player comes in [default: anywhere]
@@ -35,16 +35,22 @@ pub struct Options {
     /// What clients draw the player by: 64 bytes at most
     #[arg(long)]
     look: Option<String>,
-    /// The number of a friend to arrive next to
-    #[arg(long, value_name = "NUMBER")]
-    beside: Option<u64>,
+    /// A number for the show's own rules, which are told it as the player joins
+    #[arg(long, value_name = "N")]
+    reward: Option<u32>,
+    /// The id of a friend to arrive next to
+    #[arg(long, value_name = "ID", allow_hyphen_values = true)]
+    beside: Option<LoginId>,
+    /// In the queue, a higher one goes before all lower ones: 0 to 255
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    priority: u8,
     /// How long it can be used to come in
     #[arg(long, value_name = "SECONDS", default_value_t = 24 * 3600)]
     valid_s: u32,
     // Gains all that a client needs, in one piece. Off, because a login service that knows its gates wants
     // only the ticket. Turn it on to join with no such service. No gain was measured, and the journal has no
     // page on it.
-    /// Print JSON that also has the gates' addresses and certificate: all that a client needs to join
+    /// Print JSON that also has the gates' addresses and any certificates to pin: all that a client needs to join
     #[arg(long)]
     admission: bool,
 }
@@ -53,7 +59,6 @@ impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let config = Config::load(&self.config)?;
         let issuer = keys::ticket_issuer(&config)?;
-        let way_in = self.admission.then(|| WayIn::of(&config)).transpose()?;
         if let Some(doubt) = self.zone.as_ref().and_then(|zone| doubt(&config.venue, zone, self.role)) {
             eprintln!(
                 "warning: {doubt}. Unless the venue has changed since it opened, this ticket will be refused"
@@ -61,12 +66,27 @@ impl Options {
         }
         let area = self.zone.map_or(Area::Anywhere, Area::Zone);
         let expires = wall_time() + Duration::from_secs(self.valid_s.into());
+        let way_in = self.admission.then(|| WayIn::of(&config, expires)).transpose()?;
         let profile = Profile::new(self.role, &self.name.unwrap_or_default(), &self.look.unwrap_or_default())
             .map_err(|flaw| misuse!("no gate would take this ticket: {flaw}"))?;
-        let (beside, plain) = (self.beside.map(PlayerId), Ticket::new(PlayerId(0), area, expires));
-        let ticket = Ticket { profile, beside, ..plain };
-        for player in (self.player..=u64::MAX).take(self.count).map(PlayerId) {
-            let signed = issuer.issue(&Ticket { player, ..ticket.clone() });
+        let mut ticket = Ticket {
+            profile,
+            beside_login: self.beside,
+            priority: self.priority,
+            ..Ticket::new(PlayerId(0), area, expires)
+        };
+        ticket.profile.reward = self.reward.unwrap_or(0);
+        let first = self.player.as_number();
+        if self.count > 1 && first.is_none() {
+            return Err(misuse!("--count needs a --player that is a number, to count on from").into());
+        }
+        let later = first.into_iter().flat_map(|first| (first.0..=u64::MAX).skip(1));
+        for id in std::iter::once(self.player).chain(later.map(|it| PlayerId(it).id(None))).take(self.count) {
+            ticket.profile.login = Some(id);
+            let signed = issuer.issue(&ticket);
+            if signed.len() > MAX_TICKET_BYTES {
+                return Err(misuse!("no gate would take this ticket: {}", BadTicket::TooLong).into());
+            }
             match &way_in {
                 Some(way_in) => writeln!(stdout(), "{}", serde_json::to_string(&way_in.admit(signed))?)?,
                 None => writeln!(stdout(), "{signed}")?,

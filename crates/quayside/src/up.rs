@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use quayside_client::transport::Trust;
 use quayside_cluster::Address;
+use quayside_cluster::protocol::address::MachineId;
 use quayside_server::archive::{History, StorePlace};
+use quayside_server::change::{Agent, SWITCHED, start_again};
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
 use quayside_server::{Config, Operator, gate, generation, keys, misuse};
@@ -13,7 +15,7 @@ use quayside_world::Venue;
 
 use crate::console::{self, Live};
 use crate::progress::Progress;
-use crate::site::{BoxOffice, LOOPBACK, Scenery, Site};
+use crate::site::{BoxOffice, LOOPBACK, Pages, Scenery, Site};
 use crate::sizing::Sizing;
 use crate::status::Survey;
 
@@ -66,39 +68,63 @@ impl Options {
             )
         );
         let home = Home(self.data.clone());
+        let lock = home.changes().exists().then(|| home.occupy()).transpose()?;
+        if let Some(program) = Agent::recover(&home, &home.config())? {
+            return Err(start_again(&program, &[]));
+        }
         generation::check_is_current(&home)?;
-        let _lock = home.occupy()?;
+        let _lock = lock.map_or_else(|| home.occupy(), Ok)?;
         home.check_no_part_runs()?;
-        let config = self.plan(&home)?;
-        check_has_disks(&config, &home)?;
-        config.save()?;
-        keys::make_missing(&config)?;
+        // After a switch the file is the change's, and the console stays where it was.
+        let kept_port = std::env::var(SWITCHED).ok().and_then(|port| port.parse().ok());
+        let config = if kept_port.is_some() { Config::load(&home.config())? } else { self.prepare(&home)? };
         let operator = Operator::new(config.clone())?;
-        let mut site = Site::bind(LOOPBACK, Some(self.console_port))?.with(Live::new(operator.clone(), None));
+        // Its port was free for a moment. If another program has taken it, the show must still go on.
+        let kept =
+            kept_port.map(|port| Site::bind(LOOPBACK, Some(port)).or_else(|_| Site::bind(LOOPBACK, Some(0))));
+        let mut site = kept
+            .unwrap_or_else(|| Site::bind(LOOPBACK, Some(self.console_port)))?
+            .with(Live::new(operator.clone(), None));
         // An operator with a login service of their own may have left no key here to issue tickets with.
         let issues_tickets = keys::ticket_issuer(&config).is_ok();
         if issues_tickets {
             site = site.with(BoxOffice::new(&config)?);
         }
         let address = site.with(Scenery::in_world(&home.0)).with(console::pages(None)).open()?;
-        let page = issues_tickets.then(|| format!("{address}/venue/"));
+        let has_pages = console::pages(None).are_built();
+        if !has_pages {
+            eprintln!("{}", Pages::NOT_BUILT);
+        }
+        let page = (issues_tickets && has_pages).then(|| format!("{address}/venue/"));
         introduce(&config, &home, page, &console::link(&address, Some(&operator.token)))?;
 
         let interrupt = Interrupt::catch()?;
         let parts = Vec::from_iter(config.parts.keys().copied());
         let mut supervisor = Supervisor::new(Launcher::new(&std::env::current_exe()?, config, home), parts);
+        let mut agent = Agent::start(&mut supervisor.launcher, None, crate::BUILD, false)?;
         supervisor.restarts_the_dead = !self.no_restart;
         let mut progress = Progress::new();
         for round in (0..ROUNDS_PER_SURVEY).cycle().take_while(|_| !interrupt.has_come()) {
             supervisor.tend()?.iter().for_each(|news| progress.say(news));
-            std::thread::sleep(ROUND);
-            if round == 0 {
+            if let Some(program) = agent.attend(&mut supervisor, ROUND)? {
+                drop(progress);
+                let port = address.rsplit(':').next().unwrap_or_default();
+                return Err(start_again(&program, &[(SWITCHED, port.into())]));
+            }
+            if round == 0 && !agent.is_changing() {
                 progress.show(|| Survey::take(&operator).summary());
             }
         }
         progress.say("Stopping.");
         supervisor.launcher.stop();
         Ok(ExitCode::SUCCESS)
+    }
+
+    fn prepare(&self, home: &Home) -> anyhow::Result<Config> {
+        let config = self.plan(home)?;
+        check_has_disks(&config, home)?;
+        config.save()?;
+        keys::make_missing(&config).map(|()| config)
     }
 
     fn plan(&self, home: &Home) -> anyhow::Result<Config> {
@@ -119,7 +145,12 @@ impl Options {
             .into());
         }
         config.capacity = self.capacity.or(config.capacity);
-        config.place(size, Ports::local())?;
+        config.supervisors =
+            [(MachineId(0), config.supervisors.values().next().cloned().unwrap_or_default())].into();
+        config.place(
+            Size { machines: size.machines.max(config.layout.replicas.into()), ..size },
+            Ports::local(),
+        )?;
         for (part, post) in &mut config.parts {
             if let (Address::Gate(gate), Some(public)) = (part, &mut post.public) {
                 let free = public.parse::<SocketAddr>()?.port();
@@ -160,6 +191,11 @@ fn introduce(config: &Config, home: &Home, page: Option<String>, console: &str) 
     println!("Starting {} parts on {} labelled machines.", config.parts.len(), config.machines().len());
     for (gate, public) in config.gates() {
         println!("  {gate}  {public}");
+        if quayside_server::listen::public(public, &None)?.0.iter().any(IpAddr::is_unspecified) {
+            println!(
+                "          This computer does not have that address, so it must be forwarded here, as by NAT."
+            );
+        }
     }
     if let Trust::Pinned(hashes) = gate::trust(config)? {
         hashes.iter().for_each(|hash| println!("  SHA-256 {hash} of the gates' certificate"));

@@ -6,8 +6,7 @@ use quayside_server::generation::{Upgrade, Upgraded};
 /// Moves a stopped world, made by this program or an older one, to this program's rules and formats.
 ///
 /// Every body stays where it stood, and its player stays in. If this fails or is killed, the folder is as it
-/// was. For a cluster on several machines, stop all of it, gather every machine's parts/ beside cluster.toml and
-/// keys/, upgrade that with --take-over, and take each part's new folder back to its machine.
+/// was. A cluster that runs, on one computer or on many, is upgraded by `change`.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  quayside upgrade --data show --shards 4")]
 pub struct Options {
@@ -17,9 +16,12 @@ pub struct Options {
     /// How many shards the log is to have [default: as many as now]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     shards: Option<u8>,
+    /// How many replicas each group is to have [default: as many as now]
+    #[arg(long, value_name = "N", value_parser = crate::change::replicas())]
+    replicas: Option<u8>,
     // Gains a history that is whole again, once `prune` has taken what came before. Off, because an upgrade
     // with nothing to change should change nothing. Turn it on after a file of history is lost or has rotted.
-    // No gain was measured. See journal/bug-04-restore-past-a-rotten-file.md for such holes.
+    // No gain was measured. See journal/bugs/bug-04-restore-past-a-rotten-file.md for such holes.
     /// Open a new generation even if nothing changes, so that `restore` needs no earlier history
     #[arg(long)]
     anew: bool,
@@ -33,8 +35,8 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Options { data, shards, anew, take_over } = self;
-        let upgrade = Upgrade { folder: &data, shards, anew, take_over, build: crate::BUILD };
+        let Options { data, shards, replicas, anew, take_over } = self;
+        let upgrade = Upgrade { folder: &data, shards, replicas, anew, take_over, build: crate::BUILD };
         let Some(Upgraded { lineage, opens_after, bodies, account, earlier_build, old_parts }) =
             upgrade.run()?
         else {
@@ -48,7 +50,7 @@ impl Options {
         println!("It was {account}");
         let replayer = earlier_build.map_or("this program".into(), |build| format!("build {build}"));
         println!("The history before that stays, with every accepted input, and {replayer} replays it.");
-        if shards.is_some() {
+        if shards.or(replicas).is_some() {
             println!(
                 "On several machines, each needs the new cluster.toml and its keys too, as in its bundle."
             );

@@ -1,11 +1,18 @@
-use std::fs;
+use std::collections::BTreeSet;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::Context;
+use quayside_import::{Baked, Unusable};
 use quayside_server::misuse;
 use quayside_world::{Ground, Place, PlayerRole, VenueFile, metres};
 use serde_json::json;
+
+use crate::progress::Progress;
 
 /// Makes a venue from a glTF scene, and asks about one.
 #[derive(clap::Args)]
@@ -34,6 +41,8 @@ enum Step {
         out: PathBuf,
     },
     /// Print the height at which one stands at a place, or null where nobody can
+    ///
+    /// Where there are several floors, that is the highest, and "floors" lists them all.
     #[command(
         allow_negative_numbers = true,
         after_help = "Example:\n  quayside venue floor amphitheatre.venue 62 50"
@@ -54,10 +63,15 @@ impl Options {
             Step::Import { file, out } => import(&file, &out)?,
             Step::Floor { file, x, y } => {
                 let (ground, place) = (Ground::new(&read(&file)?.venue), Place::from_metres(x, y));
-                let floor = PlayerRole::ALL.into_iter().find_map(|role| ground.floor_at(place, role));
-                let floor =
-                    floor.filter(|_| !(x + y).is_nan()).map(|floor| (metres(floor) * 1e3).round() / 1e3);
-                println!("{}", json!({ "floor": floor }));
+                let floors = PlayerRole::ALL.into_iter().flat_map(|role| ground.floors_at(place, role));
+                let floors = BTreeSet::from_iter(floors.filter(|_| !(x + y).is_nan()));
+                let floors =
+                    Vec::from_iter(floors.into_iter().map(|floor| (metres(floor) * 1e3).round() / 1e3));
+                let mut answer = json!({ "floor": floors.last() });
+                if floors.len() > 1 {
+                    answer["floors"] = floors.into();
+                }
+                println!("{answer}");
             }
         }
         Ok(ExitCode::SUCCESS)
@@ -67,17 +81,43 @@ impl Options {
 pub fn read(path: &Path) -> anyhow::Result<VenueFile> {
     let name = path.display().to_string();
     let bytes = fs::read(path).with_context(|| misuse!("cannot read {name}"))?;
-    let text = String::from_utf8(bytes).map_err(|_| {
-        misuse!("cannot read {name} as a venue; a glTF scene must first go through `quayside venue import`")
-    })?;
+    let (text, _, is_garbled) = encoding_rs::UTF_8.decode(&bytes);
+    if text.starts_with("glTF") || text.trim_start().starts_with('{') {
+        Err(misuse!(
+            "{name} is not a venue's TOML; a glTF scene must first go through `quayside venue import`"
+        ))?;
+    } else if text.trim().is_empty() {
+        Err(misuse!("{name} is empty; a venue begins with a line like `size = [40, 30]`"))?;
+    } else if is_garbled {
+        Err(misuse!("cannot read {name} as a venue: it is not UTF-8 text; save it as UTF-8"))?;
+    }
     Ok(VenueFile::from_toml(&name, &text).map_err(|error| misuse!("{error}"))?)
+}
+
+/// Says how far it has got, once it has taken a second.
+fn bake(bytes: &[u8], folder: &Path) -> Result<Baked, Unusable> {
+    let (progress, began) = (&quayside_import::Progress::default(), Instant::now());
+    thread::scope(|scope| {
+        let (_baking, ended) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            let mut line = Progress::new();
+            while ended.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout) {
+                line.show(|| format!("{} s: {progress}", began.elapsed().as_secs()));
+            }
+        });
+        quayside_import::bake_with_progress(bytes, folder, progress)
+    })
 }
 
 fn import(file: &Path, out: &Path) -> anyhow::Result<()> {
     let name = file.display();
-    let bytes = fs::read(file).with_context(|| misuse!("cannot read {name}"))?;
-    let baked = quayside_import::bake(&bytes, file.parent().unwrap_or(file))
-        .map_err(|why| misuse!("{name} {why}"))?;
+    // One byte more than is allowed is enough to have it refused.
+    let mut bytes = Vec::new();
+    fs::File::open(file)
+        .and_then(|file| file.take(quayside_import::MOST_BYTES + 1).read_to_end(&mut bytes))
+        .with_context(|| misuse!("cannot read {name}"))?;
+    let baked = bake(&bytes, file.parent().unwrap_or(file)).map_err(|why| misuse!("{name} {why}"))?;
+    drop(bytes);
     fs::write(out, baked.file.to_toml())
         .with_context(|| misuse!("cannot write {}; check --out", out.display()))?;
 
@@ -96,4 +136,34 @@ fn import(file: &Path, out: &Path) -> anyhow::Result<()> {
     );
     println!("{}", json!({ "offset": baked.offset, "problems": baked.problems }));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_bytes(bytes: &[u8]) -> anyhow::Result<VenueFile> {
+        let file = tempfile::NamedTempFile::new()?;
+        fs::write(&file, bytes)?;
+        read(file.path())
+    }
+
+    #[test]
+    fn a_venue_is_read_as_editors_save_it() {
+        let text = "\u{feff}# Bühne\r\nsize = [40, 30]\r\n";
+        let wide = [u16::to_le_bytes, u16::to_be_bytes].map(|it| text.encode_utf16().flat_map(it).collect());
+        for bytes in wide.into_iter().chain([Vec::from(text)]) {
+            assert_eq!(read_bytes(&bytes).unwrap().venue.size, Place::from_metres(40.0, 30.0));
+        }
+    }
+
+    #[test]
+    fn what_is_no_venue_is_told_what_it_is() {
+        for (bytes, word) in
+            [(&b"glTF\xff"[..], "import"), (b"{}", "import"), (b"# B\xfchne", "UTF-8"), (b"", "empty")]
+        {
+            let refusal = read_bytes(bytes).unwrap_err().to_string();
+            assert!(refusal.contains(word), "{refusal}");
+        }
+    }
 }

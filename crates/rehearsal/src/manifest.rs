@@ -37,6 +37,8 @@ pub struct Manifest {
     /// CPU seconds a second, from the end of warm-up to the end of the script.
     pub server_cores: Option<f64>,
     pub bot_cores: Option<f64>,
+    #[serde(default)]
+    pub pinned: Option<Pinned>,
     #[serde(with = "by_name")]
     pub parts: BTreeMap<Address, Cost>,
     /// Only where the machines are real ones.
@@ -44,6 +46,82 @@ pub struct Manifest {
     pub network: Option<Network>,
     #[serde(default)]
     pub probes: Option<Probes>,
+    #[serde(default)]
+    pub hosts: Vec<Host>,
+    /// In order of time.
+    #[serde(default)]
+    pub growth: Vec<Holdings>,
+    #[serde(default)]
+    pub stops: Vec<Stop>,
+}
+
+/// One that the operator asked for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stop {
+    /// From the order to halt until a tick was final again.
+    pub span: std::ops::Range<Time>,
+    pub what: String,
+    /// Why, if the cluster went back.
+    pub given_up: Option<String>,
+}
+
+/// The cores that servers and bots were kept to, each as in `0-3,8`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pinned {
+    pub servers: String,
+    pub bots: String,
+}
+
+/// What each kind of part held at one moment of the script. A history that is kept in the run's folder is one more kind.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub at_s: u64,
+    pub memory: BTreeMap<String, Held>,
+    pub disk: BTreeMap<String, Held>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Held {
+    pub bytes: u64,
+    /// Of the one part that held the most.
+    pub most_bytes: u64,
+}
+
+impl Holdings {
+    pub fn join(&mut self, more: &Holdings) {
+        for (ours, theirs) in [(&mut self.memory, &more.memory), (&mut self.disk, &more.disk)] {
+            theirs.iter().for_each(|(kind, &held)| ours.entry(kind.clone()).or_default().join(held));
+        }
+    }
+}
+
+impl Held {
+    pub fn join(&mut self, more: Held) {
+        *self = Held { bytes: self.bytes + more.bytes, most_bytes: self.most_bytes.max(more.most_bytes) };
+    }
+}
+
+/// As a report spells it.
+pub fn kind_of(part: Address) -> &'static str {
+    match part {
+        Address::Log(..) => "log",
+        Address::Sim(_) => "sim",
+        Address::Gate(_) => "gate",
+        Address::Director(_) => "director",
+        Address::Archive(_) => "archive",
+    }
+}
+
+/// One real computer of a rehearsal, over the same time as the cores. Shares are of all its cores' time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Host {
+    /// Its number in a fleet. None if the whole rehearsal was on one computer.
+    pub machine: Option<u16>,
+    pub cores: usize,
+    pub idle_share: f64,
+    /// Time in which a virtual core had work to do, and the hypervisor did not run it.
+    pub stolen_share: f64,
+    pub worst_second_stolen_share: f64,
 }
 
 /// What machines send to other machines in a second, over the same time as the cores, and what goes wrong with that.

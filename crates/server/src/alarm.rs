@@ -24,9 +24,9 @@ impl WakeTimer {
         Ok(WakeTimer { timer, set_for: Instant::now() })
     }
 
-    /// An alarm that is already set for sooner is left so: waking early is harmless, and setting is not free.
+    /// One that is no longer needed is put off, as that costs a tenth of what a wake does.
     pub fn set(&mut self, now: Instant, until: Instant) -> io::Result<()> {
-        if now < self.set_for && self.set_for <= until + WakeTimer::SAME {
+        if now < self.set_for && self.set_for.max(until) - self.set_for.min(until) <= WakeTimer::SAME {
             return Ok(());
         }
         self.set_for = until;

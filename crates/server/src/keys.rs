@@ -1,6 +1,10 @@
 //! The certificates by which parts know each other. Each cluster has an authority of its own, and each
 //! part a certificate that names it, so that one part cannot speak as another.
 
+mod authority;
+mod editions;
+
+use std::fmt::Display;
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -9,22 +13,26 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use quayside_cluster::Address;
-use quayside_wire::{TicketChecker, TicketIssuer};
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use quayside_cluster::protocol::address::MachineId;
+use quayside_transport::pem;
+use quayside_wire::{BadKey, TicketChecker, TicketIssuer};
+use rcgen::KeyPair;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::ServerName;
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
+use rustls::{ClientConfig, ServerConfig, version};
 
+use self::authority::{Authority, roots};
+pub use self::editions::Editions;
+use self::editions::edition_of;
 use crate::files::Files;
 use crate::monitor::access::{Verifier, viewer_token};
 use crate::{Config, misuse};
 
-const AUTHORITY: &str = "authority.pem";
+pub(crate) const AUTHORITY: &str = "authority.pem";
 /// Only needed to add parts. It can be kept away from the cluster's machines.
-const AUTHORITY_KEY: &str = "authority.key";
+pub(crate) const AUTHORITY_KEY: &str = "authority.key";
 /// Only needed to issue tickets. A gate has just the public half.
 const TICKET_ISSUER: &str = "tickets.key";
 pub(crate) const TICKET_CHECKER: &str = "tickets.pub";
@@ -42,23 +50,57 @@ const MAKE_KEYS: &str =
 
 /// Makes whichever keys the cluster lacks, and leaves the others as they are.
 pub fn make_missing(config: &Config) -> anyhow::Result<()> {
+    replace(config, &[])
+}
+
+/// The same, but these parts get new keys, and all their earlier ones are shut out. One that is no longer in the file gets none.
+pub fn replace(config: &Config, parts: &[Address]) -> anyhow::Result<()> {
     let folder = make_folder(config)?;
-    let issuer = authority(&folder)?;
-    for (&part, post) in &config.parts {
-        let path = folder.join(format!("{part}.pem"));
-        if !path.exists() {
-            let key = new_key()?;
-            let host =
-                post.monitor.as_deref().and_then(|it| Some(it.rsplit_once(':')?.0.trim_matches(['[', ']'])));
-            let names = [host_name(part), ANY_MONITOR.into()].into_iter().chain(host.map(String::from));
-            let certificate = CertificateParams::new(Vec::from_iter(names))?.signed_by(&key, &issuer)?;
-            write_secret(&path, (certificate.pem() + &key.serialize_pem()).as_bytes())?;
-        }
-    }
+    make_certificates(config, &folder, parts)?;
     make_operator_token(&folder)?;
     derive_from_operator_token(config)?;
     make_ticket_keys(&folder)?;
-    crate::gate::certificate::renew(&folder)
+    crate::gate::certificate::make_missing(&folder)
+}
+
+/// Makes the authority, and the certificates of parts and supervisors, where `folder` lacks them. `parts` get new ones.
+pub(crate) fn make_certificates(config: &Config, folder: &Path, parts: &[Address]) -> anyhow::Result<()> {
+    let authority = Authority::open(folder)?;
+    for name in config.supervisors.keys().copied().map(supervisor_name) {
+        let path = folder.join(format!("{name}.pem"));
+        if !path.exists() {
+            write_secret(&path, authority.issue(vec![host_name(name)], 1)?.as_bytes())?;
+        }
+    }
+    let edition_held = |part: Address| {
+        let text = read_text(&folder.join(format!("{part}.pem"))).ok()?;
+        pem::certificates(&text).ok()?.first().map(edition_of)
+    };
+    if let Some(part) =
+        parts.iter().find(|&&it| !config.parts.contains_key(&it) && edition_held(it).is_none())
+    {
+        anyhow::bail!(misuse!("{part} is not in the cluster's file, and has no key in {}", folder.display()));
+    }
+    // The certificates remember the editions if the authority's file has been made again.
+    let mut editions = Editions::read(folder)?;
+    for &part in config.parts.keys().chain(parts) {
+        editions.raise(part, edition_held(part).unwrap_or(1));
+    }
+    parts.iter().for_each(|&part| editions.raise(part, editions.of(part).saturating_add(1)));
+    editions.write(folder)?;
+    for (&part, post) in &config.parts {
+        let path = folder.join(format!("{part}.pem"));
+        if edition_held(part).is_some_and(|held| held < editions.of(part)) {
+            fs::remove_file(&path).with_context(|| misuse!("cannot replace {}", path.display()))?;
+        }
+        if !path.exists() {
+            let host =
+                post.monitor.as_deref().and_then(|it| Some(it.rsplit_once(':')?.0.trim_matches(['[', ']'])));
+            let names = [host_name(part), ANY_MONITOR.into()].into_iter().chain(host.map(String::from));
+            write_secret(&path, authority.issue(names.collect(), editions.of(part))?.as_bytes())?;
+        }
+    }
+    Ok(())
 }
 
 /// One that is there is not touched, as it may be mounted only for reading.
@@ -96,7 +138,7 @@ fn derive_from_operator_token(config: &Config) -> anyhow::Result<()> {
         let path = config.keys_folder().join(name);
         if !path.exists() {
             write_secret(&path, text.as_bytes())?;
-        } else if read_key(config, name)? != text {
+        } else if read_key(config, name)?.trim() != text.trim() {
             anyhow::bail!(misuse!(
                 "{} is of another {OPERATOR_TOKEN}; put that back, or {NEW_TOKEN}",
                 path.display()
@@ -127,7 +169,7 @@ fn make_ticket_keys(folder: &Path) -> anyhow::Result<()> {
     if !secret.exists() {
         write_secret(&secret, new_ticket_issuer()?.to_pem().as_bytes())?;
     }
-    let read = || anyhow::Ok(TicketIssuer::from_pem(&fs::read_to_string(&secret)?)?);
+    let read = || anyhow::Ok(TicketIssuer::from_pem(&read_text(&secret)?)?);
     let issuer = read().with_context(|| misuse!("cannot make {TICKET_CHECKER} from {}", secret.display()))?;
     write_secret(&folder.join(TICKET_CHECKER), issuer.checker().to_pem().as_bytes())
 }
@@ -154,16 +196,21 @@ fn new_key() -> anyhow::Result<KeyPair> {
 }
 
 pub fn ticket_issuer(config: &Config) -> anyhow::Result<TicketIssuer> {
-    Ok(TicketIssuer::from_pem(&read_key(config, TICKET_ISSUER)?)?.for_audience(config.audience.clone()))
+    Ok(parse_key(config, TICKET_ISSUER, TicketIssuer::from_pem)?.for_audience(config.audience.clone()))
 }
 
 /// As PEM.
 pub fn public_ticket_key(config: &Config) -> anyhow::Result<String> {
-    read_key(config, TICKET_CHECKER)
+    Ok(ticket_checker(config)?.to_pem())
 }
 
 pub fn ticket_checker(config: &Config) -> anyhow::Result<TicketChecker> {
-    Ok(TicketChecker::from_pem(&read_key(config, TICKET_CHECKER)?)?.for_audience(config.audience.clone()))
+    Ok(parse_key(config, TICKET_CHECKER, TicketChecker::from_pem)?.for_audience(config.audience.clone()))
+}
+
+fn parse_key<T>(config: &Config, name: &str, parse: fn(&str) -> Result<T, BadKey>) -> anyhow::Result<T> {
+    parse(&read_key(config, name)?)
+        .with_context(|| misuse!("cannot use {}", config.keys_folder().join(name).display()))
 }
 
 fn read_key(config: &Config, name: &str) -> anyhow::Result<String> {
@@ -174,25 +221,12 @@ fn read_key(config: &Config, name: &str) -> anyhow::Result<String> {
         }
         _ => MAKE_KEYS,
     };
-    fs::read_to_string(&path).with_context(|| misuse!("cannot read {}; {advice}", path.display()))
+    read_text(&path).with_context(|| misuse!("cannot read {}; {advice}", path.display()))
 }
 
-fn authority(folder: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
-    let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "Quayside cluster");
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    let key_path = folder.join(AUTHORITY_KEY);
-    let certificate = folder.join(AUTHORITY);
-    if !certificate.exists() && !key_path.exists() {
-        write_secret(&key_path, new_key()?.serialize_pem().as_bytes())?;
-    }
-    let key = fs::read_to_string(&key_path)
-        .with_context(|| misuse!("new keys are signed with {}; put it back", key_path.display()))?;
-    let key = KeyPair::from_pem(&key)?;
-    if !certificate.exists() {
-        write_secret(&certificate, params.self_signed(&key)?.pem().as_bytes())?;
-    }
-    Ok(Issuer::new(params, key))
+/// A file that a person may have saved, with a byte order mark or as UTF-16.
+pub fn read_text(path: &Path) -> std::io::Result<String> {
+    Ok(encoding_rs::UTF_8.decode(&fs::read(path)?).0.into_owned())
 }
 
 /// Writes a file that only its owner can read, and that is either whole or absent after a power cut, and there once
@@ -212,11 +246,15 @@ pub fn write_secret(path: &Path, secret: &[u8]) -> anyhow::Result<()> {
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn host_name(part: Address) -> String {
+pub(crate) fn supervisor_name(machine: MachineId) -> String {
+    format!("machine-{}", machine.0)
+}
+
+fn host_name(part: impl Display) -> String {
     format!("{part}.quayside.internal")
 }
 
-pub(crate) fn server_name(part: Address) -> ServerName<'static> {
+pub(crate) fn server_name(part: impl Display) -> ServerName<'static> {
     host_name(part).try_into().expect("a part's name is a host name")
 }
 
@@ -226,19 +264,19 @@ pub struct Credentials {
     pub(crate) server: Arc<ServerConfig>,
     /// Its callers have tokens, and no certificates.
     pub(crate) monitor: Arc<ServerConfig>,
+    pub(crate) editions: Arc<Editions>,
 }
 
 impl Credentials {
-    pub fn load(folder: &Path, part: Address) -> anyhow::Result<Credentials> {
+    pub fn load(folder: &Path, part: impl Display + Copy) -> anyhow::Result<Credentials> {
         Credentials::read(folder, part)
             .with_context(|| misuse!("cannot use the keys of {part} in {}; {MAKE_KEYS}", folder.display()))
     }
 
-    fn read(folder: &Path, part: Address) -> anyhow::Result<Credentials> {
+    fn read(folder: &Path, part: impl Display) -> anyhow::Result<Credentials> {
         let (roots, provider) = (roots(folder)?, provider());
-        let pem = fs::read(folder.join(format!("{part}.pem")))?;
-        let (chain, key) =
-            (vec![CertificateDer::from_pem_slice(&pem)?], PrivateKeyDer::from_pem_slice(&pem)?);
+        let text = read_text(&folder.join(format!("{part}.pem")))?;
+        let (chain, key) = (pem::certificates(&text)?, pem::private_key(&text)?);
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&version::TLS13])?
@@ -258,28 +296,29 @@ impl Credentials {
             .with_client_cert_verifier(members)
             .with_single_cert(chain, key)?;
         server.send_tls13_tickets = 0;
-        Ok(Credentials { client: client.into(), server: server.into(), monitor: monitor.into() })
+        let editions = Editions::read(folder)?.into();
+        Ok(Credentials { editions, client: client.into(), server: server.into(), monitor: monitor.into() })
     }
 }
 
 /// For whoever asks the parts' monitors.
 pub(crate) fn monitor_client(config: &Config) -> anyhow::Result<Arc<ClientConfig>> {
-    let folder = config.keys_folder();
-    let roots = roots(&folder).with_context(|| {
-        misuse!("cannot use {AUTHORITY} in {}; copy the cluster's there", folder.display())
-    })?;
+    client_trusting(&[config.keys_folder()])
+}
+
+/// It trusts the authorities in all of these folders.
+pub(crate) fn client_trusting(folders: &[PathBuf]) -> anyhow::Result<Arc<ClientConfig>> {
+    let mut roots = rustls::RootCertStore::empty();
+    for folder in folders {
+        let cannot = || misuse!("cannot use {AUTHORITY} in {}; copy the cluster's there", folder.display());
+        roots.extend(self::roots(folder).with_context(cannot)?.roots.iter().cloned());
+    }
     let builder =
         ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&version::TLS13])?;
     Ok(builder.with_root_certificates(roots).with_no_client_auth().into())
 }
 
-fn roots(folder: &Path) -> anyhow::Result<Arc<RootCertStore>> {
-    let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(folder.join(AUTHORITY))?)?;
-    Ok(roots.into())
-}
-
-pub(crate) fn provider() -> Arc<CryptoProvider> {
+fn provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
     // The library's first choice is several times dearer, and a part that restarts is dialled by hundreds.
     let kx_groups = vec![ring::kx_group::X25519];

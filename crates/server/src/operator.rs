@@ -20,8 +20,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use crate::api::ApiClient;
-use crate::api::replies::{CurrentVenue, Record};
+use crate::api::replies::{CurrentVenue, DoorsSet, Record};
+use crate::api::{ApiClient, is_unconfirmed};
 use crate::monitor::access::viewer_token;
 use crate::monitor::{CLAIM_LASTS, Monitors, OUT_OF_TOUCH, Refused, Status, StatusReport};
 use crate::{Config, Misuse, keys};
@@ -56,8 +56,11 @@ pub enum Rebuild {
 }
 
 impl Operator {
-    pub fn new(config: Config) -> anyhow::Result<Operator> {
+    pub fn new(mut config: Config) -> anyhow::Result<Operator> {
         let token = keys::operator_token(&config)?;
+        if !config.spares.is_empty() {
+            crate::repair::catch_up(&mut config)?;
+        }
         Ok(Operator {
             token,
             monitors: Monitors::new(&config)?,
@@ -109,21 +112,33 @@ impl Operator {
         Ok(self.best_informed()?.1)
     }
 
-    /// Returns once the log holds it. Those who are inside stay, and can still reconnect.
-    pub fn set_doors(&self, closed: bool) -> anyhow::Result<()> {
-        self.api.call::<Record>("PUT", "doors", &json!({ "closed": closed }).to_string()).map(drop)
+    /// Returns once the log holds it, with what a newcomer would now meet. Those who are inside stay, and can still reconnect.
+    pub fn set_doors(&self, closed: bool) -> anyhow::Result<String> {
+        let set: DoorsSet = self.api.call("PUT", "doors", &json!({ "closed": closed }).to_string())?;
+        let unknown =
+            "The call is confirmed, but the log has not said whether newcomers get in; see `operate doors`.";
+        Ok(set.doors.map_or(unknown.into(), |doors| doors.words))
     }
 
     /// Takes back all access that calls have given: it dismisses every steward, and accepts only the tickets of
     /// keys/tickets.pub. Returns who was dismissed.
     pub fn revoke(&self) -> anyhow::Result<Vec<String>> {
         let keys = json!({ "keys": [keys::public_ticket_key(&self.config)?] }).to_string();
-        self.api.call::<Record>("PUT", "ticket-keys", &keys)?;
+        // All of it is put in force, even while nothing can be confirmed.
+        let mut unconfirmed = None;
+        let mut act = |method, path: &str, body| match self.api.call::<Record>(method, path, body) {
+            Err(error) if is_unconfirmed(&error) => {
+                unconfirmed = Some(error);
+                Ok(())
+            }
+            outcome => outcome.map(drop),
+        };
+        act("PUT", "ticket-keys", &keys)?;
         let stewards: Vec<String> = self.api.call("GET", "stewards", "")?;
         for name in &stewards {
-            self.api.call::<Record>("DELETE", &format!("stewards/{name}"), "")?;
+            act("DELETE", &format!("stewards/{name}"), "")?;
         }
-        Ok(stewards)
+        unconfirmed.map_or(Ok(stewards), Err)
     }
 
     /// As the log has it now, without its terrain, and its version.
@@ -206,10 +221,10 @@ impl Operator {
             if (have_all_answered && !can_spare(|_| true)) || began.elapsed() > RIVALS_SETTLE_WITHIN {
                 let why =
                     String::from_iter(stranded.iter().map(|other| format!(", and {other} is out of touch")));
-                bail!(
+                bail!(not_done(format!(
                     "too few other parts are ready to take over from {part}{why}; add or start one first, and see \
                      `quayside status`"
-                );
+                )));
             }
             thread::sleep(LOOK_EVERY * fastrand::u32(1..6));
         };
@@ -221,7 +236,7 @@ impl Operator {
         }
         ensure!(
             claimed.elapsed() < CLAIM_LASTS - SETTLES_WITHIN,
-            "the other parts were too slow to answer; try again"
+            not_done("the other parts were too slow to answer; try again".into())
         );
         call(path)
     }
@@ -319,6 +334,15 @@ impl Deed {
     }
 }
 
+/// Whether [`Operator::restart`] could be done to a part, if all in the file were well.
+pub(crate) fn has_a_stand_in(config: &Config, part: Address) -> bool {
+    let well = Status { healthy: true, ready: true, ..Status::default() };
+    let peers =
+        config.parts.iter().filter(|(other, post)| are_peers(part, **other) && post.monitor.is_some());
+    let peers = Vec::from_iter(peers.map(|(&other, post)| (other, post.machine, &well)));
+    Deed::Restart.can_spare(part, &peers, |_| true, config.layout.replicas)
+}
+
 type Peer<'a> = (Address, MachineId, &'a Status);
 
 /// A tick is final only when a sim node agrees with another, or with an archive, on another machine.
@@ -354,6 +378,15 @@ fn are_peers(one: Address, other: Address) -> bool {
     }
 }
 
+/// An error after which it is certain that nothing has changed.
+fn not_done(words: String) -> Refused {
+    Refused { status: 409, words }
+}
+
+pub(crate) fn is_not_done(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|it: &Refused| it.status == 409)
+}
+
 /// Tries until it is done. A part that does not answer may be back in a moment; one that refuses will again.
 fn settle(otherwise: &str, mut is_done: impl FnMut() -> anyhow::Result<bool>) -> anyhow::Result<()> {
     let began = Instant::now();
@@ -383,7 +416,7 @@ impl Rebuild {
         match self {
             Rebuild::Add { rect, height } => {
                 let height = units(height.unwrap_or(USUAL_HEIGHT_M));
-                venue.blocks.push(Block { rect: old.rect(rect)?, height });
+                venue.blocks.push(Block { rect: old.rect(rect)?, height, underside: 0 });
             }
             Rebuild::Move { block, was, rect } => venue.blocks[known(*block, was)?].rect = old.rect(rect)?,
             Rebuild::Remove { block, was } => _ = venue.blocks.remove(known(*block, was)?),

@@ -4,9 +4,9 @@ use std::fs::File;
 
 use anyhow::Context;
 use quayside_cluster::Address;
-use quayside_cluster::director::Director;
-use quayside_cluster::placement::{Planner, Sizing};
-use quayside_cluster::sim::{Rollback, Sim};
+use quayside_director::Director;
+use quayside_placement::{Planner, Sizing};
+use quayside_sim::{Rollback, Sim};
 
 use crate::files::{Files, is_out_of_space};
 use crate::process::{Priority, allow_many_sockets};
@@ -15,6 +15,7 @@ use crate::{Launch, Shell, drive, misuse};
 pub fn run(launch: Launch) -> anyhow::Result<()> {
     let Launch { me, ref data, .. } = launch;
     let (layout, machine) = (launch.config.layout, launch.config.post(me)?.machine);
+    let zone = launch.config.post(me)?.zone_id();
     // A part that has something to keep there waits for space. The others need none.
     let made = Files::real().create_dir_all(data);
     made.or_else(|error| if is_out_of_space(&error) { Ok(()) } else { Err(error) }).with_context(|| {
@@ -29,7 +30,7 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
         Address::Log(group, replica) => crate::log::run(shell, group, replica),
 
         Address::Sim(id) => {
-            drive(shell, Sim::new(layout, id, machine), Rollback::default(), Priority::Players)
+            drive(shell, Sim::new(layout, id, machine).in_zone(zone), Rollback::default(), Priority::Players)
         }
 
         Address::Director(id) => {

@@ -13,6 +13,7 @@ use quayside_wire::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::busy_reporter::processor_time;
+use crate::conditions::Conditions;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -29,6 +30,7 @@ pub struct Sabotage {
     pub disk_full: bool,
     /// Its worker's thread gets a tenth of a core.
     pub throttled: bool,
+    pub conditions: Conditions,
 }
 
 static THROTTLED: AtomicBool = AtomicBool::new(false);

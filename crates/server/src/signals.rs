@@ -1,5 +1,5 @@
 //! What a part is told by signal: SIGTERM to hand its work over and leave, SIGINT to leave at once, and
-//! SIGUSR1 to read its sabotage again.
+//! SIGUSR1 to read its sabotage again. It also notes SIGCONT, by which it knows that it has been stopped.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -7,13 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
-use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1, SIGXFSZ};
+use signal_hook::consts::{SIGCONT, SIGINT, SIGTERM, SIGUSR1, SIGXFSZ};
 use signal_hook::{flag, low_level::pipe};
 
 pub struct Signals {
     drain: Arc<AtomicBool>,
     stop: Arc<AtomicBool>,
     sabotage: Arc<AtomicBool>,
+    woken: Arc<AtomicBool>,
     bell: UnixStream,
 }
 
@@ -29,7 +30,9 @@ impl Signals {
         };
         // A write past the limit on file size must be an error, and not the end.
         flag::register(SIGXFSZ, Arc::default())?;
-        Ok(Signals { drain: catch(SIGTERM)?, stop: catch(SIGINT)?, sabotage: catch(SIGUSR1)?, bell })
+        let woken = Arc::new(AtomicBool::new(true));
+        flag::register(SIGCONT, woken.clone())?;
+        Ok(Signals { woken, drain: catch(SIGTERM)?, stop: catch(SIGINT)?, sabotage: catch(SIGUSR1)?, bell })
     }
 
     pub fn must_leave(&self) -> bool {
@@ -38,6 +41,11 @@ impl Signals {
 
     pub fn must_stop(&self) -> bool {
         self.stop.load(SeqCst)
+    }
+
+    /// Whether the process has started, or gone on after a stop, since the last call.
+    pub fn take_waking(&self) -> bool {
+        self.woken.load(SeqCst) && self.woken.swap(false, SeqCst)
     }
 
     pub fn take_sabotage(&mut self) -> bool {

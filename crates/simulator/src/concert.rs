@@ -52,7 +52,7 @@ pub fn take_part(
                 topic: (*["song", "lights", "jump"].choose(rng)?).into(),
                 data: format!("{:.<1$}", rng.random::<u64>(), rng.random_range(0..400)).into(),
             };
-            return Some((session.give_cue(now, draft.clone()).ok()?, draft));
+            return Some((session.give_cue(draft.clone()).ok()?, draft));
         }
         _ => {}
     }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quayside_cluster::archive::{Done, Job, Replayer, Shipping, StoreSearch, Upload};
-use quayside_cluster::log::MemoryDisk;
+use quayside_archive::{Done, Job, Replayer, Shipping, StoreSearch, Upload};
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::message::Receipt;
+use quayside_log::MemoryDisk;
 use quayside_world::{Body, Tick};
 
 #[derive(Clone, Default)]
@@ -18,6 +18,7 @@ pub struct Disk {
     discarded_before: Tick,
     /// That of the last to be saved.
     receipt: Option<Receipt>,
+    pub mark: Option<Receipt>,
 }
 
 /// The object store.
@@ -26,17 +27,23 @@ pub struct Store {
     pub away: bool,
     /// In the order in which they arrived.
     pub uploads: Vec<Arc<Upload>>,
+    /// Of the latest generation, unless that is the first.
+    pub opening: Option<FullCheckpoint>,
 }
 
 impl Store {
-    /// From the world's opening, as no show here is long.
+    /// From the generation's opening, as no show here is long.
     fn rebuild(&self, checkpoint: Arc<Checkpoint>) -> Option<FullCheckpoint> {
         let tick_logs = self.uploads.iter().filter(|_| !self.away).flat_map(|upload| &upload.tick_logs);
         let tick_logs = BTreeMap::from_iter(tick_logs.map(|tick_log| (tick_log.tick_events.tick, tick_log)));
-        tick_logs.get(&checkpoint.tick)?;
-        let opening = Checkpoint::opening(tick_logs.get(&Tick(1))?.tick_events.venue.clone()?);
-        let mut replayer = Replayer::new(&FullCheckpoint { checkpoint: opening.into(), lots: Vec::new() });
-        for (_, tick_log) in tick_logs.range(..=checkpoint.tick) {
+        let first = || {
+            let opening = Checkpoint::opening(tick_logs.get(&Tick(1))?.tick_events.venue.clone()?);
+            Some(FullCheckpoint { checkpoint: opening.into(), lots: Vec::new() })
+        };
+        let opening = self.opening.clone().or_else(first).filter(|_| !self.away)?;
+        let mut replayer = Replayer::new(&opening);
+        for tick in opening.checkpoint.tick.next().through(checkpoint.tick) {
+            let tick_log = tick_logs.get(&tick)?;
             let mut inputs = Vec::from_iter(tick_log.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
             inputs.sort();
             replayer.step(&tick_log.tick_events, &inputs);
@@ -73,6 +80,14 @@ impl Disk {
         (self.log.entries().len(), self.full_checkpoints.len())
     }
 
+    pub fn checkpoint(&self, tick: Tick) -> Option<&FullCheckpoint> {
+        self.full_checkpoints.get(&tick)
+    }
+
+    pub fn stock(&mut self, opening: &FullCheckpoint) {
+        self.full_checkpoints.insert(opening.checkpoint.tick, opening.clone());
+    }
+
     /// Whether it has this checkpoint, or is done with that tick.
     pub fn covers(&self, checkpoint: Tick) -> bool {
         checkpoint < self.discarded_before || self.full_checkpoints.contains_key(&checkpoint)
@@ -98,7 +113,13 @@ impl Disk {
                 *on_the_way = Some(upload);
                 Done::Shipping(Shipping::UnderWay)
             }
+            Job::Tend(_) | Job::TrackTending => unreachable!("all archives reach one store"),
             Job::SeekHistory => Done::HistorySought((!store.away).then_some(!store.uploads.is_empty())),
+            Job::SaveMark(mark) => {
+                let synced = Some(mark).filter(|_| !self.is_full());
+                self.mark = synced.or(self.mark);
+                Done::MarkSaved(synced)
+            }
             Job::SeekReceipts => {
                 let found = StoreSearch::Found(store.uploads.last().and_then(|upload| upload.receipt));
                 Done::ReceiptsSought {
@@ -109,7 +130,7 @@ impl Disk {
             Job::Track => Done::Shipping(match on_the_way.take().filter(|_| !store.away) {
                 Some(upload) => {
                     store.uploads.push(upload);
-                    Shipping::Arrived { head: Default::default(), hole: None }
+                    Shipping::Arrived { head: Default::default(), segments: Vec::new(), hole: None }
                 }
                 None => Shipping::Failed,
             }),

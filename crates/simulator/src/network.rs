@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quayside_cluster::Message;
 use rand::RngExt;
 
 use crate::SimRng;
@@ -28,6 +29,28 @@ impl Link {
             arrives.then(|| self.delay + up_to(most, rng))
         });
         delays.into_iter().flatten()
+    }
+}
+
+/// A part's one way out, which its messages take in turn. A simulated crowd is tiny, so each kind of message takes
+/// as long as it would at a full house. The default takes no time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Uplink {
+    pub message: Duration,
+    pub kilobyte: Duration,
+    /// Each gate stands for so many more.
+    pub more_gates: u32,
+}
+
+impl Uplink {
+    pub(crate) fn time_for(&self, message: &Message) -> Duration {
+        let (kilobytes, more) = match message {
+            Message::Scene(scene) => (if scene.delta.stands_alone() { 20 } else { 3 }, self.more_gates),
+            Message::Halo(halo) => (if halo.base.is_none() { 15 } else { 6 }, 0),
+            Message::Inputs(_) => (5, 0),
+            _ => (0, 0),
+        };
+        (self.message + self.kilobyte * kilobytes) * (1 + more)
     }
 }
 

@@ -98,6 +98,11 @@ impl Turn {
     pub fn for_handshakes(self) -> Slice {
         Slice::of(self.elsewhere / 2, 1, 5)
     }
+
+    /// In its place, when most strangers will not be let in, and players are waiting.
+    pub fn for_outsiders(self) -> Slice {
+        Slice::of(self.elsewhere / 16, 0, 1)
+    }
 }
 
 impl Slice {

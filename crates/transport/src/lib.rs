@@ -6,8 +6,13 @@
 
 mod allowance;
 mod arrival;
+mod bypass;
+#[cfg(target_os = "linux")]
+mod dealer;
 mod hub;
+mod identity;
 mod lobby;
+pub mod pem;
 mod port;
 mod strangers;
 #[cfg(test)]
@@ -16,18 +21,22 @@ mod tls;
 mod websocket;
 mod webtransport;
 
-use std::net::{SocketAddr, ToSocketAddrs};
-use std::time::Instant;
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
+pub use bypass::{Arrived, Bypass};
 pub use hub::{ConnectionId, Hub};
+pub use identity::Identity;
 pub use mio::Waker;
 pub use port::Port;
 pub use strangers::Prefix;
-pub use tls::{BadCertificate, CertificateHash, Identity, Trust};
+pub use tls::{BadCertificate, CertificateHash, Trust};
 pub use websocket::{Page, Pages};
+#[cfg(feature = "fuzzing")]
+pub use webtransport::fuzz as fuzz_own_data_path;
 
 /// The longest message that fits a WebTransport datagram on any path.
 pub const MAX_DATAGRAM_BYTES: usize = 1160;
@@ -67,11 +76,21 @@ impl std::fmt::Display for Route {
 }
 
 impl Route {
-    /// Looks up `host:port`, which may block.
+    /// Looks up `host:port`, which may block. Its addresses come in the order that this computer prefers.
+    pub fn resolve_all(gate: &str) -> io::Result<Vec<Route>> {
+        let name = gate.rsplit_once(':').map_or(gate, |(host, _)| host).trim_matches(['[', ']']);
+        let routes =
+            Vec::from_iter(gate.to_socket_addrs()?.map(|address| Route { address, name: name.into() }));
+        if routes.is_empty() { Err(io::ErrorKind::NotFound.into()) } else { Ok(routes) }
+    }
+
+    /// For a caller who dials only one address. Of several, it is the first that answers, which may take seconds to learn.
     pub fn resolve(gate: &str) -> io::Result<Route> {
-        let address = gate.to_socket_addrs()?.min().ok_or(io::ErrorKind::NotFound)?;
-        let host = gate.rsplit_once(':').map_or(gate, |(host, _)| host);
-        Ok(Route { address, name: host.trim_matches(['[', ']']).into() })
+        let mut routes = Route::resolve_all(gate)?;
+        let answers =
+            |route: &Route| TcpStream::connect_timeout(&route.address, Duration::from_secs(1)).is_ok();
+        let nth = routes.iter().position(|route| routes.len() == 1 || answers(route));
+        Ok(routes.swap_remove(nth.unwrap_or(0)))
     }
 
     fn authority(&self) -> String {
@@ -93,6 +112,30 @@ pub enum Event<'a> {
     Message(&'a [u8], Instant),
     /// The last event of a connection that was opened or dialled, unless [`Hub::close`] ended it.
     Closed(Ending),
+}
+
+/// QUIC packets of one connection, bare acknowledgements included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PacketCounts {
+    pub sent: u64,
+    pub received: u64,
+}
+
+impl PacketCounts {
+    pub fn since(self, earlier: PacketCounts) -> PacketCounts {
+        PacketCounts {
+            sent: self.sent.saturating_sub(earlier.sent),
+            received: self.received.saturating_sub(earlier.received),
+        }
+    }
+}
+
+impl std::ops::Add for PacketCounts {
+    type Output = PacketCounts;
+
+    fn add(self, more: PacketCounts) -> PacketCounts {
+        PacketCounts { sent: self.sent + more.sent, received: self.received + more.received }
+    }
 }
 
 /// Why a connection ended, in a sentence for a person.

@@ -1,24 +1,23 @@
-//! A gate's certificate, and a player's reason to believe it.
+//! A player's reason to believe a gate's certificate.
 
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 use std::{fmt, io};
 
+use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, ring as provider, verify_tls13_signature};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 
-/// A certificate chain and its private key.
-#[derive(Clone, Debug)]
-pub struct Identity(Arc<CertifiedKey>);
+/// A player names the first few certificates that they have pinned among their application protocols, each as this
+/// and its hash. A gate that has one shows it, however old it is. A browser cannot ask, and gets the present one.
+const PIN_PROTOCOL: &str = "quayside-pin/";
+const MOST_PINS_NAMED: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct BadCertificate(String);
+pub struct BadCertificate(pub(crate) String);
 
 /// The SHA-256 of a certificate, as a browser takes it in `serverCertificateHashes`. Written in hex.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,74 +30,41 @@ pub enum Trust {
     Authorities,
     /// Only these, whatever their names and dates.
     Pinned(Vec<CertificateHash>),
+    /// For an operator's own tools, which know the gates' present certificate and must outlast its renewal.
+    PinnedOrAuthorities(Vec<CertificateHash>),
 }
-
-impl Identity {
-    /// Browsers accept a certificate by its hash only if it is valid for less than two weeks.
-    pub const SELF_SIGNED_LASTS: Duration = Duration::from_secs(12 * DAY_S);
-
-    /// Makes a certificate for this computer that browsers accept by its hash, and its key, both as PEM.
-    pub fn self_signed_pem() -> (String, String) {
-        let names = ["localhost", "127.0.0.1", "::1"].map(String::from);
-        let mut params = rcgen::CertificateParams::new(names).expect("these names are valid");
-        // A day early, for players whose clocks are behind.
-        params.not_before = (SystemTime::now() - Duration::from_secs(DAY_S)).into();
-        params.not_after = (SystemTime::now() + Self::SELF_SIGNED_LASTS).into();
-        params.distinguished_name.push(rcgen::DnType::CommonName, "Quayside gate");
-        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).expect("there is randomness");
-        (params.self_signed(&key).expect("a fresh key can sign").pem(), key.serialize_pem())
-    }
-
-    pub fn self_signed() -> Identity {
-        let (certificate, key) = Identity::self_signed_pem();
-        Identity::from_pem(&certificate, &key).expect("a fresh certificate matches its key")
-    }
-
-    /// `chain` starts with the gate's own certificate.
-    pub fn from_pem(chain: &str, key: &str) -> Result<Identity, BadCertificate> {
-        let bad = |what: &str, error: &dyn fmt::Display| BadCertificate(format!("{what} ({error})"));
-        let chain: Vec<_> = CertificateDer::pem_slice_iter(chain.as_bytes())
-            .collect::<Result<_, _>>()
-            .map_err(|error| bad("the certificate is not in PEM form", &error))?;
-        let key = PrivateKeyDer::from_pem_slice(key.as_bytes())
-            .map_err(|error| bad("the private key is not in PEM form", &error))?;
-        let pair = CertifiedKey::from_der(chain, key, &crypto())
-            .map_err(|error| bad("the certificate and the private key do not belong together", &error))?;
-        Ok(Identity(Arc::new(pair)))
-    }
-
-    pub fn hash(&self) -> CertificateHash {
-        CertificateHash::of(&self.0.cert[0])
-    }
-
-    pub(crate) fn server_config(&self, protocol: &[u8]) -> ServerConfig {
-        let mut config = ServerConfig::builder_with_provider(crypto())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("the provider has TLS 1.3")
-            .with_no_client_auth()
-            .with_cert_resolver(Arc::new(SingleCertAndKey::from(self.0.clone())));
-        config.alpn_protocols = vec![protocol.to_vec()];
-        // A player who comes back goes to another gate, which could not resume this one's session.
-        config.send_tls13_tickets = 0;
-        config
-    }
-}
-
-const DAY_S: u64 = 24 * 60 * 60;
 
 impl Trust {
     pub(crate) fn client_config(&self, protocol: &[u8]) -> io::Result<ClientConfig> {
-        let builder = ClientConfig::builder_with_provider(crypto())
+        self.client_config_with(crypto(), protocol)
+    }
+
+    pub(crate) fn client_config_with(
+        &self,
+        provider: Arc<CryptoProvider>,
+        protocol: &[u8],
+    ) -> io::Result<ClientConfig> {
+        let builder = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3");
-        let builder = match self {
-            Trust::Authorities => builder.with_root_certificates(authorities()?),
-            Trust::Pinned(hashes) => {
-                builder.dangerous().with_custom_certificate_verifier(Arc::new(Pins(hashes.clone(), crypto())))
+        let pinning = |hashes: &[_], others| {
+            let pins = Arc::new(Pins(hashes.to_vec(), crypto(), others));
+            builder.clone().dangerous().with_custom_certificate_verifier(pins)
+        };
+        let (builder, pins) = match self {
+            Trust::Authorities => (builder.with_root_certificates(authorities()?), &[][..]),
+            Trust::Pinned(hashes) => (pinning(hashes, None), &hashes[..]),
+            Trust::PinnedOrAuthorities(hashes) => {
+                let verifier = |roots| WebPkiServerVerifier::builder_with_provider(Arc::new(roots), crypto());
+                (
+                    pinning(hashes, authorities().ok().and_then(|roots| verifier(roots).build().ok())),
+                    &hashes[..],
+                )
             }
         };
         let mut config = builder.with_no_client_auth();
-        config.alpn_protocols = vec![protocol.to_vec()];
+        let named = pins.iter().take(MOST_PINS_NAMED).map(|hash| format!("{PIN_PROTOCOL}{hash}").into());
+        config.alpn_protocols = [protocol.to_vec()].into_iter().chain(named).collect();
         Ok(config)
     }
 }
@@ -113,7 +79,7 @@ fn authorities() -> io::Result<RootCertStore> {
 }
 
 /// AES-128 first: it is what QUIC starts with and browsers prefer, and the cheapest for each byte.
-fn crypto() -> Arc<CryptoProvider> {
+pub(crate) fn crypto() -> Arc<CryptoProvider> {
     use provider::cipher_suite::*;
     let cipher_suites =
         vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256, TLS13_AES_256_GCM_SHA384];
@@ -124,16 +90,20 @@ fn crypto() -> Arc<CryptoProvider> {
 }
 
 impl CertificateHash {
-    fn of(certificate: &CertificateDer<'_>) -> CertificateHash {
+    pub fn of(certificate: &CertificateDer<'_>) -> CertificateHash {
         let digest = ring::digest::digest(&ring::digest::SHA256, certificate);
         CertificateHash(digest.as_ref().try_into().expect("SHA-256 has 32 bytes"))
     }
 
-    /// Of the first certificate in a PEM file.
-    pub fn of_pem(chain: &str) -> Result<CertificateHash, BadCertificate> {
-        let certificate = CertificateDer::from_pem_slice(chain.as_bytes())
-            .map_err(|error| BadCertificate(format!("the certificate is not in PEM form ({error})")))?;
-        Ok(CertificateHash::of(&certificate))
+    /// None unless the certificate is self-signed, so that nothing else can vouch for it.
+    pub fn to_pin(certificate: &CertificateDer<'_>) -> Option<CertificateHash> {
+        let (_, read) = x509_parser::parse_x509_certificate(certificate).ok()?;
+        read.verify_signature(None).is_ok().then(|| CertificateHash::of(certificate))
+    }
+
+    pub(crate) fn asked_for<'a>(protocols: impl Iterator<Item = &'a [u8]>) -> impl Iterator<Item = Self> {
+        let named = protocols.filter_map(|protocol| protocol.strip_prefix(PIN_PROTOCOL.as_bytes()));
+        named.take(MOST_PINS_NAMED).flat_map(hex::FromHex::from_hex).map(CertificateHash)
     }
 }
 
@@ -146,26 +116,32 @@ impl fmt::Display for CertificateHash {
 impl FromStr for CertificateHash {
     type Err = BadCertificate;
 
-    fn from_str(digits: &str) -> Result<CertificateHash, BadCertificate> {
-        let hash = hex::FromHex::from_hex(digits);
-        hash.map(CertificateHash).map_err(|_| BadCertificate("a certificate's hash is 64 hex digits".into()))
+    /// Also as `openssl x509 -fingerprint -sha256` or a browser shows it.
+    fn from_str(text: &str) -> Result<CertificateHash, BadCertificate> {
+        let digits = text.split_once("Fingerprint=").map_or(text, |(_, digits)| digits);
+        let hash = hex::FromHex::from_hex(digits.replace(|it: char| it == ':' || it.is_whitespace(), ""));
+        let flaw =
+            |_| BadCertificate(format!("a certificate's hash is its SHA-256 in 64 hex digits, not {text:?}"));
+        hash.map(CertificateHash).map_err(flaw)
     }
 }
 
 #[derive(Debug)]
-struct Pins(Vec<CertificateHash>, Arc<CryptoProvider>);
+struct Pins(Vec<CertificateHash>, Arc<CryptoProvider>, Option<Arc<WebPkiServerVerifier>>);
 
 impl ServerCertVerifier for Pins {
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer<'_>,
-        _intermediates: &[CertificateDer<'_>],
-        _name: &ServerName<'_>,
-        _ocsp: &[u8],
-        _now: UnixTime,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp: &[u8],
+        now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
         if self.0.contains(&CertificateHash::of(certificate)) {
             Ok(ServerCertVerified::assertion())
+        } else if let Some(authorities) = &self.2 {
+            authorities.verify_server_cert(certificate, intermediates, name, ocsp, now)
         } else {
             Err(rustls::Error::General("the gate's certificate is not the pinned one".into()))
         }
@@ -191,5 +167,21 @@ impl ServerCertVerifier for Pins {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.1.signature_verification_algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hash_is_read_as_tools_print_it() {
+        let pairs = ["AB"; 32];
+        let openssl = format!("sha256 Fingerprint={}\n", pairs.join(":"));
+        for text in ["ab".repeat(32), pairs.concat(), pairs.join(":"), pairs.join(" "), openssl] {
+            assert_eq!(text.parse::<CertificateHash>().unwrap(), CertificateHash([0xab; 32]));
+        }
+        let sha1 = pairs[..20].join(":");
+        assert!(sha1.parse::<CertificateHash>().unwrap_err().0.contains(&sha1));
     }
 }

@@ -46,4 +46,6 @@ pub enum Turnaway {
     NoSuchArea,
     /// The player has had too many new bodies lately.
     TooOften,
+    /// The player was willing to wait, and the queue is as long as it may be.
+    QueueFull,
 }

@@ -55,7 +55,9 @@ pub struct Cue {
 /// Why a cue was not taken. It has then changed nothing, and never will.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CueRefusal {
-    #[error("only a performer or the operator may give a cue")]
+    #[error(
+        "only a performer or the operator may give a cue, and only the operator on a topic that begins with `operator.`"
+    )]
     NotAllowed,
     #[error("a cue's topic is 1 to {MAX_TOPIC_BYTES} bytes, and its data at most {MAX_CUE_DATA_BYTES}")]
     WrongSize,
@@ -110,7 +112,7 @@ pub enum CueDown {
         after: CueNumber,
         through: CueNumber,
         cues: Vec<Cue>,
-        /// One for each cue, or none at all. Only for a client that has asked, with `Knows::LIST_PLACES`.
+        /// One for each cue, or none at all if no set list gave any of them.
         places: Vec<ListPlace>,
     },
     Verdict {

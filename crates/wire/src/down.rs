@@ -5,8 +5,8 @@ use quayside_world::{Body, BodyId, Digest, InputNumber, Tick};
 use crate::bytes::{Field, Reader, Step, codes, fields};
 use crate::packet::enclose;
 use crate::{
-    Answer, CrowdPacket, CueDown, Envelope, Frame, Malformed, PlayerId, Refusal, Schedule, Seat, Time,
-    Turnaway, WhoDown,
+    Answer, Board, CrowdPacket, CueDown, Envelope, Frame, Malformed, PlayerId, Refusal, Schedule, Seat,
+    Standing, Time, Turnaway, VenuePart, VenueRoot, WhoDown,
 };
 
 /// What a spectator is welcomed with, and leaves with, in place of a body. Bodies are numbered from 1.
@@ -19,6 +19,11 @@ pub enum Down<'a> {
     /// The reply to a hello, and to each repeat of it. Also sent when its `terms` change.
     Welcome(Welcome),
     TurnedAway(TurnedAway),
+    /// The reply to a hello that is willing to wait. Also sent unasked to call the player to the door.
+    Queued {
+        attempt: u32,
+        standing: Standing,
+    },
     Pong(Pong),
     /// An input that is sent again gets its answer again. Numbers start afresh with each body, so answers name
     /// theirs: a stray copy must not be taken for the answer to an input of the player's next body.
@@ -44,6 +49,8 @@ pub enum Down<'a> {
         finding: Finding,
     },
     VenuePart(VenuePart<'a>),
+    /// The reply to an `AskVenue` for any name that the gate does not have.
+    VenueRoot(VenueRoot<'a>),
     /// Please connect to another gate, and say hello there. This one serves the player until then.
     /// An empty address means any other gate.
     Move {
@@ -56,6 +63,8 @@ pub enum Down<'a> {
     Close(Close<'a>),
     Cue(CueDown),
     Who(WhoDown),
+    /// Five times a second, while the show has rules of its own.
+    Board(Board),
 }
 
 /// Please keep a second connection to this other gate, and say hello there as to a partner.
@@ -80,6 +89,9 @@ pub struct Welcome {
     /// A new session numbers its inputs from the one after this. One that resumes goes on as it was.
     pub last_input: InputNumber,
     pub terms: Terms,
+    /// Names the cluster. Two worlds that were restored from one history may give one body id to different players, but
+    /// they never have the same name. It also changes when a world is upgraded or its disks are moved.
+    pub cluster: u64,
 }
 
 /// What is the same for everyone, and seldom changes.
@@ -115,19 +127,11 @@ pub enum Finding {
     Found(Digest, Body),
     /// The body was not in the venue in that tick.
     Absent,
+    /// The tick's window is still open.
     NotFinalYet,
     NoLongerKept,
-    /// The player asks too often, or a node did not reply.
+    /// The player asks too often, a node did not reply, or the gate has not heard whether the tick is final.
     TryAgain,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct VenuePart<'a> {
-    pub tag: u32,
-    /// The length of the whole description, and where these bytes start in it.
-    pub total: u32,
-    pub offset: u32,
-    pub bytes: &'a [u8],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -186,10 +190,10 @@ codes!(Reason {
     Malformed = 1, Version = 2, BadTicket = 3, Forbidden = 4, Replaced = 5, Idle = 6, Draining = 7, Flood = 8,
     ShownOut = 9, Displaced = 10, Removed = 11, Banned = 12
 });
-codes!(Turnaway { Full = 1, Overloaded = 2, Closed = 3, NoSuchArea = 4, TooOften = 5 });
+codes!(Turnaway { Full = 1, Overloaded = 2, Closed = 3, NoSuchArea = 4, TooOften = 5, QueueFull = 6 });
 
 fields! {
-    Welcome { attempt, player, body, since, last_input, terms }
+    Welcome { attempt, player, body, since, last_input, terms, cluster }
     Terms { version, schedule, venue }
     TurnedAway { attempt, reason, retry_ms }
     Pong { echo, received, sent, terms }
@@ -209,7 +213,10 @@ const MOVE: u8 = 138;
 const READY: u8 = 139;
 const PARTNER: u8 = 140;
 pub(crate) const CROWD: u8 = 141;
+const VENUE_ROOT: u8 = 142;
 const BACKLOGGED: u8 = 150;
+const QUEUED: u8 = 170;
+const BOARD: u8 = 176;
 
 impl<'a> Down<'a> {
     /// Appends this message to a packet.
@@ -217,6 +224,10 @@ impl<'a> Down<'a> {
         match self {
             Down::Welcome(welcome) => enclose(WELCOME, seat, out, |out| welcome.put(out)),
             Down::TurnedAway(refusal) => enclose(TURNED_AWAY, seat, out, |out| refusal.put(out)),
+            Down::Queued { attempt, standing } => enclose(QUEUED, seat, out, |out| {
+                attempt.put(out);
+                standing.put(out);
+            }),
             Down::Pong(pong) => enclose(PONG, seat, out, |out| pong.put(out)),
             Down::Answers(body, answers) => Down::encode_answers(seat, *body, answers, out),
             Down::SlowDown { retry_ms } => enclose(SLOW_DOWN, seat, out, |out| retry_ms.put(out)),
@@ -230,8 +241,14 @@ impl<'a> Down<'a> {
                 finding.put(out);
             }),
             Down::VenuePart(part) => enclose(VENUE_PART, seat, out, |out| {
-                [part.tag, part.total, part.offset].iter().for_each(|field| field.put(out));
+                part.name.put(out);
                 out.extend_from_slice(part.bytes);
+            }),
+            Down::VenueRoot(root) => enclose(VENUE_ROOT, seat, out, |out| {
+                root.version.put(out);
+                root.tag.put(out);
+                root.depth.put(out);
+                out.extend_from_slice(root.bytes);
             }),
             Down::Move { address } => enclose(MOVE, seat, out, |out| out.extend(address.bytes())),
             Down::Ready => enclose(READY, seat, out, |_| {}),
@@ -247,6 +264,7 @@ impl<'a> Down<'a> {
                 out.extend(close.why.bytes());
             }),
             Down::Cue(message) => message.encode(seat, out),
+            Down::Board(board) => enclose(BOARD, seat, out, |out| board.put(out)),
             Down::Who(message) => message.encode(seat, out),
         }
     }
@@ -295,6 +313,7 @@ impl<'a> Down<'a> {
         let message = match envelope.kind {
             WELCOME => Down::Welcome(from.get()?),
             TURNED_AWAY => Down::TurnedAway(from.get()?),
+            QUEUED => Down::Queued { attempt: from.get()?, standing: from.get()? },
             PONG => Down::Pong(from.get()?),
             ANSWERS => Down::Answers(from.get()?, answers(from.rest()).collect::<Result<_, _>>()?),
             SLOW_DOWN => Down::SlowDown { retry_ms: from.get()? },
@@ -303,12 +322,14 @@ impl<'a> Down<'a> {
             CROWD => Down::Crowd(CrowdPacket::read(&mut from)?),
             LEFT => Down::Left { body: from.get()? },
             EXACT => Down::Exact { tick: from.get()?, body: from.get()?, finding: from.get()? },
-            VENUE_PART => {
-                let (tag, total, offset) = (from.get()?, from.get()?, from.get()?);
-                Down::VenuePart(VenuePart { tag, total, offset, bytes: from.rest() })
+            VENUE_PART => Down::VenuePart(VenuePart { name: from.get()?, bytes: from.rest() }),
+            VENUE_ROOT => {
+                let (version, tag, depth) = (from.get()?, from.get()?, from.get()?);
+                Down::VenueRoot(VenueRoot { version, tag, depth, bytes: from.rest() })
             }
             MOVE => Down::Move { address: from.text()? },
             READY => Down::Ready,
+            BOARD => Down::Board(from.get()?),
             PARTNER => {
                 let (attempt, serial, gate) = (from.get()?, from.get()?, from.get()?);
                 Down::Partner(Partner { attempt, serial, gate, address: from.text()? })

@@ -4,14 +4,18 @@
 //! [`envelopes`] and decode each.
 
 mod answer;
+mod board;
+pub mod broadcast;
 mod bytes;
 mod crowd;
 mod cue;
 mod down;
 mod frame;
+mod login;
 mod missed;
 mod packet;
 mod profile;
+mod queue;
 #[cfg(test)]
 mod tests;
 mod ticket;
@@ -22,10 +26,11 @@ mod view;
 mod who;
 
 pub use answer::{Answer, PlayerId, Refusal, SessionId, Turnaway};
+pub use board::{BOARD_EVERY, Board, MAX_BOARD_BYTES};
 pub use bytes::Malformed;
 pub use crowd::{
     Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdPacket, CrowdWriter, Disc, FarView, Fine, FineLayer,
-    Fragment, Held, Holdings, Knows, Level, Member, Notes, Passage, PieceKind, Pieces, Receipt, SAMPLE_EVERY,
+    Fragment, Held, Holdings, Level, Member, Notes, Passage, PieceKind, Pieces, Receipt, SAMPLE_EVERY,
     SLICES, Slice, Undecodable, Watch,
 };
 pub use cue::{
@@ -33,20 +38,22 @@ pub use cue::{
     MAX_TOPIC_BYTES,
 };
 pub use down::{
-    Close, Down, Finding, MAX_ANSWERS, NO_BODY, Partner, Pong, Reason, Terms, TurnedAway, VenuePart, Welcome,
+    Close, Down, Finding, MAX_ANSWERS, NO_BODY, Partner, Pong, Reason, Terms, TurnedAway, Welcome,
 };
 pub use frame::{
     Cell, FAR_EVERY, FARTHER, Frame, FrameWriter, Grid, GridShape, MOST_VIEWS, NEAREST, Scene, Section, Tier,
 };
+pub use login::{BadId, LoginId, MAX_ID_BYTES, Numbering};
 pub use missed::Missed;
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use profile::{BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, Profile};
+pub use queue::{HANG_UP_FROM, Standing};
 pub use ticket::{
     Area, BadKey, BadTicket, MAX_TICKET_BYTES, MAX_TICKET_KEYS, NOT_BEFORE_LEEWAY, Ticket, TicketChecker,
     TicketIssuer, TicketKey,
 };
 pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, KEPT_TICKS, MAX_LEAD_TICKS, Schedule, TICK, Time};
-pub use up::{MAX_INPUTS, PartnerState, Purpose, Stamped, Up};
-pub use venue::{VENUE_PART_BYTES, describe_venue, describes_terrain, read_venue, venue_tag};
+pub use up::{MAX_INPUTS, PartnerState, Purpose, Roles, Stamped, Up};
+pub use venue::{PartName, VENUE_PART_BYTES, VenuePart, VenueRoot, describe_venue, read_venue, venue_tag};
 pub use view::{RISES_PER_METRE, Record, STEPS_PER_METRE, Size, View};
 pub use who::{FOLLOWED_EVERY, MAX_FRIENDS, MAX_LOOKUPS, MAX_PERFORMERS, Person, WhoDown, WhoUp};

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use quayside_world::PlayerRole;
 use serde::{Deserialize, Serialize};
 
+use crate::LoginId;
+
 pub const MAX_NAME_BYTES: usize = 48;
 pub const MAX_LOOK_BYTES: usize = 64;
 
@@ -16,6 +18,12 @@ pub struct Profile {
     pub name: Arc<str>,
     /// For clients to draw the body by. The venue gives it no meaning.
     pub look: Arc<str>,
+    /// The player's id, unless their number spells it. Stewards see it, and players never do.
+    #[serde(default)]
+    pub login: Option<LoginId>,
+    /// For the show's rules, which are told it as the body joins. No player sees it.
+    #[serde(default)]
+    pub reward: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,7 +47,7 @@ impl Profile {
             () if name.len() > MAX_NAME_BYTES => Err(BadProfile::LongName),
             () if look.len() > MAX_LOOK_BYTES => Err(BadProfile::LongLook),
             () if name.chars().chain(look.chars()).any(is_control) => Err(BadProfile::ControlCharacter),
-            () => Ok(Profile { role, name: name.into(), look: look.into() }),
+            () => Ok(Profile { role, name: name.into(), look: look.into(), login: None, reward: 0 }),
         }
     }
 }

@@ -1,9 +1,12 @@
 //! Tickets: who may come in, where, and until when (P11).
 //!
-//! A ticket is a JSON Web Token signed with Ed25519 (`"alg": "EdDSA"`), so that an operator's login service
+//! A ticket is a JSON Web Token signed with Ed25519 (`"alg": "EdDSA"` or `"Ed25519"`), so that an operator's login service
 //! can issue one with any JWT library, and a gate holds nothing with which to forge one. Its claims are
-//! `sub`, the player's number as a string; `exp`; and optionally `area`, a zone's name or a rectangle
-//! `[x0, y0, x1, y1]` in metres; `role`, `name` and `look`; `beside`, a friend's number as a string; `nbf`; and `aud`.
+//! `sub`, the player's id; `exp`; and optionally `area`, a zone's name or a rectangle
+//! `[x0, y0, x1, y1]` in metres; `role`, `name` and `look`; `beside`, a friend's id or number; `priority`; `nbf`; and `aud`.
+
+mod key_file;
+mod token;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -14,11 +17,13 @@ use ed25519_dalek::pkcs8::{
 };
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use jwt_compact::alg::Ed25519;
-use jwt_compact::{AlgorithmExt, Claims, Header, UntrustedToken, ValidationError};
+use jwt_compact::{AlgorithmExt, Claims, Header};
 use quayside_world::{Bounds, PlayerRole, metres};
 use serde::{Deserialize, Serialize};
 
-use crate::{BadProfile, PlayerId, Profile, Time};
+pub use self::key_file::BadKey;
+use self::token::{A_DATE, AN_ID, Members, Token};
+use crate::{BadProfile, LoginId, Numbering, PlayerId, Profile, Time};
 
 /// The longest ticket that a gate reads. It has to fit a datagram.
 pub const MAX_TICKET_BYTES: usize = 900;
@@ -30,6 +35,7 @@ pub const NOT_BEFORE_LEEWAY: Duration = Duration::from_secs(3);
 /// What a valid ticket says.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ticket {
+    /// An issuer ignores this if the profile has a `login`, as only the venue can number that.
     pub player: PlayerId,
     pub area: Area,
     /// Tickets keep this in whole seconds, rounded down. It bounds coming in, not staying.
@@ -37,18 +43,41 @@ pub struct Ticket {
     pub profile: Profile,
     /// A friend to arrive next to, as far as the area allows.
     pub beside: Option<PlayerId>,
+    /// That friend's id, if the ticket names them by it and not by their number.
+    pub beside_login: Option<LoginId>,
+    /// Arrive next to that friend wherever they are. The area is then for when they are not in.
+    pub beside_anywhere: bool,
+    /// A body of this player's that has another name or look is exchanged for a new one, as for another role.
+    pub restyle: bool,
+    /// In the queue, a higher one goes before all lower ones.
+    pub priority: u8,
 }
 
 impl Ticket {
     /// When a ticket says that it expires, unchecked: for its holder, who has no key to check it with.
     pub fn expiry_of(token: &str) -> Option<Time> {
-        let claims = UntrustedToken::new(token).ok()?.deserialize_claims_unchecked::<Read>().ok()?;
-        claims.expiration?.timestamp_micros().try_into().ok().map(Time)
+        Token::split(token).ok()?.unverified_claims().ok()?.date("exp").ok()?
+    }
+
+    /// As much of a ticket as a gate needs. One that is too long still is, but now fits a datagram, and so is told that.
+    pub fn clip(token: &str) -> &str {
+        let token = token.trim();
+        &token[..token.ceil_char_boundary(MAX_TICKET_BYTES + 1)]
     }
 
     /// For a fan with no name.
     pub fn new(player: PlayerId, area: Area, expires: Time) -> Ticket {
-        Ticket { player, area, expires, profile: Profile::default(), beside: None }
+        Ticket {
+            player,
+            area,
+            expires,
+            profile: Profile::default(),
+            beside: None,
+            beside_login: None,
+            beside_anywhere: false,
+            restyle: false,
+            priority: 0,
+        }
     }
 }
 
@@ -62,15 +91,32 @@ pub enum Area {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadTicket {
-    #[error("the ticket is not a JWT with the claims `sub` and `exp`; ask the login service for a new one")]
+    #[error(
+        "the ticket is not a JWT: a JSON header, JSON claims and a signature, in unpadded base64url with dots between"
+    )]
     Malformed,
+    #[error("the ticket has no `{name}`, which should be {should_be}")]
+    Missing { name: &'static str, should_be: &'static str },
+    #[error("the ticket's `{name}` should be {should_be}")]
+    Wrong { name: &'static str, should_be: &'static str },
+    /// No fault of the ticket's. Its holder is told nothing, and shows it again.
+    #[error("the world has yet to draw the key that it numbers players with")]
+    NoNumbering,
     #[error("the ticket was not signed with this venue's key; ask this venue's login service for one")]
     Forged,
-    #[error("the ticket has expired; ask the login service for a new one")]
+    #[error("the ticket's `alg` is not EdDSA or Ed25519; have the login service sign with its Ed25519 key")]
+    OtherAlgorithm,
+    #[error("the ticket's header has a `{0}` that gates do not know; have the login service leave it out")]
+    UnknownHeader(&'static str),
+    #[error(
+        "the ticket has expired: its `exp`, in seconds since 1970, has passed; ask the login service for a new one"
+    )]
     Expired,
     #[error("the ticket is not valid yet; come back at its `nbf`")]
     NotYet,
-    #[error("the ticket's `aud` does not name this venue; ask this venue's login service for one")]
+    #[error(
+        "the ticket's `aud` does not name this venue: it should have the `audience` of cluster.toml, or be left out if there is none"
+    )]
     OtherAudience,
     #[error(
         "the ticket is longer than {MAX_TICKET_BYTES} bytes; have the login service leave some claims out"
@@ -79,10 +125,6 @@ pub enum BadTicket {
     #[error("the ticket cannot be used: {0}")]
     Profile(#[from] BadProfile),
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this is not an Ed25519 {0} key in PEM form")]
-pub struct BadKey(&'static str);
 
 /// Signs tickets. Only the login service needs this.
 #[derive(Clone, Debug)]
@@ -120,6 +162,7 @@ pub struct TicketChecker {
     key_in_file: TicketKey,
     audience: Option<String>,
     wall_offset_us: i64,
+    numbering: Option<Numbering>,
 }
 
 impl TicketIssuer {
@@ -130,9 +173,8 @@ impl TicketIssuer {
 
     /// Reads what `openssl genpkey -algorithm ed25519` writes.
     pub fn from_pem(pem: &str) -> Result<TicketIssuer, BadKey> {
-        SigningKey::from_pkcs8_pem(pem)
-            .map(|key| TicketIssuer { key, audience: None })
-            .map_err(|_| BadKey("private"))
+        let key = key_file::read(pem, "private", |der| SigningKey::from_pkcs8_der(der).ok())?;
+        Ok(TicketIssuer { key, audience: None })
     }
 
     pub fn to_pem(&self) -> String {
@@ -164,6 +206,7 @@ impl TicketChecker {
             key_in_file: TicketKey(key.to_bytes()),
             audience: None,
             wall_offset_us: 0,
+            numbering: None,
         }
     }
 
@@ -189,7 +232,8 @@ impl TicketChecker {
 
     /// Reads what `openssl pkey -pubout` writes.
     pub fn from_pem(pem: &str) -> Result<TicketChecker, BadKey> {
-        VerifyingKey::from_public_key_pem(pem).map(TicketChecker::new).map_err(|_| BadKey("public"))
+        key_file::read(pem, "public", |der| VerifyingKey::from_public_key_der(der).ok())
+            .map(TicketChecker::new)
     }
 
     pub fn to_pem(&self) -> String {
@@ -202,74 +246,73 @@ impl TicketChecker {
         self.wall_offset_us = micros;
     }
 
+    /// Until it has one it takes only ids that are their own numbers.
+    pub fn set_numbering(&mut self, numbering: Option<Numbering>) {
+        self.numbering = numbering;
+    }
+
+    pub fn has_passed(&self, expiry: Time, now: Time) -> bool {
+        expiry.0 <= now.0.saturating_add_signed(self.wall_offset_us)
+    }
+
     pub fn check(&self, token: &str, now: Time) -> Result<Ticket, BadTicket> {
         self.check_within(token, now..=now)
     }
 
     /// It need only be good at some moment of `span`.
     pub fn check_within(&self, token: &str, span: RangeInclusive<Time>) -> Result<Ticket, BadTicket> {
-        if token.len() > MAX_TICKET_BYTES {
-            return Err(BadTicket::TooLong);
-        }
-        let token = UntrustedToken::new(token).map_err(|_| BadTicket::Malformed)?;
-        let mut verdicts = self.keys.iter().map(|key| Ed25519.validator::<Read>(key).validate(&token));
-        let token = match verdicts.find(|verdict| !matches!(verdict, Err(ValidationError::InvalidSignature)))
-        {
-            Some(Ok(token)) => token,
-            Some(Err(ValidationError::MalformedClaims(_))) => return Err(BadTicket::Malformed),
-            _ => return Err(BadTicket::Forged),
-        };
-        let claims = token.claims();
-        let expiry = claims.expiration.ok_or(BadTicket::Malformed)?;
-        let expires = Time(u64::try_from(expiry.timestamp_micros()).unwrap_or(0));
-        if expires.0 <= span.start().0.saturating_add_signed(self.wall_offset_us) {
+        let claims = Token::split(token)?.verify(&self.keys)?;
+        let id = claims.id("sub")?.ok_or(BadTicket::Missing { name: "sub", should_be: AN_ID })?;
+        let expires = claims.date("exp")?.ok_or(BadTicket::Missing { name: "exp", should_be: A_DATE })?;
+        if self.has_passed(expires, *span.start()) {
             return Err(BadTicket::Expired);
         }
         let latest = (*span.end() + NOT_BEFORE_LEEWAY).0.saturating_add_signed(self.wall_offset_us);
-        if claims
-            .not_before
-            .is_some_and(|start| u64::try_from(start.timestamp_micros()).unwrap_or(0) > latest)
-        {
+        if claims.date("nbf")?.is_some_and(|start| start.0 > latest) {
             return Err(BadTicket::NotYet);
         }
-        let Read { sub, aud, area, who } = &claims.custom;
-        match (&self.audience, aud) {
+        match (&self.audience, &claims.get("aud", "text, or a list of texts")?) {
             (None, None) => {}
+            (None, Some(Audience::Many(many))) if many.is_empty() => {}
             (Some(ours), Some(Audience::One(one))) if one == ours => {}
             (Some(ours), Some(Audience::Many(many))) if many.contains(ours) => {}
             _ => return Err(BadTicket::OtherAudience),
         }
+        let (player, login) = Numbering::identify(self.numbering, id).ok_or(BadTicket::NoNumbering)?;
+        let friend = claims.id("beside")?;
+        // Fans know each other by number, so here digits always mean that.
+        let number_of = |id: &LoginId| {
+            id.as_number().or_else(|| Some(self.numbering?.number_of(id))).ok_or(BadTicket::NoNumbering)
+        };
         Ok(Ticket {
-            player: player_named(sub)?,
-            area: area.clone().into(),
+            player,
+            area: claims.get::<AreaClaim>("area", "a zone's name, or [x0, y0, x1, y1] in metres")?.into(),
             expires,
-            profile: who.profile()?,
-            beside: who.beside.as_deref().map(player_named).transpose()?,
+            profile: Profile { login, ..profile_in(&claims)? },
+            beside: friend.as_ref().map(number_of).transpose()?,
+            beside_login: friend.filter(|id| id.as_number().is_none()),
+            beside_anywhere: claims.flag("beside_anywhere")? == Some(true),
+            restyle: claims.flag("restyle")? == Some(true),
+            priority: claims.get("priority", "a whole number from 0 to 255")?.unwrap_or(0),
         })
     }
 }
 
-fn player_named(number: &str) -> Result<PlayerId, BadTicket> {
-    number.parse().map(PlayerId).map_err(|_| BadTicket::Malformed)
+fn profile_in(claims: &Members) -> Result<Profile, BadTicket> {
+    let role =
+        claims.text("role")?.as_deref().map(str::parse).transpose().map_err(|_| BadProfile::UnknownRole)?;
+    let [name, look] = [claims.text("name")?, claims.text("look")?].map(Option::unwrap_or_default);
+    let reward = claims.get("show_reward", "a whole number from 0 to 4294967295")?.unwrap_or(0);
+    Ok(Profile { reward, ..Profile::new(role.unwrap_or_default(), &name, &look)? })
 }
 
 #[derive(Serialize)]
 struct Written {
-    sub: String,
+    sub: LoginId,
     exp: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     aud: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    area: Option<AreaClaim>,
-    #[serde(flatten)]
-    who: WhoClaims,
-}
-
-/// The JWT library takes `exp` and `nbf` for itself.
-#[derive(Deserialize)]
-struct Read {
-    sub: String,
-    aud: Option<Audience>,
     area: Option<AreaClaim>,
     #[serde(flatten)]
     who: WhoClaims,
@@ -282,7 +325,7 @@ enum Audience {
     Many(Vec<String>),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct WhoClaims {
     #[serde(skip_serializing_if = "Option::is_none")]
     role: Option<String>,
@@ -291,24 +334,40 @@ struct WhoClaims {
     #[serde(skip_serializing_if = "Option::is_none")]
     look: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    beside: Option<String>,
+    show_reward: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    beside: Option<LoginId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    beside_anywhere: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restyle: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    priority: Option<u8>,
 }
 
 impl WhoClaims {
-    fn of(Ticket { profile: Profile { role, name, look }, beside, .. }: &Ticket) -> WhoClaims {
+    fn of(
+        Ticket {
+            profile: Profile { role, name, look, reward, .. },
+            beside,
+            beside_login,
+            beside_anywhere,
+            restyle,
+            priority,
+            ..
+        }: &Ticket,
+    ) -> WhoClaims {
         let claim = |text: &str| (!text.is_empty()).then(|| text.to_owned());
         WhoClaims {
             role: (*role != PlayerRole::Fan).then(|| role.name().to_owned()),
             name: claim(name),
             look: claim(look),
-            beside: beside.map(|friend| friend.0.to_string()),
+            show_reward: (*reward != 0).then_some(*reward),
+            beside: beside_login.clone().or(beside.map(|friend| friend.id(None))),
+            beside_anywhere: beside_anywhere.then_some(true),
+            restyle: restyle.then_some(true),
+            priority: (*priority > 0).then_some(*priority),
         }
-    }
-
-    fn profile(&self) -> Result<Profile, BadProfile> {
-        let role = self.role.as_deref().map(str::parse).transpose().map_err(|_| BadProfile::UnknownRole)?;
-        let [name, look] = [&self.name, &self.look].map(|claim| claim.as_deref().unwrap_or_default());
-        Profile::new(role.unwrap_or_default(), name, look)
     }
 }
 
@@ -331,7 +390,13 @@ impl From<&Ticket> for Written {
             }
         };
         let exp = Duration::from_micros(ticket.expires.0).as_secs().min(LAST_EXPIRY_S);
-        Written { sub: ticket.player.0.to_string(), exp, aud: None, area, who: WhoClaims::of(ticket) }
+        Written {
+            sub: ticket.player.id(ticket.profile.login.as_ref()),
+            exp,
+            aud: None,
+            area,
+            who: WhoClaims::of(ticket),
+        }
     }
 }
 

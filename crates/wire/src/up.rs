@@ -5,7 +5,7 @@ use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 use crate::bytes::{Field, Reader, codes, fields};
 use crate::packet::enclose;
-use crate::{CueUp, Envelope, Malformed, Missed, Seat, SessionId, Watch, WhoUp};
+use crate::{CueUp, Envelope, Malformed, Missed, PartName, Seat, SessionId, Watch, WhoUp};
 
 /// The most inputs in one message. A client that has more unanswered sends several messages.
 pub const MAX_INPUTS: usize = 64;
@@ -41,9 +41,9 @@ pub enum Up<'a> {
         tick: Tick,
         body: BodyId,
     },
-    /// Asks for the venue's description from this byte on. The reply is `VenuePart`.
+    /// Asks for a part of the venue's description. The reply is `VenuePart` or `VenueRoot`.
     AskVenue {
-        offset: u32,
+        name: PartName,
     },
     /// Frees the seat, as the end of a connection would. The body stays. No reply.
     Bye {
@@ -53,27 +53,52 @@ pub enum Up<'a> {
     StandBy {
         ticket: &'a str,
     },
-    /// Ends the seat's frames, as another gate is about to send them. Inputs are still answered. No reply.
-    Hush {
-        attempt: u32,
-    },
-    /// The player has moved to `gate`, and has yet to reach its partner. This seat is to be one until they hang up. No reply.
-    Cover {
-        attempt: u32,
-        gate: u16,
-    },
-    /// How far the player has got with the partner of this `serial`, having hung up on any earlier one. If it is not
-    /// the latest, the reply is `Partner`.
-    Partnered {
-        serial: u32,
-        state: PartnerState,
-    },
+    /// No reply, but `Partner` if it does not confirm the latest.
+    Roles(Roles),
     /// Asks for these final ticks, in place of any that were asked for before. They come with the next frames.
     Missed(Missed),
     Cue(CueUp),
     Who(WhoUp),
     /// What the player wants to be sent, and what has come. No reply.
     Watch(Watch),
+}
+
+/// Which of the player's gates is to do what. It is the same on every connection, and each gate's duty follows from it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Roles {
+    /// Of the latest hello to the player's own gate. A seat that was their own by an earlier one goes on answering inputs, and
+    /// sends nothing but final ticks. One that has a later attempt ignores the message.
+    pub attempt: u32,
+    /// The number of their own gate, if such a seat is to be its partner and send only what it fails to.
+    pub covers_for: Option<u16>,
+    /// How far they have got with the partner of this `serial`, which is 0 if none has been named.
+    pub serial: u32,
+    pub partner: PartnerState,
+    /// They are still connected to an earlier gate or partner, for which their own must leave room.
+    pub has_former: bool,
+}
+
+impl Field for Roles {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.attempt.put(out);
+        self.covers_for.unwrap_or(u16::MAX).put(out);
+        self.serial.put(out);
+        self.partner.put(out);
+        out.push(self.has_former.into());
+    }
+
+    fn get(from: &mut Reader) -> Result<Roles, Malformed> {
+        Ok(Roles {
+            attempt: from.get()?,
+            covers_for: Some(from.get()?).filter(|&gate| gate != u16::MAX),
+            serial: from.get()?,
+            partner: from.get()?,
+            has_former: match from.get::<u8>()? {
+                flag @ 0..=1 => flag == 1,
+                _ => return Err(Malformed("its last byte is neither 0 nor 1")),
+            },
+        })
+    }
 }
 
 /// For one partner it only ever goes forward.
@@ -103,12 +128,15 @@ pub enum Purpose {
     /// To take copies of the session's inputs, and to send it the final ticks that `gate` fails to. Like `Resume`, it
     /// never makes a body. A later `Resume` on the same seat makes this the player's own gate at once.
     Partner { gate: u16 },
+    /// As `Join`, but to wait in the queue where that would be turned away for want of room. The reply may be `Queued`.
+    Queue,
 }
 
 impl Field for Purpose {
     fn put(&self, out: &mut Vec<u8>) {
         match self {
             Purpose::Join => out.push(0),
+            Purpose::Queue => out.push(3),
             Purpose::Resume { last_input } => {
                 out.push(1);
                 last_input.put(out);
@@ -125,6 +153,7 @@ impl Field for Purpose {
             0 => Ok(Purpose::Join),
             1 => Ok(Purpose::Resume { last_input: from.get()? }),
             2 => Ok(Purpose::Partner { gate: from.get()? }),
+            3 => Ok(Purpose::Queue),
             _ => Err(Malformed("it has an unknown purpose")),
         }
     }
@@ -158,11 +187,9 @@ const ASK_EXACT: u8 = 5;
 const ASK_VENUE: u8 = 6;
 const BYE: u8 = 7;
 const STAND_BY: u8 = 8;
-const HUSH: u8 = 9;
-const PARTNERED: u8 = 10;
+const ROLES: u8 = 9;
 const WATCH: u8 = 11;
 const MISSED: u8 = 12;
-const COVER: u8 = 13;
 
 impl<'a> Up<'a> {
     /// Appends this message to a packet.
@@ -182,20 +209,12 @@ impl<'a> Up<'a> {
                 tick.put(out);
                 body.put(out);
             }),
-            Up::AskVenue { offset } => enclose(ASK_VENUE, seat, out, |out| offset.put(out)),
+            Up::AskVenue { name } => enclose(ASK_VENUE, seat, out, |out| name.put(out)),
             Up::Bye { attempt } => enclose(BYE, seat, out, |out| attempt.put(out)),
             Up::StandBy { ticket } => enclose(STAND_BY, seat, out, |out| out.extend(ticket.bytes())),
             Up::Watch(watch) => enclose(WATCH, seat, out, |out| watch.put(out)),
             Up::Missed(missed) => enclose(MISSED, seat, out, |out| missed.put(out)),
-            Up::Hush { attempt } => enclose(HUSH, seat, out, |out| attempt.put(out)),
-            Up::Cover { attempt, gate } => enclose(COVER, seat, out, |out| {
-                attempt.put(out);
-                gate.put(out);
-            }),
-            Up::Partnered { serial, state } => enclose(PARTNERED, seat, out, |out| {
-                serial.put(out);
-                state.put(out);
-            }),
+            Up::Roles(roles) => enclose(ROLES, seat, out, |out| roles.put(out)),
             Up::Cue(message) => message.encode(seat, out),
             Up::Who(message) => message.encode(seat, out),
         }
@@ -229,14 +248,12 @@ impl<'a> Up<'a> {
             INPUTS => Up::Inputs { body: from.get()?, inputs: inputs(&mut from)? },
             LEAVE => Up::Leave { body: from.get()? },
             ASK_EXACT => Up::AskExact { tick: from.get()?, body: from.get()? },
-            ASK_VENUE => Up::AskVenue { offset: from.get()? },
+            ASK_VENUE => Up::AskVenue { name: from.get()? },
             BYE => Up::Bye { attempt: from.get()? },
             STAND_BY => Up::StandBy { ticket: from.text()? },
             WATCH => Up::Watch(from.get()?),
             MISSED => Up::Missed(from.get()?),
-            HUSH => Up::Hush { attempt: from.get()? },
-            COVER => Up::Cover { attempt: from.get()?, gate: from.get()? },
-            PARTNERED => Up::Partnered { serial: from.get()?, state: from.get()? },
+            ROLES => Up::Roles(from.get()?),
             kind if CueUp::KINDS.contains(&kind) => Up::Cue(CueUp::read(kind, &mut from)?),
             kind if WhoUp::KINDS.contains(&kind) => Up::Who(WhoUp::read(kind, &mut from)?),
             _ => return Err(Malformed("its kind is not one that a player sends")),

@@ -1,62 +1,109 @@
 //! The venue as a client is told it. It may be longer than a datagram, so it is fetched in parts.
 
-use quayside_world::{Block, Bounds, PlayerRole, Terrain, Venue, Zone};
+use quayside_world::{Access, Block, Bounds, Heights, Terrain, Venue, Zone};
 
 use crate::Malformed;
 use crate::bytes::{Field, Reader, fields};
 
-/// The most bytes of a description in one `VenuePart`.
+/// The most bytes in a [`VenuePart`] or a [`VenueRoot`].
 pub const VENUE_PART_BYTES: usize = 1024;
 
-fields! {
-    Bounds { min, max }
-    Block { rect, height }
+/// Stands for the bytes of one part, at every gate and in every version of the venue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PartName(pub u64);
+
+impl PartName {
+    /// No part has this name. It asks for the present [`VenueRoot`].
+    pub const ROOT: PartName = PartName(0);
+
+    /// Reads a list of names.
+    pub fn all_in(list: &[u8]) -> impl Iterator<Item = PartName> {
+        list.as_chunks().0.iter().map(|&name| PartName(u64::from_le_bytes(name)))
+    }
 }
 
-/// The terrain is named first and comes last, so that a client that has it can stop short of it.
+/// The top of the tree of parts that holds one version of the venue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VenueRoot<'a> {
+    /// The version of some terms that name this venue, and the tag that they name it by.
+    pub version: u64,
+    pub tag: u32,
+    /// At depth 0 the bytes are the description. Otherwise they name the parts that, end to end, are the bytes of one depth less.
+    pub depth: u8,
+    pub bytes: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VenuePart<'a> {
+    pub name: PartName,
+    pub bytes: &'a [u8],
+}
+
+fields! {
+    PartName { 0 }
+    Bounds { min, max }
+    Heights { bottom, top }
+}
+
 pub fn describe_venue(venue: &Venue) -> Vec<u8> {
     let mut out = Vec::new();
     venue.terrain.tag().put(&mut out);
     (venue.terrain.bytes().len() as u32).put(&mut out);
     venue.size.put(&mut out);
     (venue.blocks.len() as u32).put(&mut out);
-    venue.blocks.iter().for_each(|block| block.put(&mut out));
+    for block in &venue.blocks {
+        block.rect.put(&mut out);
+        block.height.put(&mut out);
+    }
     (venue.zones.len() as u32).put(&mut out);
     for (name, zone) in &venue.zones {
         zone.rect.put(&mut out);
         (name.len() as u32).put(&mut out);
         out.extend(name.bytes());
-        out.extend([zone.admits.iter().map(|&role| 1 << role as u8).sum(), u8::from(zone.calm)]);
+        out.extend([zone.access().0, u8::from(zone.calm)]);
         (zone.outline.len() as u32).put(&mut out);
         zone.outline.iter().for_each(|corner| corner.put(&mut out));
     }
     out.extend(venue.terrain.bytes());
+    if venue.blocks.iter().any(|it| it.underside != 0)
+        || venue.zones.values().any(|it| it.heights != Heights::ALL)
+    {
+        venue.blocks.iter().for_each(|block| block.underside.put(&mut out));
+        venue.zones.values().for_each(|zone| zone.heights.put(&mut out));
+    }
     out
-}
-
-/// Whether a description that begins with these bytes ends with this terrain.
-pub fn describes_terrain(start: &[u8], terrain: &Terrain) -> bool {
-    let mut from = Reader(start);
-    from.get() == Ok(terrain.tag()) && from.get() == Ok(terrain.bytes().len() as u32)
 }
 
 pub fn read_venue(description: &[u8]) -> Result<Venue, Malformed> {
     let mut from = Reader(description);
     let (_tag, length, size) = (from.get::<u32>()?, from.get::<u32>()?, from.get()?);
-    let blocks = (0..from.get::<u32>()?).map(|_| from.get()).collect::<Result<_, _>>()?;
+    let blocks = (0..from.get::<u32>()?).map(|_| block(&mut from)).collect::<Result<_, _>>()?;
     let zones = (0..from.get::<u32>()?).map(|_| zone(&mut from)).collect::<Result<_, _>>()?;
     let terrain = Terrain::from_bytes(from.bytes(length as usize)?.to_vec());
     let terrain = terrain.map_err(|_| Malformed("a venue's terrain is not sound"))?;
-    from.end(Venue { size, zones, blocks, terrain })
+    let mut venue = Venue { size, zones, blocks, terrain };
+    if !from.0.is_empty() {
+        for block in &mut venue.blocks {
+            block.underside = from.get()?;
+        }
+        for zone in venue.zones.values_mut() {
+            zone.heights = from.get()?;
+        }
+    }
+    from.end(venue)
+}
+
+fn block(from: &mut Reader) -> Result<Block, Malformed> {
+    Ok(Block { rect: from.get()?, height: from.get()?, underside: 0 })
 }
 
 fn zone(from: &mut Reader) -> Result<(String, Zone), Malformed> {
     let (rect, length) = (from.get()?, from.get::<u32>()?);
     let name = Reader(from.bytes(length as usize)?).text()?.to_owned();
     let [roles, calm] = from.array()?;
-    let admits = PlayerRole::ALL.into_iter().filter(|&role| roles >> role as u8 & 1 == 1).collect();
+    let (admits, passes) = (Access(roles).roles(), Access(roles).passes());
     let outline = (0..from.get::<u32>()?).map(|_| from.get()).collect::<Result<_, _>>()?;
-    Ok((name, Zone { rect, outline, admits, calm: calm != 0 }))
+    Ok((name, Zone { rect, outline, heights: Heights::ALL, admits, passes, calm: calm != 0 }))
 }
 
 /// Names a description: its 32-bit FNV-1a hash.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bytes::{Field, Reader};
 use crate::packet::enclose;
-use crate::{Malformed, PlayerId, Profile, Seat};
+use crate::{LoginId, Malformed, PlayerId, Profile, Seat};
 
 /// How many performers everyone is sent. If there are more, it is those who came first.
 pub const MAX_PERFORMERS: usize = 16;
@@ -28,6 +28,8 @@ pub enum WhoUp {
     Ask(Vec<BodyId>),
     /// These friends, in place of any before. The reply is `Following`.
     Follow(Vec<PlayerId>),
+    /// Which number this id has, whether or not its player has ever come. The reply is `Number`.
+    AskNumber(LoginId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,48 +38,61 @@ pub enum WhoDown {
     People(Vec<(BodyId, Option<Person>)>),
     /// Each friend with their body, if they are in the venue.
     Following(Vec<(PlayerId, Option<BodyId>)>),
+    Number(LoginId, PlayerId),
 }
 
 const ASK: u8 = 34;
 const FOLLOW: u8 = 35;
+const ASK_NUMBER: u8 = 36;
 const PEOPLE: u8 = 162;
 const FOLLOWING: u8 = 163;
+const NUMBER: u8 = 165;
 
 impl WhoUp {
-    pub(crate) const KINDS: [u8; 2] = [ASK, FOLLOW];
+    pub(crate) const KINDS: [u8; 3] = [ASK, FOLLOW, ASK_NUMBER];
 
     pub(crate) fn encode(&self, seat: Seat, out: &mut Vec<u8>) {
         match self {
             WhoUp::Ask(bodies) => enclose_list(ASK, seat, bodies, out),
             WhoUp::Follow(players) => enclose_list(FOLLOW, seat, players, out),
+            WhoUp::AskNumber(id) => enclose(ASK_NUMBER, seat, out, |out| out.extend(id.as_str().bytes())),
         }
     }
 
     pub(crate) fn read(kind: u8, from: &mut Reader) -> Result<WhoUp, Malformed> {
-        if kind == ASK {
-            from.list(MAX_LOOKUPS).map(WhoUp::Ask)
-        } else {
-            from.list(MAX_FRIENDS).map(WhoUp::Follow)
+        match kind {
+            ASK => from.list(MAX_LOOKUPS).map(WhoUp::Ask),
+            ASK_NUMBER => read_id(from).map(WhoUp::AskNumber),
+            _ => from.list(MAX_FRIENDS).map(WhoUp::Follow),
         }
     }
 }
 
 impl WhoDown {
-    pub(crate) const KINDS: [u8; 2] = [PEOPLE, FOLLOWING];
+    pub(crate) const KINDS: [u8; 3] = [PEOPLE, FOLLOWING, NUMBER];
 
     pub(crate) fn encode(&self, seat: Seat, out: &mut Vec<u8>) {
         match self {
             WhoDown::People(people) => enclose_list(PEOPLE, seat, people, out),
             WhoDown::Following(friends) => enclose_list(FOLLOWING, seat, friends, out),
+            WhoDown::Number(id, player) => enclose(NUMBER, seat, out, |out| {
+                player.put(out);
+                out.extend(id.as_str().bytes());
+            }),
         }
     }
 
     pub(crate) fn read(kind: u8, from: &mut Reader) -> Result<WhoDown, Malformed> {
         match kind {
             PEOPLE => from.list(MAX_LOOKUPS).map(WhoDown::People),
+            NUMBER => from.get().and_then(|player| Ok(WhoDown::Number(read_id(from)?, player))),
             _ => from.list(MAX_FRIENDS).map(WhoDown::Following),
         }
     }
+}
+
+fn read_id(from: &mut Reader) -> Result<LoginId, Malformed> {
+    from.text()?.parse().map_err(|_| Malformed("it has an id that is empty or too long"))
 }
 
 fn enclose_list(kind: u8, seat: Seat, items: &[impl Field], out: &mut Vec<u8>) {
@@ -86,7 +101,9 @@ fn enclose_list(kind: u8, seat: Seat, items: &[impl Field], out: &mut Vec<u8>) {
 
 impl Field for Option<Person> {
     fn put(&self, out: &mut Vec<u8>) {
-        let Some(Person { player, profile: Profile { role, name, look } }) = self else { return out.push(0) };
+        let Some(Person { player, profile: Profile { role, name, look, login: _, reward: _ } }) = self else {
+            return out.push(0);
+        };
         out.push(if *role == PlayerRole::Performer { 2 } else { 1 });
         player.put(out);
         name.put(out);
@@ -102,7 +119,7 @@ impl Field for Option<Person> {
         };
         Ok(Some(Person {
             player: from.get()?,
-            profile: Profile { role, name: from.get()?, look: from.get()? },
+            profile: Profile { role, name: from.get()?, look: from.get()?, login: None, reward: 0 },
         }))
     }
 }

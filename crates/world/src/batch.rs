@@ -93,7 +93,9 @@ impl<S: Simd> Batch<S> {
     /// Its heading and its veer, as a unit vector.
     #[inline(always)]
     pub fn course(&self) -> [S::f32s; 2] {
-        lanes::direction::<S>(self.byte(offset_of!(Body, intent.heading)) + self.byte(offset_of!(Body, veer)))
+        let is_free = (self.byte(offset_of!(Body, barred)) & i32::from(Body::EASED)).simd_eq(0);
+        let heading = self.byte(offset_of!(Body, intent.heading));
+        lanes::direction::<S>(is_free.select(heading + self.byte(offset_of!(Body, veer)), heading))
     }
 
     /// As a unit vector.

@@ -10,6 +10,7 @@ use crate::{BodyId, Tick};
 
 /// The finaliser of SplitMix64 (Steele, Lea and Flood, 2014): a bijection in which every bit in
 /// affects every bit out.
+#[inline]
 pub(crate) const fn mix(word: u64) -> u64 {
     let word = word.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -64,6 +65,7 @@ impl MemberHash {
 impl Add<BodyId> for MemberHash {
     type Output = MemberHash;
 
+    #[inline]
     fn add(self, body: BodyId) -> MemberHash {
         MemberHash { count: self.count + 1, ids: self.ids.wrapping_add(mix(body.0.into())) }
     }

@@ -92,9 +92,18 @@ impl Intent {
         Intent { deeds: self.deeds | Self::SHOVE, ..self }
     }
 
-    /// Emotes are numbered 1 to 15. What they look like is the client's business.
+    /// Emotes are numbered 1 to 15. What they look like is the client's business. 0 is none.
+    ///
+    /// # Panics
+    /// If there is no such emote. For a number that comes from outside, use [`Intent::try_emote`].
+    #[track_caller]
     pub fn and_emote(self, emote: u8) -> Intent {
-        Intent { deeds: self.deeds & 0x0f | emote << Self::EMOTE_SHIFT, ..self }
+        self.try_emote(emote).expect("an emote is from 1 to 15, or 0 for none")
+    }
+
+    /// The same, or `None` if there is no such emote.
+    pub fn try_emote(self, emote: u8) -> Option<Intent> {
+        (emote < 16).then_some(Intent { deeds: self.deeds & 0x0f | emote << Self::EMOTE_SHIFT, ..self })
     }
 
     pub fn stance(self) -> Stance {

@@ -58,15 +58,18 @@ impl Bounds {
         Bounds { min: Place::from_metres(x0, y0), max: Place::from_metres(x1, y1) }
     }
 
+    #[inline]
     pub fn at(place: Place) -> Bounds {
         Bounds { min: place, max: place }
     }
 
     /// The least rectangle that holds all of `places`, if there are any.
+    #[inline]
     pub fn around(places: impl IntoIterator<Item = Place>) -> Option<Bounds> {
         places.into_iter().map(Bounds::at).reduce(Bounds::union)
     }
 
+    #[inline]
     pub fn union(self, other: Bounds) -> Bounds {
         Bounds {
             min: Place { x: self.min.x.min(other.min.x), y: self.min.y.min(other.min.y) },
@@ -74,6 +77,7 @@ impl Bounds {
         }
     }
 
+    #[inline]
     pub fn grown(self, by: i32) -> Bounds {
         Bounds {
             min: Place { x: self.min.x.saturating_sub(by), y: self.min.y.saturating_sub(by) },
@@ -100,10 +104,12 @@ impl Bounds {
         if self.extent(Axis::X) >= self.extent(Axis::Y) { Axis::X } else { Axis::Y }
     }
 
+    #[inline]
     pub fn contains(self, place: Place) -> bool {
         self.meets(Bounds::at(place))
     }
 
+    #[inline]
     pub fn meets(self, other: Bounds) -> bool {
         (self.min.x <= other.max.x)
             & (other.min.x <= self.max.x)

@@ -141,6 +141,11 @@ impl Moved<'_> {
 
     /// The second half of the tick: leaves, joins, relocations, a new venue, and then inputs. Gives the tick's digest.
     pub fn act(self, events: Events) -> Digest {
+        self.act_and(events, |_| StateSum::default())
+    }
+
+    /// The same, and then a show's own `rules`, which give a hash of the state that they keep outside the bodies.
+    pub fn act_and(self, events: Events, rules: impl FnOnce(&mut [Body]) -> StateSum) -> Digest {
         let world = self.world;
         if !events.leaves.is_empty() {
             world.bodies.retain(|body| events.leaves.binary_search(&body.id).is_err());
@@ -154,8 +159,9 @@ impl Moved<'_> {
             world.venue = venue.on(&world.venue.terrain);
         }
         act_all(&mut world.bodies, events.inputs);
+        let sums = [rules(&mut world.bodies), StateSum::of(&world.bodies)];
         world.tick = world.tick.next();
-        world.digest = world.digest.then(world.tick, StateSum::of(&world.bodies));
+        world.digest = world.digest.then(world.tick, sums.into_iter().sum());
         world.digest
     }
 }

@@ -3,7 +3,7 @@ import { sign } from "node:crypto";
 
 /**
  * @param {string} key The Ed25519 private key, as PEM.
- * @param {bigint} player The same number leads back to the same body.
+ * @param {string | bigint} player Any id of up to 255 bytes. The same one leads back to the same body.
  * @param {string} area A zone's name.
  * @param {{ role?: string, name?: string, look?: string, beside?: string }} who
  */

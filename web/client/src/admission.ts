@@ -6,7 +6,10 @@ export interface Admission {
    * no other host, but an entry such as `*.gates.example.com` allows all under that domain.
    */
   gates: string[];
-  /** For gates with a self-signed certificate: its SHA-256, in hex. */
+  /**
+   * For gates with self-signed certificates: their SHA-256 hashes, in hex. Gates change certificate every ten days. In
+   * Node any one hash goes on working, and a browser needs that of the present certificate.
+   */
   certificates?: string[];
   // Gains a fallback with no certificate warning, as a browser can pin a certificate only for WebTransport. Off,
   // because the ticket goes unencrypted. Turn it on only for gates on this computer. No gain was measured. See

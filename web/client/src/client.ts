@@ -4,14 +4,17 @@ import { CueRefused, QuaysideError, type Setback } from "./errors.js";
 import { gatesToDial, mayDial } from "./hosts.js";
 import { dial } from "./line/dial.js";
 import type { Dial, Transport } from "./line/line.js";
+import { readHash } from "./line/pins.js";
 import { Programme, UNTIL_REPLACED } from "./programme.js";
+import type { QueuePlace } from "./session/queueing.js";
 import { type Event, Session } from "./session/session.js";
 import { MS } from "./session/units.js";
 import { type ConnectionRole, Switchboard } from "./switchboard.js";
+import { finite, playerId, playerNumberOrId, rounded, text, whole } from "./wire/arguments.js";
 import { attempt } from "./wire/bytes.js";
 import { type Answer, decode, type Finding } from "./wire/down.js";
 import { intentOf, type Wish } from "./wire/intent.js";
-import type { Cue, CueDraft, Person } from "./wire/show.js";
+import { type Cue, type CueDraft, MAX_FRIENDS, type Person } from "./wire/show.js";
 import { startOf, tickAt } from "./wire/time.js";
 import { encode, type Input, type Up } from "./wire/up.js";
 
@@ -42,13 +45,17 @@ export interface Options {
   wholeCrowd?: boolean;
   /** The most to be sent in any second, from 100 to 300. A line that carries less gets less by itself. */
   budgetKbit?: number;
+  // Gains a fair turn at a full venue, for next to no work at the gates. It is off because `join` may then take hours
+  // to settle. Turn it on wherever a person can be shown their place. See journal/a-fair-queue.md.
+  /** Whether to wait in the queue where there is no room, and not be turned away. `queued` updates tell the place. */
+  queue?: boolean;
   /** Makes connections, in place of WebTransport with its fallback. */
   dial?: Dial;
 }
 
 export type Update =
   | Exclude<Event, { kind: "seated" | "move" }>
-  | { kind: "connected"; body: number; resumed: boolean; gate: string; transport: Transport }
+  | { kind: "connected"; body: number; cluster: string; resumed: boolean; gate: string; transport: Transport }
   /** The gate has stopped serving, and another is being tried. Inputs wait for it. */
   | { kind: "reconnecting" }
   | { kind: "acted"; input: Input };
@@ -68,6 +75,9 @@ export class Client {
   readonly #renewal = new Renewal();
   readonly #programme = new Programme();
   readonly #people = new Map<number, Promise<Person | undefined>>();
+  readonly #numbers = new Map<string, Promise<bigint>>();
+  /** Counts the calls of `follow`, so that a slow look-up cannot undo a later one. */
+  #follows = 0;
   readonly #subscribers = new Set<(update: Update) => void>();
   readonly #waiters = new Set<{ needsBody: boolean; fail(error: QuaysideError): void }>();
   readonly #timer: ReturnType<typeof setInterval>;
@@ -83,14 +93,16 @@ export class Client {
   /** The session forgets that when its ticket is refused. */
   #isLeaving = false;
   #hasReachedGate = false;
-  #closedBy: Setback | undefined;
+  #closedBy: [reason: Setback, why: string] | undefined;
 
   /** Starts to connect, and keeps trying, also when it is turned away, until it is closed or ended. */
   constructor(admission: Admission, options: Options = {}) {
     if (gatesToDial(admission).length === 0) throw new RangeError("Name at least one gate.");
+    if (!options.dial) admission.certificates?.forEach(readHash);
     [this.admission, this.#renew] = [admission, options.renew];
     const session = this.#session;
-    session.questions.followsVenue = true;
+    session.venue.isWanted = true;
+    session.queueing.isWanted = options.queue ?? false;
     session.viewing.setWantsCrowd(options.wholeCrowd ?? false);
     this.setBudget(options.budgetKbit ?? 300);
     this.#board = new Switchboard(options.dial ?? dial, {
@@ -124,9 +136,22 @@ export class Client {
     return this.#session.body;
   }
 
+  /**
+   * The cluster's name, as the HTTP API gives it. Keep it with any body id that is to outlast this client: a world that
+   * has been restored has another name, and may give that id to another player.
+   */
+  get cluster(): string | undefined {
+    return this.#session.cluster?.toString(16).padStart(16, "0");
+  }
+
   /** Whether the ticket is a spectator's. Their `body` is 0, and they are shown what is around their camera. */
   get isSpectator(): boolean {
     return this.body === 0;
+  }
+
+  /** While the player waits in the queue. */
+  get queuePlace(): QueuePlace | undefined {
+    return this.#session.queueing.place;
   }
 
   get roundTripMs(): number | undefined {
@@ -161,15 +186,17 @@ export class Client {
     return this.tick(now - delay.ms);
   }
 
-  /** Asks to be sent at most this much in any second, from 100 to 300 kbit. */
+  /** Asks to be sent at most this much in any second, from 100 to 300 kbit. While nothing is drawn, ask for 0: scenes then hold only the player's own body. */
   setBudget(kbit: number): void {
-    if (!(kbit >= 100 && kbit <= 300)) throw new RangeError("A budget is from 100 to 300 kbit a second.");
+    if (!(kbit === 0 || (kbit >= 100 && kbit <= 300)))
+      throw new RangeError("A budget is from 100 to 300 kbit a second, or 0.");
     this.#session.viewing.setBudget(Math.floor(kbit));
   }
 
   /** Has the whole crowd be finest around this place, in metres, and not around the player's body. */
   setCamera(place?: { x: number; y: number }): void {
-    const steps = (metres: number) => whole("A camera's place", Math.round(Math.max(0, metres) * 128), 32);
+    const steps = (metres: number) =>
+      rounded("A camera's place", Math.max(0, finite("A camera's place", metres)) * 128, 32);
     this.#session.viewing.setCamera(place ? [place.x, place.y].map(steps) : null);
   }
 
@@ -195,7 +222,7 @@ export class Client {
   #first<Kind extends Update["kind"]>(kinds: Kind[], matches: (update: UpdateOf<Kind>) => boolean) {
     const has = (kind: Update["kind"]) => kinds.includes(kind as Kind);
     return new Promise<UpdateOf<Kind>>((resolve, reject) => {
-      if (this.#closedBy) throw new QuaysideError(this.#closedBy);
+      if (this.#closedBy) throw new QuaysideError(...this.#closedBy);
       const forget = () => (unsubscribe(), this.#waiters.delete(waiter));
       const waiter = {
         needsBody: has("answer") || has("cueJudged"),
@@ -228,9 +255,24 @@ export class Client {
     return answer;
   }
 
+  /**
+   * Says a word from 1 to 65,535 to the show's own rules, such as a vote. They hear it once if it is accepted, and
+   * otherwise never. The intent that held before is made again.
+   */
+  async say(word: number): Promise<Answer> {
+    if (this.isSpectator) throw new TypeError("A spectator has no body to speak with.");
+    whole("A word", word, 16, 1);
+    const [said, resumed] = this.#session.say(micros(), word);
+    if (!said) throw new QuaysideError(this.body === undefined ? "Gone" : "Backlogged");
+    const answer = this.next("answer", ({ number }) => number === said.number);
+    this.#transmit();
+    for (const input of [said, resumed]) if (input) this.#publish({ kind: "acted", input });
+    return answer;
+  }
+
   /** Any body's exact state in one of the last 120 final ticks. The tick's fraction is dropped. */
   async exact(tick: number, body: number): Promise<Finding> {
-    [tick, body] = [whole("A tick", Math.floor(tick), 53), whole("A body", body, 32)];
+    [tick, body] = [rounded("A tick", tick, 53, Math.floor), whole("A body", body, 32)];
     this.#session.questions.askExact(tick, body);
     return this.next("exact", (it) => it.tick === tick && it.body === body);
   }
@@ -246,14 +288,12 @@ export class Client {
    */
   async cue(draft: Partial<CueDraft> & { topic: string }): Promise<number> {
     const { tick = 0, lasts = UNTIL_REPLACED, elapsed = 0, topic, data = "" } = draft;
-    if (typeof topic !== "string" || typeof data !== "string")
-      throw new TypeError("A cue's topic and data are text.");
-    const key = this.#session.giveCue(micros(), {
-      tick: whole("A cue's tick", Math.ceil(tick), 53),
-      lasts: whole("A cue's `lasts`", Math.min(Math.round(lasts), UNTIL_REPLACED), 32),
-      elapsed: whole("A cue's `elapsed`", Math.round(elapsed), 32),
-      topic,
-      data,
+    const key = this.#session.giveCue({
+      tick: rounded("A cue's tick", tick, 53, Math.ceil),
+      lasts: rounded("A cue's `lasts`", lasts > UNTIL_REPLACED ? UNTIL_REPLACED : lasts, 32),
+      elapsed: rounded("A cue's `elapsed`", elapsed, 32),
+      topic: text("A cue's topic", topic),
+      data: text("A cue's data", data),
     });
     if (typeof key === "string") throw new CueRefused(key);
     const { number, refusal } = await this.next("cueJudged", (it) => it.key === key);
@@ -280,18 +320,45 @@ export class Client {
     return person;
   }
 
-  /** Has these players shown ten times a second wherever they are, in place of any before. `following` tells their bodies. */
+  /**
+   * The number of the player with this id, as {@link Client.who} gives it, whether or not they have ever come. Five are
+   * looked up in a second, and the answers are kept.
+   */
+  async numberOf(id: string): Promise<bigint> {
+    return this.#numberOf(playerId(id));
+  }
+
+  #numberOf(id: string): Promise<bigint> {
+    const known = this.#numbers.get(id);
+    if (known) return known;
+    if (!this.#session.who.askNumber(id)) throw new RangeError("256 look-ups are open. Wait for some.");
+    const number = this.next("number", (it) => it.id === id).then((it) => it.player);
+    this.#numbers.set(id, number);
+    if (this.#numbers.size > MOST_PEOPLE) this.#numbers.delete(this.#numbers.keys().next().value!);
+    return number;
+  }
+
+  /**
+   * Has these players shown ten times a second wherever they are, in place of any before. Give each one's id or number.
+   * `following` tells their numbers and bodies, in the same order.
+   */
   follow(players: (bigint | number | string)[]): void {
-    const numbers = players.map(BigInt);
-    if (numbers.some((it) => it !== BigInt.asUintN(64, it)))
-      throw new RangeError("A player's number has 64 bits.");
-    if (!this.#session.who.follow(numbers)) throw new RangeError("Follow at most eight friends.");
+    const friends = players.map(playerNumberOrId);
+    if (friends.length > MAX_FRIENDS) throw new RangeError("Follow at most eight friends.");
+    const numbers = friends.map((it) => (typeof it === "string" ? this.#numberOf(it) : Promise.resolve(it)));
+    const call = ++this.#follows;
+    // A look-up fails only if the client has closed.
+    Promise.all(numbers).then(
+      (all) => call === this.#follows && this.#session.who.follow(all),
+      () => {},
+    );
   }
 
   /** Waits for every answer, takes the body out of the venue, and closes. */
   async leave(): Promise<void> {
     // Once a hello has left, there may be a body that the client has yet to hear of.
-    const isOutside = this.#closedBy || !this.#hasReachedGate || this.#rejoinsAt < Infinity;
+    const isOutside =
+      this.#closedBy || !this.#hasReachedGate || this.#rejoinsAt < Infinity || this.queuePlace;
     if (this.body === undefined && isOutside) return this.close();
     this.#isLeaving = true;
     this.#session.leave(micros());
@@ -369,11 +436,18 @@ export class Client {
     if (this.#closedBy || event.kind === "move") return;
     if (event.kind === "crowd") this.crowd.add(event.showing);
     if (event.kind === "venue") this.#venue = event;
-    if (event.kind === "seated" || event.kind === "turnedAway") this.#renewal.onAccepted();
+    if (event.kind === "seated" || event.kind === "turnedAway" || event.kind === "queued")
+      this.#renewal.onAccepted();
     if (event.kind === "seated") {
       if (!event.resumed) this.#abandonInputs();
       const { gate, transport } = this.#board.calls.present!;
-      return this.#publish({ ...event, kind: "connected", gate, transport: transport! });
+      return this.#publish({
+        ...event,
+        kind: "connected",
+        cluster: this.cluster!,
+        gate,
+        transport: transport!,
+      });
     }
     if (event.kind === "cue") this.#programme.add(event.cue, this.tick() ?? 0);
     if (event.kind === "cueMoved") this.#programme.move(event.cue, this.tick() ?? 0);
@@ -387,7 +461,7 @@ export class Client {
     if (event.kind === "turnedAway" && this.#isLeaving) this.#end(event.reason);
     if (event.kind === "turnedAway") this.#abandonInputs();
     if (event.kind === "left") this.#end("Gone");
-    if (event.kind === "ended") this.#end(event.reason);
+    if (event.kind === "ended") this.#end(event.reason, event.why);
   }
 
   #stepOut(until: number): void {
@@ -437,21 +511,15 @@ export class Client {
     this.#waiters.forEach((waiter) => waiter.needsBody && waiter.fail(new QuaysideError("Gone")));
   }
 
-  #end(reason: Setback): void {
-    this.#closedBy ??= reason;
+  #end(reason: Setback, why = ""): void {
+    this.#closedBy ??= [reason, why];
     clearInterval(this.#timer);
     this.#board.hangUp();
-    this.#waiters.forEach((waiter) => waiter.fail(new QuaysideError(reason)));
+    this.#waiters.forEach((waiter) => waiter.fail(new QuaysideError(reason, why)));
   }
 }
 
 /** The session's clock. */
 function micros(): number {
   return Math.round(performance.now() * MS);
-}
-
-/** Refuses, in the caller's own call, a number that could not be sent later. */
-function whole(what: string, value: number, bits: number): number {
-  if (Number.isInteger(value) && value >= 0 && value < 2 ** bits) return value;
-  throw new RangeError(`${what} cannot be ${value}.`);
 }

@@ -9,6 +9,7 @@ const AT_FAULT = "The venue did not understand this client. Update it, and join 
 /** For each setback, a sentence for the player that says what to do. */
 export const ADVICE: Record<Setback, string> = {
   Full: "The venue is full. Wait for someone to leave.",
+  QueueFull: "The queue for the venue is as long as it may be. Try again later.",
   Overloaded: "The venue is too busy to let anyone in. Try again in a moment.",
   Closed: "The doors are closed. Come back when they open.",
   NoSuchArea:
@@ -37,10 +38,15 @@ export const ADVICE: Record<Setback, string> = {
 export class QuaysideError extends Error {
   override name = "QuaysideError";
   readonly reason: Setback;
+  /** The gate's own words, if it has ended the session. */
+  readonly why: string;
 
-  constructor(reason: Setback) {
-    super(ADVICE[reason]);
+  constructor(reason: Setback, why = "") {
+    // The gate's words are for whoever runs the login service. A fan still needs to know what to do.
+    const refusal = `Your ticket was refused: ${why}. Sign in again, and tell the venue if this goes on.`;
+    super(reason === "BadTicket" && why ? refusal : ADVICE[reason]);
     this.reason = reason;
+    this.why = why;
   }
 }
 

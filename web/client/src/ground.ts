@@ -3,6 +3,8 @@ import type { Rect, Venue, Zone } from "./wire/venue.js";
 
 /** A body steps up onto anything this low, in metres. */
 export const STEP = 0.28;
+/** And passes under anything that is this far above its feet. */
+export const HEADROOM = 1.85;
 /** Squares are this wide, or as much wider as lists no more solids than this over all of them, whatever a gate has sent. */
 const SQUARE = 2;
 const MOST_LISTED = 1 << 21;
@@ -24,10 +26,21 @@ export class Ground {
   constructor({ size, blocks, zones, terrain }: Venue) {
     const level = { slope: [0, 0] as Point, height: 0 };
     const solids: Solid[] = [...terrain.slabs];
-    for (const { rect, height } of blocks)
-      solids.push({ ...level, footing: "perch", height, corners: cornersOf(rect) });
-    for (const { rect, outline, admits } of zones.filter((zone) => zone.admits.length < 3)) {
-      solids.push({ ...level, footing: "wall", corners: outline.length ? outline : cornersOf(rect), admits });
+    for (const { rect, height, underside = 0 } of blocks)
+      solids.push({ ...level, footing: "perch", height, underside, corners: cornersOf(rect) });
+    // No view says who has a pass, so a zone that admits one is left to the venue.
+    for (const { rect, outline, admits, heights } of zones.filter(
+      (zone) => zone.admits.length < 3 && !zone.passes,
+    )) {
+      const [underside, height] = heights ?? [0, Infinity];
+      solids.push({
+        ...level,
+        footing: height < Infinity ? "perch" : "wall",
+        height,
+        underside,
+        corners: outline.length ? outline : cornersOf(rect),
+        admits,
+      });
     }
     const listed = (side: number) =>
       solids.reduce((sum, solid) => {
@@ -40,12 +53,27 @@ export class Ground {
     solids.forEach((solid) => this.#add(solid));
   }
 
-  /** The height at which one stands at a place, if anyone can. With a role, if someone of that role can. */
+  /** The height at which one stands at a place, if anyone can. With a role, if someone of that role can. Of several, the highest. */
   floorAt(x: number, y: number, role?: Role): number | undefined {
+    let highest: number | undefined;
+    for (const z of [0, ...this.#at(x, y, role).map((solid) => top(solid, x, y))]) {
+      if (this.floorUnder(x, y, z, role) === z) highest = Math.max(z, highest ?? 0);
+    }
+    return highest;
+  }
+
+  /** The lowest underside over the head of someone whose feet are at `z`, or `Infinity`. */
+  ceilingOver(x: number, y: number, z: number): number {
+    return Math.min(...this.#at(x, y).map((solid) => (isOver(solid, z) ? solid.underside! : Infinity)));
+  }
+
+  /** The floor of someone whose feet are at about `z`. */
+  floorUnder(x: number, y: number, z: number, role?: Role): number | undefined {
     if (x < 0 || y < 0 || x > this.#size[0] || y > this.#size[1]) return;
     let floor = 0;
     for (const solid of this.#near(x, y, role)) {
-      if (nearest(solid, x, y).distance <= SEAM) floor = Math.max(floor, top(solid, x, y));
+      if (!isOver(solid, z) && nearest(solid, x, y).distance <= SEAM)
+        floor = Math.max(floor, top(solid, x, y));
     }
     return floor < Infinity ? floor : undefined;
   }
@@ -53,12 +81,13 @@ export class Ground {
   /** Where a disc gets to, and the floor there, if it goes straight toward a place and slides along what it meets. */
   walk(from: { x: number; y: number; z: number }, to: Point, radius: number, role: Role = "fan") {
     let { x, y } = from;
-    let floor = this.floorAt(x, y) ?? from.z;
+    let floor = this.floorUnder(x, y, from.z) ?? from.z;
     const strides = Math.min(100, Math.ceil(Math.hypot(to[0] - x, to[1] - y) / (radius / 2)));
     const stride = [(to[0] - x) / strides, (to[1] - y) / strides] as const;
     for (let nth = 0; nth < strides; nth++) {
       [x, y] = [x + stride[0], y + stride[1]];
       for (const solid of this.#near(x, y, role)) {
+        if (isOver(solid, Math.max(floor, from.z))) continue;
         const { distance, out } = nearest(solid, x, y);
         const isWall =
           top(solid, x - out[0] * distance, y - out[1] * distance) > Math.max(floor, from.z) + STEP;
@@ -68,7 +97,7 @@ export class Ground {
       }
       x = Math.min(this.#size[0] - radius, Math.max(radius, x));
       y = Math.min(this.#size[1] - radius, Math.max(radius, y));
-      floor = this.floorAt(x, y) ?? floor;
+      floor = this.floorUnder(x, y, Math.max(floor, from.z)) ?? floor;
     }
     return { x, y, floor };
   }
@@ -83,10 +112,18 @@ export class Ground {
     }
   }
 
+  #at(x: number, y: number, role?: Role): Solid[] {
+    return this.#near(x, y, role).filter((solid) => nearest(solid, x, y).distance <= SEAM);
+  }
+
   #near(x: number, y: number, role?: Role): Solid[] {
     const solids = this.#squares.get(Math.floor(y / this.#side) * 65_536 + Math.floor(x / this.#side)) ?? [];
     return solids.filter(({ admits }) => !admits || (role && !admits.includes(role)));
   }
+}
+
+function isOver({ underside = 0 }: Solid, z: number): boolean {
+  return underside > 0 && underside >= z + HEADROOM;
 }
 
 /** The first and last square that a solid is near, along one axis. */

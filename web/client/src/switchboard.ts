@@ -52,6 +52,7 @@ export class Switchboard {
     if (connectionAction === "dial" || connectionAction === "switch") this.#learnFromFailure(now);
     const way = { certificates, plainWebSocket, prefersWebSocket: now < this.#prefersWebSocketUntil };
     if (connectionAction === "dropStandby") this.hangUp("standby");
+    if (connectionAction === "hangUp") this.hangUp();
     if (connectionAction === "dropOld") this.hangUp("old");
     if (connectionAction === "retireStandby") this.#changeRole("standby", "old", now);
     if (connectionAction === "move") this.#changeRole("present", "old", now);

@@ -28,7 +28,7 @@ function call(session: Session, now: number, verb: string, [role = "", ...rest]:
     case "actAgain":
       return stamp(session.actAgain(now));
     case "giveCue":
-      return `${session.giveCue(now, { tick: 0, lasts: 0, elapsed: 0, topic: "song", data: "x".repeat(Number(role)) })}`;
+      return `${session.giveCue({ tick: 0, lasts: 0, elapsed: 0, topic: "song", data: "x".repeat(Number(role)) })}`;
     case "setBudget":
       return session.viewing.setBudget(Number(role));
     case "askWho":

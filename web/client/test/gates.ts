@@ -31,6 +31,8 @@ export class Gates {
   readonly draining = new Set<string>();
   /** Those that a player has asked for no more frames. */
   readonly hushed = new Set<string>();
+  /** By which each became the player's own gate. */
+  readonly #attempts = new Map<string, number>();
   isFull = false;
   /** The address that each gate names as a partner, with its welcome. */
   partner: string | undefined;
@@ -100,7 +102,15 @@ export class Gates {
       if (kind === 1 && this.refusesTicket(ticket(), contents[14] === 2))
         reply(CLOSE, [...attempt, BAD_TICKET]);
       else if (kind === 1 && this.isFull) reply(130, [...attempt, 1, ...unsigned(4, 5000)]);
-      else if (kind === 1) reply(129, [...attempt, ...unsigned(8, 1), ...BODY, ...unsigned(12, 0), ...TERMS]);
+      else if (kind === 1)
+        reply(129, [
+          ...attempt,
+          ...unsigned(8, 1),
+          ...BODY,
+          ...unsigned(12, 0),
+          ...TERMS,
+          ...unsigned(8, 0xc1),
+        ]);
       const isOwnGate = kind === 1 && contents[14] !== 2;
       if (isOwnGate) serve();
       if (isOwnGate && this.partner)
@@ -110,9 +120,11 @@ export class Gates {
       if (kind === 2)
         reply(131, [...contents, ...micros, ...unsigned(8, (now + this.turnMs) * 1000), ...TERMS]);
       if (kind === 4) reply(135, BODY);
-      if (kind === 6) reply(137, [...TAG, ...unsigned(4, VENUE.length), ...unsigned(4, 0), ...VENUE]);
+      if (kind === 6) reply(142, [...unsigned(8, 1), ...TAG, 0, ...VENUE]);
       if (kind === 8) reply(139, []);
-      if (kind === 9) this.hushed.add(gate);
+      if (isOwnGate) this.#attempts.set(gate, new Reader(attempt).unsigned(4));
+      if (kind === 9 && new Reader(contents).unsigned(4) > (this.#attempts.get(gate) ?? Infinity))
+        this.hushed.add(gate);
       const inputs = new Reader(kind === 3 ? contents.subarray(4) : new Uint8Array());
       while (inputs.left > 0) {
         const [number, tick] = [inputs.unsigned(4), inputs.unsigned(8), inputs.take(4)];

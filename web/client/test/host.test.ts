@@ -99,6 +99,7 @@ test("a venue that cannot be read is not believed, and throws nothing", async ()
     Object.assign(new Gates(20), { after: (kind: number) => (kind === 129 ? part : []) }),
   );
   expect(client.body).toBe(7);
+  expect(client.cluster).toBe("00000000000000c1");
 });
 
 // What is kept of a venue, of cues and of the crowd is bounded by a count of messages.

@@ -15,7 +15,8 @@ const vectors: Record<"up" | "down" | "malformed", Vector[]> & { venue: any; cro
   JSON.parse(
     text.replace(/_([a-z])(?=\w*":)/g, (_, letter) => letter.toUpperCase()),
     (name, value) => {
-      if (["player", "digest", "echo", "session", "heard", "lacks"].includes(name)) return BigInt(value);
+      if (["player", "cluster", "digest", "echo", "session", "heard", "lacks", "part"].includes(name))
+        return BigInt(value);
       if (name === "players") return value.map(BigInt);
       return !/hex$/i.test(name) && typeof value === "string" && /^\d+$/.test(value) ? Number(value) : value;
     },
@@ -102,10 +103,10 @@ test("decodes the whole crowd's keys, its deltas and its fine layer", () => {
 });
 
 test("decodes the notes before a showing, refuses them if they are damaged, and draws the small small", () => {
-  const noted = vectors.crowd.filter((it) => it.notesHex);
+  const noted = vectors.crowd.filter((it) => it.keyHex.startsWith("80"));
   expect(noted.length).toBeGreaterThan(3);
-  for (const { tick, keyHex, notesHex, sizes, newcomers, leavers } of noted) {
-    const [piece, crowd] = [bytes(notesHex + keyHex), new WholeCrowd()];
+  for (const { tick, keyHex, sizes, newcomers, leavers } of noted) {
+    const [piece, crowd] = [bytes(keyHex), new WholeCrowd()];
     const slice = decodeSlice(tick, piece) as Slice;
     const listed = [slice.notes!.newcomers, slice.notes!.leavers].map((all) =>
       [...all].map(([body, it]) => ({ body, ...it })),
@@ -114,7 +115,7 @@ test("decodes the notes before a showing, refuses them if they are damaged, and 
     crowd.add(showingOf(slice));
     crowd.draw(tick);
     expect([...crowd.size.subarray(0, crowd.count)]).toEqual(sizes);
-    for (let bit = 0; bit < 4 * notesHex.length; bit++)
+    for (let bit = 0; bit < 8 * (7 + piece[1]! + 256 * piece[2]!); bit++)
       expect(decodeSlice(tick, piece.with(bit >> 3, piece[bit >> 3]! ^ (1 << (bit & 7))))).toBeTypeOf(
         "string",
       );
@@ -188,10 +189,10 @@ test("a slice that the stream has passed over is not left frozen, but a crowd wh
   const slice = decodeSlice(vectors.crowd[0].tick, bytes(vectors.crowd[0].keyHex)) as Slice;
   const [crowd, { tick }] = [new WholeCrowd(), slice];
   const slicesAt = (at: number) => (crowd.draw(tick + at), crowd.slices);
-  for (const after of [0, 1, 31]) crowd.add(showingOf({ ...slice, tick: tick + after }));
+  for (const after of [0, 1]) crowd.add(showingOf({ ...slice, tick: tick + after }));
   expect([-1, 1, 200].map(slicesAt)).toEqual([0, 2, 2]);
-  crowd.add(showingOf({ ...slice, tick: tick + 61 }));
-  expect([29, 30].map(slicesAt)).toEqual([2, 1]);
+  crowd.add(showingOf({ ...slice, tick: tick + 31 }));
+  expect([19, 20].map(slicesAt)).toEqual([2, 1]);
 });
 
 test("draws the whole crowd in its cells, from fragments that come in any order", () => {

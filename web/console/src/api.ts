@@ -46,6 +46,11 @@ export async function fetchOverview(query: string): Promise<Overview> {
   return readOverview(await (await request(`console/overview?${query}`)).arrayBuffer());
 }
 
+/** A player's id may be any text, even `..`, so it goes in the query and a `-` in the path stands for it. */
+export function naming(player: string, path: string): string {
+  return `${path}?player=${encodeURIComponent(player)}`;
+}
+
 // The shapes of crates/server/src/api/openapi.yaml.
 export interface Player {
   player: string;
@@ -59,6 +64,8 @@ export interface CallRecord {
   by: string;
   action: string;
   player: string | null;
+  body: number | null;
+  name: string;
   refused: string | null;
 }
 
@@ -67,17 +74,28 @@ export async function ask<T>(path: string): Promise<T> {
   return (await request(`v1/${path}`)).json();
 }
 
-export const act = (method: string, path: string, body: object | string, done: string) =>
+/** What to tell the person once a call is confirmed. It may depend on the answer. */
+type Done<Answer> = string | ((answer: Answer) => string);
+
+export const act = (method: string, path: string, body: object | string, done: Done<CallRecord>) =>
   send(method, `v1/${path}`, body, done);
 
-export const call = (what: Call, done: string) => send("POST", "console/call", what, done);
+export const call = (what: Call, done: Done<string>) => send("POST", "console/call", what, done);
 
 /** Tells the person how it went, and says whether it went well. */
-async function send(method: string, path: string, body: object | string, done: string): Promise<boolean> {
+async function send<Answer>(
+  method: string,
+  path: string,
+  body: object | string,
+  done: Done<Answer>,
+): Promise<boolean> {
   try {
     toast("Asking the cluster…");
-    await request(path, { method, body: typeof body === "string" ? body : JSON.stringify(body) });
-    toast(done);
+    const response = await request(path, {
+      method,
+      body: typeof body === "string" ? body : JSON.stringify(body),
+    });
+    toast(typeof done === "string" ? done : done(await response.json()));
     return true;
   } catch (error) {
     const outcome = error instanceof Unanswered ? "Not confirmed, so look before you try again" : "Not done";

@@ -28,6 +28,8 @@ export interface FloorPlan {
   size: [number, number];
   zones: Record<string, Rect>;
   blocks: Rect[];
+  /** Of each block. */
+  heights: number[];
 }
 
 export interface Part {
@@ -54,7 +56,8 @@ export interface Picked {
   was: Rect;
 }
 
-export type Rebuild = { add: { rect: Rect } } | { move: Picked & { rect: Rect } } | { remove: Picked };
+export type Rebuild =
+  { add: { rect: Rect; height?: number } } | { move: Picked & { rect: Rect } } | { remove: Picked };
 
 export type Call =
   { drain: string } | { restart: string } | { kill: string } | { closed: boolean } | { rebuild: Rebuild };

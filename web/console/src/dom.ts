@@ -60,3 +60,31 @@ export function toast(words: string) {
   clearTimeout(toastTimer);
   toastTimer = window.setTimeout(() => (element.hidden = true), TOAST_MS);
 }
+
+/**
+ * Asks before a deed that is hard to take back. Nothing else on the page can be used meanwhile.
+ * Gives what was typed in the field, which is there if it has a `label`, or nothing if the deed is called off.
+ */
+export function putQuestion(
+  question: string,
+  consequence: string,
+  yes: string,
+  label = "",
+): Promise<string | undefined> {
+  const [dialog, answer] = [byId<HTMLDialogElement>("question"), byId<HTMLInputElement>("question-answer")];
+  write("question-title", question);
+  write("question-words", consequence);
+  write("question-yes", yes);
+  write("question-label", label);
+  byId("question-field").hidden = !label;
+  [dialog.returnValue, answer.value] = ["", ""];
+  dialog.showModal();
+  return new Promise(
+    (resolve) =>
+      (dialog.onclose = () => resolve(dialog.returnValue === "yes" ? answer.value.trim() : undefined)),
+  );
+}
+
+export async function isConfirmed(question: string, consequence: string, yes: string): Promise<boolean> {
+  return (await putQuestion(question, consequence, yes)) !== undefined;
+}

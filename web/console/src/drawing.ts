@@ -23,7 +23,7 @@ function outline(pen: Pen, camera: Camera, rect: Rect, fill: string, stroke: str
   pen.strokeRect(...box(camera, rect));
 }
 
-export function drawFloor(pen: Pen, camera: Camera, { size, zones }: FloorPlan) {
+export function drawFloor(pen: Pen, camera: Camera, { size, zones, blocks }: FloorPlan) {
   outline(pen, camera, [0, 0, ...size], "#0e131c", "#36425a");
   pen.setLineDash([3, 4]);
   for (const [name, zone] of Object.entries(zones)) {
@@ -32,10 +32,11 @@ export function drawFloor(pen: Pen, camera: Camera, { size, zones }: FloorPlan) 
     pen.fillStyle = "#5d6a82";
     pen.fillText(name.toUpperCase(), left + 7, top + 15);
   }
+  pen.setLineDash([]);
+  blocks.forEach((block) => outline(pen, camera, block, "#3a465e", "#94a3c0"));
 }
 
-export function drawBlocks(pen: Pen, camera: Camera, blocks: Rect[], draft: Rect | undefined) {
-  blocks.forEach((block) => outline(pen, camera, block, "#3a465e", "#94a3c0"));
+export function drawDraft(pen: Pen, camera: Camera, draft: Rect | undefined) {
   if (draft) outline(pen, camera, draft, "#f5bd4f66", "#f5bd4f");
 }
 

@@ -2,6 +2,7 @@ import { ask, fetchBoard, fetchOverview } from "./api";
 import { type Board, TICKS_PER_SECOND } from "./board";
 import { write } from "./dom";
 import { Playhead } from "./playhead";
+import { Queue } from "./queue";
 import { pronounce, Screen } from "./screen";
 import { SetList } from "./set-list";
 
@@ -30,10 +31,11 @@ function followLive(screen: Screen) {
   void repeat(STAFF_EVERY_MS, async () => {
     await Promise.allSettled([introduce(), screen.map.players.showLists()]);
   });
-  const setList = new SetList();
+  const panels = [new SetList(), new Queue()];
   void repeat(BOARD_EVERY_MS, async () => {
     // While the log is away, the board says so.
-    if (!document.body.hasAttribute("data-steward")) await setList.refresh().catch(() => {});
+    if (!document.body.hasAttribute("data-steward"))
+      await Promise.allSettled(panels.map((it) => it.refresh()));
   });
   void repeat(BOARD_EVERY_MS, async () => screen.showBoard(await fetchBoard()));
   void repeat(CROWD_EVERY_MS, async () => {

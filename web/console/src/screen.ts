@@ -1,5 +1,5 @@
 import { call } from "./api";
-import { type Board, FINAL_WITHIN_MS, type Live, TICKS_PER_SECOND } from "./board";
+import { type Board, FINAL_WITHIN_MS, type Live, type Part, TICKS_PER_SECOND } from "./board";
 import { showCharts, worstLag } from "./charts";
 import { byId, clock, count, make, write } from "./dom";
 import { VenueMap } from "./map";
@@ -10,6 +10,7 @@ type Verdict = [tone: "good" | "warn" | "bad" | "plain", words: string];
 
 /** As far back as the parts' own `worst_lag_ms` goes. */
 const LATELY_TICKS = 5 * TICKS_PER_SECOND;
+const MOST_NAMED = 3;
 
 /** The whole page. It does not know where its boards and overviews come from. */
 export class Screen {
@@ -30,7 +31,7 @@ export class Screen {
     showCharts(board.past);
     const news = board.past.news.map(([tick, words]) => make("li", make("time", clock(tick)), words));
     byId("news").replaceChildren(...news);
-    if (board.source.kind === "live") offerDoors(board.source.closed);
+    if (board.source.kind === "live") offerDoors(board.source);
     pronounce(judge(board, this.overview));
   }
 
@@ -53,10 +54,9 @@ export function pronounce([tone, words]: Verdict) {
   write("verdict", words);
 }
 
-function offerDoors(closed: boolean) {
-  const done = closed ? "The doors are open." : "The doors are closed. Those inside can stay.";
+function offerDoors({ closed }: Live) {
   write("doors", closed ? "Open the doors" : "Close the doors");
-  byId("doors").onclick = () => call({ closed: !closed }, done);
+  byId("doors").onclick = () => call({ closed: !closed }, (words: string) => words);
 }
 
 function judge(board: Board, overview: Overview): Verdict {
@@ -72,7 +72,20 @@ function judgeLive({ parts, past }: Board, { worstLagMs, overloaded, closed }: L
   if (worstLagMs === null) return ["warn", "No tick is final yet"];
   // The directors count a tick that is still awaited. The stages count the gates too.
   const lag = Math.ceil(Math.max(worstLagMs, worstLag(past.stages.slice(-LATELY_TICKS)) ?? 0));
+  const [lost, resting] = [troubles(parts, ["down", "hung"]), troubles(parts, ["starting", "draining"])];
   const notes = `${overloaded ? " · overloaded" : ""}${closed ? " · doors closed" : ""}`;
-  if (lag > FINAL_WITHIN_MS) return ["bad", `Late · worst of the last 5 s: ${count(lag)} ms${notes}`];
-  return [notes ? "warn" : "good", `On time · worst of the last 5 s: ${lag} ms${notes}`];
+  if (lag > FINAL_WITHIN_MS)
+    return ["bad", `${lost}${resting}Late · worst of the last 5 s: ${count(lag)} ms${notes}`];
+  const tone = lost ? "bad" : resting || notes ? "warn" : "good";
+  return [tone, `${lost}${resting}On time · worst of the last 5 s: ${lag} ms${notes}`];
+}
+
+/** Such as "gate-1 is down · ". The show may be on time without a part, but has less to spare. */
+function troubles(parts: Part[], healths: Part["health"][]): string {
+  const phrases = healths.map((health) => {
+    const names = parts.filter((part) => part.health === health).map((part) => part.name);
+    const who = names.length > MOST_NAMED ? `${names.length} parts` : names.join(", ");
+    return who && `${who} ${names.length === 1 ? "is" : "are"} ${health} · `;
+  });
+  return phrases.join("");
 }

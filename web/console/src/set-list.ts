@@ -1,11 +1,12 @@
+import { TOPICS, WORDED_TOPICS, wordsOf } from "../../venue/src/play/topics";
 import { act, ask } from "./api";
 import { TICKS_PER_SECOND } from "./board";
-import { byId, clock, make, write } from "./dom";
+import { byId, clock, make, toast, write } from "./dom";
 
 // The shapes of crates/server/src/api/openapi.yaml.
 interface Programme {
   tick: number;
-  cues: { tick: number; topic: string; data: string }[];
+  cues: { tick: number; topic: string; data: string; performer: number | null }[];
   set_list: {
     items: { title: string; length_s: number }[];
     item: number;
@@ -14,11 +15,26 @@ interface Programme {
   } | null;
 }
 
+const typed = (id: string) => byId<HTMLInputElement>(id).value;
+const itemOf = (set: Programme["set_list"]) => set && `${set.item} ${set.items[set.item]?.title}`;
 const minutes = (seconds: number) => clock(Math.max(seconds, 0) * TICKS_PER_SECOND);
+
+/** Other clients may know other topics, so any cue is sent. This says what the venue's own page makes of it. */
+export function effectOf(topic: string, data: string): string {
+  if (!TOPICS.includes(topic))
+    return `The cue is sent, but fans will see nothing: the venue's page knows only the topics ${TOPICS.join(", ")}.`;
+  if (!WORDED_TOPICS.includes(topic)) return "The cue is sent, for two seconds from now.";
+  if (!wordsOf(data))
+    return `The cue is sent, but fans will see nothing: it has no text, so it only ends the last ${topic}.`;
+  const until =
+    topic === "operator.notice" ? "it is taken down" : "a set list or a performer announces something";
+  return `In two seconds fans see “${wordsOf(data)}”, until ${until}.`;
+}
 
 /** The set list and the cues. The log runs the list, so closing the page changes nothing. */
 export class SetList {
-  private paused = false;
+  /** As the screen has it. */
+  private shown: Programme["set_list"] = null;
 
   constructor() {
     const file = byId<HTMLInputElement>("set-file");
@@ -29,23 +45,43 @@ export class SetList {
       if (list !== undefined) await this.tell("PUT", "set-list", list, "The set list starts in two seconds.");
     };
     byId("set-pause").onclick = () => {
-      const [path, does] = this.paused ? ["resume", "goes on"] : ["pause", "pauses"];
+      const [path, does] = this.shown?.paused ? ["resume", "goes on"] : ["pause", "pauses"];
       return this.tell("POST", `set-list/${path}`, {}, `The set list ${does} in two seconds.`);
     };
-    byId("set-skip").onclick = () => this.tell("POST", "set-list/skip", {}, "This item ends in two seconds.");
+    byId("set-skip").onclick = ({ detail: clicks }) => clicks > 1 || this.skip();
     byId("set-stop").onclick = () =>
       this.tell("DELETE", "set-list", {}, "The set list stops in two seconds.");
     byId("cue").onsubmit = (event) => {
       event.preventDefault();
-      const [topic, data] = ["cue-topic", "cue-data"].map((id) => byId<HTMLInputElement>(id).value);
-      return this.tell("POST", "cues", { topic, data }, "The cue takes effect in two seconds.");
+      const [topic, data] = [typed("cue-topic").trim(), typed("cue-data")];
+      return this.tell("POST", "cues", { topic, data }, effectOf(topic, data));
     };
+    byId("announce").onsubmit = (event) => {
+      event.preventDefault();
+      const cue = {
+        topic: "operator.notice",
+        data: { text: typed("announce-words") },
+        for_s: Number(typed("announce-for")),
+      };
+      return this.tell("POST", "cues", cue, "The announcement goes up in two seconds.");
+    };
+    byId("announced-end").onclick = () =>
+      this.tell(
+        "POST",
+        "cues",
+        { topic: "operator.notice", for_s: 0 },
+        "The announcement comes down in two seconds.",
+      );
   }
 
   async refresh() {
     const { tick, cues, set_list: set } = await ask<Programme>("cues");
-    this.paused = set?.paused ?? false;
-    write("set-pause", this.paused ? "Resume" : "Pause");
+    const isNewItem = itemOf(set) !== itemOf(this.shown);
+    this.shown = set;
+    const notice = cues.find((it) => it.topic === "operator.notice" && it.tick <= tick);
+    byId("announced").hidden = !wordsOf(notice?.data);
+    write("announced-words", `Fans see: ${wordsOf(notice?.data)}`);
+    write("set-pause", set?.paused ? "Resume" : "Pause");
     for (const id of ["set-pause", "set-skip", "set-stop"]) byId(id).hidden = !set;
     write(
       "set-words",
@@ -59,6 +95,8 @@ export class SetList {
       return Object.assign(row, { ariaCurrent: position ? "step" : null });
     });
     byId("set-items").replaceChildren(...items);
+    // Only then, so that the list can be read meanwhile. The item before it stays in sight.
+    if (set && isNewItem) byId("set-items").scrollTop = items[set.item - 1]?.offsetTop ?? 0;
     // Performers write cues too, so they are only ever put in as text.
     const rows = cues.map((cue) => {
       const when =
@@ -66,6 +104,23 @@ export class SetList {
       return make("li", make("b", cue.topic), make("span", cue.data), make("time", when));
     });
     byId("cues").replaceChildren(...rows);
+  }
+
+  /** The screen is up to a second old. Looking first shows a new list, and the log refuses if the item ends after that. */
+  private async skip() {
+    const meant = this.shown;
+    try {
+      await this.refresh();
+    } catch (error) {
+      return toast(`Not done: ${(error as Error).message}`);
+    }
+    if (!meant || itemOf(meant) !== itemOf(this.shown)) return toast("Not done: that item has just ended.");
+    await this.tell(
+      "POST",
+      `set-list/skip?item=${meant.item}`,
+      {},
+      `“${meant.items[meant.item]?.title}” ends in two seconds.`,
+    );
   }
 
   private async tell(...call: Parameters<typeof act>) {

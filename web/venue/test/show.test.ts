@@ -75,3 +75,22 @@ test("a jump that a restore has moved is called only if it has not been", () => 
   [9_300, 9_500].forEach((tick, nth) => show.move({ ...jump, number: nth + 1, tick }, 9_200));
   expect([9_300, 9_500].map((tick) => show.banner(tick))).toEqual(["", "JUMP!"]);
 });
+
+test.each([
+  ["10", "10"],
+  ["true", "true"],
+  ["[1]", "[1]"],
+  ['"Hello"', "Hello"],
+  ['{"text": 3}', "3"],
+  ["{Hello", "{Hello"],
+])("an announcement of %s shows %s", (data, words) => {
+  expect(showOf({ topic: "announcement", data }).banner(300)).toBe(words);
+});
+
+test("a performer can neither give a notice nor take the operator's down", () => {
+  const show = showOf(
+    { topic: "operator.notice", data: "Go east" },
+    { topic: "operator.notice", data: "Go west", by: 7, tick: 310 },
+  );
+  expect(show.notice(320)).toBe("Go east");
+});

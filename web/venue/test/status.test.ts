@@ -2,7 +2,14 @@ import { expect, test } from "vitest";
 import type { News } from "../src/net/link.js";
 import { Status } from "../src/ui/status.js";
 
-const CONNECTED: News = { kind: "connected", body: 1, resumed: false, gate: "a:1", transport: "WebSocket" };
+const CONNECTED: News = {
+  kind: "connected",
+  body: 1,
+  cluster: "c1",
+  resumed: false,
+  gate: "a:1",
+  transport: "WebSocket",
+};
 const LATE: News = { kind: "answer", number: 1, answer: "Late" };
 
 test.each<[string, News[], number]>([
@@ -11,6 +18,11 @@ test.each<[string, News[], number]>([
   ["Trying another; your place is kept", [CONNECTED, { kind: "reconnecting" }], 1_000],
   ["No gate answers. Check your network", [{ kind: "reconnecting" }], 10_000],
   ["The venue is full", [{ kind: "turnedAway", reason: "Full", retryMs: 5_000 }], 0],
+  [
+    "Number 12,000 in the queue You should be in after about 25 minutes.",
+    [{ kind: "queued", place: 12_000, waitMs: 1_490_000 }, { kind: "reconnecting" }],
+    60_000,
+  ],
   ["You have stopped trying", [{ kind: "noTicket" }, { kind: "gaveUp" }, { kind: "noTicket" }], 0],
   ["Sign in again", [{ kind: "ended", reason: "BadTicket", why: "" }], 0],
 ])("the player is told: %s", (words, story, laterMs) => {

@@ -62,6 +62,7 @@ static void a_panic_ends_only_the_session(void) {
   QuaysideClient *client = quayside_connect(&admission, false);
   await(client, QUAYSIDE_EVENT_KIND_CONNECTED);
   uint32_t body = event.body;
+  uint64_t cluster = event.number;
   assert(quayside_inject_panic(client) == QUAYSIDE_STATUS_PANICKED);
   await(client, QUAYSIDE_EVENT_KIND_PANICKED);
   assert(strstr(event.text, "inject") && quayside_act(client, &(QuaysideIntent){0}, 0) == QUAYSIDE_STATUS_ENDED);
@@ -69,6 +70,7 @@ static void a_panic_ends_only_the_session(void) {
 
   client = quayside_connect(&admission, false);
   await(client, QUAYSIDE_EVENT_KIND_CONNECTED);
+  assert(cluster != 0 && event.number == cluster);
   assert(event.body == body && quayside_leave(client) == OK);
   await(client, QUAYSIDE_EVENT_KIND_LEFT);
   quayside_free(client);

@@ -13,6 +13,8 @@ use crate::ConnectionAction;
 
 /// If WebTransport has not opened by now, a WebSocket races it. Some networks drop UDP without a word.
 const FALL_BACK_AFTER: Duration = Duration::from_millis(300);
+/// Nor does a dead address say so. With two, the second is tried after the 250 ms of RFC 8305.
+const TRY_EVERY_ADDRESS_WITHIN: Duration = Duration::from_millis(500);
 /// Where a WebSocket is preferred, it is given long enough to win from any distance.
 const FALL_BACK_FROM_WEBSOCKET_AFTER: Duration = Duration::from_secs(2);
 /// A WebTransport connection that is given up as young as this, and as silent, may have been cut by a firewall.
@@ -45,7 +47,8 @@ impl ConnectionRole {
 
 pub struct Dialler {
     pub hub: Hub,
-    gates: Vec<Route>,
+    /// Each with its addresses, of which it has at least one.
+    gates: Vec<Vec<Route>>,
     hosts: Hosts,
     next_gate: usize,
     /// The gate to dial next, if the present one has named it.
@@ -64,17 +67,17 @@ pub struct Dialler {
     seed: usize,
 }
 
-/// One try at one gate.
+/// One try at one gate. Its addresses and both transports race each other, and the first to open is kept.
+#[derive(Default)]
 struct Call {
-    /// None while the name in `awaits` is looked up.
-    route: Option<Route>,
+    /// The gate's addresses. None while the name in `awaits` is looked up.
+    routes: Vec<Route>,
     awaits: Option<String>,
     /// Where its packets go.
     line: Option<ConnectionId>,
-    /// A connection over the other transport that is racing that, and before then when one will.
-    rival: Option<ConnectionId>,
-    fallback: Transport,
-    falls_back_at: Option<Duration>,
+    /// The connections that are racing that one, and those that will, each from its time on.
+    rivals: Vec<ConnectionId>,
+    untried: Vec<(Duration, Route, Transport)>,
     is_open: bool,
     /// When it was dialled or became the player's own, and when it was last heard.
     since: Duration,
@@ -83,16 +86,18 @@ struct Call {
 
 impl Call {
     fn new(now: Duration) -> Call {
-        let (route, awaits, line, rival, falls_back_at, is_open) = Default::default();
-        let fallback = Transport::WebSocket;
-        Call { route, awaits, line, rival, fallback, falls_back_at, is_open, since: now, heard: now }
+        Call { since: now, heard: now, ..Call::default() }
+    }
+
+    fn connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.line.iter().chain(&self.rivals).copied()
     }
 }
 
 impl Dialler {
     /// Starts with the gate that `seed` picks, so that players who share a list spread over it.
-    pub fn new(hub: Hub, gates: Vec<Route>, hosts: Hosts, mut names: Names, seed: usize) -> Dialler {
-        gates.iter().for_each(|gate| names.learn(gate.to_string(), gate.clone()));
+    pub fn new(hub: Hub, gates: Vec<Vec<Route>>, hosts: Hosts, mut names: Names, seed: usize) -> Dialler {
+        gates.iter().for_each(|gate| names.learn(gate[0].to_string(), gate.clone()));
         Dialler {
             hub,
             next_gate: seed % gates.len(),
@@ -111,8 +116,8 @@ impl Dialler {
         }
     }
 
-    pub fn renew(&mut self, gates: Vec<Route>, hosts: Hosts, trust: &Trust) -> io::Result<()> {
-        gates.iter().for_each(|gate| self.names.learn(gate.to_string(), gate.clone()));
+    pub fn renew(&mut self, gates: Vec<Vec<Route>>, hosts: Hosts, trust: &Trust) -> io::Result<()> {
+        gates.iter().for_each(|gate| self.names.learn(gate[0].to_string(), gate.clone()));
         (self.gates, self.hosts) = (gates, hosts);
         self.hub.trust(trust)
     }
@@ -131,7 +136,9 @@ impl Dialler {
     }
 
     pub fn next_wake(&self, now: Duration) -> Duration {
-        let due = |call: &Call| call.awaits.as_ref().map(|_| now + LOOK_EVERY).or(call.falls_back_at);
+        let due = |call: &Call| {
+            call.awaits.as_ref().map(|_| now + LOOK_EVERY).or(call.untried.iter().map(|(due, ..)| *due).min())
+        };
         self.calls.iter().flatten().filter_map(due).min().unwrap_or(Duration::MAX)
     }
 
@@ -147,6 +154,7 @@ impl Dialler {
                 self.change_role(now, ConnectionRole::Standby, ConnectionRole::Old)
             }
             ConnectionAction::DropOld => self.hang_up(ConnectionRole::Old),
+            ConnectionAction::HangUp => ConnectionRole::ALL.into_iter().for_each(|role| self.hang_up(role)),
             ConnectionAction::Switch => {
                 self.change_role(now, ConnectionRole::Standby, ConnectionRole::Present)
             }
@@ -177,7 +185,7 @@ impl Dialler {
     }
 
     pub fn role_of(&self, id: ConnectionId) -> Option<ConnectionRole> {
-        let has = |call: &Call| [call.line, call.rival].contains(&Some(id));
+        let has = |call: &Call| call.connections().any(|it| it == id);
         ConnectionRole::ALL.into_iter().find(|&role| self.calls[role as usize].as_ref().is_some_and(has))
     }
 
@@ -186,14 +194,12 @@ impl Dialler {
         let mut lost = Vec::new();
         for role in ConnectionRole::ALL {
             let Some(call) = &mut self.calls[role as usize] else { continue };
-            if let Some(route) = &call.route
-                && call.falls_back_at.take_if(|at| now >= *at).is_some()
-            {
-                let dialled = self.hub.dial(route, call.fallback);
-                call.rival = dialled.inspect_err(|error| self.last_failure = error.to_string()).ok();
+            for (_, route, transport) in call.untried.extract_if(.., |(due, ..)| now >= *due) {
+                let dialled = self.hub.dial(&route, transport);
+                call.rivals.extend(dialled.inspect_err(|error| self.last_failure = error.to_string()));
             }
             match call.awaits.as_ref().map(|address| self.names.find(address)) {
-                Some(Found::At(route)) => self.dial(now, role, route),
+                Some(Found::At(routes)) => self.dial(now, role, routes),
                 Some(Found::Nowhere) => {
                     self.hang_up(role);
                     lost.push(role);
@@ -204,13 +210,13 @@ impl Dialler {
         lost
     }
 
-    /// Returns whether the fallback has won the race.
+    /// Returns whether a rival has won the race, so that what was sent meanwhile is lost.
     pub fn on_opened(&mut self, role: ConnectionRole, id: ConnectionId) -> bool {
         let call = self.calls[role as usize].as_mut().expect("the connection has this role");
-        let (won, raced) = (call.rival == Some(id), [call.line.replace(id), call.rival.take()]);
-        (call.falls_back_at, call.is_open) = (None, true);
+        let (won, raced) = (call.line != Some(id), Vec::from_iter(call.connections()));
+        (call.line, call.rivals, call.untried, call.is_open) = (Some(id), Vec::new(), Vec::new(), true);
         self.last_failure = "a gate took the call, and the venue has not answered".into();
-        for loser in raced.into_iter().flatten().filter(|&other| other != id) {
+        for loser in raced.into_iter().filter(|&other| other != id) {
             self.hub.close(loser, "the player has another connection");
         }
         won
@@ -222,8 +228,8 @@ impl Dialler {
         self.last_failure = ending.0;
         let is_over = |call: &mut Call| {
             call.line.take_if(|line| *line == id);
-            call.rival.take_if(|rival| *rival == id);
-            call.line.or(call.rival).is_none() && call.falls_back_at.is_none()
+            call.rivals.retain(|&rival| rival != id);
+            call.connections().next().is_none() && call.untried.is_empty()
         };
         let ended = self.calls[role as usize].take_if(is_over);
         self.has_missed_a_gate |= ended.as_ref().is_some_and(|call| !call.is_open);
@@ -232,7 +238,7 @@ impl Dialler {
 
     pub fn hang_up(&mut self, role: ConnectionRole) {
         let call = self.calls[role as usize].take();
-        for id in call.into_iter().flat_map(|call| [call.line, call.rival]).flatten() {
+        for id in call.iter().flat_map(Call::connections) {
             self.hub.close(id, "the player has no more use for this connection");
         }
     }
@@ -257,30 +263,35 @@ impl Dialler {
     fn call(&mut self, now: Duration, role: ConnectionRole) {
         self.rests_until = now + REST;
         let Some(address) = self.named.take() else {
-            let route = self.pick();
-            return self.dial(now, role, route);
+            let routes = self.pick();
+            return self.dial(now, role, routes);
         };
         self.names.ask(&address);
         self.hang_up(role);
         self.calls[role as usize] = Some(Call { awaits: Some(address), ..Call::new(now) });
     }
 
-    fn dial(&mut self, now: Duration, role: ConnectionRole, route: Route) {
+    fn dial(&mut self, now: Duration, role: ConnectionRole, routes: Vec<Route>) {
         self.hang_up(role);
         let (first, fallback, head_start) = match now < self.prefers_websocket_until {
             true => (Transport::WebSocket, Transport::WebTransport, FALL_BACK_FROM_WEBSOCKET_AFTER),
             false => (Transport::WebTransport, Transport::WebSocket, FALL_BACK_AFTER),
         };
-        let dialled = self.hub.dial(&route, first);
+        let dialled = self.hub.dial(&routes[0], first);
         let line = dialled.inspect_err(|error| self.last_failure = error.to_string()).ok();
-        let (route, falls_back_at) = (Some(route), Some(now + head_start));
-        self.calls[role as usize] = Some(Call { route, line, fallback, falls_back_at, ..Call::new(now) });
+        let gap = TRY_EVERY_ADDRESS_WITHIN / routes.len() as u32;
+        let both_ways = |(nth, route): (u32, &Route)| {
+            let due = now + gap * nth;
+            [(due, route.clone(), first), (due + head_start, route.clone(), fallback)]
+        };
+        let untried = (0..).zip(&routes).flat_map(both_ways).skip(1).collect();
+        self.calls[role as usize] = Some(Call { routes, line, untried, ..Call::new(now) });
     }
 
     /// The next of the list that is not in use. If all are, one address may still be many gates'.
-    fn pick(&mut self) -> Route {
-        let used = || self.calls.iter().flatten().filter_map(|call| call.route.as_ref());
-        let is_used = |gate: &Route| used().any(|route| route.address == gate.address);
+    fn pick(&mut self) -> Vec<Route> {
+        let used = || self.calls.iter().flatten().flat_map(|call| &call.routes);
+        let is_used = |gate: &[Route]| used().any(|route| gate.iter().any(|it| it.address == route.address));
         let mut turns = (1..=self.gates.len()).map(|turn| (self.next_gate + turn) % self.gates.len());
         let next = (self.next_gate + 1) % self.gates.len();
         self.next_gate = turns.find(|&gate| !is_used(&self.gates[gate])).unwrap_or(next);
@@ -300,20 +311,22 @@ mod tests {
     use std::net::UdpSocket;
     use std::sync::Mutex;
 
+    use quayside_transport::{Event, Identity, Port};
+
     use super::*;
 
     /// The name server answers only once the test has let go of this.
     static SLOW: Mutex<()> = Mutex::new(());
 
-    fn look_up(address: &str) -> io::Result<Route> {
+    fn look_up(address: &str) -> io::Result<Vec<Route>> {
         let _slow = SLOW.lock();
-        Route::resolve(&address.replace("partner", "127.0.0.1").replace("nowhere:", ""))
+        Route::resolve_all(&address.replace("partner", "127.0.0.1").replace("nowhere:", ""))
     }
 
     #[test]
     fn a_partner_whose_name_is_slow_to_look_up_holds_nothing_up_and_is_dialled_once_it_is_found() {
         let partner = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        let (hub, gates) = (Hub::dialling(&Trust::Pinned(Vec::new())).unwrap(), vec![partner.into()]);
+        let (hub, gates) = (Hub::dialling(&Trust::Pinned(Vec::new())).unwrap(), vec![vec![partner.into()]]);
         let mut dialler = Dialler::new(hub, gates, Hosts::Any, Names::new(look_up), 0);
         for (host, route) in [("partner", Some(partner.into())), ("nowhere", None)] {
             let slow = SLOW.lock();
@@ -326,7 +339,34 @@ mod tests {
                 lost = dialler.wake(Duration::ZERO);
             }
             assert_eq!(lost.is_empty(), route.is_some());
-            assert_eq!(dialler.calls[1].as_ref().and_then(|call| call.route.clone()), route);
+            assert_eq!(dialler.calls[1].as_ref().and_then(|call| call.routes.first().cloned()), route);
         }
+    }
+
+    #[test]
+    fn a_gate_is_reached_at_the_last_of_its_addresses_when_the_others_are_silent() {
+        let identity = Identity::self_signed();
+        let (mut gate, live) =
+            Hub::listening("[::1]:0".parse().unwrap(), &identity, Box::new(|_| None)).unwrap();
+        let silent = [(); 3].map(|()| Port::bind(&[[127, 0, 0, 1].into()], 0, 1).unwrap());
+        let routes = silent.iter().map(|port| port[0].address().unwrap()).chain([live]).map(Route::from);
+        let hub = Hub::dialling(&Trust::Pinned(vec![identity.hash()])).unwrap();
+        let mut dialler = Dialler::new(hub, vec![routes.collect()], Hosts::Any, Names::new(look_up), 0);
+        dialler.run(Duration::ZERO, ConnectionAction::Dial);
+        dialler.wake(TRY_EVERY_ADDRESS_WITHIN);
+
+        let (mut opened, began) = (None, std::time::Instant::now());
+        while opened.is_none() {
+            assert!(began.elapsed() < Duration::from_secs(40), "nothing has opened");
+            gate.receive(|_, _| {});
+            dialler.hub.receive(|id, event| opened = opened.or((event == Event::Opened).then_some(id)));
+            for hub in [&mut gate, &mut dialler.hub] {
+                hub.flush();
+                hub.wait(Duration::from_millis(1)).unwrap();
+            }
+        }
+        assert!(dialler.on_opened(ConnectionRole::Present, opened.unwrap()));
+        assert!(dialler.calls[0].as_ref().unwrap().connections().eq(opened));
+        assert_eq!(dialler.next_wake(TRY_EVERY_ADDRESS_WITHIN), Duration::MAX);
     }
 }

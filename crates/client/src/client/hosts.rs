@@ -24,7 +24,7 @@ impl Hosts {
             |gate: &str| if is_pattern(gate) { Some(gate[1..].to_ascii_lowercase()) } else { host(gate) };
         match trust {
             Trust::Pinned(_) => Hosts::Any,
-            Trust::Authorities => {
+            Trust::Authorities | Trust::PinnedOrAuthorities(_) => {
                 Hosts::Listed(gates.iter().filter_map(|gate| entry(gate.as_ref())).collect())
             }
         }

@@ -9,6 +9,7 @@ mod names;
 mod renewal;
 #[cfg(test)]
 mod tests;
+mod waiting;
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, mpsc};
@@ -17,11 +18,11 @@ use std::{io, thread};
 
 use quayside_transport::{Hub, Route, Transport, Trust, Waker};
 use quayside_wire::{
-    Answer, Cell, Cue, CueDraft, CueNumber, CueRefusal, Finding, GridShape, Person, PlayerId, Reason,
-    SessionId, Size, Tier, Turnaway, View, Watch,
+    Answer, BadId, Board, Cell, Cue, CueDraft, CueNumber, CueRefusal, Finding, GridShape, Person, PlayerId,
+    Reason, SessionId, Size, Tier, Turnaway, View, Watch,
 };
 use quayside_world::{BodyId, Intent, Place, Tick, Venue};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 pub use self::backlog::Backlog;
 use self::dialler::Dialler;
@@ -31,6 +32,7 @@ use self::mailbox::Mailbox;
 use self::names::Names;
 pub use self::renewal::Admission;
 use self::renewal::Renewal;
+pub use self::waiting::Waiting;
 use crate::{CannotAct, CrowdWish, Figure, Session};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,6 +79,8 @@ pub enum Error {
     CannotAct(#[from] CannotAct),
     #[error(transparent)]
     CueRefused(#[from] CueRefusal),
+    #[error(transparent)]
+    BadId(#[from] BadId),
     #[error("a player can follow eight friends, and have 256 questions open about who is who")]
     TooMany,
     #[error("no gate has said whose that body is: it has never joined, or the line is bad; ask again")]
@@ -86,6 +90,10 @@ pub enum Error {
     #[error("the client's network thread met a bug of its own; the same ticket finds the body again")]
     Panicked,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a budget is from 100 to 300 kbit a second, or 0, and cannot be {0}")]
+pub struct BadBudget(pub u16);
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Error {
@@ -97,6 +105,7 @@ fn describe(reason: Turnaway) -> &'static str {
     match reason {
         Turnaway::Full => "the venue is full",
         Turnaway::Overloaded => "the venue is too busy to let anyone in",
+        Turnaway::QueueFull => "the queue for the venue is as long as it may be",
         Turnaway::Closed => "the doors are closed",
         Turnaway::TooOften => "the player has left and come back too often",
         Turnaway::NoSuchArea => "the ticket's area is not in this venue, or is closed to its role",
@@ -116,6 +125,20 @@ impl Client {
     /// Joins through any of `gates`, each `host:port`, and returns once the player can act. With
     /// [`Trust::Authorities`] the ticket is shown to no other host, but an entry `*.domain` allows all under that domain.
     pub async fn join(gates: &[impl AsRef<str>], trust: &Trust, ticket: &str) -> Result<Client, Error> {
+        Client::start(gates, trust, ticket, false).await?.enter().await
+    }
+
+    /// As [`Client::join`], but where there is no room the player waits their turn.
+    pub async fn queue(gates: &[impl AsRef<str>], trust: &Trust, ticket: &str) -> Result<Waiting, Error> {
+        Client::start(gates, trust, ticket, true).await
+    }
+
+    async fn start(
+        gates: &[impl AsRef<str>],
+        trust: &Trust,
+        ticket: &str,
+        waits: bool,
+    ) -> Result<Waiting, Error> {
         // A name server may take seconds, and the caller's executor has other work.
         let (names, (found, routes)) =
             (Vec::from_iter(gates.iter().map(|gate| gate.as_ref().to_owned())), oneshot::channel());
@@ -128,6 +151,9 @@ impl Client {
         let waker = hub.waker()?;
         let mut session = Session::new(ticket, SessionId(RandomState::new().hash_one(())));
         session.follow_venue();
+        if waits {
+            session.wait_in_queue();
+        }
         session.set_budget(*Watch::BUDGETS_KBIT.end());
         let (answers, made_again, findings, verdicts, people, login) = Default::default();
         let shared = Arc::new(Mutex::new(Shared {
@@ -138,6 +164,7 @@ impl Client {
             findings,
             verdicts,
             people,
+            numbers: Vec::new(),
             is_leaving: false,
             ending: None,
             login,
@@ -146,14 +173,32 @@ impl Client {
         let (updates, seed) = (Arc::<Mailbox>::default(), RandomState::new().hash_one(()));
         let (entered, has_entered) = oneshot::channel();
         let (dialler, renewal) = (
-            Dialler::new(hub, routes, Hosts::new(gates, trust), Names::new(Route::resolve), seed as usize),
+            Dialler::new(
+                hub,
+                routes,
+                Hosts::new(gates, trust),
+                Names::new(Route::resolve_all),
+                seed as usize,
+            ),
             Renewal::new(seed),
         );
-        let driver = Driver { dialler, renewal, updates: updates.clone(), entered: Some(entered) };
+        let (tell_place, places) = watch::channel(None);
+        let driver = Driver {
+            dialler,
+            renewal,
+            updates: updates.clone(),
+            entered: Some(entered),
+            places: Some(tell_place),
+        };
         let client = Client { shared: shared.clone(), waker, updates };
         thread::Builder::new().name("quayside-client".into()).spawn(move || driver.run(shared))?;
-        has_entered.await.map_err(|_| ending(&client.shared))?;
-        Ok(client)
+        Ok(Waiting { client, places, has_entered })
+    }
+
+    /// The cluster's name. Keep it with any body id that is to outlast this client: a world that has been restored has
+    /// another name, and may give that id to another player.
+    pub fn cluster(&self) -> u64 {
+        lock(&self.shared).session.cluster().expect("the player has joined")
     }
 
     /// Sends an input at once. Await the result only if you want its answer. If the latest input is refused, or
@@ -165,6 +210,26 @@ impl Client {
             Ok(())
         })
         .wait()
+    }
+
+    /// Says a word from 1 to 65,535 to the show's own rules, such as a vote. They hear it once if it is accepted, and
+    /// otherwise never. The intent that held before is made again.
+    pub fn say(&self, word: u16) -> impl Future<Output = Result<Answer, Error>> + use<> {
+        self.ask(|shared, asker| {
+            let (said, resumed) = shared.session.say(shared.origin.elapsed(), word)?;
+            shared.answers.insert(said.input.number, asker);
+            shared
+                .answers
+                .extend(resumed.map(|it| (it.input.number, driver::await_in(&mut shared.made_again))));
+            Ok(())
+        })
+        .wait()
+    }
+
+    /// The latest public board, if the show has rules of its own. It changes five times a second.
+    pub fn board(&self) -> Option<Board> {
+        let shared = lock(&self.shared);
+        shared.session.board(shared.origin.elapsed()).cloned()
     }
 
     /// The answers to the inputs that the client has made again since this was last called, or to the latest 1,024. With
@@ -189,7 +254,7 @@ impl Client {
     /// Gives a cue, as a performer. Once it has its number it is in the log, and every player will get it.
     pub fn cue(&self, draft: CueDraft) -> impl Future<Output = Result<CueNumber, Error>> + use<> {
         let reply = self.ask(|shared, asker| {
-            shared.verdicts.insert(shared.session.give_cue(shared.origin.elapsed(), draft)?, asker);
+            shared.verdicts.insert(shared.session.give_cue(draft)?, asker);
             Ok(())
         });
         async { Ok(reply.wait().await??) }
@@ -203,14 +268,26 @@ impl Client {
         async { reply.wait().await? }
     }
 
+    /// The number of the player with this id, for [`Client::follow`], whether or not they have ever come. It never
+    /// changes, so keep the answer. Five are answered in a second.
+    pub fn number_of(&self, id: &str) -> impl Future<Output = Result<PlayerId, Error>> + use<> {
+        self.ask(|shared, asker| {
+            let id = id.parse()?;
+            shared.session.ask_number(&id).then(|| shared.numbers.push((id, asker))).ok_or(Error::TooMany)
+        })
+        .wait()
+    }
+
     /// Has up to eight friends shown ten times a second wherever they are, in place of any before.
     pub fn follow(&self, friends: &[PlayerId]) -> Result<(), Error> {
         self.change(|shared| shared.session.follow(friends)).then_some(()).ok_or(Error::TooMany)
     }
 
     /// Asks to be sent at most this much in any second, from 100 to 300 kbit. A line that carries less gets less by itself.
-    pub fn set_budget(&self, kbit: u16) {
-        self.change(|shared| shared.session.set_budget(kbit));
+    /// While nothing is drawn, ask for 0: scenes then hold only the player's own body.
+    pub fn set_budget(&self, kbit: u16) -> Result<(), BadBudget> {
+        let is_sound = Watch::BUDGETS_KBIT.contains(&kbit) || kbit == Watch::HIDDEN;
+        is_sound.then(|| self.change(|shared| shared.session.set_budget(kbit))).ok_or(BadBudget(kbit))
     }
 
     /// Asks for every body in the venue, for [`Client::crowd`], or no longer does. It takes all of the budget that is left.
@@ -317,11 +394,12 @@ fn ending(shared: &Mutex<Shared>) -> Error {
     lock(shared).ending.clone().unwrap_or(Error::Gone)
 }
 
-fn resolve(gates: &[impl AsRef<str>]) -> Vec<Route> {
+/// The addresses of each gate that has any.
+fn resolve(gates: &[impl AsRef<str>]) -> Vec<Vec<Route>> {
     gates
         .iter()
         .map(AsRef::as_ref)
         .filter(|gate| !is_pattern(gate))
-        .filter_map(|gate| Route::resolve(gate).ok())
+        .filter_map(|gate| Route::resolve_all(gate).ok())
         .collect()
 }

@@ -12,39 +12,39 @@ const MOST_KNOWN: usize = 256;
 const MOST_ASKED: usize = 4;
 
 pub struct Names {
-    look_up: fn(&str) -> io::Result<Route>,
+    look_up: fn(&str) -> io::Result<Vec<Route>>,
     /// Each under its `host:port`, oldest first.
-    known: VecDeque<(String, Route)>,
-    asked: Vec<(String, mpsc::Receiver<Route>)>,
+    known: VecDeque<(String, Vec<Route>)>,
+    asked: Vec<(String, mpsc::Receiver<Vec<Route>>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Found {
-    At(Route),
+    At(Vec<Route>),
     NotYet,
     Nowhere,
 }
 
 impl Names {
-    pub fn new(look_up: fn(&str) -> io::Result<Route>) -> Names {
+    pub fn new(look_up: fn(&str) -> io::Result<Vec<Route>>) -> Names {
         Names { look_up, known: VecDeque::new(), asked: Vec::new() }
     }
 
-    pub fn learn(&mut self, address: String, route: Route) {
+    pub fn learn(&mut self, address: String, routes: Vec<Route>) {
         self.known.retain(|(known, _)| *known != address);
         self.known.drain(..self.known.len().saturating_sub(MOST_KNOWN - 1));
-        self.known.push_back((address, route));
+        self.known.push_back((address, routes));
     }
 
     /// Starts to look it up. So does a name that is known, in case it has moved by the next time.
     pub fn ask(&mut self, address: &str) {
         if let Ok(socket) = address.parse::<SocketAddr>() {
-            return self.learn(address.into(), socket.into());
+            return self.learn(address.into(), vec![socket.into()]);
         }
         self.collect();
         if self.asked.len() < MOST_ASKED && !self.is_asked(address) {
             let ((teller, reply), look_up, name) = (mpsc::channel(), self.look_up, address.to_owned());
-            let work = move || look_up(&name).map(|route| teller.send(route));
+            let work = move || look_up(&name).map(|routes| teller.send(routes));
             // If it cannot start, the reply's end says so.
             let _ = thread::Builder::new().name("quayside-names".into()).spawn(work);
             self.asked.push((address.into(), reply));
@@ -55,7 +55,7 @@ impl Names {
     pub fn find(&mut self, address: &str) -> Found {
         self.collect();
         match self.known.iter().find(|(known, _)| known == address) {
-            Some((_, route)) => Found::At(route.clone()),
+            Some((_, routes)) => Found::At(routes.clone()),
             None if self.is_asked(address) => Found::NotYet,
             None => Found::Nowhere,
         }
@@ -68,7 +68,7 @@ impl Names {
     fn collect(&mut self) {
         for (address, reply) in std::mem::take(&mut self.asked) {
             match reply.try_recv() {
-                Ok(route) => self.learn(address, route),
+                Ok(routes) => self.learn(address, routes),
                 Err(mpsc::TryRecvError::Empty) => self.asked.push((address, reply)),
                 Err(mpsc::TryRecvError::Disconnected) => {}
             }

@@ -18,7 +18,9 @@ const KEPT_SHOWINGS: usize = 5;
 /// While the whole stream stands still, as when a gate has failed, the crowd stays for this long.
 const STALE_TICKS: u64 = 8 * SLICES;
 /// A slice has been given up once another has had this many showings since its last.
-const PASSED_OVER: usize = 3;
+const PASSED_OVER: usize = 2;
+/// It is then drawn for only so long after that showing. Walkers who are guessed at for longer are over a metre out.
+const GUESSED_TICKS: u64 = 20;
 
 #[derive(Debug, Default)]
 pub struct WholeCrowd {
@@ -68,7 +70,7 @@ impl WholeCrowd {
         let showings = self.showings.iter().filter_map(move |showings| {
             // Nothing says how they came to where the first showing has them.
             let last = showings.back().filter(|_| showings[0].tick().0 as f64 <= tick)?;
-            let stays_for = if Some(last.tick()) < passed { SLICES } else { STALE_TICKS };
+            let stays_for = if Some(last.tick()) < passed { GUESSED_TICKS } else { STALE_TICKS };
             let next = showings.iter().find(|showing| showing.tick().0 as f64 >= tick);
             next.or((tick < (last.tick() + stays_for).0 as f64).then_some(last))
         });
@@ -78,5 +80,27 @@ impl WholeCrowd {
     /// The last showing of each slice, as it was sent, with the fine bytes that came for its members.
     pub fn latest(&self) -> impl Iterator<Item = (&Slice, &[(usize, Fine)])> {
         self.showings.iter().filter_map(|showings| showings.back().map(Showing::as_sent))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::{Code, CrowdEncoder, Record, View};
+    use quayside_world::{BodyId, Tick};
+
+    use super::*;
+
+    #[test]
+    fn a_slice_that_is_given_up_is_not_guessed_at_for_long_but_a_stream_that_stops_stays() {
+        let everyone =
+            Vec::from_iter((1..=30).map(|id| Record::new(View { body: BodyId(id), ..View::default() })));
+        let (mut encoder, mut crowd) = (CrowdEncoder::default(), WholeCrowd::default());
+        for tick in (1..=155).map(Tick) {
+            if let Some(coded) = encoder.encode(tick, everyone.iter()).filter(|_| tick != Tick(150)) {
+                let slice = Slice::decode(tick, coded.district(0).bytes(Code::Key), None).unwrap();
+                crowd.showings[FarView::slice_of_tick(tick)].push_back(Showing::new(slice, None));
+            }
+        }
+        assert_eq!([139.0, 140.0, 250.0].map(|tick| crowd.at(tick).count()), [30, 29, 29]);
     }
 }

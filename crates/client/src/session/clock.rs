@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use quayside_wire::{Answer, Pong, Refusal, Time};
 
-use super::distance::{Distance, NEAR, Noise};
+use super::distance::{Distance, NEAR};
 use super::offset::{Offset, Trips};
 
 /// Assumed of every path, since a few samples can agree by chance.
 pub const LEAST_JITTER_US: i64 = 15_000;
-/// For how long one quick frame or answer outweighs the pings. Longer than a few frames, in case those are slow or lost.
+/// For how long one quick frame or answer outweighs slow pings. Longer than a few frames, in case those are slow or lost.
 const QUICK_FRAME_COUNTS_FOR: Duration = Duration::from_millis(300);
 
 /// One ping's two trips, in microseconds. Each is read across two clocks: `up` is the way there plus the
@@ -68,7 +68,8 @@ pub struct Clock {
     first_heard: Option<Duration>,
     /// The first pongs have all come.
     has_begun: bool,
-    near_until: Duration,
+    /// A quick frame or answer has shown a short path. That holds until a slow pong comes after this time: silence says nothing against it.
+    near_until: Option<Duration>,
     offset: Option<Offset>,
     /// How many samples in a row have met a queue on the way up.
     queued_up: usize,
@@ -80,6 +81,9 @@ pub struct Clock {
     late_since: Option<Duration>,
     /// That has gone on for too long, so what is known must be wrong.
     starts_afresh: bool,
+    /// Since when answers have been as slow as a far player's, and slower than the path explains.
+    slow_since: Option<Duration>,
+    last_ping: Duration,
     estimate: Option<Estimate>,
 }
 
@@ -105,15 +109,15 @@ impl Clock {
     /// A newcomer who may be far waits up to this long to be sure, or their first inputs would be late.
     const SURE_WITHIN: Duration = Duration::from_millis(1_500);
     const BORNE_OUT_WITHIN: Duration = Duration::from_secs(5);
+    const CLOSEST_PINGS: Duration = Duration::from_millis(30);
     const MOST_FOR_A_BUSY_GATE_US: i64 = 66_000;
 
     pub fn estimate(&self) -> Option<&Estimate> {
         self.estimate.as_ref()
     }
 
-    /// The estimate to stamp by.
-    pub fn path_at(&self, now: Duration) -> Option<Estimate> {
-        self.estimate.map(|path| Estimate { is_far: path.is_far && now >= self.near_until, ..path })
+    pub fn path_to_stamp_by(&self) -> Option<Estimate> {
+        self.estimate.map(|path| Estimate { is_far: path.is_far && self.near_until.is_none(), ..path })
     }
 
     pub fn is_far(&self) -> bool {
@@ -139,14 +143,14 @@ impl Clock {
         }
         self.distance.iter_mut().for_each(|it| it.on_frame(down));
         if self.estimate.is_some_and(|path| path.venue_time(now).since(tick_started) < NEAR) {
-            self.near_until = now + QUICK_FRAME_COUNTS_FOR;
+            self.near_until = Some(now + QUICK_FRAME_COUNTS_FOR);
         }
     }
 
     /// So does a quick answer, which a busy gate's frames may be too old and too few to do.
     pub fn on_answer(&mut self, now: Duration, acted: Duration) {
         if now < acted + NEAR + if self.has_queue_up() { Duration::ZERO } else { NEAR } {
-            self.near_until = now + QUICK_FRAME_COUNTS_FOR;
+            self.near_until = Some(now + QUICK_FRAME_COUNTS_FOR);
         }
     }
 
@@ -175,8 +179,21 @@ impl Clock {
         self.queued_up >= Self::NEW_PATH_AFTER
     }
 
+    /// Whether a packet that is going anyway should take a ping, as the path may just have turned long. Until that is proved, the
+    /// player's inputs come at the very edge of their window. One pong ends the suspicion, so a slow log draws few.
+    pub fn probes(&mut self, now: Duration, are_answers_slow: bool) -> bool {
+        self.slow_since = are_answers_slow.then(|| self.slow_since.unwrap_or(now));
+        let is_unexplained = |since: Duration| {
+            self.samples.back().is_some_and(|it| it.under_way.0 < micros(since.as_micros() as u64))
+        };
+        let is_suspect = self.slow_since.is_some_and(is_unexplained) && !self.is_far();
+        (is_suspect || self.distance.as_ref().is_some_and(|it| it.may_have_turned_far()))
+            && now >= self.last_ping + Self::CLOSEST_PINGS
+    }
+
     /// Gives the echo for a ping that is sent `now`.
     pub fn ping(&mut self, now: Duration, tardiness: Duration) -> u64 {
+        self.last_ping = now;
         let echo = now.as_micros() as u64;
         if !tardiness.is_zero() {
             self.tardy.truncate(Self::KEPT - 1);
@@ -221,11 +238,14 @@ impl Clock {
         let sample = Sample { skew: self.skew(sample, busy), ..sample };
         *self.samples.back_mut().expect("there is a sample") = sample;
         self.queued_up = if sample.skew > 0 { self.queued_up + 1 } else { 0 };
+        if sample.round_trip() >= 2 * NEAR.as_micros() as i64 || self.has_queue_up() {
+            self.near_until.take_if(|until| now >= *until);
+        }
         let offset = self.follow_offset(now);
 
-        let jitter = self.spread(|it| it.up).1.max(self.spread(|it| it.evened().down).1).max(LEAST_JITTER_US);
-        let distance = self.distance.get_or_insert_with(|| Distance::new(now));
-        distance.learn(now, sample.evened(), Noise { jitter, busy });
+        let mut distance = self.distance.take().unwrap_or_else(|| Distance::new(now));
+        distance.learn(now, sample.evened(), self.always_busy(), |count| self.jitter_of(count));
+        let distance = self.distance.insert(distance);
         let (is_far, is_in_doubt) = (distance.is_far(), distance.is_in_doubt());
         let first_after = if is_in_doubt { Self::SURE_WITHIN } else { Self::FIRST_AFTER };
         if self.estimate.is_some() || now >= *self.first_heard.get_or_insert(now) + first_after {
@@ -283,13 +303,31 @@ impl Clock {
 
     /// The quickest of some trips on this path, and how much slower the others are.
     fn spread(&self, trip: fn(Sample) -> i64) -> (i64, i64) {
-        let count = self.on_this_path;
+        self.spread_of(self.on_this_path, trip)
+    }
+
+    fn spread_of(&self, latest: usize, trip: fn(Sample) -> i64) -> (i64, i64) {
+        let count = latest.min(self.on_this_path);
         let mut trips = [0; Self::KEPT];
         trips.iter_mut().zip(self.path()).for_each(|(slot, sample)| *slot = trip(sample));
         let trips = &mut trips[..count];
         trips.sort_unstable();
         // One ping that was held up says little about the next packet, so the median bounds the spread.
         (trips[0], (trips[count - 1] - trips[0]).min(3 * (trips[count / 2] - trips[0]) + LEAST_JITTER_US))
+    }
+
+    fn jitter_of(&self, latest: usize) -> i64 {
+        let (up, down) = (self.spread_of(latest, |it| it.up), self.spread_of(latest, |it| it.evened().down));
+        up.1.max(down.1).max(LEAST_JITTER_US)
+    }
+
+    /// What may have been added to every trip. A computer that stalls now and then adds nothing to the quickest, so
+    /// the median bounds this too.
+    fn always_busy(&self) -> i64 {
+        let latest = self.samples.iter().rev().take(Self::ENOUGH);
+        let mut delays = Vec::from_iter(latest.map(|it| it.wait + it.tardiness / 2));
+        delays.sort_unstable();
+        self.busy().min(4 * delays[delays.len() / 2])
     }
 
     /// A computer that is slow to take up one packet is about as slow to pass on another, and that would
@@ -310,24 +348,37 @@ impl Clock {
         if skew < 0 || skew > 4 * busy { skew } else { 0 }
     }
 
-    /// The quickest that two pings have shown, one after the other. If the player's clock stops for a moment, all that are
-    /// under way seem quicker than any can be.
+    /// The quickest round trip that a pong and a later ping make together. Unlike a
+    /// ping's own, it is timed by the venue's clock, so no number of stops of the player's can make it seem quicker.
+    fn back_and_there(&self) -> Option<i64> {
+        let trips = self.samples.iter().flat_map(|pong| {
+            let later = self.samples.iter().filter(|ping| pong.under_way.1 < ping.under_way.0);
+            later.map(|ping| pong.down + ping.up)
+        });
+        trips.min()
+    }
+
+    /// The quickest that two pings have shown, one after the other, and that the venue's clock bears out. If the player's
+    /// clock stops for a moment, all pings that are under way seem quicker than any can be.
     fn sure_round_trip(&self) -> i64 {
         let Some(quickest) = self.samples.iter().min_by_key(|it| it.round_trip()) else { return i64::MAX };
         let (left, came) = quickest.under_way;
         let others = self.samples.iter().filter(|it| it.under_way.1 < left || came < it.under_way.0);
-        others.map(|it| it.round_trip()).min().unwrap_or(quickest.round_trip())
+        let second = others.map(|it| it.round_trip()).min();
+        second.max(self.back_and_there()).unwrap_or(quickest.round_trip())
     }
 
     fn follow_offset(&mut self, now: Duration) -> i64 {
         let least = |trip: fn(Sample) -> i64| {
             self.samples.iter().copied().map(trip).min().expect("there is a sample")
         };
+        let back_and_there = self.back_and_there();
         // Jitter only ever adds, so the quickest trip each way is the truest, and they need not be one ping's.
         let trips = Trips {
             up: least(|it| it.up),
             down: least(|it| it.down),
-            round_trip: self.sure_round_trip(),
+            round_trip: back_and_there.map_or(i64::MAX, |_| self.sure_round_trip()),
+            back_and_there,
             are_few: self.samples.iter().filter(|it| it.skew != 0).count() > Self::KEPT / 4,
         };
         let now = micros(now.as_micros() as u64);
@@ -408,9 +459,8 @@ mod tests {
         }
     }
 
-    /// What is left of bug 189. Each stop shortens a ping, and so the two bear each other out.
+    /// Each stop shortens a ping, and the two must not bear each other out.
     #[test]
-    #[should_panic(expected = "µs wrong")]
     fn and_after_two_such_stops() {
         let terms = Terms { version: 1, schedule: Schedule { tick: Tick(1), starts: Time(0) }, venue: 0 };
         let lost =
@@ -424,5 +474,39 @@ mod tests {
         }
         let error = clock.estimate().unwrap().venue_time(own(91_000)).0.abs_diff(venues(91_000).0);
         assert!(error < 2_000, "it is {error} µs wrong, a minute later");
+    }
+
+    /// How many of 300 players are over 10 ms wrong, half a minute after up to 12 stops at random. Before those, their path
+    /// has become so much longer each way.
+    fn left_wrong_by_stops(longer_ms: u64) -> usize {
+        let terms = Terms { version: 1, schedule: Schedule { tick: Tick(1), starts: Time(0) }, venue: 0 };
+        let is_left_wrong = |&seed: &u64| {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let (way_ms, mut end) = (random.u64(20..300), 30_000);
+            let stops = Vec::from_iter((0..random.u8(1..=12)).map(|_| {
+                let (from, length) = (end + random.u64(50..1_000), random.u64(20..400));
+                end = from + length;
+                (from, length)
+            }));
+            let lost = |ms: u64| {
+                stops.iter().map(|&(from, length)| ms.saturating_sub(from).min(length)).sum::<u64>()
+            };
+            let own = |ms: u64| Duration::from_millis(ms - lost(ms));
+            let venues = |ms: u64| Time(1 << 50) + Duration::from_millis(ms);
+            let (mut clock, last) = (Clock::default(), end + 30_000);
+            for sent in (0..last).step_by(if random.bool() { 100 } else { 300 }) {
+                let [up, down] =
+                    [(); 2].map(|()| way_ms + random.u64(..5) + longer_ms * u64::from(sent > 10_000));
+                let (echo, at_gate) = (clock.ping(own(sent), Duration::ZERO), venues(sent + up));
+                clock.learn(own(sent + up + down), &Pong { echo, received: at_gate, sent: at_gate, terms });
+            }
+            clock.estimate().unwrap().venue_time(own(last)).0.abs_diff(venues(last).0) > 10_000
+        };
+        (0..300).filter(is_left_wrong).count()
+    }
+
+    #[test]
+    fn and_after_any_number_of_stops_also_on_a_path_that_has_become_longer() {
+        assert_eq!([0, 10, 20, 100].map(left_wrong_by_stops), [0; 4]);
     }
 }

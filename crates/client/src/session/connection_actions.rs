@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Down, Malformed, PartnerState, Purpose, Reason, Seat, TICK, Up, VERSION, envelopes};
+use quayside_wire::{Down, Malformed, Purpose, Reason, Seat, TICK, Ticket, Up, VERSION, envelopes};
 
 use super::inputs::Inputs;
 use super::old_seat::{Duty, OldSeat};
@@ -34,6 +34,8 @@ pub enum ConnectionAction {
     /// The standby becomes the old one, in place of any that there was.
     RetireStandby,
     DropOld,
+    /// Hang up every connection. The player is far back in the queue, and will dial again when it is time.
+    HangUp,
 }
 
 impl Session {
@@ -71,6 +73,10 @@ impl Session {
                 self.old_seat = Some(OldSeat::of_partner());
             }
             ConnectionAction::DropOld => self.old_seat = None,
+            ConnectionAction::HangUp => {
+                (self.queueing.must_hang_up, self.old_seat) = (false, None);
+                self.standby_disconnected();
+            }
             ConnectionAction::Switch | ConnectionAction::Move => {
                 let has_raced = matches!(self.line, Line::Greeting { .. });
                 let call = self.standby.take(now, has_raced).expect("there is a standby to change to");
@@ -79,7 +85,7 @@ impl Session {
                     let hush_due = if call.is_seated() { now + TICK } else { now };
                     // The partner of an earlier gate would take that one for the gate which covers.
                     let may_cover = call.kind == Kind::AnyGate || call.watches;
-                    self.old_seat = Some(OldSeat::of_gate(self.attempt, hush_due, may_cover));
+                    self.old_seat = Some(OldSeat::of_gate(hush_due, may_cover));
                 }
                 self.greet(now, call.word_due(now, round_trip));
                 if let (Line::Greeting { takes_inputs, .. }, Some(inputs)) =
@@ -145,7 +151,7 @@ impl Session {
             self.cues.write_for_partner(asks, seat, out);
         }
         if asks {
-            let (attempt, session, ticket) = (self.attempt, self.id, &*self.ticket);
+            let (attempt, session, ticket) = (self.attempt, self.id, Ticket::clip(&self.ticket));
             let purpose = Purpose::Partner { gate: self.standby.naming.gate };
             match call.kind {
                 _ if call.is_seated() => {
@@ -157,13 +163,9 @@ impl Session {
                 Kind::Partner => {
                     Up::Hello { version: VERSION, attempt, session, purpose, ticket }.encode(seat, out);
                     if self.inputs.is_none() {
-                        Up::Partnered { serial: 0, state: PartnerState::Dialling }.encode(seat, out);
+                        self.roles().encode(seat, out);
                     }
-                    let unwatched = out.len();
                     self.viewing.write_for_partner(now, attempt, seat, out);
-                    if out.len() == unwatched {
-                        self.viewing.introduce(seat, out);
-                    }
                 }
                 Kind::FormerPartner => {}
             }
@@ -290,15 +292,22 @@ impl Session {
 
     /// Appends a packet for the old connection, if one is due: see [`ConnectionAction::Move`].
     pub fn transmit_to_old_gate(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
-        let (round_trip, due) = (self.round_trip(), self.next_to_old_gate());
+        let (round_trip, due, roles) = (self.round_trip(), self.next_to_old_gate(), self.roles());
         let Some(old) = self.old_seat.as_mut().filter(|_| due <= now) else { return false };
-        old.write(now, seat, out);
+        if old.tell(now) {
+            roles.encode(seat, out);
+        }
         match (old.duty, &mut self.inputs) {
             (Duty::Hushed, Some(inputs)) if inputs.due() <= now => {
                 inputs.write(now, round_trip, false, seat, out)
             }
             (Duty::Covers, Some(inputs)) => {
-                inputs.write_copies(now, self.viewing.has_lower_budget(), seat, out)
+                let start = out.len();
+                inputs.write_copies(now, self.viewing.has_lower_budget(), seat, out);
+                // A partner is mostly replaced because it has died.
+                if !old.was_own && out.len() > start {
+                    inputs.repeat_timely(now);
+                }
             }
             _ => {}
         }
@@ -328,11 +337,14 @@ impl Session {
         let is_over =
             self.old_seat.is_some_and(|old| old.duty != Duty::Hushed) && self.covering_seat().is_none();
         let drop_old = (if is_over { Duration::ZERO } else { NEVER }, ConnectionAction::DropOld);
+        let drop_old =
+            if self.queueing.must_hang_up { (AT_ONCE, ConnectionAction::HangUp) } else { drop_old };
         let Deadlines { doubt, give_up } = self.deadlines();
         let wants_gate = give_up != NEVER;
         let Some(call) = self.standby.call else {
             let needed = self.asked_to_move.unwrap_or(doubt);
-            let dial_standby = if wants_gate { self.standby.dial_due(needed) } else { NEVER };
+            let dial_standby =
+                if wants_gate { self.standby.dial_due(needed).max(self.queueing.away_until) } else { NEVER };
             return [
                 drop_old,
                 (give_up, ConnectionAction::Dial),
@@ -395,7 +407,7 @@ impl Session {
     fn deadlines(&self) -> Deadlines {
         match (&self.line, self.wish) {
             (_, Wish::StayOut) | (Line::Unused, _) => Deadlines::at(NEVER),
-            (Line::None, _) => Deadlines::at(Duration::ZERO),
+            (Line::None, _) => Deadlines::at(self.queueing.away_until),
             (Line::Greeting { welcome: Some(_), .. }, _) => self.watch.for_clock(self.round_trip()),
             (Line::Greeting { is_open, .. }, _) => {
                 let Deadlines { doubt, give_up } = self.watch.for_welcome(self.round_trip());

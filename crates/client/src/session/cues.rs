@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use quayside_wire::{Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, ListPlace, Seat, Time, Up};
+use quayside_wire::{Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, ListPlace, Seat, Up};
 use quayside_world::{BodyId, Tick};
 
 use super::{Event, NEVER};
@@ -46,13 +46,13 @@ pub struct Cues {
 }
 
 impl Cues {
-    /// Returns the cue's key. Keys are taken from the clock, so they also rise from one of a body's sessions to the next.
-    pub fn give(&mut self, now: Time, draft: CueDraft) -> Result<u64, CueRefusal> {
+    /// Returns the cue's key, which counts them.
+    pub fn give(&mut self, draft: CueDraft) -> Result<u64, CueRefusal> {
         draft.check_size()?;
         if self.unjudged.len() == MOST_UNJUDGED {
             return Err(CueRefusal::TooOften);
         }
-        self.last_key = now.0.max(self.last_key + 1);
+        self.last_key += 1;
         self.unjudged.push_back((self.last_key, draft));
         Ok(self.last_key)
     }

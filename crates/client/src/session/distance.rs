@@ -11,13 +11,15 @@ use super::clock::{LEAST_JITTER_US, Sample};
 /// A player who is nearer than this, one way, always stamps the tick in which they act.
 pub const NEAR: Duration = Duration::from_millis(250);
 const NEAR_US: i64 = NEAR.as_micros() as i64;
-/// For how long pongs must keep saying otherwise. Those that a hiccup has held up all come at once.
+/// For how long a newcomer's pongs must keep saying otherwise. Those that a hiccup has held up all come at once.
 const FAR_AFTER: Duration = Duration::from_millis(700);
 /// What two idle computers add to the quickest trip.
 const OVERHEAD_US: i64 = 1_000;
 /// A path that is this much longer both ways is another. A busy computer at one end lengthens one way.
 const PLAIN_RISE_US: i64 = 60_000;
 const PLAIN_AFTER: i64 = 8;
+/// For so long. Pings then follow each other closely, and those that a stall has held up do not agree.
+const PLAIN_FOR: Duration = Duration::from_millis(350);
 /// So is one that has been this much longer for a whole stretch.
 const LASTING_RISE_US: i64 = 5_000;
 /// Short enough for two clocks to drift by no more than a millisecond or two.
@@ -30,10 +32,10 @@ const PLENTY: i64 = 128;
 
 /// How far the latest samples can be trusted.
 #[derive(Clone, Copy, Debug)]
-pub struct Noise {
-    pub jitter: i64,
+struct Noise {
+    jitter: i64,
     /// What busy computers may have added to every one of them, one way.
-    pub busy: i64,
+    busy: i64,
 }
 
 impl Noise {
@@ -81,9 +83,9 @@ impl Stretch {
 
 #[derive(Debug)]
 pub struct Distance {
-    /// The least that a trip has taken on this path, since when, and of how many.
+    first_heard: Duration,
+    /// The least that a trip has taken on this path, and of how many.
     way: i64,
-    since: Duration,
     count: i64,
     /// The quickest round trip of one ping on this path.
     quickest_ping: i64,
@@ -103,7 +105,7 @@ impl Distance {
         let (count, rise, jitter, last_heard, is_far) = Default::default();
         Distance {
             way: i64::MAX,
-            since: now,
+            first_heard: now,
             quickest_ping: i64::MAX,
             count,
             stretches,
@@ -136,28 +138,40 @@ impl Distance {
         !self.is_far && (self.is_rising() || may_be_far || may_have_grown)
     }
 
+    /// Whether the path has plainly grown, or is growing, to a length at which a few more pings would prove the player far.
+    pub fn may_have_turned_far(&self) -> bool {
+        let (way, count) = self.rise.map_or((self.way, self.count), |it| (it.round_trip / 2, 0));
+        !self.is_far && way >= NEAR_US && count < PLENTY / 4
+    }
+
     /// Frames come many times as often as pongs, and so find the gaps between stalls that those miss.
     pub fn on_frame(&mut self, down: i64) {
         let is_quick = !is_plainly_slower(down, self.stretches.map(|it| it.down));
         self.rise.take_if(|rise| is_quick || down < rise.down - LEAST_JITTER_US);
     }
 
-    pub fn learn(&mut self, now: Duration, sample: Sample, noise: Noise) {
-        self.jitter = noise.jitter.max(self.jitter - self.jitter / JITTER_FADES_OVER);
-        let noise = Noise { jitter: self.jitter, ..noise };
+    /// `jitter_of` gives that of so many of the latest samples. A step from one path to another must not pass for jitter,
+    /// which would take seconds to fade.
+    pub fn learn(&mut self, now: Duration, sample: Sample, busy: i64, jitter_of: impl Fn(usize) -> i64) {
         let is_slower = is_plainly_slower(sample.up, self.stretches.map(|it| it.up))
             && is_plainly_slower(sample.down, self.stretches.map(|it| it.down));
         self.rise = is_slower.then(|| self.rise.unwrap_or(Stretch::new(now)).with(sample));
+        let risen = self.rise.filter(|it| it.count >= PLAIN_AFTER && now >= it.began + PLAIN_FOR);
+        let has_fallen = self.count > 0 && sample.round_trip() / 2 < self.way - LEAST_JITTER_US;
+        self.jitter = match risen {
+            Some(rise) => jitter_of(rise.count as usize),
+            None if has_fallen => self.jitter,
+            None => jitter_of(self.count as usize + 1).max(self.jitter - self.jitter / JITTER_FADES_OVER),
+        };
+        let noise = Noise { jitter: self.jitter, busy };
         let (present, heard_before) =
             (self.stretches[0].with(sample), std::mem::replace(&mut self.last_heard, now));
 
-        if let Some(rise) = self.rise.filter(|it| it.count >= PLAIN_AFTER && now >= it.began + FAR_AFTER) {
+        if let Some(rise) = risen {
             self.begin_path(rise, noise);
-        } else if self.count > 0 && sample.round_trip() / 2 < self.way - LEAST_JITTER_US {
+        } else if has_fallen {
             // A new path has few samples, so it must not inherit the confidence of the old path's many.
-            let shorter = Stretch { began: self.since, ..Stretch::new(now).with(sample) };
-            self.begin_path(shorter, noise);
-            self.stretches[0].began = now;
+            self.begin_path(Stretch::new(now).with(sample), noise);
         } else {
             let is_apart = self.count == 0 || now >= heard_before + TOGETHER;
             (self.way, self.count) = (self.way.min(present.way(noise)), self.count + i64::from(is_apart));
@@ -169,14 +183,14 @@ impl Distance {
         self.quickest_ping = self.quickest_ping.min(sample.round_trip() - sample.skew);
         // Hysteresis: it takes more evidence to become far than to stay so.
         let doubt = if self.is_far { noise.luck(3, self.count) } else { noise.doubt(self.count) };
-        self.is_far = self.way - doubt >= NEAR_US && now >= self.since + FAR_AFTER;
+        self.is_far = self.way - doubt >= NEAR_US && now >= self.first_heard + FAR_AFTER;
     }
 
     fn begin_path(&mut self, first: Stretch, noise: Noise) {
         if first.way(noise) > self.way {
             self.quickest_ping = i64::MAX;
         }
-        (self.way, self.since, self.count) = (first.way(noise), first.began, first.count);
+        (self.way, self.count) = (first.way(noise), first.count);
         (self.stretches, self.rise) = ([first; 2], None);
     }
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Frame, Missed, Seat, Up};
+use quayside_wire::{Finding, Frame, Missed, Seat, Up};
 use quayside_world::Tick;
 
 use super::{AT_ONCE, NEVER};
@@ -40,6 +40,12 @@ impl Finals {
         }
     }
 
+    /// A denial can be overtaken by the tick itself.
+    pub fn vet(&self, tick: Tick, finding: Finding) -> Finding {
+        let is_outdated = finding == Finding::NotFinalYet && tick <= self.missed.newest;
+        if is_outdated { Finding::TryAgain } else { finding }
+    }
+
     pub fn are_lacking(&self) -> bool {
         self.missed.count() != 0
     }
@@ -67,5 +73,18 @@ impl Finals {
             self.awaited_until = replied_by + FRAME_EVERY * (self.missed.count() / 2);
             Up::Missed(self.missed).encode(seat, out);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_denial_of_a_tick_that_has_come_as_final_is_not_believed() {
+        let mut finals = Finals::after(Tick(3));
+        finals.missed.receive(Tick(7));
+        let vetted = [7, 8].map(|tick| finals.vet(Tick(tick), Finding::NotFinalYet));
+        assert_eq!(vetted, [Finding::TryAgain, Finding::NotFinalYet]);
     }
 }

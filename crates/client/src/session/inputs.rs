@@ -33,6 +33,8 @@ const ASK_AT_LEAST_EVERY: Duration = Duration::from_secs(1);
 /// input's answer came first. So when they have made no input for a window, they ask at once, and twice more at this interval.
 const ASK_EARLY_EVERY: Duration = Duration::from_millis(150);
 const ASKS_EARLY_ABOVE: Duration = Duration::from_millis(250);
+/// A player whose line turns longer than 250 ms, from any length, first waits for an answer for at least about this long.
+const SLOW_AFTER: Duration = Duration::from_millis(350);
 const MOST_UNANSWERED: usize = 1_024;
 /// Chromium sends datagrams of at most 1,024 bytes. These take 777, and leave room for all else that may be due.
 const MOST_IN_A_PACKET: usize = 48;
@@ -94,6 +96,8 @@ pub struct Inputs {
     present: Tick,
     last: Stamped,
     last_acted: Duration,
+    /// The first tick after that of the last word.
+    wordless_from: Tick,
     wanted: Wanted,
     holding: Holding,
     highest_answered: InputNumber,
@@ -124,6 +128,7 @@ impl Inputs {
             present: Tick(0),
             last: Stamped { number: welcome.last_input, tick: Tick(0), intent: Intent::default() },
             last_acted: Duration::ZERO,
+            wordless_from: Tick(0),
             wanted: Wanted::Nothing,
             holding: Holding::new(welcome.last_input),
             highest_answered: welcome.last_input,
@@ -143,6 +148,13 @@ impl Inputs {
     pub fn resume(&mut self, now: Duration) {
         self.unanswered.iter_mut().for_each(|it| it.again = Duration::ZERO);
         self.due = now;
+    }
+
+    /// Has the player's own gate sent a repeat of all that could still be in time.
+    pub fn repeat_timely(&mut self, now: Duration) {
+        let timely = self.unanswered.iter_mut().filter(|it| now < it.acted + INPUT_WINDOW);
+        timely.for_each(|it| it.again = it.again.min(now));
+        self.due = self.due.min(now + REPEAT_GAP);
     }
 
     /// Whether the latest input asks the body to move.
@@ -171,6 +183,13 @@ impl Inputs {
         self.wanted = Wanted::Unsent(intent);
     }
 
+    /// The rules hear one word of a body in a tick, so the next input is stamped later than the last word. Gives the
+    /// intent that is to hold afterwards.
+    pub fn make_way_for_a_word(&mut self) -> Intent {
+        self.last.tick = self.last.tick.max(self.wordless_from);
+        if let Wanted::Unsent(intent) = self.wanted { intent.held() } else { self.last.intent.held() }
+    }
+
     /// `time` is `now` on the venue's clock.
     pub fn act(
         &mut self,
@@ -194,6 +213,9 @@ impl Inputs {
         // A newer intent must not apply before an older one.
         let tick = not_before(self.last.tick, present.max(first_tick_in_reach(time, schedule, path)));
         (self.last, self.last_acted, self.wanted) = (Stamped { number, tick, intent }, now, Wanted::Sent);
+        if intent.word() != 0 {
+            self.wordless_from = Tick(tick.0.saturating_add(1));
+        }
         let spare = schedule.window_closes(tick).since(time + path.longest_way_up + LOOP_DELAY);
         let (input, last_chance) = (self.last, now + spare);
         self.unanswered.push_back(Unanswered {
@@ -334,11 +356,8 @@ impl Inputs {
         if newest.copies > 0 {
             return self.copy_again_at.max(self.backlogged_until);
         }
-        let not_overtaken = self.unanswered.partition_point(|it| it.input.number < self.highest_answered);
         let uncopied = self.unanswered.partition_point(|it| it.copies > 0);
-        // A gate that has answered a later input is at work, so a backlog that is draining causes no copies.
-        let overdue =
-            self.unanswered.get(not_overtaken).map_or(NEVER, |it| it.acted.saturating_add(self.patience));
+        let overdue = self.unanswered_since().saturating_add(self.patience);
         self.unanswered[uncopied]
             .last_chance
             .saturating_sub(COPY_AHEAD)
@@ -366,6 +385,17 @@ impl Inputs {
         if !copies.is_empty() {
             Up::encode_inputs(seat, self.body, copies.into_iter().rev(), out);
         }
+    }
+
+    pub fn are_answers_slow(&self, now: Duration) -> bool {
+        now >= self.unanswered_since().saturating_add(self.patience.max(SLOW_AFTER))
+    }
+
+    /// When the first input after the highest to be answered was made. A gate that has answered a later one is at work, so a
+    /// backlog that is draining does not count.
+    fn unanswered_since(&self) -> Duration {
+        let first = self.unanswered.partition_point(|it| it.input.number < self.highest_answered);
+        self.unanswered.get(first).map_or(NEVER, |it| it.acted)
     }
 
     fn overdue(&self) -> Duration {

@@ -3,20 +3,19 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Seat, Up};
-
 use super::NEVER;
 
-/// The new gate's first frame follows the hello by two of these or more, so one `Hush` may be lost.
+/// The new gate's first frame follows the hello by two of these or more, so one `Roles` may be lost.
 const TELL_EVERY: Duration = Duration::from_millis(20);
-/// `Cover` has no reply. It is told so many times at that pace, and then often enough that a draining gate waits for the player.
+/// `Roles` has no reply. A gate that is to cover is told so many times at that pace, and then often enough that a draining gate waits for the player.
 const QUICK_TELLINGS: u8 = 4;
 const REMIND_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug)]
 pub struct OldSeat {
     pub duty: Duty,
-    attempt: u32,
+    /// It was the player's own gate.
+    pub was_own: bool,
     may_cover: bool,
     /// The gate that it is to cover for, if it must be told and that is known.
     gate: Option<u16>,
@@ -33,17 +32,19 @@ pub enum Duty {
 }
 
 impl OldSeat {
-    pub fn of_gate(attempt: u32, hush_due: Duration, may_cover: bool) -> OldSeat {
-        OldSeat { duty: Duty::Hushed, attempt, may_cover, gate: None, tell_due: hush_due, tellings: 0 }
+    pub fn of_gate(hush_due: Duration, may_cover: bool) -> OldSeat {
+        OldSeat { duty: Duty::Hushed, was_own: true, may_cover, gate: None, tell_due: hush_due, tellings: 0 }
     }
 
     pub fn of_partner() -> OldSeat {
-        OldSeat { duty: Duty::Covers, attempt: 0, may_cover: true, gate: None, tell_due: NEVER, tellings: 0 }
-    }
-
-    /// Whether it was the player's own gate.
-    pub fn was_own(&self) -> bool {
-        self.attempt != 0
+        OldSeat {
+            duty: Duty::Covers,
+            was_own: false,
+            may_cover: true,
+            gate: None,
+            tell_due: NEVER,
+            tellings: 0,
+        }
     }
 
     /// One that was covering has done so for an earlier gate.
@@ -54,7 +55,7 @@ impl OldSeat {
 
     /// The present gate has said which it is.
     pub fn on_named(&mut self, gate: u16) {
-        if self.was_own() && (self.duty == Duty::Hushed || self.gate.is_none()) {
+        if self.was_own && (self.duty == Duty::Hushed || self.gate.is_none()) {
             self.gate = Some(gate);
         }
     }
@@ -66,14 +67,17 @@ impl OldSeat {
         }
     }
 
-    pub fn write(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) {
-        if now < self.due() {
-            return;
+    pub fn covers_for(&self) -> Option<u16> {
+        self.gate.filter(|_| self.duty == Duty::Covers)
+    }
+
+    /// Whether it is time to tell it the roles, which is then taken to be done.
+    pub fn tell(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.due();
+        if is_due {
+            self.tellings = self.tellings.saturating_add(self.covers_for().is_some().into());
+            self.tell_due = now + if self.tellings < QUICK_TELLINGS { TELL_EVERY } else { REMIND_EVERY };
         }
-        let attempt = self.attempt;
-        let gate = self.gate.filter(|_| self.duty == Duty::Covers);
-        self.tellings = self.tellings.saturating_add(gate.is_some().into());
-        self.tell_due = now + if self.tellings < QUICK_TELLINGS { TELL_EVERY } else { REMIND_EVERY };
-        gate.map_or(Up::Hush { attempt }, |gate| Up::Cover { attempt, gate }).encode(seat, out);
+        is_due
     }
 }

@@ -1,6 +1,6 @@
 //! The partner that the player's gate has named, and what the gate is told of it. The standby is dialled there.
 
-use quayside_wire::{Partner, PartnerState, Seat, Up};
+use quayside_wire::{Partner, PartnerState};
 
 #[derive(Debug, Default)]
 pub struct Naming {
@@ -49,10 +49,13 @@ impl Naming {
         self.is_news && !(has_former && self.has_told_of_former)
     }
 
-    /// While the player `has_former` gate or partner, the gate must go on leaving room for it, so the new name is not confirmed.
-    pub fn report(&mut self, has_former: bool, seat: Seat, out: &mut Vec<u8>) {
-        let (serial, state) = if has_former { (0, PartnerState::Ready) } else { (self.serial, self.state) };
+    /// The latest name's serial, and how it stands.
+    pub fn standing(&self) -> (u32, PartnerState) {
+        (self.serial, self.state)
+    }
+
+    /// A gate takes no name as confirmed while the player `has_former` gate or partner, so it must be told again.
+    pub fn note_told(&mut self, has_former: bool) {
         (self.is_news, self.has_told_of_former) = (self.is_news && has_former, has_former);
-        Up::Partnered { serial, state }.encode(seat, out);
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Finding, Seat, Up, VenuePart};
-use quayside_world::{BodyId, Tick, Venue};
+use quayside_wire::{Finding, Seat, Up};
+use quayside_world::{BodyId, Tick};
 
 use super::NEVER;
 use super::venue::VenueFetch;
@@ -50,14 +50,9 @@ impl Questions {
         self.venue.get_or_insert_default();
     }
 
-    /// The terms have changed, and name this venue.
-    pub fn on_venue_tag(&mut self, tag: u32) {
-        self.venue.iter_mut().for_each(|fetch| fetch.on_tag(tag));
-    }
-
-    /// Gives the venue, once all of it has come.
-    pub fn on_venue_part(&mut self, part: VenuePart<'_>) -> Option<Venue> {
-        self.venue.as_mut()?.on_part(part)
+    /// None unless the venue is followed.
+    pub fn venue(&mut self) -> Option<&mut VenueFetch> {
+        self.venue.as_deref_mut()
     }
 
     pub fn due(&self) -> Duration {
@@ -70,8 +65,11 @@ impl Questions {
             Up::AskExact { tick: *tick, body: *body }.encode(seat, out);
             *due = again_at;
         }
-        for offset in self.venue.iter_mut().flat_map(|fetch| fetch.ask(now, again_at)) {
-            Up::AskVenue { offset }.encode(seat, out);
+    }
+
+    pub fn write_venue(&mut self, now: Duration, again_at: Duration, seat: Seat, out: &mut Vec<u8>) {
+        if let Some(name) = self.venue().and_then(|fetch| fetch.ask(now, again_at)) {
+            Up::AskVenue { name }.encode(seat, out);
         }
     }
 }

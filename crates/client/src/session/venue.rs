@@ -1,85 +1,112 @@
-//! Fetches the venue's description, a few parts at a time. A terrain that it has is not fetched again.
+//! Fetches the venue's description, part by part. Parts are named by their contents, so those that a change
+//! leaves alone are not fetched again. A version that has been begun is finished before the next is asked for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quayside_wire::{VENUE_PART_BYTES, VenuePart, describes_terrain, read_venue, venue_tag};
-use quayside_world::{Terrain, Venue};
+use quayside_wire::{PartName, Terms, VENUE_PART_BYTES, VenuePart, VenueRoot, read_venue, venue_tag};
+use quayside_world::Venue;
 
 use super::NEVER;
 
-const MOST_BYTES: u32 = 16 << 20;
-/// So many parts are asked for in each round trip.
-const WINDOW: usize = 4;
+/// A list of more parts is refused: 32 MiB at the most.
+const MOST_PARTS: usize = (32 << 20) / VENUE_PART_BYTES;
+/// About 110 kbit/s, however far the player is. A gate has no room for parts that are asked for all at once.
+const ASK_EVERY: Duration = Duration::from_millis(60);
 
 #[derive(Debug, Default)]
 pub struct VenueFetch {
-    tag: u32,
-    /// By offset.
-    parts: BTreeMap<u32, Vec<u8>>,
-    total: u32,
-    /// How many of those last asked for have yet to come.
-    awaited: usize,
+    terms: Option<Terms>,
+    /// Of the newest root that has come.
+    version: Option<u64>,
+    layer: Option<Layer>,
+    parts: BTreeMap<PartName, Vec<u8>>,
+    /// The tag of the last venue that came whole.
+    told: Option<u32>,
     due: Duration,
-    /// Of the last venue that came whole.
-    terrain: Terrain,
+}
+
+/// How far down one version's tree the fetch has got.
+#[derive(Debug)]
+struct Layer {
+    tag: u32,
+    depth: u8,
+    bytes: Vec<u8>,
+    /// The parts that these bytes name, and that have yet to come, each with when to ask for it.
+    missing: VecDeque<(PartName, Duration)>,
+    /// All that the tree has named so far.
+    named: BTreeSet<PartName>,
 }
 
 impl VenueFetch {
     pub fn due(&self) -> Duration {
-        self.due
-    }
-
-    pub fn on_tag(&mut self, tag: u32) {
-        if self.tag != tag {
-            *self = VenueFetch { tag, terrain: self.terrain.clone(), ..VenueFetch::default() };
+        let is_behind = |terms: Terms| self.told != Some(terms.venue) && self.version < Some(terms.version);
+        match self.layer.as_ref().and_then(|layer| layer.missing.front()) {
+            Some(&(_, due)) => due.max(self.due),
+            None if self.terms.is_some_and(is_behind) => self.due,
+            None => NEVER,
         }
     }
 
-    /// The offsets to ask for now.
-    pub fn ask(&mut self, now: Duration, again_at: Duration) -> Vec<u32> {
-        if self.due > now {
-            return Vec::new();
+    pub fn on_terms(&mut self, terms: Terms) {
+        self.terms = Some(terms);
+    }
+
+    /// The part to ask for now, if any.
+    pub fn ask(&mut self, now: Duration, again_at: Duration) -> Option<PartName> {
+        if self.due() > now {
+            return None;
         }
-        let offsets = Vec::from_iter(self.missing().take(WINDOW));
-        (self.awaited, self.due) = (offsets.len(), again_at);
-        offsets
+        let Some(layer) = &mut self.layer else {
+            self.due = again_at;
+            return Some(PartName::ROOT);
+        };
+        let (name, _) = layer.missing.pop_front()?;
+        layer.missing.push_back((name, again_at));
+        self.due = now + ASK_EVERY;
+        Some(name)
+    }
+
+    /// Gives the venue, if all of it is here. No root is taken after a newer one or newer terms, so venues are told in order.
+    pub fn on_root(&mut self, VenueRoot { version, tag, depth, bytes }: VenueRoot<'_>) -> Option<Venue> {
+        let is_overtaken = self.terms.is_some_and(|terms| version < terms.version && tag != terms.venue);
+        if is_overtaken || Some(version) <= self.version {
+            return None;
+        }
+        (self.version, self.layer) = (Some(version), None);
+        let (missing, named) = Default::default();
+        self.descend(Layer { tag, depth, bytes: bytes.to_vec(), missing, named })
     }
 
     /// Gives the venue, once all of it has come.
     pub fn on_part(&mut self, part: VenuePart<'_>) -> Option<Venue> {
-        // Only the terms say which of two venues is the later.
-        if self.due == NEVER || part.total > MOST_BYTES || part.tag != self.tag {
-            return None;
+        let missing = &mut self.layer.as_mut()?.missing;
+        missing.remove(missing.iter().rposition(|&(name, _)| name == part.name)?);
+        self.parts.insert(part.name, part.bytes.to_vec());
+        let whole = self.layer.take_if(|layer| layer.missing.is_empty())?;
+        self.descend(whole)
+    }
+
+    fn descend(&mut self, mut layer: Layer) -> Option<Venue> {
+        self.due = Duration::ZERO;
+        while layer.depth > 0 {
+            let names = Vec::from_iter(PartName::all_in(&layer.bytes));
+            if names.len() > MOST_PARTS {
+                return None;
+            }
+            let lacked =
+                names.iter().filter(|&name| layer.named.insert(*name) && !self.parts.contains_key(name));
+            layer.missing.extend(lacked.map(|&name| (name, Duration::ZERO)));
+            if !layer.missing.is_empty() {
+                self.layer = Some(layer);
+                return None;
+            }
+            layer.bytes = Vec::from_iter(names.iter().map(|name| &self.parts[name][..])).concat();
+            layer.depth -= 1;
         }
-        self.missing().take(WINDOW).find(|&offset| offset == part.offset)?;
-        self.parts.insert(part.offset, part.bytes.to_vec());
-        (self.total, self.awaited) = (part.total, self.awaited.saturating_sub(1));
-        self.due = if self.awaited == 0 { Duration::ZERO } else { self.due };
-        if self.missing().next().is_some() {
-            return None;
-        }
-        let (fetched, held) = (self.wanted() as usize, self.held().to_vec());
-        let parts = std::mem::take(&mut self.parts).into_values();
-        let description = Vec::from_iter(parts.flatten().take(fetched).chain(held));
-        let venue = read_venue(&description).ok().filter(|_| venue_tag(&description) == self.tag)?;
-        (self.terrain, self.due) = (venue.terrain.clone(), NEVER);
-        Some(venue)
-    }
-
-    /// Only the first, until that has told how long the rest is.
-    fn missing(&self) -> impl Iterator<Item = u32> {
-        (0..self.wanted().max(1)).step_by(VENUE_PART_BYTES).filter(|offset| !self.parts.contains_key(offset))
-    }
-
-    fn wanted(&self) -> u32 {
-        self.total.saturating_sub(self.held().len() as u32)
-    }
-
-    /// The end of the description, if that is the terrain that it has.
-    fn held(&self) -> &[u8] {
-        let is_same = self.parts.get(&0).is_some_and(|start| describes_terrain(start, &self.terrain));
-        if is_same { self.terrain.bytes() } else { &[] }
+        self.parts.retain(|name, _| layer.named.contains(name));
+        let venue = read_venue(&layer.bytes).ok().filter(|_| venue_tag(&layer.bytes) == layer.tag)?;
+        (self.told.replace(layer.tag) != Some(layer.tag)).then_some(venue)
     }
 }
 
@@ -90,18 +117,41 @@ mod tests {
 
     use super::*;
 
+    fn hall(side: f64) -> Venue {
+        Venue::hall(Place::from_metres(side, side), Vec::new())
+    }
+
     #[test]
-    fn a_part_that_newer_terms_have_overtaken_does_not_bring_the_old_venue_back() {
-        let venues = [20.0, 30.0].map(|side| Venue::hall(Place::from_metres(side, side), Vec::new()));
-        let [old, new] = venues.each_ref().map(describe_venue);
+    fn a_root_that_a_newer_one_has_overtaken_does_not_bring_the_old_venue_back() {
         let mut fetch = VenueFetch::default();
-        for description in [&old, &new] {
-            fetch.on_tag(venue_tag(description));
-            fetch.ask(Duration::ZERO, Duration::from_secs(1));
-        }
-        let told = [&old, &new].map(|bytes| {
-            fetch.on_part(VenuePart { tag: venue_tag(bytes), total: bytes.len() as u32, offset: 0, bytes })
+        let told = [(2, hall(30.0)), (1, hall(20.0))].map(|(version, venue)| {
+            let bytes = &describe_venue(&venue);
+            fetch.on_root(VenueRoot { version, tag: venue_tag(bytes), depth: 0, bytes })
         });
-        assert_eq!(told, [None, Some(venues[1].clone())]);
+        assert_eq!(told, [Some(hall(30.0)), None]);
+    }
+
+    #[test]
+    fn nor_does_one_that_newer_terms_have_overtaken() {
+        let (mut fetch, [old, new]) =
+            (VenueFetch::default(), [20.0, 30.0].map(|it| describe_venue(&hall(it))));
+        let schedule = quayside_wire::Schedule { tick: Default::default(), starts: Default::default() };
+        fetch.on_terms(Terms { version: 2, schedule, venue: venue_tag(&new) });
+        let told = [(1, &old), (2, &new)].map(|(version, bytes)| {
+            fetch.on_root(VenueRoot { version, tag: venue_tag(bytes), depth: 0, bytes })
+        });
+        assert_eq!(told, [None, Some(hall(30.0))]);
+    }
+
+    #[test]
+    fn at_a_gate_that_lacks_the_version_begun_only_what_differs_is_fetched() {
+        let (mut fetch, description) = (VenueFetch::default(), describe_venue(&hall(30.0)));
+        let ((start, end), tag) = (description.split_at(16), venue_tag(&description));
+        let [old, new] = [[1, 2], [3, 2]].map(|names| names.map(u64::to_le_bytes).concat());
+        fetch.on_root(VenueRoot { version: 1, tag: 0, depth: 1, bytes: &old });
+        fetch.on_part(VenuePart { name: PartName(2), bytes: end });
+        fetch.on_root(VenueRoot { version: 2, tag, depth: 1, bytes: &new });
+        assert_eq!(fetch.ask(Duration::ZERO, NEVER), Some(PartName(3)));
+        assert_eq!(fetch.on_part(VenuePart { name: PartName(3), bytes: start }), Some(hall(30.0)));
     }
 }

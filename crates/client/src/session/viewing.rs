@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{CrowdPacket, Knows, Receipt, Seat, Up, Watch};
+use quayside_wire::{CrowdPacket, Receipt, Seat, Up, Watch};
 
 use super::{AT_ONCE, NEVER};
 use crate::crowd::WholeCrowd;
@@ -156,24 +156,25 @@ impl Viewing {
     pub fn write_for_partner(&self, now: Duration, attempt: u32, seat: Seat, out: &mut Vec<u8>) {
         if let Some(crowd) = self.crowd.as_ref().filter(|_| now < self.asks_partner_until) {
             let (budget_kbit, camera, holdings) = (self.budget_kbit, self.camera, Some(crowd.holdings()));
-            let (wants_crowd, knows, receipt) = (true, Knows::ALL, None);
-            Up::Watch(Watch { attempt, budget_kbit, wants_crowd, knows, camera, receipt, holdings })
+            let (wants_crowd, receipt) = (true, None);
+            Up::Watch(Watch { attempt, budget_kbit, wants_crowd, camera, receipt, holdings })
                 .encode(seat, out);
         } else if self.has_lower_budget() {
             self.write_bare(attempt, seat, out);
         }
     }
 
-    /// Says what this client knows, in the packet of a hello that no other `Watch` goes with.
-    pub fn introduce(&self, seat: Seat, out: &mut Vec<u8>) {
-        self.write_bare(0, seat, out);
+    /// For the packet of a hello that no other `Watch` goes with, so that a lower budget holds from the first frame.
+    pub fn write_budget(&self, seat: Seat, out: &mut Vec<u8>) {
+        if self.has_lower_budget() {
+            self.write_bare(0, seat, out);
+        }
     }
 
     fn write_bare(&self, attempt: u32, seat: Seat, out: &mut Vec<u8>) {
-        let (budget_kbit, knows) = (self.budget_kbit, Knows::ALL);
+        let budget_kbit = self.budget_kbit;
         let (wants_crowd, camera, receipt, holdings) = Default::default();
-        Up::Watch(Watch { attempt, budget_kbit, wants_crowd, knows, camera, receipt, holdings })
-            .encode(seat, out);
+        Up::Watch(Watch { attempt, budget_kbit, wants_crowd, camera, receipt, holdings }).encode(seat, out);
     }
 
     /// `has_ride` if the packet is going anyway.
@@ -189,7 +190,6 @@ impl Viewing {
             attempt,
             budget_kbit: self.budget_kbit,
             wants_crowd: self.wish != CrowdWish::None,
-            knows: Knows::ALL,
             camera: self.camera,
             receipt: self.heard.map(|(serial, came, heard)| Receipt {
                 serial,

@@ -106,7 +106,7 @@ impl Watch {
         }
     }
 
-    /// The gate holds a newcomer's join until it hears that they have reached their partner, so its welcome is due no sooner.
+    /// The gate holds a newcomer's join until it hears that they have reached their partner and there is a place, so its welcome is due no sooner.
     pub fn on_held(&mut self, answer_due: Duration) {
         self.answered = answer_due;
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{MAX_FRIENDS, MAX_LOOKUPS, PlayerId, Seat, Up, WhoDown, WhoUp};
+use quayside_wire::{LoginId, MAX_FRIENDS, MAX_LOOKUPS, PlayerId, Seat, Up, WhoDown, WhoUp};
 use quayside_world::BodyId;
 
 use super::{Event, NEVER};
@@ -18,6 +18,8 @@ const MOST_TRIES: u8 = 8;
 #[derive(Debug, Default)]
 pub struct Who {
     open: Vec<Lookup>,
+    /// Ids whose numbers are wanted, each with when to ask. Every gate can tell, so none is given up.
+    ids: Vec<(LoginId, Duration)>,
     next_ask: Duration,
     friends: Vec<PlayerId>,
     /// As the player was last told.
@@ -41,6 +43,13 @@ impl Who {
         is_open(&self.open)
     }
 
+    pub fn ask_number(&mut self, id: &LoginId) -> bool {
+        let is_open = self.ids.iter().any(|(open, _)| open == id);
+        let has_room = self.ids.len() < MOST_OPEN;
+        self.ids.extend((!is_open && has_room).then(|| (id.clone(), Duration::ZERO)));
+        is_open || has_room
+    }
+
     pub fn follow(&mut self, friends: &[PlayerId]) -> bool {
         if friends.len() <= MAX_FRIENDS {
             (self.friends, self.follow_due) = (friends.into(), Some(Duration::ZERO));
@@ -59,6 +68,11 @@ impl Who {
                     if self.open.extract_if(.., |lookup| lookup.body == body).next().is_some() {
                         tell(Event::Person { body, person });
                     }
+                }
+            }
+            WhoDown::Number(id, player) => {
+                if self.ids.extract_if(.., |(open, _)| *open == id).next().is_some() {
+                    tell(Event::Number { id, player });
                 }
             }
             WhoDown::Following(following) if following.iter().map(|(friend, _)| friend).eq(&self.friends) => {
@@ -81,13 +95,18 @@ impl Who {
 
     pub fn due(&self) -> Duration {
         let lookups = self.open.iter().filter(|lookup| lookup.tries < MOST_TRIES).map(|lookup| lookup.due);
-        lookups.min().unwrap_or(NEVER).max(self.next_ask).min(self.follow_due.unwrap_or(NEVER))
+        let questions = lookups.chain(self.ids.iter().map(|&(_, due)| due));
+        questions.min().unwrap_or(NEVER).max(self.next_ask).min(self.follow_due.unwrap_or(NEVER))
     }
 
     pub fn write(&mut self, now: Duration, again_at: Duration, seat: Seat, out: &mut Vec<u8>) {
         if let Some(due) = self.follow_due.as_mut().filter(|due| **due <= now) {
             *due = again_at;
             Up::Who(WhoUp::Follow(self.friends.clone())).encode(seat, out);
+        }
+        if let Some((id, due)) = self.ids.iter_mut().find(|(_, due)| self.next_ask.max(*due) <= now) {
+            (*due, self.next_ask) = (again_at, now + ASK_EVERY);
+            Up::Who(WhoUp::AskNumber(id.clone())).encode(seat, out);
         }
         let is_due = |lookup: &&mut Lookup| lookup.due.max(self.next_ask) <= now && lookup.tries < MOST_TRIES;
         let bodies = Vec::from_iter(self.open.iter_mut().filter(is_due).take(MAX_LOOKUPS).map(|lookup| {

@@ -104,6 +104,7 @@ pub struct Clock {
     wall_offset: WallOffset,
     majority_since: Option<Duration>,
     hasty_rounds: u32,
+    last_hasty_round: Duration,
     next_round: Duration,
 }
 
@@ -123,6 +124,7 @@ impl Clock {
             wall_offset: WallOffset::default(),
             majority_since: None,
             hasty_rounds: HASTY_ROUNDS,
+            last_hasty_round: Duration::ZERO,
             next_round: Duration::ZERO,
         }
     }
@@ -135,6 +137,14 @@ impl Clock {
     /// From the venue's clock to the one by which tickets are judged.
     pub fn wall_offset(&self) -> WallOffset {
         self.wall_offset
+    }
+
+    /// How long ago this process asked the question, if the message answers one. The first questions also wait for handshakes, and
+    /// do not count, however late they are answered.
+    pub fn round_trip(&self, uptime: Duration, message: &Message) -> Option<Duration> {
+        let Message::TellTime(TellTime { question, .. }) = message else { return None };
+        let counts = question.life == self.life && question.asked > self.last_hasty_round;
+        uptime.checked_sub(question.asked).filter(|_| counts)
     }
 
     /// Takes the messages that are about the time, and gives any other back.
@@ -168,6 +178,9 @@ impl Clock {
             out.send(self.me, self.wall_offset);
         }
         self.hasty_rounds = self.hasty_rounds.saturating_sub(self.offset.is_some().into());
+        if self.hasty_rounds > 0 {
+            self.last_hasty_round = local.uptime;
+        }
         self.next_round = local.uptime + if self.hasty_rounds > 0 { ASK_EVERY_AT_FIRST } else { ASK_EVERY };
         let has = self.now(local.uptime).map(|now| (now, self.setting));
         for timekeeper in self.layout.replicas_of(Group::Control).filter(|&timekeeper| timekeeper != self.me)

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::programme::Programme;
 use crate::protocol::cue_sheet::{CueSheet, PerformersCue, Posted};
 use crate::protocol::set_list::{BadSetList, Runner, SetChange, SetCommand};
+use crate::protocol::tick_events::TickEvents;
 
 /// A tick's events are sealed this many ticks after it starts.
 const SEALED_AFTER: u64 = 3;
@@ -26,6 +27,8 @@ const MOST_LEAD: u64 = 3600 * TICKS_PER_SECOND;
 /// Cues that hold or are still to come. Performers cannot take the operator's last places.
 const MOST_OPEN: usize = 64;
 const MOST_OPEN_FOR_PERFORMERS: usize = 48;
+/// Performers may give no cue on a topic that begins with this.
+const OPERATORS_OWN: &str = "operator.";
 /// Every cue costs every player a packet, so all performers together may give so many in so many ticks.
 const PERFORMERS_RATE: (usize, u64) = (8, 4 * TICKS_PER_SECOND);
 
@@ -36,6 +39,10 @@ pub struct CueBook {
     /// These go into the next tick's events, and so into history.
     unrecorded: Vec<Cue>,
     set_change: Option<SetChange>,
+    /// While an entry from before format 6 is applied: a command to the set list delays only cues on its own topics,
+    /// and performers may use any topic.
+    #[serde(skip)]
+    pub precedes_format_6: bool,
 }
 
 impl CueBook {
@@ -54,14 +61,13 @@ impl CueBook {
     /// Takes a cue from the operator, or `by` a performer, or changes nothing.
     pub fn give(&mut self, sealed: Tick, by: Option<BodyId>, draft: &CueDraft) -> CueVerdict {
         draft.check_size()?;
-        // A command to the set list takes effect a tick later, and must not undo a cue that is given after it.
-        let is_commanded = self.set_change.is_some()
-            && self
-                .unrecorded
-                .iter()
-                .any(|it| it.says.topic == draft.topic && it.says.tick == sealed.next() + USUAL_LEAD);
-        let tick =
-            if draft.tick == Tick(0) { sealed + USUAL_LEAD + u64::from(is_commanded) } else { draft.tick };
+        // Calls take effect in the order of the log. So a cue that follows a command to the set list starts no earlier than
+        // that does, and comes after all that the list gives for that tick.
+        let commanded = self.set_change.is_some().then_some(sealed.next() + USUAL_LEAD).filter(|&tick| {
+            !self.precedes_format_6
+                || self.unrecorded.iter().any(|it| it.says.topic == draft.topic && it.says.tick == tick)
+        });
+        let tick = if draft.tick == Tick(0) { commanded.unwrap_or(sealed + USUAL_LEAD) } else { draft.tick };
         let (most_lately, lately) = PERFORMERS_RATE;
         let count =
             |counts: &dyn Fn(&Posted) -> bool| self.sheet.posted().iter().filter(|it| counts(it)).count();
@@ -73,6 +79,9 @@ impl CueBook {
             count(&|it| it.cue.by.is_some() && it.ends > sealed).saturating_sub(MOST_OPEN_FOR_PERFORMERS);
         let most_open = most_open + usize::from(replaces) + if by.is_none() { lent } else { 0 };
         match () {
+            () if by.is_some() && draft.topic.starts_with(OPERATORS_OWN) && !self.precedes_format_6 => {
+                Err(CueRefusal::NotAllowed)
+            }
             () if tick < sealed + LEAST_LEAD => Err(CueRefusal::TooLate),
             () if tick > sealed + MOST_LEAD => Err(CueRefusal::TooEarly),
             () if by.is_some()
@@ -81,14 +90,19 @@ impl CueBook {
                 Err(CueRefusal::TooOften)
             }
             () if count(&|it| it.ends > sealed) >= most_open => Err(CueRefusal::Full),
-            () => Ok(self.post(sealed, by, CueDraft { tick, ..draft.clone() }, ListPlace::NONE)),
+            () => {
+                if let Some(change) = self.set_change.as_mut().filter(|_| commanded == Some(tick)) {
+                    change.taken_since.insert(draft.topic.clone());
+                }
+                Ok(self.post(sealed, by, CueDraft { tick, ..draft.clone() }, ListPlace::NONE))
+            }
         }
     }
 
     /// The verdict goes on the sheet, so that a repeat through any gate gets the same.
     pub fn hear_performer(&mut self, sealed: Tick, body: BodyId, cue: &PerformersCue) {
         let verdict = self.give(sealed, Some(body), &cue.draft);
-        self.revise().note_verdict(body, cue.key, verdict);
+        self.revise().note_verdict(body, cue, verdict);
     }
 
     /// It takes effect in two seconds, since the cues before then are already on their way.
@@ -102,22 +116,27 @@ impl CueBook {
                 it.place != ListPlace::NONE || (it.cue.by.is_none() && is_the_same)
             })
         };
+        let was_playing = self.sheet.set.as_ref().is_some_and(|set| !set.paused);
         let drafts = Runner::obey(&mut self.runner, command, tick, is_its_own)?;
         drafts.into_iter().for_each(|draft| _ = self.post(sealed, None, draft, ListPlace::NONE));
         self.show_set(tick);
         let change = self.set_change.get_or_insert_default();
         change.playhead = self.runner.as_ref().map(|runner| runner.at);
+        if !(was_playing && *command == SetCommand::Resume) {
+            change.taken_since.clear();
+        }
         if let SetCommand::Run(list) = command {
             change.list = Some(list.clone());
         }
         Ok(())
     }
 
-    /// Called for every tick, with the cues that its events have recorded and the bodies that leave in it.
-    pub fn seal(&mut self, tick: Tick, recorded: &[Cue], leavers: impl Iterator<Item = BodyId>) {
+    /// Called for every tick, with its events as they are logged.
+    pub fn seal(&mut self, tick_events: &TickEvents) {
+        let (tick, recorded) = (tick_events.tick, &tick_events.cues);
         self.set_change = None;
         self.unrecorded.retain(|cue| recorded.last().is_none_or(|last| cue.number > last.number));
-        for body in leavers {
+        for &(body, _) in &tick_events.leaves {
             if self.sheet.has_verdicts_for(body) {
                 self.revise().forget_performer(body);
             }
@@ -126,7 +145,7 @@ impl CueBook {
             self.revise().forget_stale(tick);
         }
         let Some(runner) = &mut self.runner else { return };
-        let (drafts, is_new_item) = runner.advance(tick + USUAL_LEAD);
+        let (drafts, is_new_item) = runner.advance(tick + USUAL_LEAD, tick_events.set.as_ref());
         self.runner.take_if(|runner| runner.is_over());
         drafts.into_iter().for_each(|(draft, place)| _ = self.post(tick, None, draft, place));
         if is_new_item {

@@ -5,7 +5,7 @@ use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::{CueBook, USUAL_LEAD};
-use crate::protocol::cue_sheet::CueSheet;
+use crate::protocol::cue_sheet::{CueSheet, Posted};
 use crate::protocol::set_list::{Runner, SetChange};
 use crate::protocol::tick_events::TickEvents;
 
@@ -22,11 +22,15 @@ pub struct Programme {
 struct Unrecorded {
     by: Option<BodyId>,
     says: CueDraft,
-    #[serde(with = "crate::protocol::added")]
+    #[serde(default)]
     place: ListPlace,
 }
 
 impl Programme {
+    pub fn posted(&self) -> &[Posted] {
+        self.sheet.posted()
+    }
+
     /// Goes on by one tick of history.
     pub fn follow(&mut self, tick_events: &TickEvents) {
         self.sealed = tick_events.tick;
@@ -38,12 +42,12 @@ impl Programme {
         if tick_events.tick.0.is_multiple_of(TICKS_PER_SECOND) {
             self.sheet.forget_stale(tick_events.tick);
         }
-        if let Some(SetChange { list, playhead }) = tick_events.set.clone() {
+        if let Some(SetChange { list, playhead, .. }) = tick_events.set.clone() {
             let run = list.map(|list| (list, None)).or(self.runner.take().map(|it| (it.list, it.began)));
             self.runner = run.zip(playhead).map(|((list, began), at)| Runner { list, at, began });
         }
         if let Some(runner) = &mut self.runner {
-            let (drafts, _) = runner.advance(tick_events.tick + USUAL_LEAD);
+            let (drafts, _) = runner.advance(tick_events.tick + USUAL_LEAD, tick_events.set.as_ref());
             self.unrecorded.extend(drafts.into_iter().map(|(says, place)| Unrecorded {
                 by: None,
                 says,
@@ -78,7 +82,7 @@ impl CueBook {
         let Programme { sheet, runner, .. } = programme.moved_to(tick);
         let open = sheet.posted().iter().filter(|posted| posted.ends > tick);
         let unrecorded = open.map(|posted| posted.cue.clone()).collect();
-        let mut book = CueBook { sheet: sheet.into(), runner, unrecorded, set_change: None };
+        let mut book = CueBook { sheet: sheet.into(), runner, unrecorded, ..CueBook::default() };
         book.show_set(tick.next() + USUAL_LEAD);
         book
     }

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use quayside_client::{Event, Session};
 use quayside_wire::{
-    CueDown, Down, Knows, PlayerId, Pong, Schedule, Seat, SessionId, Terms, Time, Up, Welcome, envelopes,
+    CueDown, Down, PlayerId, Pong, Schedule, Seat, SessionId, Terms, Time, Up, Welcome, envelopes,
 };
 
 use super::*;
@@ -31,8 +31,9 @@ impl Log {
             let recorded = self.book.unrecorded().to_vec();
             self.sealed = self.sealed.next();
             let (cues, set) = (recorded.clone(), self.book.set_change());
-            self.followed.follow(&TickEvents { tick: self.sealed, cues, set, ..TickEvents::default() });
-            self.book.seal(self.sealed, &recorded, std::iter::empty());
+            let tick_events = TickEvents { tick: self.sealed, cues, set, ..TickEvents::default() };
+            self.followed.follow(&tick_events);
+            self.book.seal(&tick_events);
             self.history.extend(recorded);
         }
     }
@@ -181,16 +182,99 @@ fn ever_new_topics_that_are_begun_and_ended_take_only_so_much_room() {
     assert!(log.book.sheet().posted().len() <= 128 + 256);
 }
 
+fn jump(session: u64, key: u64) -> PerformersCue {
+    PerformersCue::new(SessionKey { player: PlayerId(1), id: SessionId(session) }, key, draft("jump", 0, 0))
+}
+
+#[test]
+fn a_new_session_is_not_told_an_older_ones_verdict_even_after_a_restore() {
+    let mut book = CueBook::default();
+    book.hear_performer(Tick(0), SINGER, &jump(1, 1));
+    let restored = CueBook::opening(Tick(9000), book.programme(Tick(0)));
+    for mut book in [book, restored] {
+        assert_eq!(book.sheet().verdict(SINGER, &jump(1, 1)), Some(Ok(CueNumber(1))));
+        assert!(book.sheet().awaits_verdict(SINGER, &jump(2, 1)));
+        book.hear_performer(Tick(9000), SINGER, &jump(2, 1));
+        assert_eq!(book.sheet().verdict(SINGER, &jump(2, 1)), Some(Ok(book.sheet().last())));
+        assert_eq!(book.sheet().verdict(SINGER, &jump(1, 1)), None);
+    }
+}
+
+#[test]
+fn an_older_logs_cues_share_their_keys_across_sessions_as_they_did() {
+    let as_it_was = |PerformersCue { session, key, draft, .. }| {
+        let entry = postcard::to_stdvec(&(session, key, draft, None::<SessionId>)).unwrap();
+        postcard::from_bytes::<PerformersCue>(&entry).unwrap()
+    };
+    let mut book = CueBook::default();
+    (100..116).for_each(|key| book.hear_performer(Tick(0), SINGER, &as_it_was(jump(1, key))));
+    let awaits = [99, 115, 116].map(|key| book.sheet().awaits_verdict(SINGER, &as_it_was(jump(2, key))));
+    assert_eq!(awaits, [false, false, true]);
+    assert!(book.sheet().awaits_verdict(SINGER, &jump(2, 1)));
+}
+
+/// Every sequence of four calls, with each in the tick of the last or in the next.
+#[test]
+fn calls_in_quick_succession_leave_what_they_would_have_left_a_second_apart() {
+    let list = Arc::new(two_songs());
+    let calls = [
+        SetCommand::Run(list.clone()),
+        SetCommand::Skip,
+        SetCommand::Pause,
+        SetCommand::Resume,
+        SetCommand::Stop,
+    ];
+    let [run, skip, pause, resume, stop, cue] = [0, 1, 2, 3, 4, 5];
+    let song = |book: &CueBook, tick| {
+        let latest = book.sheet().latest_by_topic(tick).remove("song");
+        latest.filter(|it| it.ends > tick).map(|it| it.cue.says.data.clone())
+    };
+    let outcome = |choices: [usize; 4], gaps: [u64; 4]| {
+        let mut log = Log::default();
+        log.command_then_run(SetCommand::Run(list.clone()), 5);
+        for (nth, (choice, gap)) in choices.into_iter().zip(gaps).enumerate() {
+            match calls.get(choice) {
+                Some(command) => _ = log.book.command(log.sealed, command),
+                None => {
+                    _ = log
+                        .give(None, CueDraft { data: nth.to_string().into(), ..draft("song", 0, 900) })
+                        .unwrap()
+                }
+            }
+            log.run(gap);
+        }
+        let restored = CueBook::opening(log.sealed, log.followed.clone());
+        [&log.book, &restored].map(|book| song(book, log.sealed + USUAL_LEAD + 5))
+    };
+    for number in 0..6_usize.pow(4) {
+        let choices = [1, 6, 36, 216].map(|unit| number / unit % 6);
+        let [expected, _] = outcome(choices, [30; 4]);
+        for bits in 0..8 {
+            let gaps = [bits & 1, bits >> 1 & 1, bits >> 2, 1];
+            // An item that is left in the very tick in which it was reached gives no cue, and so replaces none.
+            let leaves_unplayed = |(first, then): (usize, usize)| {
+                [run, skip, resume].contains(&choices[first])
+                    && [run, skip, pause, stop].contains(&choices[then])
+                    && gaps[first..then].iter().all(|&gap| gap == 0)
+            };
+            let mut pairs = (0..4).flat_map(|then| (0..then).map(move |first| (first, then)));
+            if ![run, cue].contains(&choices[3]) && pairs.any(leaves_unplayed) {
+                continue;
+            }
+            assert_eq!(outcome(choices, gaps), [expected.clone(), expected.clone()], "{choices:?}, {gaps:?}");
+        }
+    }
+}
+
 #[test]
 fn no_late_repeat_of_a_performers_cue_is_judged_again() {
     let mut book = CueBook::default();
-    let session = SessionKey { player: PlayerId(1), id: SessionId(1) };
     for key in 1..100 {
-        assert!(book.sheet().awaits_verdict(SINGER, key));
-        book.hear_performer(Tick(0), SINGER, &PerformersCue { session, key, draft: draft("jump", 0, 0) });
-        assert!((1..=key).all(|key| !book.sheet().awaits_verdict(SINGER, key)));
+        assert!(book.sheet().awaits_verdict(SINGER, &jump(1, key)));
+        book.hear_performer(Tick(0), SINGER, &jump(1, key));
+        assert!((1..=key).all(|key| !book.sheet().awaits_verdict(SINGER, &jump(1, key))));
     }
-    assert_eq!(book.sheet().verdict(SINGER, 99), Some(Err(CueRefusal::TooOften)));
+    assert_eq!(book.sheet().verdict(SINGER, &jump(1, 99)), Some(Err(CueRefusal::TooOften)));
 }
 
 #[test]
@@ -285,10 +369,9 @@ fn a_generation_that_ends_in_any_tick_hands_on_a_show_that_goes_on_as_it_would_h
 }
 
 /// What a client that stays open is told of the sheet, as its gate would send it.
-fn tell(session: &mut Session, log: &Log, knows: Knows, told: &mut Vec<Cue>) {
+fn tell(session: &mut Session, log: &Log, told: &mut Vec<Cue>) {
     let sheet = log.book.sheet();
     let (cues, places) = sheet.posted().iter().map(|it| (it.cue.clone(), it.place)).unzip();
-    let places = if knows.has(Knows::LIST_PLACES) { places } else { Vec::new() };
     let mut packet = Vec::new();
     Down::Cue(CueDown::Cues { after: CueNumber(0), through: sheet.last(), cues, places })
         .encode(Seat(0), &mut packet);
@@ -307,7 +390,15 @@ fn welcomed() -> Session {
         for message in envelopes(&said).flatten().flat_map(Up::decode) {
             let reply = match message {
                 Up::Ping { echo } => Down::Pong(Pong { echo, received: time, sent: time, terms }),
-                _ => Down::Welcome(Welcome { attempt: 1, player, body: SINGER, since, last_input, terms }),
+                _ => Down::Welcome(Welcome {
+                    attempt: 1,
+                    player,
+                    body: SINGER,
+                    since,
+                    last_input,
+                    terms,
+                    cluster: 1,
+                }),
             };
             reply.encode(Seat(0), &mut replies);
         }
@@ -319,7 +410,8 @@ fn welcomed() -> Session {
 }
 
 /// History does not say what the lost cluster gave after its end, or under which numbers.
-fn assert_a_lost_cue_is_told_once(knows: Knows) {
+#[test]
+fn a_set_lists_cue_that_was_given_after_history_ends_is_told_once() {
     let opening = Tick(9000);
     let lost_commands = [None, Some(SetCommand::Pause), Some(SetCommand::Skip), Some(SetCommand::Stop)];
     for (ends, lost_command) in
@@ -333,10 +425,10 @@ fn assert_a_lost_cue_is_told_once(knows: Knows) {
         lost_command.iter().for_each(|command| lost.command_then_run(command.clone(), 0));
         for (log, ticks) in [(&mut lost, 150), (&mut heir, 600)] {
             log.run(ticks);
-            tell(&mut session, log, knows, &mut told);
+            tell(&mut session, log, &mut told);
         }
         heir.command_then_run(SetCommand::Run(two_songs().into()), 600);
-        tell(&mut session, &heir, knows, &mut told);
+        tell(&mut session, &heir, &mut told);
         // Once in each of the two runs.
         for cue in two_songs().items.iter().flat_map(|item| &item.cues) {
             let is_it = |it: &&Cue| (&it.says.topic, &it.says.data) == (&cue.topic, &cue.data);
@@ -347,13 +439,21 @@ fn assert_a_lost_cue_is_told_once(knows: Knows) {
 }
 
 #[test]
-fn a_set_lists_cue_that_was_given_after_history_ends_is_told_once() {
-    assert_a_lost_cue_is_told_once(Knows::ALL);
+fn no_performer_can_replace_a_cue_on_one_of_the_operators_own_topics() {
+    let (mut log, notice) =
+        (Log::default(), CueDraft { topic: "operator.notice".into(), ..CueDraft::default() });
+    assert!(log.give(None, notice.clone()).is_ok());
+    assert_eq!(log.give(Some(SINGER), notice.clone()), Err(CueRefusal::NotAllowed));
+    log.book.precedes_format_6 = true;
+    assert!(log.give(Some(SINGER), notice).is_ok(), "an old entry keeps its effect");
 }
 
-/// What is left of bug 35: a client of e83258b asks for no places.
 #[test]
-#[should_panic(expected = "it is told 3 times")]
-fn so_it_is_to_a_client_that_knows_of_no_places() {
-    assert_a_lost_cue_is_told_once(Knows::NOTHING);
+fn a_skip_that_names_an_item_ends_no_other() {
+    let (mut log, item) = (Log::default(), Item { title: "a".into(), ticks: 30, cues: Vec::new() });
+    log.book.command(log.sealed, &SetCommand::Run(SetList { items: vec![item; 4] }.into())).unwrap();
+    log.run(30);
+    let skipped = [0, 1, 1].map(|item| log.book.command(log.sealed, &SetCommand::SkipItem(item)));
+    assert_eq!(skipped, [Err(BadSetList::OtherItem), Ok(()), Err(BadSetList::OtherItem)]);
+    assert_eq!(log.book.sheet().set.as_ref().unwrap().item, 2);
 }

@@ -33,6 +33,8 @@ numbered! {
     ReplicaId(u8);
     /// A failure domain.
     MachineId(u16);
+    /// Machines that may all fail at once. Where the file names no zones, all are in the default one.
+    ZoneId(u32);
 }
 
 /// A Raft group.

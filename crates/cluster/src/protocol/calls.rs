@@ -9,13 +9,16 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{Area, CueDraft, CueNumber, CueRefusal, MAX_TICKET_KEYS, PlayerId, TicketKey, Time};
+use quayside_wire::{
+    Area, CueDraft, CueNumber, CueRefusal, LoginId, MAX_TICKET_KEYS, PlayerId, TicketKey, Time,
+};
 use quayside_world::{BodyId, Tick, Venue, fnv1a, metres};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::address::{GateId, ReplicaId};
 use crate::protocol::cue_sheet::CueSheet;
 use crate::protocol::set_list::{BadSetList, SetCommand};
+use crate::protocol::show::Module;
 
 /// The name under which the operator's calls are recorded. No steward may have it.
 pub const OPERATOR: &str = "operator";
@@ -26,6 +29,8 @@ pub const MAX_TEXT_BYTES: usize = 200;
 pub const CALLS_REMEMBERED: usize = 5120;
 /// The players in the answer to one search.
 pub const MOST_FOUND: usize = 50;
+/// Those in one page of the list of all.
+pub const MOST_LISTED: usize = 1000;
 /// A call that was made longer ago is not logged, as the log may have forgotten what has happened since.
 pub const OLDEST_CALL: Duration = Duration::from_secs(25);
 /// A change to the venue that names no version is refused if another is not confirmed yet, or was logged this shortly
@@ -58,11 +63,14 @@ pub struct Call {
     pub request: Request,
     /// When the caller made it, by the venue's clock. It must not undo a call that was made or logged well after that.
     /// The leader dates a change to the venue anew as it logs it.
-    #[serde(with = "crate::protocol::added")]
+    #[serde(default)]
     pub made: Option<Time>,
     /// Why its director or the leader has refused it. It is logged all the same, so that a retry gets that answer.
-    #[serde(with = "crate::protocol::added")]
+    #[serde(default)]
     pub refused: Option<CallError>,
+    /// The id of the player that it names, unless their number spells that.
+    #[serde(default)]
+    pub login: Option<LoginId>,
 }
 
 impl Call {
@@ -73,6 +81,7 @@ impl Call {
             request: Request::Act(action),
             made: None,
             refused: None,
+            login: None,
         }
     }
 
@@ -82,7 +91,7 @@ impl Call {
             Request::Act(action) => Request::Act(action.abridged()),
             ask => ask.clone(),
         };
-        Call { request, made: None, refused: Some(why), ..*self }
+        Call { request, made: None, refused: Some(why), login: self.login.clone(), ..*self }
     }
 }
 
@@ -151,7 +160,11 @@ pub enum Action {
     /// The same, and no ticket lets them in again.
     Ban {
         player: PlayerId,
+        /// For the record. It must never reach the player.
         reason: String,
+        /// For the player to read.
+        #[serde(default)]
+        message: String,
     },
     Unban {
         player: PlayerId,
@@ -188,11 +201,17 @@ pub enum Action {
         text: String,
         hash: u32,
     },
+    /// Lets in at most so many newcomers in a second, or with none as many as there is room for.
+    QueueRate(Option<u32>),
+    /// Loads the show's own rules, in the place of any others, or unloads them.
+    Rules(Module),
 }
 
 /// How the record has a change to the venue, and how it begins that of a set list.
 pub const CHANGE_THE_VENUE: &str = "change the venue";
 pub const RUN_A_SET_LIST: &str = "run a set list";
+/// The record of loading and of unloading has this in it.
+pub const LOAD_THE_RULES: &str = "load the rules";
 
 impl Action {
     /// Whether this would take back or replace what a call on record has done.
@@ -209,10 +228,12 @@ impl Action {
             ) => name == theirs && self != recorded,
             (Action::Doors { .. }, Action::Doors { .. })
             | (Action::TicketKeys(_), Action::TicketKeys(_))
+            | (Action::QueueRate(_), Action::QueueRate(_))
             | (Action::Set(_), Action::Set(_)) => self != recorded,
             (Action::Cue(cue), Action::Cue(theirs)) => cue.topic == theirs.topic && self != recorded,
             (Action::Venue(_), Action::Abridged { text, .. }) => text == CHANGE_THE_VENUE,
             (Action::Set(_), Action::Abridged { text, .. }) => text.starts_with(RUN_A_SET_LIST),
+            (Action::Rules(_), Action::Abridged { text, .. }) => text.contains(LOAD_THE_RULES),
             _ => false,
         }
     }
@@ -237,13 +258,15 @@ impl Action {
             let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
             is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.eq_ignore_ascii_case(OPERATOR)
         };
+        let is_bad = |text: &str| text.len() > MAX_TEXT_BYTES || text.chars().any(char::is_control);
         match self {
-            Action::Remove { reason: text, .. }
+            Action::Ban { message: text, .. }
+            | Action::Remove { reason: text, .. }
             | Action::Ban { reason: text, .. }
             | Action::Note(text)
             | Action::Find(Search::Name(text))
             | Action::Move { to: Area::Zone(text), .. }
-                if text.len() > MAX_TEXT_BYTES || text.chars().any(char::is_control) =>
+                if is_bad(text) =>
             {
                 Err(CallError::BadText)
             }
@@ -262,7 +285,7 @@ impl Action {
     /// Without what is large, and is in the tick events anyway.
     pub fn abridged(&self) -> Action {
         match self {
-            Action::Venue(_) | Action::Set(SetCommand::Run(_)) => Action::Abridged {
+            Action::Venue(_) | Action::Set(SetCommand::Run(_)) | Action::Rules(_) => Action::Abridged {
                 text: self.to_string(),
                 hash: fnv1a(&postcard::to_stdvec(self).expect("plain data always encodes")),
             },
@@ -284,7 +307,10 @@ impl fmt::Display for Action {
         let why = |reason: &str| if reason.is_empty() { String::new() } else { format!(" ({reason})") };
         match self {
             Action::Remove { player, reason } => write!(f, "remove player {}{}", player.0, why(reason)),
-            Action::Ban { player, reason } => write!(f, "ban player {}{}", player.0, why(reason)),
+            Action::Ban { player, reason, message } => {
+                write!(f, "ban player {}{}", player.0, why(reason))?;
+                if message.is_empty() { Ok(()) } else { write!(f, ", telling them {message:?}") }
+            }
             Action::Unban { player } => write!(f, "unban player {}", player.0),
             Action::Move { player, to } => {
                 write!(f, "move player {} to ", player.0)?;
@@ -304,17 +330,24 @@ impl fmt::Display for Action {
             Action::Dismiss { name } => write!(f, "dismiss the steward {name}"),
             Action::Doors { closed: true } => write!(f, "close the doors"),
             Action::Doors { closed: false } => write!(f, "open the doors"),
+            Action::QueueRate(Some(rate)) => write!(f, "let in at most {rate} a second"),
+            Action::QueueRate(None) => write!(f, "let in as many as there is room for"),
             Action::Venue(_) => write!(f, "{CHANGE_THE_VENUE}"),
+            Action::Rules(module) if module.is_none() => write!(f, "un{LOAD_THE_RULES}"),
+            Action::Rules(module) => write!(f, "{LOAD_THE_RULES} {}", module.id),
             Action::Cue(draft) => write!(f, "give a cue on {:?}", draft.topic),
             Action::Set(SetCommand::Run(list)) => write!(f, "{RUN_A_SET_LIST} of {} items", list.items.len()),
             Action::Set(SetCommand::Pause) => write!(f, "pause the set list"),
             Action::Set(SetCommand::Resume) => write!(f, "resume the set list"),
-            Action::Set(SetCommand::Skip) => write!(f, "skip to the next item of the set list"),
+            Action::Set(SetCommand::Skip | SetCommand::SkipItem(_)) => {
+                write!(f, "skip to the next item of the set list")
+            }
             Action::Set(SetCommand::Stop) => write!(f, "stop the set list"),
             Action::KeyInFile(key) => write!(f, "had the key {key} in tickets.pub"),
             Action::Note(text) | Action::Abridged { text, .. } => write!(f, "{text}"),
             Action::Find(Search::Name(name)) => write!(f, "look for the name {name:?}"),
             Action::Find(Search::Player(player)) => write!(f, "look up player {}", player.0),
+            Action::Find(Search::From(from)) => write!(f, "list the players from number {}", from.0),
             Action::Find(Search::Body(body)) => write!(f, "look up body {}", body.0),
         }
     }
@@ -337,6 +370,8 @@ pub enum Query {
     /// Like `Calls`, but as many as the log is sure to remember.
     AllCalls,
     TicketKeys,
+    Doors,
+    Queue,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -345,6 +380,8 @@ pub enum Search {
     Name(String),
     Player(PlayerId),
     Body(BodyId),
+    /// Everyone, in the order of their numbers.
+    From(PlayerId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -354,6 +391,11 @@ pub struct CallReply {
     /// No later than when this was sent.
     pub at: LeaderTime,
 }
+
+/// What a [`CallReply`] will say, if a disk outside the control group gets its mark. It is committed, and so in force. But if the
+/// group's disks went back now, it would be lost and nothing would show that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unconfirmed(pub CallReply);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
@@ -369,12 +411,52 @@ pub enum Reply {
     Venue(Venue),
     /// None, unless a call has set them.
     TicketKeys(Vec<TicketKey>),
+    /// None, if a newcomer would get in.
+    Doors(Vec<Obstacle>),
+    Queue(QueueFigures),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct QueueFigures {
+    /// Without those who are overdue.
+    pub waiting: u32,
+    /// Anyone beyond so many is refused.
+    pub longest: u32,
+    /// See [`Action::QueueRate`].
+    pub rate: Option<u32>,
+    /// Out of the queue, over about the last minute.
+    pub admitted_per_s: f32,
+    pub first_has_waited: Option<Duration>,
+}
+
+/// Why a newcomer with a good ticket would not get in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    #[error("the operator has closed the doors")]
+    Closed,
+    #[error("the venue is full")]
+    Full,
+    #[error(
+        "the venue is overloaded, as its parts cannot keep up, and opens by itself once \
+         that ends (look for busy machines)"
+    )]
+    Overloaded,
+    #[error("a gate is overloaded, and turns away those who come to it")]
+    OverloadedGate,
+    #[error("no gate is in touch with the log (see `quayside status`)")]
+    NoGate,
+    #[error("the venue is waiting for parts that are away (see `quayside status`)")]
+    Waiting,
+    #[error("others are in the queue before them (see `operate queue`)")]
+    Queue,
 }
 
 /// A player who is in the venue.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Found {
     pub player: PlayerId,
+    pub login: Option<LoginId>,
     pub body: BodyId,
     pub name: String,
     pub since: Tick,
@@ -390,15 +472,36 @@ pub struct CallRecord {
     pub action: Action,
     /// That of the action's player, if they had one.
     pub body: Option<BodyId>,
+    /// The name of a player who is removed or banned, if it is known.
+    #[serde(default)]
+    pub name: String,
     /// The number and the tick of the cue that it gave.
     pub cue: Option<(CueNumber, Tick)>,
     /// If so, it changed nothing.
     pub refused: Option<CallError>,
+    /// The id of the player that it names, unless their number spells that.
+    #[serde(default)]
+    pub login: Option<LoginId>,
+}
+
+impl CallRecord {
+    /// Its action in words, with the player's id in place of their number.
+    pub fn words(&self) -> String {
+        let words = self.action.to_string();
+        let player = match self.action {
+            Action::Find(Search::Player(player)) => Some(player),
+            ref other => other.player(),
+        };
+        match player.zip(self.login.as_ref()) {
+            Some((player, id)) => words.replacen(&player.0.to_string(), &id.to_string(), 1),
+            None => words,
+        }
+    }
 }
 
 impl fmt::Display for CallRecord {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: {}{}", self.by, self.action, if self.refused.is_some() { " [refused]" } else { "" })
+        write!(f, "{}: {}{}", self.by, self.words(), if self.refused.is_some() { " [refused]" } else { "" })
     }
 }
 
@@ -448,6 +551,8 @@ pub enum CallError {
     HeldUp,
     #[error("that change would pile up too many blocks or zones in one place")]
     Cluttered,
+    #[error("that zone does not admit players of their role; see its `admits`")]
+    NotAdmitted,
 }
 
 /// What gates must know of one action against a player. It ends the sessions whose bodies joined before its tick.

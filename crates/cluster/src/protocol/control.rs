@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{Schedule, TicketKey};
-use quayside_world::{Bounds, Digest, Headcount, Terrain, Tick, Venue};
+use quayside_wire::{Numbering, Schedule, TicketKey};
+use quayside_world::{Bounds, Digest, Headcount, Straggler, Terrain, Tick, Venue};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::address::DirectorId;
+use crate::protocol::airing::{Airing, Tuning};
 use crate::protocol::assignment::Assignment;
 use crate::protocol::cue_sheet::PerformersCue;
 use crate::protocol::finality::{Checkpoint, LotHashes};
 use crate::protocol::history::Head;
 use crate::protocol::ids::LotId;
 use crate::protocol::lineage::Lineage;
+use crate::protocol::show::Module;
 use crate::protocol::tick_events::Handoff;
 
 /// A change of ownership, as the director proposes it. It goes into the next tick's events to be sealed.
@@ -27,6 +29,9 @@ pub struct Plan {
     /// Where the crowd was when it was surveyed, so that joiners land where there is room. The control group's
     /// leader keeps this for itself, and it is not logged.
     pub headcount: Option<Headcount>,
+    /// Those who by this tick had been in a closed zone for too long. The leader moves them out, and logs only that.
+    #[serde(default)]
+    pub stragglers: (Tick, Vec<Straggler>),
 }
 
 /// What holds now, as far as one control replica has heard. It runs ahead of the sealed tick events:
@@ -46,7 +51,7 @@ pub struct ClusterState {
     /// The latest checkpoint that a majority of the archives have synced. Anyone may start from it, so the
     /// log keeps all tick events and inputs after it. At first it is the empty venue of tick 0.
     pub kept: Arc<Checkpoint>,
-    #[serde(with = "crate::protocol::added")]
+    #[serde(default)]
     pub kept_hashes: LotHashes,
     /// Every tick up to this one is in the object store, or is idle and needs no file.
     pub archived: Tick,
@@ -57,6 +62,8 @@ pub struct ClusterState {
     /// Joins are refused because an operator says so.
     pub closed: bool,
     pub admission: Admission,
+    #[serde(default)]
+    pub airing: Airing,
 }
 
 /// What gates must know to decide who gets in.
@@ -66,9 +73,39 @@ pub struct Admission {
     pub sanctions: u64,
     /// Unless there are none, these take the place of the cluster's `tickets.pub`.
     pub ticket_keys: Vec<TicketKey>,
+    /// None only until a tick's events have given it.
+    #[serde(default)]
+    pub numbering: Option<Numbering>,
 }
 
 impl ClusterState {
+    /// Stands for the modules in the kept checkpoint, and is 0 for none.
+    pub fn modules_tag(&self) -> u64 {
+        self.modules().iter().fold(0, |tag, module| tag ^ module.id.0)
+    }
+
+    /// As it is sent to one who has those modules. Every part is sent it each second.
+    pub fn without_code(mut self) -> ClusterState {
+        self.modules_mut().iter_mut().for_each(|module| module.code.clear());
+        self
+    }
+
+    /// Undoes that, unless `known` lacks one of the modules.
+    pub fn with_code_of(mut self, known: Option<&ClusterState>) -> Option<ClusterState> {
+        for module in self.modules_mut().iter_mut().filter(|module| module.code.is_empty()) {
+            module.clone_from(known?.modules().iter().find(|it| it.id == module.id)?);
+        }
+        Some(self)
+    }
+
+    fn modules(&self) -> &[Module] {
+        self.kept.show.as_ref().map_or(&[], |show| &show.modules)
+    }
+
+    fn modules_mut(&mut self) -> &mut [Module] {
+        Arc::make_mut(&mut self.kept).show.as_mut().map_or(&mut [], |show| &mut Arc::make_mut(show).modules)
+    }
+
     /// The same, with both of its venues on this terrain. It is sent on a bare one.
     pub fn on(&self, terrain: &Terrain) -> ClusterState {
         ClusterState {
@@ -95,10 +132,12 @@ pub enum Proposal {
     Kept {
         checkpoint: Arc<Checkpoint>,
         digests: Vec<Digest>,
-        #[serde(with = "crate::protocol::added")]
+        #[serde(default)]
         hashes: LotHashes,
     },
     Archived(Tick, Head),
     /// From a gate. The cue sheet tells what became of it.
     Cue(PerformersCue),
+    /// From an archive.
+    Tuned(Tuning),
 }

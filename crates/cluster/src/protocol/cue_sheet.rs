@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict, ListPlace};
+use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict, ListPlace, SessionId};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,9 @@ pub struct CueSheet {
     /// Each performer's latest, by key.
     verdicts: BTreeMap<BodyId, VecDeque<(u64, CueVerdict)>>,
     pub set: Option<SetStatus>,
+    /// The session whose keys those are. See [`PerformersCue::counted_by`].
+    #[serde(default)]
+    counted_by: BTreeMap<BodyId, SessionId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,13 +43,13 @@ pub struct Posted {
     pub logged: Tick,
     /// When it runs out, or the next on its topic starts.
     pub ends: Tick,
-    #[serde(with = "crate::protocol::added")]
+    #[serde(default)]
     pub place: ListPlace,
     /// Until when the cues that it has replaced would hold.
-    #[serde(with = "crate::protocol::added")]
+    #[serde(default)]
     hides_until: Tick,
     /// When it really ended, if it was over before a new generation moved it.
-    #[serde(with = "crate::protocol::added")]
+    #[serde(default)]
     ended: Option<Tick>,
 }
 
@@ -63,6 +66,16 @@ pub struct PerformersCue {
     pub session: SessionKey,
     pub key: u64,
     pub draft: CueDraft,
+    /// The session that has counted the keys. Each begins afresh, and the log takes no cue of one that has been replaced.
+    /// None in logs before format 6, whose keys ran on through all of a body's sessions.
+    #[serde(default)]
+    counted_by: Option<SessionId>,
+}
+
+impl PerformersCue {
+    pub fn new(session: SessionKey, key: u64, draft: CueDraft) -> PerformersCue {
+        PerformersCue { session, key, draft, counted_by: Some(session.id) }
+    }
 }
 
 impl CueSheet {
@@ -86,14 +99,19 @@ impl CueSheet {
         &self.posted
     }
 
-    pub fn verdict(&self, body: BodyId, key: u64) -> Option<CueVerdict> {
-        self.verdicts.get(&body)?.iter().find(|&&(known, _)| known == key).map(|&(_, verdict)| verdict)
+    pub fn verdict(&self, body: BodyId, cue: &PerformersCue) -> Option<CueVerdict> {
+        self.verdicts_beside(body, cue)?.iter().find(|&&(key, _)| key == cue.key).map(|&(_, verdict)| verdict)
     }
 
     /// False also for a key so old that its verdict may have been forgotten.
-    pub fn awaits_verdict(&self, body: BodyId, key: u64) -> bool {
-        let is_too_old = |known: &VecDeque<(u64, _)>| known.len() == MOST_VERDICTS && key < known[0].0;
-        self.verdict(body, key).is_none() && !self.verdicts.get(&body).is_some_and(is_too_old)
+    pub fn awaits_verdict(&self, body: BodyId, cue: &PerformersCue) -> bool {
+        let is_too_old = |known: &VecDeque<(u64, _)>| known.len() == MOST_VERDICTS && cue.key < known[0].0;
+        self.verdict(body, cue).is_none() && !self.verdicts_beside(body, cue).is_some_and(is_too_old)
+    }
+
+    /// Those of the same session.
+    fn verdicts_beside(&self, body: BodyId, cue: &PerformersCue) -> Option<&VecDeque<(u64, CueVerdict)>> {
+        self.verdicts.get(&body).filter(|_| self.counted_by.get(&body) == cue.counted_by.as_ref())
     }
 
     pub(crate) fn post(&mut self, logged: Tick, by: Option<BodyId>, says: CueDraft, place: ListPlace) -> Cue {
@@ -148,8 +166,12 @@ impl CueSheet {
         }
     }
 
-    pub(crate) fn note_verdict(&mut self, body: BodyId, key: u64, verdict: CueVerdict) {
-        let known = self.verdicts.entry(body).or_default();
+    pub(crate) fn note_verdict(&mut self, body: BodyId, cue: &PerformersCue, verdict: CueVerdict) {
+        if self.verdicts_beside(body, cue).is_none() {
+            self.forget_performer(body);
+            self.counted_by.extend(cue.counted_by.map(|session| (body, session)));
+        }
+        let (key, known) = (cue.key, self.verdicts.entry(body).or_default());
         known.insert(known.partition_point(|&(other, _)| other < key), (key, verdict));
         known.drain(..known.len().saturating_sub(MOST_VERDICTS));
     }
@@ -160,6 +182,7 @@ impl CueSheet {
 
     pub(crate) fn forget_performer(&mut self, body: BodyId) {
         self.verdicts.remove(&body);
+        self.counted_by.remove(&body);
     }
 
     pub(crate) fn has_stale(&self, sealed: Tick) -> bool {

@@ -10,6 +10,8 @@ use std::collections::VecDeque;
 use quayside_wire::{Record, Size};
 use quayside_world::{Body, InputNumber};
 use serde::{Deserialize, Serialize};
+use zstd::zstd_safe::zstd_sys::ZSTD_EndDirective::{ZSTD_e_end, ZSTD_e_flush};
+use zstd::zstd_safe::{InBuffer, OutBuffer, compress_bound};
 
 use crate::protocol::packed::Packed;
 
@@ -18,6 +20,8 @@ const MOST_BODIES: usize = 1 << 20;
 /// For each body of the base: whether it is gone, two bytes of [`surprise`], and then its [`changes`].
 const PLANES: usize = 3 + FIELDS;
 const FIELDS: usize = 5;
+/// With fewer bodies, the table of a code costs a plane more than the code saves.
+const WORTH_A_CODE: usize = 1024;
 const RECORD_BYTES: usize = size_of::<Record>();
 const WHOLE_BYTES: usize = RECORD_BYTES + size_of::<Stride>();
 
@@ -227,7 +231,7 @@ impl Codec {
         (0..2).for_each(|axis| planes.extend(whole.iter().map(|(_, stride)| stride[axis])));
         let bytes = match planes.is_empty() {
             true => Vec::new(),
-            false => self.compressor.compress(planes).expect("there is room for any outcome"),
+            false => compress(&mut self.compressor, planes, count).expect("there is room for any outcome"),
         };
         Delta {
             base: base.checksum,
@@ -271,6 +275,21 @@ impl Codec {
         merge(&mut records, &mut strides, (0..wholes).map(newcomer));
         Some(Bodies::new(records, strides)).filter(|bodies| bodies.checksum == delta.checksum)
     }
+}
+
+/// The planes of a large lot each get a block, and so a code, of their own.
+fn compress(compressor: &mut zstd::bulk::Compressor, planes: &[u8], count: usize) -> Result<Vec<u8>, usize> {
+    let (context, mut bytes) =
+        (compressor.context_mut(), Vec::with_capacity(compress_bound(planes.len()) + 256));
+    context.set_pledged_src_size(Some(planes.len() as u64))?;
+    let (apart, rest) = planes.split_at(if count >= WORTH_A_CODE { (PLANES - 1) * count } else { 0 });
+    let blocks = apart.chunks(count.max(1)).map(|plane| (plane, ZSTD_e_flush)).chain([(rest, ZSTD_e_end)]);
+    let output = &mut OutBuffer::around(&mut bytes);
+    for (block, end) in blocks {
+        let unwritten = context.compress_stream2(output, &mut InBuffer::around(block), end)?;
+        assert_eq!(unwritten, 0, "a scene outgrew the compressor's bound");
+    }
+    Ok(bytes)
 }
 
 fn remove<T>(values: &mut Vec<T>, gone: &[u8]) {
@@ -392,6 +411,22 @@ mod tests {
         };
         let base = Bodies::default().then(at(0)).then(at(1));
         assert!(Codec::default().encode(&base, &base.then(at(2))).len() < 40);
+    }
+
+    #[test]
+    fn a_large_lot_that_changes_at_random_comes_out_as_it_went_in() {
+        let (mut random, mut codec, mut base) =
+            (fastrand::Rng::with_seed(3), Codec::default(), Bodies::default());
+        for count in [3000, 3100, 2000, 150_000, 150_000, 0] {
+            let view = |id| {
+                let (x, y, facing) = (random.u32(..120), random.u32(..120), random.u8(..));
+                Record::new(View { body: BodyId(id), x, y, facing, ..View::default() })
+            };
+            let bodies = base.then((0..count).map(view).collect());
+            let delta = codec.encode(&base, &bodies);
+            assert!(codec.decode(&base, &delta).as_ref() == Some(&bodies), "{count}");
+            base = bodies;
+        }
     }
 
     proptest! {

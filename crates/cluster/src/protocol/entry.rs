@@ -10,6 +10,14 @@ pub struct LogEnd {
     pub index: u64,
 }
 
+impl LogEnd {
+    /// Whether a keeper may give up the mark `old` for this one. `found` is the last of its marks that the group has found in
+    /// its log. A later term may be that of a group which has forgotten: then `old` is the evidence, and must stay.
+    pub fn may_replace(self, old: LogEnd, found: LogEnd) -> bool {
+        self > old && (self.term == old.term || found == old)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub index: u64,

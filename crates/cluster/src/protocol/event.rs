@@ -1,15 +1,17 @@
 //! What parts tell about themselves: the stuff of reports, metrics and logs. No part ever reads one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_wire::{Answer, Refusal};
 use quayside_world::{Digest, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::address::NodeId;
+use crate::protocol::address::{NodeId, ReplicaId};
 use crate::protocol::assignment::Assignment;
 use crate::protocol::ids::{LotId, PlanId};
 use crate::protocol::lineage::Lineage;
+use crate::protocol::show::ShowHealth;
 
 /// Whoever records an event adds the time, and which part it came from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +49,8 @@ pub enum Event {
     Reassigned(Assignment),
     /// A director has seen the log declare overload, or the end of it.
     Overloaded(bool),
+    /// The leading director, each second while newcomers wait for room. The loads are in percent, and the highest sets the places.
+    NoRoom { places: u32, gates: u16, computers: u16, shards: u16, final_lanes: u16, provisional_lanes: u16 },
     /// Two results that must be equal are not. Finality stops here.
     Alarm { tick: Tick, what: String },
 
@@ -70,7 +74,7 @@ pub enum Event {
     StoreRefused(Option<String>),
     /// The object store fails or does not answer, and an archive's upload has waited long; or no longer.
     StoreIsAway(bool),
-    /// The archive on duty has found that the object store has lost older history; or no longer finds that.
+    /// An archive has found that the object store has lost older history; or no longer finds that.
     StoreHasHole(Option<String>),
     /// A part's disk is full or failing, or takes writes again.
     DiskRefuses(bool),
@@ -80,11 +84,37 @@ pub enum Event {
     Assembled { tick: Tick },
     /// A log replica that does not lead, a few times a second: it has applied the seal of this tick.
     Followed { tick: Tick },
+    /// An archive's own copy of the history lacks so many files that other copies have long had. It says why, if it knows.
+    CopyLacks { files: u64, why: Option<String> },
+    /// A gate's thread, at most once a second: it has refused so many tickets, and the last for this reason.
+    RefusedTickets { count: u32, why: String },
+    /// Any part that keeps a record, about once a second: what it has sent to other parts `over` that time, by kind of message.
+    Sent { over: Duration, kinds: BTreeMap<String, Traffic> },
+    /// A gate, as it starts: whether it uses XDP or sockets alone, and why not XDP if its file asks for that.
+    UsesXdp { is_on: bool, refused: Option<String> },
+    /// The control group's leader, at most once a second, when the queue's length or the operator's rate has changed.
+    Queue { waiting: u32, rate: Option<u32> },
+    /// A director, each second while the show has rules of its own, and once when it has them no more.
+    Ruled(Option<ShowHealth>),
+    /// Those of its group whom a log replica now takes for dead, and goes on without.
+    Misses(Vec<ReplicaId>),
+    /// An archive has long been unable to add to the broadcast, and says why; or it is able again.
+    BroadcastFails(Option<String>),
+    /// A director, as it announces its first tick and each that changes the number: the venue has this many bodies.
+    Counted { bodies: u32 },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub messages: u64,
+    pub bytes: u64,
+    pub bytes_between_machines: u64,
+    pub bytes_between_zones: u64,
 }
 
 impl Event {
     /// For a follower that has applied the seals after `before`, through `tick`.
-    pub(crate) fn followed(before: Tick, tick: Tick) -> Option<Event> {
+    pub fn followed(before: Tick, tick: Tick) -> Option<Event> {
         const EVERY_TICKS: u64 = 8;
         (before.0 / EVERY_TICKS < tick.0 / EVERY_TICKS).then_some(Event::Followed { tick })
     }

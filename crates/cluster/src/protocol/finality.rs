@@ -8,6 +8,7 @@ use sha2::{Digest as _, Sha256};
 
 use crate::protocol::ids::LotId;
 use crate::protocol::packed::Packed;
+use crate::protocol::show::{Show, ShowNews};
 
 /// How many ticks ahead a [`FootprintMap`] looks. More lets lanes run further ahead of the last final tick, and
 /// widens every halo by twice the most that a body can move in the extra ticks.
@@ -42,6 +43,10 @@ pub struct Announcement {
     pub lots: Vec<(LotId, StateSum)>,
     /// The footprint map of `tick + HORIZON`.
     pub footprint_map: FootprintMap,
+    /// If the show has rules of its own.
+    pub show: Option<Arc<ShowNews>>,
+    /// In this tick the venue has floors over one another, so heights count for who is nearest.
+    pub has_ceilings: bool,
 }
 
 /// What a lot came to, by an announcement's `lots`.
@@ -59,13 +64,22 @@ pub struct Checkpoint {
     pub lots: Vec<(LotId, MemberHash, StateSum)>,
     /// The footprint maps of `tick` up to `tick + HORIZON`, both included.
     pub footprint_maps: Vec<FootprintMap>,
+    #[serde(default)]
+    pub show: Show,
 }
 
 impl Checkpoint {
     /// The empty venue. Its footprint maps are true because nobody joins before tick `HORIZON + 1`.
     pub fn opening(venue: Venue) -> Checkpoint {
         let footprint_maps = vec![FootprintMap::default(); HORIZON as usize + 1];
-        Checkpoint { tick: Tick::OPENING, digest: Digest::default(), venue, lots: Vec::new(), footprint_maps }
+        Checkpoint {
+            tick: Tick::OPENING,
+            digest: Digest::default(),
+            venue,
+            lots: Vec::new(),
+            footprint_maps,
+            show: None,
+        }
     }
 
     /// The same, with its venue on this terrain. It is sent and logged on a bare one, as that happens every second.
@@ -117,4 +131,12 @@ impl FromIterator<(LotId, LotHash)> for LotHashes {
 pub struct FullCheckpoint {
     pub checkpoint: Arc<Checkpoint>,
     pub lots: Vec<(LotId, Packed<Body>)>,
+}
+
+impl FullCheckpoint {
+    /// Whether a generation that opens with this was opened from the state whose digest is `ended`.
+    pub fn goes_on_from(&self, ended: Digest) -> bool {
+        let sum = self.lots.iter().map(|(_, bodies)| StateSum::of(bodies)).sum();
+        self.checkpoint.digest == ended.then(self.checkpoint.tick, sum)
+    }
 }

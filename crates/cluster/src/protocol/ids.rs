@@ -8,7 +8,7 @@ use crate::protocol::address::numbered;
 numbered! {
     /// The islands and pieces that one owner steps together. A lot is a set of bodies, not a place.
     LotId(u16);
-    /// Counts the plans that the control group has accepted.
+    /// Counts the plans with a handoff or an assignment that the control group has accepted.
     PlanId(u64);
     /// Counts assignments. Output that names an older assignment than the latest may be from a deposed owner.
     AssignmentId(u64);

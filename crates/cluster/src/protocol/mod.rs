@@ -2,10 +2,11 @@
 //!
 //! Every part depends on this module, and it depends on none of them. A test holds the crate to that.
 
-pub mod added;
 pub mod address;
+pub mod airing;
 pub mod assignment;
 pub mod calls;
+pub mod catalogue;
 pub mod control;
 pub mod cue_sheet;
 pub mod delta;
@@ -17,5 +18,7 @@ pub mod ids;
 pub mod lineage;
 pub mod message;
 pub mod packed;
+pub mod planes;
 pub mod set_list;
+pub mod show;
 pub mod tick_events;

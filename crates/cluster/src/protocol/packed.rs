@@ -1,5 +1,7 @@
 //! Long runs of plain values, which cross the network as one copy and not field by field.
 
+use std::fmt;
+use std::marker::PhantomData;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -46,7 +48,21 @@ impl<T: Pod> Serialize for Packed<T> {
 
 impl<'de, T: Pod> Deserialize<'de> for Packed<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = <&[u8]>::deserialize(deserializer)?;
+        deserializer.deserialize_bytes(Memory(PhantomData))
+    }
+}
+
+struct Memory<T>(PhantomData<T>);
+
+impl<T: Pod> de::Visitor<'_> for Memory<T> {
+    type Value = Packed<T>;
+
+    /// The shapes of stored types take the size from here.
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "values of {} bytes each", size_of::<T>())
+    }
+
+    fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Packed<T>, E> {
         if !bytes.len().is_multiple_of(size_of::<T>()) {
             return Err(de::Error::custom("packed values end in the middle of one"));
         }
@@ -54,52 +70,53 @@ impl<'de, T: Pod> Deserialize<'de> for Packed<T> {
     }
 }
 
-/// For `#[serde(with)]`: values that are much like each other cross the network compressed. All their first bytes go
-/// together, then all their second bytes, and so on, as like bytes side by side compress well.
+/// For `#[serde(with)]`: values that are much like each other cross the network as differences from the one before.
 pub mod compressed {
-    use std::cell::RefCell;
-
-    use zstd::bulk::{Compressor, Decompressor};
-
     use super::*;
-
-    /// Bounds what a damaged or hostile message can make a part allocate.
-    const MOST_VALUES: usize = 1 << 20;
-
-    thread_local! {
-        static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(1).expect("1 is a level").into();
-        static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-    }
+    use crate::protocol::planes::{self, corrected, difference};
 
     pub fn serialize<T: Pod, S: Serializer>(values: &Packed<T>, serializer: S) -> Result<S::Ok, S::Error> {
-        let planes = transposed(bytemuck::cast_slice(values), size_of::<T>());
-        let bytes = match planes.is_empty() {
-            true => Vec::new(),
-            false => {
-                COMPRESSOR.with_borrow_mut(|it| it.compress(&planes)).map_err(serde::ser::Error::custom)?
-            }
-        };
-        (values.len(), Packed::from(bytes)).serialize(serializer)
+        let (mut differences, mut code) = (Vec::with_capacity(values.len()), Vec::new());
+        differences.extend(values.first());
+        differences.extend(values.windows(2).map(|pair| difference(pair[1], &pair[0])));
+        planes::write(&differences, &mut code);
+        // Sparse planes would read as well with a count that is a few out.
+        code.push(values.len() as u8);
+        serializer.serialize_bytes(&code)
     }
 
     pub fn deserialize<'de, T: Pod, D: Deserializer<'de>>(deserializer: D) -> Result<Packed<T>, D::Error> {
-        let (count, bytes) = <(usize, &[u8])>::deserialize(deserializer)?;
-        if count == 0 {
-            return Ok(Packed::default());
+        let code = &mut <&[u8]>::deserialize(deserializer)?;
+        let mut values: Vec<T> = planes::read(code)
+            .filter(|values| **code == [values.len() as u8])
+            .ok_or_else(|| de::Error::custom("compressed values are garbled"))?;
+        for at in 1..values.len() {
+            values[at] = corrected(&values[at - 1], values[at]);
         }
-        let length = count.min(MOST_VALUES) * size_of::<T>();
-        let planes =
-            DECOMPRESSOR.with_borrow_mut(|it| it.decompress(bytes, length)).map_err(de::Error::custom)?;
-        if count > MOST_VALUES || planes.len() != length {
-            return Err(de::Error::custom("compressed values are not as many as they say"));
-        }
-        Ok(bytemuck::pod_collect_to_vec(&transposed(&planes, count)).into())
+        Ok(values.into())
+    }
+}
+
+/// The same, for several runs that each have a key.
+pub mod each_compressed {
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(bound = "T: Pod")]
+    struct Run<T>(#[serde(with = "compressed")] Packed<T>);
+
+    pub fn serialize<K: Serialize, T: Pod, S: Serializer>(
+        runs: &[(K, Packed<T>)],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(runs.iter().map(|(key, values)| (key, Run(values.clone()))))
     }
 
-    fn transposed(rows: &[u8], width: usize) -> Vec<u8> {
-        let mut columns = Vec::with_capacity(rows.len());
-        (0..width).for_each(|column| columns.extend(rows.chunks_exact(width).map(|row| row[column])));
-        columns
+    pub fn deserialize<'de, K: Deserialize<'de>, T: Pod, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<(K, Packed<T>)>, D::Error> {
+        let runs = Vec::<(K, Run<T>)>::deserialize(deserializer)?;
+        Ok(runs.into_iter().map(|(key, Run(values))| (key, values)).collect())
     }
 }
 
@@ -114,12 +131,22 @@ mod tests {
 
     proptest! {
         #[test]
-        fn compressed_values_come_back_whole_and_a_wrong_count_is_refused(values: Vec<[u16; 3]>, wrong in 1..128u8) {
+        fn a_wrong_count_of_compressed_values_is_refused(values: Vec<[u16; 3]>, are_alike: bool, wrong in 0..128u8) {
+            let values = if are_alike { vec![[7; 3]; values.len()] } else { values };
+            let bytes = postcard::to_allocvec(&Wrapped(values.into())).unwrap();
+            let mut code: Vec<u8> = postcard::from_bytes(&bytes).unwrap();
+            prop_assume!(std::mem::replace(&mut code[0], wrong) != wrong);
+            prop_assert!(postcard::from_bytes::<Wrapped>(&postcard::to_allocvec(&code).unwrap()).is_err());
+        }
+
+        #[test]
+        fn compressed_values_come_back_whole_and_too_few_bytes_are_refused(values: Vec<[u16; 3]>, short in 1..128u8) {
             let wrapped = Wrapped(values.into());
-            let mut bytes = postcard::to_allocvec(&wrapped).unwrap();
+            let bytes = postcard::to_allocvec(&wrapped).unwrap();
             prop_assert_eq!(postcard::from_bytes(&bytes), Ok(wrapped));
-            prop_assume!(std::mem::replace(&mut bytes[0], wrong) != wrong);
-            prop_assert!(postcard::from_bytes::<Wrapped>(&bytes).is_err());
+            let code: &[u8] = postcard::from_bytes(&bytes).unwrap();
+            let cut = postcard::to_allocvec(&code[..code.len().saturating_sub(short.into())]).unwrap();
+            prop_assert!(postcard::from_bytes::<Wrapped>(&cut).is_err());
         }
     }
 }

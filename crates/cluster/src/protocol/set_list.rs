@@ -52,6 +52,8 @@ pub enum SetCommand {
     /// To the start of the next item.
     Skip,
     Stop,
+    /// The same as `Skip`, but only while it is at this item, counted from 0.
+    SkipItem(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -66,6 +68,8 @@ pub enum BadSetList {
     Timing(usize),
     #[error("in item {0}: {1}")]
     Cue(usize, CueRefusal),
+    #[error("that item has just ended")]
+    OtherItem,
 }
 
 /// What an operator is shown.
@@ -87,6 +91,9 @@ pub struct SetChange {
     pub(crate) list: Option<Arc<SetList>>,
     /// Where it is before that tick. None if it has stopped.
     pub(crate) playhead: Option<Playhead>,
+    /// The topics on which a cue has been given since the last command, for the tick at which that takes effect.
+    #[serde(default)]
+    pub(crate) taken_since: BTreeSet<Arc<str>>,
 }
 
 impl SetList {
@@ -128,7 +135,7 @@ pub(crate) struct Runner {
     pub list: Arc<SetList>,
     pub at: Playhead,
     /// The first tick that it went on to. That tells this run from any other, in every generation.
-    #[serde(with = "crate::protocol::added")]
+    #[serde(default)]
     pub began: Option<Tick>,
 }
 
@@ -164,7 +171,10 @@ impl Runner {
                 drafts =
                     if std::mem::take(&mut runner.at.paused) { runner.holding(tick) } else { Vec::new() };
             }
-            (SetCommand::Skip, Some(runner)) => {
+            (SetCommand::SkipItem(item), Some(runner)) if *item != runner.at.item => {
+                return Err(BadSetList::OtherItem);
+            }
+            (SetCommand::Skip | SetCommand::SkipItem(_), Some(runner)) => {
                 (runner.at.item, runner.at.position) = (runner.at.item + 1, 0)
             }
             (SetCommand::Stop, Some(_)) => *slot = None,
@@ -174,7 +184,10 @@ impl Runner {
     }
 
     /// Goes on by a tick. Returns the cues for `tick`, and whether it is the last of its item.
-    pub fn advance(&mut self, tick: Tick) -> (Vec<(CueDraft, ListPlace)>, bool) {
+    ///
+    /// They are numbered only now, after any cue that has followed this tick's `change`. So as not to replace that, one
+    /// on the same topic starts a tick earlier.
+    pub fn advance(&mut self, tick: Tick, change: Option<&SetChange>) -> (Vec<(CueDraft, ListPlace)>, bool) {
         let began = *self.began.get_or_insert(tick);
         if self.at.paused {
             return (Vec::new(), false);
@@ -184,7 +197,9 @@ impl Runner {
         let earlier: usize = self.list.items[..self.at.item].iter().map(|item| item.cues.len()).sum();
         let places = (began.0 * ListPlace::IN_A_LIST as u64 + (earlier + given) as u64..).map(ListPlace);
         let due = item.cues[given..].iter().take_while(|cue| cue.at == position);
-        let drafts = due.map(|cue| item.draft(cue, position, tick)).zip(places).collect();
+        let is_taken = |cue: &ItemCue| change.is_some_and(|it| it.taken_since.contains(&cue.topic));
+        let drafts =
+            due.map(|cue| item.draft(cue, position, tick - u64::from(is_taken(cue)))).zip(places).collect();
         let is_last = position + 1 == item.ticks;
         (self.at.item, self.at.position) =
             if is_last { (self.at.item + 1, 0) } else { (self.at.item, position + 1) };

@@ -1,6 +1,6 @@
 //! What the control group seals for each tick: who comes and goes, and who owns them.
 
-use quayside_wire::{Cue, PlayerId, Profile, Schedule};
+use quayside_wire::{Cue, Numbering, PlayerId, Profile, Schedule};
 use quayside_world::{Body, BodyId, Digest, MemberHash, Place, PlayerRole, Tick, Venue};
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +8,7 @@ use crate::protocol::assignment::Assignment;
 use crate::protocol::calls::CallRecord;
 use crate::protocol::ids::{LotId, PlanId};
 use crate::protocol::set_list::SetChange;
+use crate::protocol::show::Module;
 
 /// Everything that happens in one tick apart from inputs. It never changes once it is sealed.
 ///
@@ -48,9 +49,28 @@ pub struct TickEvents {
     pub announced: Vec<(Tick, Digest)>,
     /// What operators and stewards have asked for since the tick before.
     pub calls: Vec<CallRecord>,
+    /// Once in a world's life: how its players' ids become numbers.
+    #[serde(default)]
+    pub numbering: Option<Numbering>,
+    /// If the operator has unloaded the show's own rules, or loaded some, or both. That takes effect two seconds later.
+    #[serde(default)]
+    pub modules: Vec<Module>,
+    /// If it changes, or the broadcast moves: whether the operator has switched that off, from this tick on.
+    #[serde(default)]
+    pub off_air: Option<bool>,
 }
 
 impl TickEvents {
+    /// The body of one of its joins.
+    pub fn joiner(&self, join: &Join) -> Body {
+        let profile = self.profiles.binary_search_by_key(&join.body, |(body, _)| *body);
+        join.newcomer().with_reward(profile.map_or(0, |at| self.profiles[at].1.reward))
+    }
+
+    pub fn joined(&self) -> Vec<Body> {
+        self.joins.iter().map(|join| self.joiner(join)).collect()
+    }
+
     pub fn relocated(&self) -> Vec<Body> {
         self.relocations.iter().map(Join::newcomer).collect()
     }

@@ -5,8 +5,8 @@
 //! is left to neighbours that are short, across each border no more than that would cost as an edge. This is Goldberg and
 //! Tarjan's push and relabel, with every label found anew in each round.
 
-use super::Site;
-use super::regions::Regions;
+use super::regions::{Region, Regions};
+use super::{Floors, Site};
 
 /// A floor with less area than this for each metre of its edge is too narrow to stand on, like a wall's top.
 const NARROWEST: f64 = 0.2;
@@ -20,35 +20,44 @@ struct Link {
     room: f64,
 }
 
-/// By cell.
+/// By ledge.
 struct Flow {
     spare: Vec<f64>,
     links: Vec<Vec<Link>>,
 }
 
+pub fn is_narrow(region: &Region) -> bool {
+    region.area < NARROWEST * region.edge
+}
+
 /// Of each region that is too narrow as a whole, leaves only the floors that are broad enough without the rest.
-pub fn trim(site: &Site, floors: &mut [Option<usize>]) {
+pub fn trim(site: &Site, floors: &mut Floors) {
     let regions = Regions::of_floors(site, floors);
-    let is_narrow = |&ledge: &usize| regions[ledge].area < NARROWEST * regions[ledge].edge;
-    let narrow = Vec::from_iter(floors.iter().map(|floor| floor.filter(is_narrow)));
+    let narrow =
+        Floors(floors.0.iter().zip(0..).map(|(&is, ledge)| is && is_narrow(&regions[ledge])).collect());
     let mut flow = Flow::among(site, &narrow);
     loop {
         let (order, distances) = flow.distances_to_a_shortfall();
         if order.iter().all(|&cell| flow.spare[cell] <= 0.0) {
-            return order.into_iter().for_each(|cell| floors[cell] = None);
+            return order.into_iter().for_each(|ledge| floors.0[ledge] = false);
         }
         order.into_iter().rev().for_each(|cell| flow.pass_on(cell, &distances));
     }
 }
 
 impl Flow {
-    fn among(site: &Site, floors: &[Option<usize>]) -> Flow {
-        let outlines = site.partition.cells.iter().map(|cell| &cell.outline).zip(floors);
-        let spare = outlines.map(|(it, floor)| floor.map_or(0.0, |_| it.area() - NARROWEST * it.perimeter()));
-        let mut flow = Flow { spare: spare.collect(), links: floors.iter().map(|_| Vec::new()).collect() };
+    fn among(site: &Site, floors: &Floors) -> Flow {
+        let outlines = (0..site.ledges.len())
+            .map(|it| &site.partition.cells[site.ledges[it].cell].outline)
+            .zip(&floors.0);
+        let spare = outlines
+            .map(|(it, &is_floor)| if is_floor { it.area() - NARROWEST * it.perimeter() } else { 0.0 });
+        let mut flow = Flow { spare: spare.collect(), links: floors.0.iter().map(|_| Vec::new()).collect() };
         for stretch in &site.stretches {
-            if site.floors_at(stretch, floors).is_some_and(|ledges| stretch.joins(ledges)) {
-                let ([a, b], room) = (stretch.border.cells, NARROWEST * stretch.border.segment.length());
+            for [a, b] in
+                floors.pairs(site, stretch).filter(|pair| stretch.joins(pair.map(|it| &site.ledges[it])))
+            {
+                let room = NARROWEST * stretch.border.segment.length();
                 for (from, to, back) in [(a, b, flow.links[b].len()), (b, a, flow.links[a].len())] {
                     flow.spare[from] += room;
                     flow.links[from].push(Link { to, back, room });

@@ -6,7 +6,7 @@ use parry3d_f64::math::Vector2;
 
 use super::ledges::{COINCIDENT, Ledge};
 use super::regions::Sets;
-use super::{STEP_M, Site, Stretch};
+use super::{Floors, STEP_M, Site, Stretch};
 use crate::problems::{Fault, Problems, Sighting};
 
 /// The width of the broadest body.
@@ -16,9 +16,10 @@ const NEIGHBOURHOOD: f64 = 4.0;
 /// A face that is steeper than this was meant as a wall.
 const WALL_SLOPE: f64 = 6.0;
 
-pub fn find(site: &Site, floors: &[Option<usize>], problems: &mut Problems) {
+pub fn find(site: &Site, floors: &Floors, problems: &mut Problems) {
     let cells = &site.partition.cells;
-    let is_void = |cell: usize| cells[cell].surfaces.is_empty() && floors[cell].is_none();
+    let is_wall = |cell: usize| floors.of(site, cell).next().is_none();
+    let is_void = |cell: usize| cells[cell].surfaces.is_empty() && is_wall(cell);
     let borders = || site.stretches.iter().map(|stretch| stretch.border.cells);
     let voids = Sets::of(cells.len(), borders().filter(|pair| pair.iter().all(|&cell| is_void(cell))));
     let far_corner = cells.iter().map(|cell| cell.outline.extent().1).fold(Vector2::ZERO, Vector2::max);
@@ -30,9 +31,12 @@ pub fn find(site: &Site, floors: &[Option<usize>], problems: &mut Problems) {
 
     for stretch in &site.stretches {
         let [a, b] = stretch.border.cells;
-        for (here, there, onward) in [(a, b, stretch.border.across), (b, a, -stretch.border.across)] {
-            let Some(floor) = floors[here].map(|ledge| &site.ledges[ledge]) else { continue };
-            let beyond = floors[there].map(|ledge| &site.ledges[ledge]);
+        let ways = [(a, b, stretch.border.across), (b, a, -stretch.border.across)].into_iter();
+        let from_each_floor =
+            |(here, there, onward)| floors.of(site, here).map(move |it| (it, there, onward));
+        for (floor, there, onward) in ways.flat_map(from_each_floor) {
+            let beyond = floors.facing(site, floor, there).map(|ledge| &site.ledges[ledge]);
+            let floor = &site.ledges[floor];
             let is_barred = beyond.is_none_or(|beyond| {
                 stretch.height(beyond) > stretch.height(floor) + STEP_M
                     || stretch.bars([floor, beyond]).is_some()
@@ -56,7 +60,7 @@ pub fn find(site: &Site, floors: &[Option<usize>], problems: &mut Problems) {
         let (at, size) = (cell.middle, cell.outline.area());
         problems.sight(Sighting { fault: Fault::Tangle, node, group: 0, at, size });
     }
-    for (cell, _) in cells.iter().zip(floors).filter(|(_, floor)| floor.is_none()) {
+    for (cell, _) in cells.iter().zip(0..).filter(|&(_, nth)| is_wall(nth)) {
         let top =
             cell.surfaces.last().filter(|top| !top.is_gentle() && top.plane.slope.length() < WALL_SLOPE);
         if let Some(top) = top {

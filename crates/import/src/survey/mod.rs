@@ -1,18 +1,24 @@
-//! Chooses each cell's floor, as docs/venues.md tells it.
+//! Chooses each cell's floors, as docs/venues.md tells it.
 
 mod breadth;
 mod faults;
 mod ledges;
 mod regions;
+mod sealed;
+mod storeys;
 
 use quayside_world::{Footing, STEP, metres};
 
+use crate::Failure;
 use crate::geometry::{Plane, Segment};
+use crate::limits::MOST_STRETCHES;
 use crate::partition::{Border, HEADROOM, Partition};
 use crate::problems::{Fault, Problems, Sighting};
 use crate::soup::Soup;
 use ledges::{Ledge, Ledges};
 use regions::Regions;
+use storeys::Floors;
+pub use storeys::Sheet;
 
 const STEP_M: f64 = metres(STEP);
 /// Surfaces that differ by no more than this belong together: tiers of seats, though one cannot walk up them.
@@ -23,19 +29,20 @@ const PERCH_SHARE: f64 = 0.1;
 /// Where a face stands on a border, the border is looked at in stretches of this length.
 const STRETCH: f64 = 0.05;
 
-/// What a cell comes to.
+/// What a cell comes to, on one storey.
 #[derive(Clone, Copy)]
 pub struct Top {
     pub footing: Footing,
     /// None where there is nothing at all.
     pub plane: Option<Plane>,
+    /// None if it is solid all the way down.
+    pub underside: Option<Plane>,
 }
 
 pub struct Survey {
-    /// By cell.
-    pub tops: Vec<Top>,
-    /// Walls of no thickness, each with the height of its top.
-    pub sheets: Vec<(Segment, f64)>,
+    /// From the lowest, each by cell.
+    pub layers: Vec<Vec<Option<Top>>>,
+    pub sheets: Vec<Sheet>,
     /// The height of the lowest floor.
     pub lowest: f64,
 }
@@ -76,80 +83,83 @@ impl Stretch {
 }
 
 impl Survey {
-    /// None if there is no floor.
-    pub fn take(soup: &Soup, partition: &Partition, problems: &mut Problems) -> Option<Survey> {
-        let stretches = partition.borders().into_iter().flat_map(|border| stretches(soup, border)).collect();
+    pub fn take(soup: &Soup, partition: &Partition, problems: &mut Problems) -> Result<Survey, Failure> {
+        let stretches = partition.borders().flat_map(|border| stretches(soup, border));
+        let stretches = Vec::from_iter(stretches.take(MOST_STRETCHES + 1));
+        if let Some(last) = stretches.get(MOST_STRETCHES) {
+            let Border { segment, cells: [cell, _], .. } = last.border;
+            let node =
+                soup.uprights(segment).first().map(|face| face.node).or(partition.cells[cell].main_node());
+            return Err(Failure::TooIntricate { node, at: segment.at(0.5) });
+        }
         let site = Site { soup, partition, stretches, ledges: Ledges::find(soup, partition, problems) };
         let mut floors = site.choose(problems);
         breadth::trim(&site, &mut floors);
         let regions = Regions::of_floors(&site, &floors);
 
-        let main =
-            floors.iter().flatten().map(|&it| &regions[it]).max_by(|a, b| a.area.total_cmp(&b.area))?;
+        let main = floors
+            .all()
+            .map(|it| &regions[it])
+            .max_by(|a, b| a.area.total_cmp(&b.area))
+            .ok_or(Failure::NoFloor)?;
         let deepest = main.lowest.min(main.highest - HIGHEST_FLOOR);
-        let lowest = floors.iter().flatten().map(|&it| regions[it].lowest).filter(|&it| it >= deepest);
+        let lowest = floors.all().map(|it| regions[it].lowest).filter(|&it| it >= deepest);
         let lowest = lowest.fold(main.lowest, f64::min);
-        for floor in &mut floors {
-            let is_out = |ledge: &Ledge| !(lowest - 0.01..=lowest + HIGHEST_FLOOR).contains(&ledge.height);
-            if let Some(ledge) = floor.take_if(|&mut it| is_out(&site.ledges[it])) {
+        for (ledge, is_floor) in floors.0.iter_mut().enumerate() {
+            let is_out = !(lowest - 0.01..=lowest + HIGHEST_FLOOR).contains(&site.ledges[ledge].height);
+            if is_out && std::mem::take(is_floor) {
                 problems.sight(site.sighting(Fault::OutOfHeight, ledge, regions.name(ledge)));
             }
         }
         faults::find(&site, &floors, problems);
+        sealed::find_floors(&site, &floors, &regions, main.area, problems);
 
-        let top = |(cell, floor): (usize, &Option<usize>)| match *floor {
-            Some(ledge) => {
-                let is_perch = regions[ledge].area < PERCH_SHARE * main.area;
-                let footing = if is_perch { Footing::Perch } else { Footing::Floor };
-                Top { footing, plane: Some(site.ledges[ledge].plane) }
-            }
-            None => {
-                let highest = partition.cells[cell].surfaces.last();
-                Top { footing: Footing::Wall, plane: highest.map(|it| Plane::level(it.height)) }
-            }
-        };
-        let sheet = |stretch: &Stretch| {
-            Some((stretch.border.segment, stretch.bars(site.floors_at(stretch, &floors)?)?))
-        };
-        let sheets = site.stretches.iter().filter_map(sheet).collect();
-        Some(Survey { tops: floors.iter().enumerate().map(top).collect(), sheets, lowest })
+        let layers = floors.layers(&site, &regions, PERCH_SHARE * main.area);
+        Ok(Survey { layers, sheets: floors.sheets(&site), lowest })
     }
 }
 
 impl Site<'_> {
-    /// Of each cell's ledges, the lowest that is not inside something, or the highest that can be walked to from it.
-    fn choose(&self, problems: &mut Problems) -> Vec<Option<usize>> {
+    /// Of each cell's ledges, the lowest that is not inside something, and any higher that has a way up: from under
+    /// itself, or from the largest floor.
+    fn choose(&self, problems: &mut Problems) -> Floors {
         let regions = Regions::of(self, |_| true);
         let is_open = regions.open_air(self);
-        let choose = |cell: usize| {
-            let mut open = self.ledges.of(cell).filter(|&ledge| is_open[regions.name(ledge)]);
-            let lowest = open.next()?;
-            Some(open.rfind(|&ledge| regions.name(ledge) == regions.name(lowest)).unwrap_or(lowest))
-        };
-        let mut floors = Vec::from_iter((0..self.partition.cells.len()).map(choose));
+        sealed::find_solids(self, &regions, &is_open, problems);
+        let cells = || self.partition.cells.iter().enumerate();
+        let open = |cell: usize| self.ledges.of(cell).filter(|&ledge| is_open[regions.name(ledge)]);
 
-        let mut overhead = vec![0.0; self.ledges.len()];
-        for (cell, floor) in floors.iter().enumerate() {
-            let Some(floor) = *floor else { continue };
-            for ledge in self.ledges.of(cell).filter(|&ledge| ledge != floor && is_open[regions.name(ledge)])
-            {
-                if ledge > floor {
-                    overhead[regions.name(ledge)] += self.partition.cells[cell].outline.area();
-                    problems.sight(self.sighting(Fault::Roof, ledge, regions.name(ledge)));
-                } else {
-                    problems.sight(self.sighting(Fault::Overhang, floor, 0));
+        let (mut has_way_up, mut ground) = (vec![false; self.ledges.len()], vec![0.0; self.ledges.len()]);
+        for (nth, cell) in cells() {
+            let names = Vec::from_iter(open(nth).map(|ledge| regions.name(ledge)));
+            names.first().into_iter().for_each(|&name| ground[name] += cell.outline.area());
+            names.iter().skip(1).for_each(|&name| has_way_up[name] |= name == names[0]);
+        }
+        let largest = (0..ground.len()).max_by(|&a, &b| f64::total_cmp(&ground[a], &ground[b]));
+        largest.into_iter().for_each(|name| has_way_up[name] = true);
+
+        let (mut floors, mut overhead) =
+            (Floors(vec![false; self.ledges.len()]), vec![0.0; self.ledges.len()]);
+        let mut roofs = Vec::new();
+        for (nth, cell) in cells() {
+            for (storey, ledge) in open(nth).enumerate() {
+                floors.0[ledge] = storey == 0 || has_way_up[regions.name(ledge)];
+                if !floors.0[ledge] {
+                    overhead[regions.name(ledge)] += cell.outline.area();
+                    roofs.push(ledge);
                 }
             }
         }
+        // A railing upstairs is as its maker meant it.
+        let has_storeys = floors.has_storeys(self);
+        for ledge in roofs.into_iter().filter(|&it| !(has_storeys && breadth::is_narrow(&regions[it]))) {
+            problems.sight(self.sighting(Fault::Roof, ledge, regions.name(ledge)));
+        }
         // Where a roof rests on a wall or juts out over nothing, it is the only ledge, and still no floor.
-        let is_roof = |ledge: &mut usize| overhead[regions.name(*ledge)] > regions[*ledge].area / 2.0;
-        floors.iter_mut().for_each(|floor| _ = floor.take_if(is_roof));
+        for (ledge, is_floor) in floors.0.iter_mut().enumerate() {
+            *is_floor &= overhead[regions.name(ledge)] <= regions[ledge].area / 2.0;
+        }
         floors
-    }
-
-    fn floors_at(&self, stretch: &Stretch, floors: &[Option<usize>]) -> Option<[&Ledge; 2]> {
-        let [a, b] = stretch.border.cells;
-        Some([&self.ledges[floors[a]?], &self.ledges[floors[b]?]])
     }
 
     fn sighting(&self, fault: Fault, ledge: usize, group: usize) -> Sighting {

@@ -5,7 +5,7 @@ use std::ops::Index;
 
 use parry3d_f64::math::Vector2;
 
-use super::Site;
+use super::{Floors, Site};
 use crate::partition::HEADROOM;
 
 /// From so many of a sealed region's largest cells we look around, to tell a room from the inside of a solid.
@@ -99,8 +99,8 @@ impl Regions {
         Regions { sets, regions }
     }
 
-    pub fn of_floors(site: &Site, floors: &[Option<usize>]) -> Regions {
-        Regions::of(site, |ledge| floors[site.ledges[ledge].cell] == Some(ledge))
+    pub fn of_floors(site: &Site, floors: &Floors) -> Regions {
+        Regions::of(site, |ledge| floors.0[ledge])
     }
 
     /// The same for all the ledges of a region.
@@ -165,8 +165,9 @@ impl Regions {
 }
 
 /// For a region whose ceiling is a single skin. It is the inside of a solid if its walls face the same way as that
-/// skin, all out or (in a mesh that is inside out) all in, unless it is nearly all the ground that there is. In a
-/// small region its own walls count even if another solid overlaps it, and hides them.
+/// skin, all out or (in a mesh that is inside out) all in, unless it is nearly all the ground that there is. Walls
+/// that have a thickness are a room's. In a small region its own walls count even if another solid overlaps it,
+/// and hides them.
 fn is_room(site: &Site, lookouts: &[usize], share_of_ground: f64, hall: Option<Hall>) -> bool {
     let largest = &site.ledges[lookouts[0]];
     let winding = largest.winding.unwrap_or(0);
@@ -177,13 +178,17 @@ fn is_room(site: &Site, lookouts: &[usize], share_of_ground: f64, hall: Option<H
         for toward in
             (0..8).map(|nth| Vector2::from_angle(0.3 + f64::from(nth) * std::f64::consts::FRAC_PI_4))
         {
-            let faces_out = site
-                .soup
-                .look(eye, toward, f64::MAX, winding > 0)
-                .map(|hit| hit.normal.truncate().dot(toward) > 0.0);
+            let is_own_side = site.soup.look(eye, toward, f64::MAX, winding > 0).is_some_and(|hit| {
+                let faces_out = hit.normal.truncate().dot(toward) > 0.0;
+                if winding > 0 {
+                    faces_out
+                } else {
+                    !faces_out && !site.soup.is_thick_wall(eye, toward, hit.distance)
+                }
+            });
             let is_past_another =
                 || winding > 0 && share_of_ground <= 0.5 && site.soup.depth(eye, toward, lids) > 0;
-            solid_votes += if faces_out == Some(winding > 0) || is_past_another() { 1 } else { -1 };
+            solid_votes += if is_own_side || is_past_another() { 1 } else { -1 };
         }
     }
     solid_votes < 0 || largest.faces_up && share_of_ground > if winding > 0 { 0.9 } else { 0.5 }

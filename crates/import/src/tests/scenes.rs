@@ -2,79 +2,12 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use quayside_world::scenes::{Faults, Movement, Scene};
-use quayside_world::{Ground, Place, PlayerRole, VenueFile, metres};
+use quayside_world::VenueFile;
 use serde_json::{Value, json};
 
+use super::site::{Site, YARD, inside_out, yard};
+use crate::bake;
 use crate::model::{Model, Shape, turned};
-use crate::{Baked, bake};
-
-const YARD: [f64; 4] = [0.0, 0.0, 40.0, 30.0];
-
-/// A baked scene, asked about in the scene's own metres.
-struct Site(Baked);
-
-impl Site {
-    fn of(glb: &[u8]) -> Site {
-        let baked = bake(glb, "".as_ref()).unwrap();
-        assert_eq!(VenueFile::from_toml("", &baked.file.to_toml()).as_ref(), Ok(&baked.file));
-        Site(baked)
-    }
-
-    /// These shapes on a floor that runs on under them.
-    fn yard(shapes: impl IntoIterator<Item = Shape>) -> Site {
-        Site::of(&yard(shapes).glb())
-    }
-
-    fn place(&self, [x, y]: [f64; 2]) -> Place {
-        Place::from_metres(x + self.0.offset[0], y + self.0.offset[1])
-    }
-
-    #[track_caller]
-    fn assert_floors(&self, floors: &[([f64; 2], Option<f64>)]) {
-        let ground = Ground::new(&self.0.file.venue);
-        for &(at, wanted) in floors {
-            let floor = ground.floor_at(self.place(at), PlayerRole::Performer);
-            let floor = floor.map(|floor| metres(floor) - self.0.offset[2]);
-            let is_right = floor.zip(wanted).map_or(floor == wanted, |(a, b)| (a - b).abs() < 0.005);
-            assert!(is_right, "the floor at {at:?} is {floor:?}, not {wanted:?}: {:#?}", self.0.problems);
-        }
-    }
-
-    /// Each problem has one of these words and lies within 3 m of its place, and each word is in some problem.
-    #[track_caller]
-    fn assert_problems(&self, wanted: &[(&str, [f64; 2])]) {
-        let (problems, [east, north, _]) = (&self.0.problems, self.0.offset);
-        let fits = |problem: &crate::Problem, &(word, [x, y]): &(&str, [f64; 2])| {
-            problem.what.contains(word) && (problem.at[0] - x - east).hypot(problem.at[1] - y - north) < 3.0
-        };
-        assert!(problems.iter().all(|it| wanted.iter().any(|one| fits(it, one))), "{problems:#?}");
-        assert!(wanted.iter().all(|one| problems.iter().any(|it| fits(it, one))), "{problems:#?}");
-    }
-
-    /// Where someone is after walking straight at a place for 15 s.
-    fn walk(&self, from: [f64; 2], to: [f64; 2]) -> [f64; 3] {
-        let (mut scene, mut faults) = (Scene::new(self.0.file.venue.clone(), 1), Faults::default());
-        scene.add(self.place(from), Movement::Walk { to: self.place(to) }.into());
-        scene.set_down();
-        (0..450).for_each(|_| scene.step_checked(&mut faults));
-        assert_eq!(faults, Faults::default());
-        let body = scene.bodies[0];
-        let at = [body.place().x, body.place().y, body.elevation()];
-        [0, 1, 2].map(|axis| ((metres(at[axis]) - self.0.offset[axis]) * 2.0).round() / 2.0)
-    }
-}
-
-fn yard(shapes: impl IntoIterator<Item = Shape>) -> Model {
-    let mut model = Model::default();
-    model.solid("floor", &Shape::level(YARD, 0.0));
-    shapes.into_iter().for_each(|shape| _ = model.solid("thing", &shape));
-    model
-}
-
-fn inside_out(shape: Shape) -> Shape {
-    Shape(shape.0.into_iter().map(|[a, b, c]| [a, c, b]).collect())
-}
 
 /// Twenty steps of 17.5 by 28 cm, eastward from x = 10, and a landing.
 fn stairs(step: impl Fn([f64; 4], f64) -> Shape) -> Shape {
@@ -92,14 +25,17 @@ fn stairs_are_climbed_however_they_were_modelled() {
     let solid = stairs(|rect, top| Shape::cuboid(rect, 0.0, top));
     let stacked = stairs(|[x0, y0, _, y1], top| Shape::cuboid([x0, y0, 20.0, y1], top - 0.175, top));
     let gapped = stairs(|[x0, y0, x1, y1], top| Shape::cuboid([x0, y0, x1 - 0.005, y1], 0.0, top));
-    for shape in [solid.clone(), inside_out(solid), stacked, gapped] {
+    let doubt = [("inside out", [17.0, 12.0])];
+    for (shape, problems) in
+        [(solid.clone(), &[][..]), (inside_out(solid), &doubt), (stacked, &[]), (gapped, &[])]
+    {
         let site = Site::yard([shape]);
         site.assert_floors(&[
             ([9.9, 12.0], Some(0.0)),
             ([10.4, 12.0], Some(0.35)),
             ([18.0, 12.0], Some(3.5)),
         ]);
-        site.assert_problems(&[]);
+        site.assert_problems(problems);
         assert_eq!(site.walk([5.0, 12.0], [18.0, 12.0]), [18.0, 12.0, 3.5]);
     }
     let open = stairs(|[x0, y0, x1, y1], top| Shape::cuboid([x0 - 0.03, y0, x1, y1], top - 0.05, top));
@@ -134,7 +70,7 @@ fn floors_stand_at_any_height_up_to_30_m() {
         Site::yard([tower(2.0, 2.0), inside_out(tower(10.0, 12.5)), tower(18.0, 30.0), tower(26.0, 31.0)]);
     let tops = [Some(2.0), Some(12.5), Some(30.0), None];
     site.assert_floors(&[0, 1, 2, 3].map(|nth| ([5.0 + 8.0 * nth as f64, 8.0], tops[nth])));
-    site.assert_problems(&[("over 30 m", [29.0, 8.0])]);
+    site.assert_problems(&[("over 30 m", [29.0, 8.0]), ("inside out", [13.0, 8.0])]);
 }
 
 #[test]
@@ -155,7 +91,11 @@ fn one_stands_under_a_roof_of_any_make() {
         {
             let site = Site::yard([Shape::cuboid([5.0, 5.0, 15.0, 10.0], 0.0, 2.2), roof.clone(), walls]);
             site.assert_floors(&[([20.0, 20.0], Some(0.0)), ([10.0, 7.0], Some(2.2)), ([41.0, 15.0], None)]);
-            assert!(site.0.problems.iter().all(|it| it.what.contains("roof")) && !site.0.problems.is_empty());
+            assert!(
+                site.0.problems.iter().all(|it| it.what.contains("roof")) && !site.0.problems.is_empty(),
+                "{:#?}",
+                site.0.problems
+            );
         }
     }
 }
@@ -302,7 +242,6 @@ fn extensions_and_broken_parts_are_named() {
         };
         assert!(told.contains(word), "{told}");
     };
-    tells("KHR_draco", |json| json["extensionsRequired"] = json!(["KHR_draco_mesh_compression"]));
     tells("ACME_portals", |json| json["extensionsUsed"] = json!(["ACME_portals"]));
     tells("lines", |json| json["meshes"][1]["primitives"][0]["mode"] = json!(1));
     tells("past the end", |json| json["accessors"][1]["count"] = json!(9999));
@@ -310,7 +249,7 @@ fn extensions_and_broken_parts_are_named() {
     tells("not a number", |json| json["nodes"][1]["rotation"] = json!([0, 0, 0, 0]));
     tells("gone.bin", |json| json["buffers"][0]["uri"] = json!("gone.bin"));
     tells("in metres", |json| json["nodes"][0]["scale"] = json!([1000, 1000, 1000]));
-    tells("instances", |json| {
+    tells("triangles, of which the mesh of \"thing\"", |json| {
         let accessors = json["accessors"].as_array_mut().unwrap();
         accessors.push(json!({ "componentType": 5126, "type": "VEC3", "count": 1 << 21 }));
         let attributes = json!({ "attributes": { "TRANSLATION": accessors.len() - 1 } });
@@ -335,10 +274,12 @@ fn the_amphitheatre_that_is_shipped_is_what_its_scene_bakes_to() {
     let site = Site::of(include_bytes!("../../../../venues/amphitheatre.glb"));
     let shipped = VenueFile::from_toml("", include_str!("../../../../venues/amphitheatre.venue")).unwrap();
     assert!(site.0.file == shipped, "docs/venues.md says how to bake it again");
+    // Besides the roof, there is the bare ground behind the stage and behind the outer wall.
+    let others =
+        Vec::from_iter(site.0.problems.iter().filter(|it| !it.what.starts_with("\"portico\" is a roof")));
     assert!(
-        site.0.problems.iter().all(|it| it.what.starts_with("\"portico\" is a roof")),
-        "{:#?}",
-        site.0.problems
+        others.len() == 3 && others.iter().all(|it| it.what.contains("\"ground\" is sealed")),
+        "{others:#?}"
     );
     site.assert_floors(&[([0.0, -8.0], Some(1.6)), ([0.0, 10.0], Some(0.0)), ([-40.0, 45.0], Some(13.5))]);
 }
@@ -437,7 +378,7 @@ fn solids_that_overlap_are_stood_on_and_not_in() {
     assert!(site.0.problems.iter().all(|it| it.what.contains("gap")), "{:#?}", site.0.problems);
 }
 
-/// Bug 190. On the way out of the scene the fence is left, and never entered.
+/// On the way out of the scene the fence is left, and never entered.
 #[test]
 fn a_room_with_no_door_keeps_its_floor_inside_a_fence_that_faces_outward() {
     let walls = [
@@ -481,13 +422,62 @@ fn or_in_one_whose_shell_faces_in() {
     site.assert_floors(&[([28.0, 8.0], Some(0.0)), ([12.0, 12.0], Some(3.0)), ([35.0, 25.0], Some(0.0))]);
 }
 
-/// Bug 190, as far as it is open. From within, the room looks like a box that is inside out.
+fn ring([x0, y0, x1, y1]: [f64; 4], top: f64) -> Shape {
+    let corners = [[x0, y0], [x1, y0], [x1, y1], [x0, y1], [x0, y0]];
+    corners.windows(2).map(|it| upright(it[0], it[1], 0.0, top)).collect()
+}
+
+/// From within, the room looks like a box that is inside out.
 #[test]
-#[should_panic(expected = "the floor at [28.0, 8.0] is Some(4.")]
 fn or_under_a_ceiling_of_one_skin_that_faces_down() {
+    let (outer, inner) = ([25.0, 5.0, 32.0, 12.0], [25.3, 5.3, 31.7, 11.7]);
     let walls =
         [[25.0, 5.0, 32.0, 5.3], [25.0, 11.7, 32.0, 12.0], [25.0, 5.0, 25.3, 12.0], [31.7, 5.0, 32.0, 12.0]];
-    let ceiling = inside_out(Shape::level([25.0, 5.0, 32.0, 12.0], 4.0));
-    let room = walls.map(|rect| Shape::cuboid(rect, 0.0, 4.0)).into_iter().chain([ceiling]).collect();
-    Site::yard([room]).assert_floors(&[([28.0, 8.0], Some(0.0))]);
+    let boxes = |top| Shape::from_iter(walls.map(|rect| Shape::cuboid(rect, 0.0, top)));
+    let topless = Shape::from_iter([ring(outer, 4.0), inside_out(ring(inner, 4.0))]);
+    let hall = Shape::cuboid(YARD, -0.5, 12.0);
+    for (walls, ceiling) in [(boxes(4.0), outer), (boxes(4.0), inner), (boxes(5.0), inner), (topless, outer)]
+    {
+        for around in
+            [Shape::default(), ring([1.0, 1.0, 39.0, 29.0], 3.0), hall.clone(), inside_out(hall.clone())]
+        {
+            let table = Shape::cuboid([26.0, 6.0, 27.5, 7.5], 0.0, 1.2);
+            let site = Site::yard([walls.clone(), inside_out(Shape::level(ceiling, 4.0)), table, around]);
+            site.assert_floors(&[
+                ([28.0, 8.0], Some(0.0)),
+                ([27.0, 7.0], Some(1.2)),
+                ([35.0, 25.0], Some(0.0)),
+            ]);
+            let is_told = |it: &crate::Problem| {
+                it.what.contains("is sealed")
+                    && (25.0..32.0).contains(&it.at[0])
+                    && (5.0..12.0).contains(&it.at[1])
+            };
+            assert!(site.0.problems.iter().any(is_told), "{:#?}", site.0.problems);
+        }
+    }
+}
+
+#[test]
+fn solids_that_are_inside_out_are_no_walls_to_each_other() {
+    for gap in [0.0, 0.8] {
+        let corner = |nth: u32| [nth / 3, nth % 3].map(|it| 10.0 + (3.0 + gap) * f64::from(it));
+        let site = Site::yard(
+            (0..9).map(corner).map(|[x, y]| inside_out(Shape::cuboid([x, y, x + 3.0, y + 3.0], 0.0, 3.0))),
+        );
+        site.assert_floors(&Vec::from_iter((0..9).map(|nth| (corner(nth).map(|it| it + 1.5), Some(3.0)))));
+    }
+}
+
+#[test]
+fn every_sealed_place_is_named_whatever_it_is_taken_for_and_none_with_a_door() {
+    let pen = ring([2.0, 2.0, 6.0, 6.0], 2.0);
+    let cell = inside_out(Shape::from_iter([
+        ring([12.0, 2.0, 16.0, 6.0], 3.0),
+        Shape::level([12.0, 2.0, 16.0, 6.0], 3.0),
+    ]));
+    let stall = Shape(ring([22.0, 2.0, 26.0, 6.0], 2.0).0[2..].to_vec());
+    let site = Site::yard([pen, cell, stall]);
+    site.assert_floors(&[([4.0, 4.0], Some(0.0)), ([14.0, 4.0], Some(3.0))]);
+    site.assert_problems(&[("is sealed", [4.0, 4.0]), ("inside out", [14.0, 4.0])]);
 }

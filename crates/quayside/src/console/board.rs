@@ -34,6 +34,8 @@ pub struct FloorPlan {
     size: [f64; 2],
     zones: BTreeMap<String, [f64; 4]>,
     blocks: Vec<[f64; 4]>,
+    /// Of each block.
+    heights: Vec<f64>,
 }
 
 #[derive(Serialize)]
@@ -72,6 +74,7 @@ impl FloorPlan {
             size: [venue.size.x, venue.size.y].map(metres),
             zones: venue.zones.iter().map(|(name, zone)| (name.clone(), corners(zone.rect))).collect(),
             blocks: venue.blocks.iter().map(|block| corners(block.rect)).collect(),
+            heights: venue.blocks.iter().map(|block| metres(block.height)).collect(),
         }
     }
 }

@@ -19,7 +19,7 @@ use quayside_server::{Config, Misuse, Operator, gate};
 
 pub use self::live::Live;
 pub use self::recording::Recording;
-use crate::site::{BoxOffice, LOOPBACK, Pages, Reply, Route, Site};
+use crate::site::{BoxOffice, LOOPBACK, Pages, Reply, Route, Scenery, Site};
 
 const BOARD: &str = "/api/console/board";
 const OVERVIEW: &str = "/api/console/overview";
@@ -67,8 +67,12 @@ impl Options {
             None => self.page.bind()?,
         };
         if self.box_office {
-            site = site.with(BoxOffice::new(&operator.config)?);
-            println!("Play at {}/venue/", site.url()?);
+            site = site
+                .with(BoxOffice::new(&operator.config)?)
+                .with(Scenery::in_world(&operator.config.beside("")));
+            if pages(self.page.pages.clone()).are_built() {
+                println!("Play at {}/venue/", site.url()?);
+            }
         }
         self.page.serve(site, Live::new(operator.clone(), None), Some(&operator.token))
     }

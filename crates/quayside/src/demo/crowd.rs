@@ -25,6 +25,7 @@ pub const VENUE_FILE: &str = "demo.venue";
 
 pub struct Crowd {
     script: Script,
+    middle: [u32; 3],
     home: Home,
     operator: Operator,
     stints_begun: u64,
@@ -38,8 +39,8 @@ struct Playing {
 }
 
 impl Crowd {
-    pub fn new(script: Script, home: Home, operator: Operator) -> Crowd {
-        Crowd { script, home, operator, stints_begun: 0, playing: None }
+    pub fn new(script: Script, middle: [u32; 3], home: Home, operator: Operator) -> Crowd {
+        Crowd { script, middle, home, operator, stints_begun: 0, playing: None }
     }
 
     /// While the cluster does not answer, it leaves things as they are.
@@ -60,7 +61,9 @@ impl Crowd {
                 self.follow(set.item, Tick(programme.tick.saturating_add_signed(-since)))?;
             }
             None if self.playing.is_none() => {
-                let _ = self.operator.api.call::<Record>("PUT", "set-list", &set_list::to_toml());
+                let (api, list) = (&self.operator.api, set_list::to_toml(self.middle));
+                let loaded = api.forward("PUT", "rules", None, quayside_rules::GAMES);
+                let _ = loaded.and_then(|_| api.call::<Record>("PUT", "set-list", &list));
             }
             // They stay for a pause, or for somebody else's set list.
             _ if self.playing.is_none() => {

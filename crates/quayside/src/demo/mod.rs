@@ -11,6 +11,8 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
+use quayside_server::archive::StorePlace;
+use quayside_server::archive::broadcast::{Broadcast, Outlet};
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
 use quayside_server::{Config, Operator, gate, keys, misuse};
@@ -21,9 +23,12 @@ use self::script::Script;
 use self::stage::Stage;
 use crate::console::Live;
 use crate::progress::Progress;
-use crate::site::{BoxOffice, LOOPBACK, Pages, Scenery, Site};
+use crate::site::{BoxOffice, BroadcastFolder, LOOPBACK, Pages, Scenery, Site};
 use crate::status::Survey;
+use crate::watch_page;
 
+/// The broadcast's folder, in the world's.
+const BROADCAST: &str = "broadcast";
 /// Cluster and bots together leave about half of the computer to the browser.
 const PLAYERS_PER_CORE: u32 = 400;
 const MOST_PLAYERS_UNASKED: u32 = 5_000;
@@ -74,11 +79,18 @@ impl Options {
         let _lock = home.occupy()?;
         let (venue, stage) = self.build_venue(&home)?;
         let script = Script { players: self.players.unwrap_or_else(players_for_this_computer), stage };
+        let middle = script.middle(&venue);
         let config = self.plan(&home, venue, script.players)?;
         let operator = Operator::new(config.clone())?;
+        let broadcast = home.0.join(BROADCAST);
+        watch_page::copy(&pages(), &home.0, &Outlet::open(&StorePlace::Folder(broadcast.clone()))?)?;
         let open = |site: Site| {
             let box_office = BoxOffice::new(&config)?.with_entrances(script.landing(), script.microphone());
-            site.with(box_office).with(Scenery::in_world(&home.0)).with(pages()).open()
+            let site = site.with(BroadcastFolder(broadcast.clone()));
+            site.with(box_office.with_broadcast(BroadcastFolder::PAGE))
+                .with(Scenery::in_world(&home.0))
+                .with(pages())
+                .open()
         };
         let (kills, victims) = mpsc::sync_channel(16);
         let address = open(site.with(Live::new(operator.clone(), Some(kills))))?;
@@ -91,11 +103,12 @@ impl Options {
             let address = open(site.secured(gate::web_tls(&config)?))?;
             println!("On a phone, open {address} and accept its self-signed certificate.");
         }
-        println!("The console is at {address}/console/#{}\nCtrl-C stops everything.", operator.token);
+        println!("The console is at {address}/console/#{}", operator.token);
+        println!("The broadcast is at {address}{}\nCtrl-C stops everything.", BroadcastFolder::PAGE);
         let parts = Vec::from_iter(config.parts.keys().copied());
         let launcher = Launcher::new(&std::env::current_exe()?, config, home.clone());
         let mut supervisor = Supervisor::new(launcher, parts);
-        let mut crowd = Crowd::new(script, home, operator.clone());
+        let mut crowd = Crowd::new(script, middle, home, operator.clone());
         let mut progress = Progress::new();
         while !interrupt.has_come() {
             victims.try_iter().for_each(|part| supervisor.knock_out(part, KILLED_FOR));
@@ -135,6 +148,8 @@ impl Options {
         let nodes = self.nodes.unwrap_or(4 + (players / 1_000) as u16);
         let size = Size::for_this_computer(nodes, players);
         let mut config = Config { venue, ..Config::new(home.config(), size.layout()) };
+        let topics = Broadcast::usual_topics().into_iter().chain(["announcement".into()]).collect();
+        config.broadcast = Some(Broadcast { to: BROADCAST.into(), topics });
         if self.players.is_none() {
             config.bodies_per_node = NonZero::new((players * BODIES_PER_NODE / MOST_PLAYERS_UNASKED) as u16);
         }

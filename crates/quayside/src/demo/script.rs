@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use quayside_world::Bounds;
+use quayside_world::{Bounds, Ground, Place, PlayerRole, Venue, metres};
 
-use super::set_list::{SONG_S, Song};
+use super::set_list::{SONG_S, Song, VOTE_S};
 use super::stage::Stage;
 
 /// Bodies a square metre: at 3 or 4, someone who asks to surf mostly finds too few hands.
@@ -43,6 +43,13 @@ impl Script {
     pub fn landing(self) -> Bounds {
         let back = (self.pit_depth() * 0.6).clamp(6.0, 15.0);
         Bounds::from_metres(self.stage.rect([-2.0, back, 2.0, back + 2.0]))
+    }
+
+    /// Where the games are played: just in front of where visitors come in. See [`super::set_list::to_toml`].
+    pub fn middle(self, venue: &Venue) -> [u32; 3] {
+        let [x, y] = self.stage.point([0.0, (self.pit_depth() * 0.6 - 4.0).clamp(5.0, 10.0)]).map(f64::round);
+        let floor = Ground::new(venue).floor_at(Place::from_metres(x, y), PlayerRole::Fan).unwrap_or(0);
+        [x, y, 100.0 * metres(floor)].map(|it| it as u32)
     }
 
     /// Where a visitor comes on as the singer.
@@ -135,7 +142,14 @@ impl Script {
 
 fn around_the_pit(nth: usize) -> Vec<Cue> {
     let song = Song::nth(nth);
+    let vote = |word: u8| {
+        let at = VOTE_S[0] + 3.0 * f64::from(word);
+        ([at, at + (nth % 2) as f64], format!("do = 'say', word = {word}, share = 0.{}", 2 * word))
+    };
     vec![
+        vote(1),
+        vote(2),
+        vote(3),
         ([2.0, song.chorus()[0]], "do = 'wander', share = 0.3".into()),
         (song.chorus(), format!("do = 'jump', bpm = {}, share = 0.5", song.bpm)),
         ([song.chorus()[1], 60.0], "do = 'wander', share = 0.3".into()),

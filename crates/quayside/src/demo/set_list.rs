@@ -3,6 +3,8 @@
 /// A minute holds a whole number of beats at any tempo. So bots, who count beats from the start of their script,
 /// are in time in every song.
 pub const SONG_S: u32 = 60;
+/// Every second song has a vote on the encore between these seconds.
+pub const VOTE_S: [f64; 2] = [35.0, 52.0];
 pub const SONGS: usize = 8;
 /// The page's songs have their chorus between these bars.
 const CHORUS_BARS: [u32; 2] = [8, 24];
@@ -38,7 +40,23 @@ impl Song {
     }
 }
 
-pub fn to_toml() -> String {
+/// The games of a song, as the topics and the numbers of cues with their times. Each song begins by setting them all,
+/// as the one before may have been cut short.
+fn games(nth: usize) -> Vec<(f64, &'static str, usize)> {
+    let ([chorus, after], is_second) = (Song::nth(nth).chorus(), nth % 2);
+    let opening = [("balls", 6), ("glow", 1), ("pad", is_second), ("drop", 0), ("match", 0), ("vote", 0)];
+    let later: &[_] = match is_second {
+        0 => &[(chorus, "match", 1), (after, "match", 0)],
+        _ => {
+            &[(chorus, "drop", 1), (chorus + 10.0, "drop", 0), (VOTE_S[0], "vote", 1), (VOTE_S[1], "vote", 0)]
+        }
+    };
+    // A set list may have only eight cues in a second.
+    opening.into_iter().map(|(topic, number)| (1.5, topic, number)).chain(later.iter().copied()).collect()
+}
+
+/// The games are played around `middle`: metres east and north, and the floor's centimetres.
+pub fn to_toml([x, y, floor]: [u32; 3]) -> String {
     let item = |nth| {
         let (song, patter) = (Song::nth(nth), PATTER[nth % PATTER.len()]);
         let (Song { title, bpm, colours: [warm, cool] }, [chorus, after]) = (song, song.chorus());
@@ -47,7 +65,7 @@ pub fn to_toml() -> String {
                 "{{ at_s = {at}, topic = 'lights', data = {{ colour = '{colour}', second = '{second}', drive = {drive} }} }}"
             )
         };
-        let cues = [
+        let mut cues = vec![
             format!("{{ topic = 'song', data = {{ title = '{title}', bpm = {bpm}, tune = {nth} }} }}"),
             lights(0.0, [warm, cool], 0),
             format!("{{ at_s = 3, for_s = 6, topic = 'announcement', data = {{ text = '{patter}' }} }}"),
@@ -55,7 +73,11 @@ pub fn to_toml() -> String {
             lights(chorus, [warm, cool], 1),
             lights((chorus + after) / 2.0, [cool, warm], 1),
             lights(after, [warm, cool], 0),
+            format!("{{ for_s = 0, topic = 'rules.middle', data = '{x} {y} {floor}' }}"),
         ];
+        cues.extend(games(nth).into_iter().map(|(at, topic, number)| {
+            format!("{{ at_s = {at}, for_s = 0, topic = 'rules.{topic}', data = '{number}' }}")
+        }));
         format!("[[item]]\ntitle = '{title}'\nlength_s = {SONG_S}\ncues = [{}]\n", cues.join(",\n"))
     };
     (0..SONGS).map(item).collect()

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, keys};
-use quayside_wire::{Area, PlayerId, Profile, Ticket, TicketIssuer};
-use quayside_world::{Bounds, Place, PlayerRole, Venue};
+use quayside_wire::{
+    Area, BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, PlayerId, Profile, Ticket, TicketIssuer,
+};
+use quayside_world::{Bounds, Place, PlayerRole};
 use serde::{Deserialize, Deserializer, de};
 use serde_json::Value;
 
@@ -18,11 +20,13 @@ const FIRST_VISITOR: u64 = 1 << 32;
 
 pub struct BoxOffice {
     issuer: TicketIssuer,
-    way_in: WayIn,
-    venue: Venue,
+    /// The way in is worked out for each visitor, as the gates' certificate changes.
+    config: Config,
     landing: Bounds,
     /// Where performers come in.
     stage_door: Bounds,
+    /// The address of the page that plays the broadcast.
+    broadcast: Option<&'static str>,
 }
 
 #[derive(Default, Deserialize)]
@@ -50,13 +54,17 @@ impl BoxOffice {
     /// Visitors come in at the middle of the zone "pit", if there is one.
     pub fn new(config: &Config) -> anyhow::Result<BoxOffice> {
         let landing = config.venue.zone("pit").map_or(config.venue.bounds(), middle_third);
-        let (issuer, venue) = (keys::ticket_issuer(config)?, config.venue.clone());
-        let stage_door = venue.zone("stage").unwrap_or(landing);
-        Ok(BoxOffice { issuer, way_in: WayIn::of(config)?, venue, landing, stage_door })
+        let issuer = keys::ticket_issuer(config)?;
+        let stage_door = config.venue.zone("stage").unwrap_or(landing);
+        Ok(BoxOffice { issuer, config: config.clone(), landing, stage_door, broadcast: None })
     }
 
     pub fn with_entrances(self, landing: Bounds, stage_door: Bounds) -> BoxOffice {
         BoxOffice { landing, stage_door, ..self }
+    }
+
+    pub fn with_broadcast(self, page: &'static str) -> BoxOffice {
+        BoxOffice { broadcast: Some(page), ..self }
     }
 
     fn admit(&self, request: &[u8]) -> Result<Reply, String> {
@@ -65,20 +73,45 @@ impl BoxOffice {
         let is_asked = |role: &PlayerRole| role.name() == visitor.role.as_deref().unwrap_or("fan");
         let role =
             PlayerRole::ALL.into_iter().find(is_asked).ok_or("a role is fan, performer or spectator")?;
-        let profile = Profile::new(role, &visitor.name, &visitor.look).map_err(|flaw| flaw.to_string())?;
-        let usual = match role {
-            PlayerRole::Performer => self.stage_door,
-            _ if visitor.beside.is_some() => self.venue.bounds(),
-            _ => self.landing,
-        };
-        let area = visitor.area.map_or(Ok(usual), |corners| self.venue.rect(&corners))?;
+        let profile = Profile::new(role, &visitor.name, &visitor.look).map_err(in_a_visitors_words)?;
+        let (zone, usual) =
+            if role == PlayerRole::Performer { ("stage", self.stage_door) } else { ("pit", self.landing) };
+        // A rectangle means its lowest floor.
+        let is_upstairs = self.config.venue.zones.get(zone).is_some_and(|it| it.heights.bottom > 0);
+        let usual = if is_upstairs { Area::Zone(zone.into()) } else { Area::Rect(usual) };
+        let beside_anywhere = role == PlayerRole::Fan && visitor.area.is_none();
+        let area =
+            visitor.area.map_or(Ok(usual), |corners| self.config.venue.rect(&corners).map(Area::Rect))?;
         let player = PlayerId(FIRST_VISITOR + u64::from(visitor.number));
         let ticket = Ticket {
             profile,
             beside: visitor.beside.map(PlayerId),
-            ..Ticket::new(player, Area::Rect(area), wall_time() + TICKET_LASTS)
+            beside_anywhere,
+            restyle: true,
+            ..Ticket::new(player, area, wall_time() + TICKET_LASTS)
         };
-        Ok(Reply::json(&self.way_in.admit(self.issuer.issue(&ticket))))
+        Ok(match WayIn::of(&self.config, ticket.expires) {
+            Ok(way_in) => {
+                let mut admission = serde_json::json!(way_in.admit(self.issuer.issue(&ticket)));
+                self.broadcast.inspect(|&page| admission["broadcast"] = page.into());
+                Reply::json(&admission)
+            }
+            Err(error) => {
+                tracing::error!("{error:#}");
+                Reply::text(500, "The gates' certificate cannot be read. The venue's log says why.")
+            }
+        })
+    }
+}
+
+fn in_a_visitors_words(flaw: BadProfile) -> String {
+    let too_long = |what, most| {
+        format!("the {what} is too long. It may have {most} plain Latin letters, or fewer of others")
+    };
+    match flaw {
+        BadProfile::LongName => too_long("name", MAX_NAME_BYTES),
+        BadProfile::LongLook => too_long("look", MAX_LOOK_BYTES),
+        other => other.to_string(),
     }
 }
 
@@ -89,7 +122,7 @@ fn middle_third(Bounds { min, max }: Bounds) -> Bounds {
 
 impl Route for BoxOffice {
     fn answer(&self, request: &Request) -> Option<Reply> {
-        let refuse = |flaw| Reply::text(400, &format!("Change the request: {flaw}."));
+        let refuse = |flaw| Reply::text(400, &format!("No ticket was given: {flaw}."));
         let is_ours = request.is_post() && request.path == "/api/admission";
         is_ours.then(|| self.admit(&request.body).unwrap_or_else(refuse))
     }

@@ -1,6 +1,7 @@
 //! The web pages, and what they ask for. A [`Site`] is a list of [`Route`]s, which are asked in turn.
 
 mod box_office;
+mod broadcast_folder;
 mod pages;
 mod scenery;
 
@@ -15,7 +16,8 @@ use quayside_server::{http, misuse};
 use url::{Host, Url};
 
 pub use self::box_office::BoxOffice;
-pub use self::pages::Pages;
+pub use self::broadcast_folder::BroadcastFolder;
+pub use self::pages::{Pages, content_type};
 pub use self::scenery::Scenery;
 
 const USUAL_PORT: u16 = 8080;

@@ -21,10 +21,23 @@ pub struct Pages {
 
 impl Pages {
     pub const NOT_BUILT: &str = "This program was built without its web pages. Install Node 20.19 or later, \
-                                 and run ./show in the repository, which builds both.";
+                                 with npm, and run `cargo install --force` again, or ./show in the repository.";
 
     pub fn are_built(&self) -> bool {
         self.read(&file_name(self.front)).is_some()
+    }
+
+    /// The name and the content of each file in one of their folders.
+    pub fn all_in(&self, inner: &str) -> Vec<(String, Vec<u8>)> {
+        let names: Vec<String> = match &self.folder {
+            Some(folder) => {
+                let files = fs::read_dir(folder.join(inner)).into_iter().flatten().flatten();
+                files.map(|file| format!("{inner}/{}", file.file_name().display())).collect()
+            }
+            None => EMBEDDED.iter().map(|file| file.0.into()).collect(),
+        };
+        let ours = names.into_iter().filter(|name| Path::new(name).starts_with(inner));
+        ours.filter_map(|name| self.read(&name).map(|content| (name, content))).collect()
     }
 
     fn read(&self, name: &str) -> Option<Vec<u8>> {
@@ -58,7 +71,7 @@ fn file_name(path: &str) -> String {
     format!("{}{index}", path.trim_start_matches('/'))
 }
 
-fn content_type(name: &str) -> &'static str {
+pub fn content_type(name: &str) -> &'static str {
     match name.rsplit('.').next() {
         Some("html") => "text/html; charset=utf-8",
         Some("js") => "text/javascript",

@@ -21,6 +21,15 @@ impl Scenery {
         Files::real().replace(&self.file(fnv1a(glb)), glb)
     }
 
+    /// The name and the content of each.
+    pub fn all(&self) -> std::io::Result<Vec<(String, Vec<u8>)>> {
+        let files = if self.0.is_dir() { Files::real().list(&self.0)? } else { Vec::new() };
+        let scenes = files.iter().filter(|file| file.extension().is_some_and(|it| it == "glb"));
+        scenes
+            .map(|file| Ok((file.file_name().unwrap_or_default().display().to_string(), fs::read(file)?)))
+            .collect()
+    }
+
     fn file(&self, hash: u32) -> PathBuf {
         self.0.join(format!("{hash:08x}.glb"))
     }

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::log::STOPPED_FOR_LOSS;
 use quayside_cluster::protocol::address::Group;
+use quayside_log::STOPPED_FOR_LOSS;
 use quayside_server::Config;
+use quayside_server::archive::{Sharing, StorePlace};
 use quayside_server::monitor::Status;
 use quayside_wire::{FINAL_WITHIN, NOT_BEFORE_LEEWAY, Time};
 use quayside_world::TICKS_PER_SECOND;
@@ -55,6 +56,7 @@ impl Diagnosis<'_> {
         let store = self.store();
         problems.extend(self.history().filter(|_| store.is_empty()));
         problems.extend(store);
+        problems.extend(self.copies_behind());
         problems.extend(self.hole());
         problems
     }
@@ -93,8 +95,14 @@ impl Diagnosis<'_> {
                  their credentials. See their logs"
             )
         });
+        let off_air =
+            self.running(|_| true).filter_map(|(part, it)| Some((it.broadcast_trouble.as_ref()?, part)));
         by_words(refusals)
             .map(|(why, parts)| format!("{parts} will not write to the store: {why}"))
+            .chain(
+                by_words(off_air)
+                    .map(|(why, parts)| format!("the broadcast gets nothing from {parts}: {why}")),
+            )
             .chain(away)
             .collect()
     }
@@ -112,11 +120,23 @@ impl Diagnosis<'_> {
         })
     }
 
+    fn copies_behind(&self) -> impl Iterator<Item = String> {
+        self.running(|_| true).filter(|(_, it)| it.copy_lacks > 0).map(|(archive, status)| {
+            let why = status.copy_trouble.as_deref().unwrap_or("it is fetching them");
+            format!(
+                "the copy of the history at {archive} is behind, and lacks {} of the others' files; {why}",
+                status.copy_lacks
+            )
+        })
+    }
+
     fn hole(&self) -> Option<String> {
         let hole = self.running(|_| true).find_map(|(_, status)| status.store_hole.as_ref())?;
-        Some(format!(
-            "{hole}, and `replay` would stop there; put it back, or accept that with `quayside claim`"
-        ))
+        let claim = match StorePlace::of(self.config).map(|store| Sharing::of(self.config, &store)) {
+            Ok(Sharing::Scattered) => "`quayside claim --config FILE --data DIR` on each archive's machine",
+            _ => "`quayside claim`",
+        };
+        Some(format!("{hole}, and `replay` would stop there; put it back, or accept that with {claim}"))
     }
 
     /// The least that any director says.
@@ -263,7 +283,7 @@ impl Diagnosis<'_> {
     fn doors(&self) -> Option<String> {
         let directors = self.running(|part| matches!(part, Address::Director(_))).map(|(_, status)| status);
         let informed = directors.max_by_key(|status| status.tick)?;
-        let bodies: u32 = self.running(|_| true).map(|(_, status)| status.bodies).sum();
+        let bodies = Status::bodies_in_venue(self.running(|_| true).map(|(_, status)| status));
         let is_meant = informed.closed || self.config.capacity.is_some_and(|capacity| bodies >= capacity);
         let refusals = self.config.gates().map(|(gate, _)| {
             let why = match *self.parts.get(&gate)? {
@@ -429,6 +449,7 @@ mod tests {
             ),
             (&[("gate", |it| it.strained = true)], "is strained"),
             (&[("archive-1", |it| it.store_hole = Some("a hole".into()))], "`replay` would stop there"),
+            (&[("archive-2", |it| it.copy_lacks = 7)], "at archive-2 is behind, and lacks 7"),
             (&[("archive-1", |it| it.store_is_away = true)], "takes no history from archive-1"),
             (&[("director", |it| it.overloaded = true)], "overloaded"),
         ];

@@ -1,4 +1,8 @@
 mod diagnosis;
+mod hardware;
+mod headroom;
+mod losses;
+mod stops;
 
 use std::collections::BTreeMap;
 use std::io::{Write, stdout};
@@ -7,7 +11,9 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use quayside_cluster::Address;
+use quayside_cluster::protocol::show::ShowHealth;
 use quayside_server::config::by_name;
+use quayside_server::keys::Editions;
 use quayside_server::monitor::Status;
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, Operator};
@@ -43,9 +49,19 @@ impl Options {
         } else {
             for (part, answer) in &survey.parts {
                 let (name, machine) = (part.to_string(), config.parts[part].machine.0);
-                writeln!(stdout(), "{name:<12} machine {machine:<4} {}", answer.describe())?;
+                let zone =
+                    config.parts[part].zone.as_ref().map(|zone| format!("in {zone}  ")).unwrap_or_default();
+                writeln!(stdout(), "{name:<12} machine {machine:<4} {zone}{}", answer.describe())?;
             }
             writeln!(stdout(), "{}", survey.summary())?;
+            survey
+                .rules
+                .iter()
+                .try_for_each(|rules| writeln!(stdout(), "{}", crate::rules::describe(rules)))?;
+            survey.worst_loss.iter().try_for_each(|loss| writeln!(stdout(), "{loss}"))?;
+            survey.last_change.iter().try_for_each(|it| writeln!(stdout(), "{}", stops::describe(it)))?;
+            survey.fatal_losses.iter().try_for_each(|loss| writeln!(stdout(), "NO SLACK: {loss}"))?;
+            survey.warnings.iter().try_for_each(|warning| writeln!(stdout(), "WARNING: {warning}"))?;
             survey.problems.iter().try_for_each(|problem| writeln!(stdout(), "PROBLEM: {problem}"))?;
         }
         Ok(if survey.problems.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -55,8 +71,8 @@ impl Options {
     fn survey(&self) -> anyhow::Result<(Config, Survey)> {
         let deadline = Instant::now() + Duration::from_secs(self.wait_s.into());
         let ask = || -> anyhow::Result<_> {
-            let config = Config::load(&self.config)?;
-            Ok((config.clone(), Survey::take(&Operator::new(config)?)))
+            let operator = Operator::new(Config::load(&self.config)?)?;
+            Ok((operator.config.clone(), Survey::take(&operator).with_last_change(&operator)))
         };
         loop {
             let asked = ask();
@@ -76,8 +92,19 @@ pub struct Survey {
     /// Of the last few seconds, at the director that did best.
     worst_lag_ms: Option<f64>,
     bodies: u32,
+    queued: u32,
+    /// The show's own, as the director that has counted longest has them.
+    rules: Option<ShowHealth>,
     /// Why players cannot play, with causes before effects.
     problems: Vec<String>,
+    /// Slow disks, links and machines, disks that are nearly full, and old keys that still work.
+    warnings: Vec<String>,
+    /// Each machine or zone whose loss would stop the show.
+    fatal_losses: Vec<String>,
+    /// The one whose loss would leave the rest busiest.
+    worst_loss: Option<headroom::WorstLoss>,
+    /// The one that is under way, or else the last for which ticks stood still.
+    last_change: Option<quayside_server::change::Account>,
     #[serde(with = "by_name")]
     parts: BTreeMap<Address, Answer>,
 }
@@ -99,11 +126,23 @@ impl Survey {
         let config = &operator.config;
         let directors = || config.layout.directors().filter_map(|director| parts.get(&director)?.status());
         let statuses = parts.iter().map(|(&part, answer)| (part, answer.status())).collect();
+        // One that has no monitor may well be ready.
+        let is_ready =
+            |part: &Address| parts.get(part).is_none_or(|it| it.status().is_some_and(|it| it.ready));
+        let usage =
+            parts.iter().filter_map(|(&part, it)| Some((part, it.status().filter(|it| it.ready)?.usage)));
+        let answers = parts.iter().filter_map(|(&part, answer)| Some((part, answer.status()?))).collect();
         Survey {
+            warnings: [hardware::warnings(config, &answers), old_keys(config, &answers)].concat(),
+            worst_loss: headroom::worst(losses::each(config), &usage.collect()),
+            last_change: None,
+            fatal_losses: losses::fatal(config, &config.parts.keys().copied().filter(is_ready).collect()),
             problems: Diagnosis { config, parts: statuses, wall }.problems(),
+            rules: directors().filter_map(|status| status.rules.clone()).max_by_key(|it| it.usage.calls),
             final_tick: directors().filter_map(|status| Some(status.tick?.0)).max(),
             worst_lag_ms: directors().filter_map(|status| status.worst_lag_ms).min_by(f64::total_cmp),
-            bodies: parts.values().filter_map(Answer::status).map(|status| status.bodies).sum(),
+            bodies: Status::bodies_in_venue(parts.values().filter_map(Answer::status)),
+            queued: parts.values().filter_map(Answer::status).map(|status| status.queued).max().unwrap_or(0),
             parts,
         }
     }
@@ -116,8 +155,20 @@ impl Survey {
             }
             None => "no tick is final yet".to_owned(),
         };
-        format!("{ready} of {} parts ready; {finality}", self.parts.len())
+        let queue = if self.queued > 0 { format!(", {} in the queue", self.queued) } else { String::new() };
+        format!("{ready} of {} parts ready; {finality}{queue}", self.parts.len())
     }
+}
+
+/// Names the parts that have yet to hear that a key is shut out.
+fn old_keys(config: &Config, parts: &BTreeMap<Address, &Status>) -> Vec<String> {
+    let warn = |(owner, latest): (String, u32)| {
+        let unaware = parts.iter().filter(|(_, status)| status.editions.get(&owner) < Some(&latest));
+        let names = Vec::from_iter(unaware.map(|(part, _)| part.to_string())).join(", ");
+        (!names.is_empty())
+            .then(|| format!("an old key of {owner} still works at {names}; give them the new authority.pem"))
+    };
+    Editions::read(&config.keys_folder()).unwrap_or_default().by_name().into_iter().filter_map(warn).collect()
 }
 
 impl Answer {
@@ -148,6 +199,9 @@ impl Answer {
             status.worst_lag_ms.map(|lag| format!("worst lag {lag:.0} ms")),
             (status.bodies > 0).then(|| format!("{} bodies", status.bodies)),
             (status.players > 0).then(|| format!("{} players", status.players)),
+            status.queue_rate.map(|rate| format!("lets in at most {rate} a second")),
+            status.xdp.map(|is_on| if is_on { "XDP" } else { "sockets" }.to_owned()),
+            status.xdp_refused.as_ref().map(|why| format!("cannot use XDP: {why}")),
             status.strained.then(|| "strained".to_owned()),
             status.cut_off.clone().or(status.out_of_touch.then(|| "hears no control replica".to_owned())),
             status.alarm.as_ref().map(|alarm| format!("ALARM: {alarm}")),

@@ -158,7 +158,7 @@ fn first_gate(config: &Config) -> Route {
 }
 
 fn unban_with_a_key(config: &Config) -> Vec<u8> {
-    Operator::new(config.clone()).unwrap().api.forward("DELETE", "bans/9", Some("one key"), b"{}").unwrap()
+    Operator::new(config.clone()).unwrap().api.forward("DELETE", "bans/9", Some("one key"), b"{}").unwrap().1
 }
 
 /// `go_on` takes the stopped world in this folder to its next generation, and says in which folder that is.

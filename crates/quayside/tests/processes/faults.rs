@@ -25,13 +25,17 @@ cues = [{ at_s = 1, do = "huddle", size = 10, period_s = 3 }]
 
 /// Each fault is `at_s`, `do`, `target`, and any other keys.
 fn rehearse_safely(players: u32, duration_s: u32, faults: &[(f64, &str, &str, &str)]) -> (TempDir, Manifest) {
-    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     let mut scenario =
         format!("seed = 11\nduration_s = {duration_s}\nwarmup_s = 1\n{CROWD}count = {players}\n");
     for (at_s, harm, target, rest) in faults {
         let rest = rest.replace(", ", "\n");
         writeln!(scenario, "[[fault]]\nat_s = {at_s}\ndo = {harm:?}\ntarget = {target:?}\n{rest}").unwrap();
     }
+    rehearse_script_safely(&scenario)
+}
+
+fn rehearse_script_safely(scenario: &str) -> (TempDir, Manifest) {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     std::fs::write(folder.path().join("scenario.toml"), scenario).unwrap();
     let run = RunFolder(folder.path().join("run"));
     let line =
@@ -127,4 +131,24 @@ fn a_fault_that_takes_every_replica_stops_finality_until_it_is_undone() {
         assert!(!times.iter().any(|time| (settled..undone).contains(time)), "{strike:?} did nothing");
         assert!(times.iter().any(|&time| time > undone));
     }
+}
+
+#[test]
+fn conditions_slow_every_sync_and_trip_also_after_a_fault_is_undone() {
+    let (folder, manifest) = rehearse_script_safely(&format!(
+        "duration_s = 8
+        conditions = {{ between_machines_ms = 15, sync_ms = [40, 45] }}
+        fault = [{{ at_s = 1, do = 'skew', target = 'all', ms = 1, for_s = 1 }}]
+        {CROWD}count = 150\nretry_s = 0.5"
+    ));
+    let afterwards = manifest.strikes[0].undone.unwrap() + Duration::from_secs(1)..manifest.end;
+    let waits = Vec::from_iter(events_of(&folder).into_iter().filter_map(|recorded| match recorded.event {
+        Event::Hindered(it) if afterwards.contains(&recorded.at) => Some([it.sync, it.round_trip]),
+        _ => None,
+    }));
+    let [sync, round_trip] =
+        [0, 1].map(|kind| waits.iter().map(|it| it[kind]).filter(|it| !it.is_zero()).min());
+    // They are timed by the venue's clock, which is steered.
+    assert!(sync > Some(Duration::from_millis(39)), "{sync:?}");
+    assert!(round_trip > Some(Duration::from_millis(29)), "{round_trip:?}");
 }

@@ -45,7 +45,7 @@ fn machines_that_share_only_a_plan_strike_each_fault_once_and_their_records_join
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     let (folder, hosts, port) = (folder.path(), ["127.0.0.1"; MACHINES].join(","), first_port());
     std::fs::write(folder.join("scenario.toml"), SCENARIO).unwrap();
-    let options = "--nodes 5 --witnesses 20 --players-per-connection 10 --out plan";
+    let options = "--zones a,b,c,a,b,c,a,b --nodes 5 --witnesses 20 --players-per-connection 10 --out plan";
     assert!(
         quayside(folder, &format!("fleet plan scenario.toml --hosts {hosts} --first-port {port} {options}"))
             .status
@@ -80,6 +80,13 @@ fn machines_that_share_only_a_plan_strike_each_fault_once_and_their_records_join
         "{said}"
     );
     assert!(report["cluster"]["probes"]["sent"].as_u64() > Some(0), "{said}");
+    assert!(manifest.hosts.iter().map(|host| host.machine).eq((0..MACHINES as u16).map(Some)), "{said}");
+    let held = manifest.growth.last().expect(&said);
+    assert!([held.memory["sim"], held.disk["log"]].iter().all(|it| it.bytes > it.most_bytes), "{held:?}");
+    assert!(report["bill"].as_object().expect(&said).values().all(|it| it.as_f64() > Some(0.0)), "{said}");
+    // Here no gate shares a machine with the log.
+    let inputs = &report["cluster"]["messages_per_s"]["Submit"];
+    assert!(inputs["bytes"].as_f64() > Some(0.0) && inputs["bytes"] == inputs["bytes_between_machines"]);
     for promise in SAFETY {
         assert_eq!(report["violations"][promise], 0, "{promise} was broken:\n{said}");
     }

@@ -6,6 +6,8 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use quayside_rehearsal::replay;
+use quayside_server::api::ApiClient;
+use quayside_server::api::replies::{Me, Player};
 use quayside_server::archive::{Checkpoints, History, Kind, Opening, StorePlace, StoredFile};
 use quayside_server::files::Files;
 use quayside_server::launcher::Signal;
@@ -143,7 +145,8 @@ fn a_world_of_e83258b_goes_on_with_its_history_bans_and_keys_and_no_final_tick_c
     let old = contents(&store);
     assert!(refusal(folder).contains("quayside upgrade"));
 
-    assert!(succeed(folder, "upgrade --data show --shards 2").contains("with 208 bodies"));
+    let said = succeed(folder, "upgrade --data show --shards 2");
+    assert!(said.contains("with 208 bodies") && said.contains("its spectators must join again."), "{said}");
     let new = contents(&store);
     assert!(old.iter().all(|(path, bytes)| new[path] == *bytes));
     let lots = History::in_folder(&store).unwrap().checkpoint(last_opening(folder)).unwrap().lots;
@@ -297,9 +300,9 @@ fn up_leaves_the_file_of_a_cluster_that_is_running_as_it_was() {
     let top = tempfile::tempdir().unwrap();
     unpack(PIT, top.path());
     succeed(top.path(), "upgrade --data show");
-    let (file, log) = (top.path().join("show/cluster.toml"), top.path().join("show/parts/control-0/log"));
-    let (before, log) = (fs::read(&file).unwrap(), File::open(log).unwrap());
-    log.lock().unwrap();
+    let (file, part) = (top.path().join("show/cluster.toml"), top.path().join("show/parts/control-0"));
+    let (before, part) = (fs::read(&file).unwrap(), File::open(part).unwrap());
+    part.lock_shared().unwrap();
     let output = quayside(top.path(), "up --data show --nodes 5");
     assert!(fs::read(&file).unwrap() == before, "the file has been rewritten");
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("is running"));
@@ -685,21 +688,25 @@ fn a_take_over_that_is_run_again_accepts_the_keys_that_it_made_itself() {
     assert!(succeed(folder, line).contains("so only that one holds"));
 }
 
-/// What is left of bug 4: e83258b stored a ban nowhere but in its segment.
+/// That build's store has a ban nowhere but in its segment. Its logs have it too, so `upgrade` makes the store safe.
 #[test]
-#[should_panic(expected = "a ban is lost")]
-fn a_restore_keeps_a_ban_of_e83258b_though_its_own_segment_has_rotted() {
+fn a_ban_in_a_rotten_segment_of_e83258b_is_named_by_restore_and_saved_by_upgrade() {
     let top = tempfile::tempdir().unwrap();
     let folder = top.path();
     unpack(PIT, folder);
     let whole = restored(folder, "whole");
-    let segment = Kind::Segment.name(Tick(whole.banned[0].1.tick.0.next_multiple_of(60)));
-    fs::write(folder.join("show/history").join(segment), "rot").unwrap();
+    let last = whole.banned[0].1.tick.0.next_multiple_of(60);
+    fs::write(folder.join("show/history").join(Kind::Segment.name(Tick(last))), "rot").unwrap();
+    let said = succeed(folder, "restore --store show/history --data without-logs");
+    assert!(said.contains(&format!("Ticks {} to {last} are lost. Any ban", last - 59)), "{said}");
+    assert!(said.contains(&format!(r#""gaps":[[{},{last}]]"#, last - 59)), "{said}");
+
+    succeed(folder, "upgrade --data show");
     assert!(restored(folder, "new").banned == whole.banned, "a ban is lost");
 }
 
 #[test]
-fn a_second_restore_uses_no_tick_or_body_id_of_the_first_though_the_generation_had_stored_no_segment() {
+fn a_second_restore_uses_no_tick_of_the_first_though_the_generation_had_stored_no_segment() {
     let top = tempfile::tempdir().unwrap();
     let folder = top.path();
     unpack(PIT, folder);
@@ -709,5 +716,27 @@ fn a_second_restore_uses_no_tick_or_body_id_of_the_first_though_the_generation_h
     let ticks = (ran.elapsed().as_secs_f64() * 30.0) as u64;
     let second = restored(folder, "second");
     assert!(second.tick > first.tick + ticks, "{} and {}", first.tick, second.tick);
-    assert!(second.last_body.0 > first.last_body.0 + 100);
+}
+
+#[test]
+fn two_worlds_from_one_store_that_give_one_body_id_to_two_players_have_different_names() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    unpack(PIT, top.path());
+    let [first, second] = [90_001, 90_002].map(|player| {
+        let folder = top.path().join(player.to_string());
+        fs::create_dir(&folder).unwrap();
+        succeed(&folder, "restore --store ../show/history --data show");
+        let up = Up::start(&folder, 2);
+        wait_until("the doors open", || {
+            quayside(&folder, "operate --config show/cluster.toml open-doors").status.success()
+        });
+        let (client, body) = run(up.join_as(player)).unwrap();
+        let (api, name) = (ApiClient::as_operator(&up.config).unwrap(), format!("{:016x}", client.cluster()));
+        let found: Vec<Player> = api.call("GET", &format!("players?body={}", body.0), "").unwrap();
+        assert_eq!((&found[0].player, found[0].cluster.as_ref()), (&player.to_string(), Some(&name)));
+        assert_eq!(api.call::<Me>("GET", "me", "").unwrap().cluster.as_ref(), Some(&name));
+        up.stop(Signal::INT);
+        (body, name)
+    });
+    assert!(first.0 == second.0 && first.1 != second.1, "{first:?} and {second:?}");
 }

@@ -188,7 +188,7 @@ fn is_answered(config: &Config, hello: Hello, enough: impl Fn() -> bool) -> bool
     wait_until("it is answered or refused", || {
         mesh.send([(
             part("control-0"),
-            PullControl { cluster_state: 0, from: None, cues: None, receipt: None }.into(),
+            PullControl { cluster_state: 0, from: None, cues: None, receipt: None, modules: 0 }.into(),
         )]);
         poll.poll(&mut events, Some(Duration::from_millis(10))).unwrap();
         events.iter().for_each(|event| mesh.handle_event(event));

@@ -99,7 +99,7 @@ fn a_barrier_moved_onto_a_player_is_in_the_log_and_the_replay_still_matches() {
         let acted = act(&client).await;
         final_state(&mut client, body, acted).await;
         operate(&up.config, &format!("move-barrier 1 {}", rect.map(|it| it.to_string()).join(" "))).unwrap();
-        let barrier = Block { rect: Bounds::from_metres(rect), height: units(1.0) };
+        let barrier = Block { rect: Bounds::from_metres(rect), height: units(1.0), underside: 0 };
         let later = operator.cluster_state().unwrap().kept.tick + 120;
         let pushed = final_state(&mut client, body, later).await;
         let ground = Ground::new(&operator.cluster_state().unwrap().venue);

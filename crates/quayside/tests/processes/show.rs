@@ -38,17 +38,29 @@ pub struct Show {
     _turn: crate::Turn,
 }
 
-struct Player {
-    accepted: Arc<AtomicU64>,
-    playing: JoinHandle<Visit>,
+pub struct Player {
+    pub accepted: Arc<AtomicU64>,
+    pub playing: JoinHandle<Visit>,
 }
 
-struct Visit {
-    body: BodyId,
+pub struct Visit {
+    pub body: BodyId,
     /// The tick of each input that was accepted.
-    accepted: Vec<Tick>,
+    pub accepted: Vec<Tick>,
     /// If it was turned away for overload: from the last such try until it was let in.
     kept_out: Option<Range<Time>>,
+}
+
+impl Player {
+    pub fn start(config: Config, player: PlayerId, over: Arc<AtomicBool>) -> Player {
+        let accepted = Arc::new(AtomicU64::new(0));
+        let count = accepted.clone();
+        let playing = thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+            runtime.block_on(play(&config, player, &count, &over))
+        });
+        Player { accepted, playing }
+    }
 }
 
 impl Show {
@@ -61,11 +73,16 @@ impl Show {
     }
 
     pub fn without_a_crowd(size: Size, later: &[Address]) -> (Show, Config) {
+        Show::in_zones(size, later, &[])
+    }
+
+    /// `zones` has each machine's. There is no crowd yet.
+    pub fn in_zones(size: Size, later: &[Address], zones: &[String]) -> (Show, Config) {
         let (_turn, _folder) = (take_turn(), tempfile::tempdir().unwrap());
         let home = Home(_folder.path().to_owned());
         home.occupy().unwrap();
         let mut whole = Config::new(home.config(), size.layout());
-        whole.place(size, Ports::local()).unwrap();
+        whole.place_in_zones(size, Ports::local(), zones).unwrap();
         let mut config = whole.clone();
         config.parts.retain(|part, _| !later.contains(part));
         config.save().unwrap();
@@ -118,14 +135,8 @@ impl Show {
 
     /// One more player, who may use any gate that is now in the file.
     pub fn admit(&mut self) {
-        let (config, over) = (self.launcher.config.clone(), self.over.clone());
-        let (player, accepted) = (PlayerId(self.players.len() as u64), Arc::new(AtomicU64::new(0)));
-        let count = accepted.clone();
-        let playing = thread::spawn(move || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-            runtime.block_on(play(&config, player, &count, &over))
-        });
-        self.players.push(Player { accepted, playing });
+        let player = PlayerId(self.players.len() as u64);
+        self.players.push(Player::start(self.launcher.config.clone(), player, self.over.clone()));
     }
 
     /// Returns once every player has had ten more inputs accepted, and a later checkpoint is kept.
@@ -154,18 +165,7 @@ impl Show {
             assert!(self.declared_overload(kept_out), "a player was turned away by a venue with room");
         }
 
-        let mut logged = BTreeMap::<_, Vec<_>>::new();
-        let note = |replay::Step { entry, .. }: replay::Step| {
-            entry
-                .inputs
-                .iter()
-                .filter(|input| !input.is_lapse())
-                .for_each(|input| logged.entry(input.body).or_default().push(entry.tick_events.tick));
-        };
-        let history = History::of(&self.launcher.config).unwrap();
-        assert_eq!(replay::replay(&history, replay::Options::default(), note).unwrap().mismatches, 0);
-        assert_eq!(logged, told);
-        println!("{} inputs were accepted, and each is in the history once", told.values().flatten().count());
+        assert_history_holds(&self.launcher.config, &told);
     }
 
     /// Whether a director or a gate was, by its own record, in overload at some time in `span`.
@@ -190,6 +190,21 @@ impl Drop for Show {
             }
         }
     }
+}
+
+pub fn assert_history_holds(config: &Config, told: &BTreeMap<BodyId, Vec<Tick>>) {
+    let mut logged = BTreeMap::<_, Vec<_>>::new();
+    let note = |replay::Step { entry, .. }: replay::Step| {
+        entry
+            .inputs
+            .iter()
+            .filter(|input| !input.is_lapse())
+            .for_each(|input| logged.entry(input.body).or_default().push(entry.tick_events.tick));
+    };
+    let history = History::of(config).unwrap();
+    assert_eq!(replay::replay(&history, replay::Options::default(), note).unwrap().mismatches, 0);
+    assert_eq!(logged, *told);
+    println!("{} inputs were accepted, and each is in the history once", told.values().flatten().count());
 }
 
 async fn play(config: &Config, player: PlayerId, count: &AtomicU64, over: &AtomicBool) -> Visit {

@@ -291,3 +291,54 @@ fn revoke_takes_back_the_stewards_and_ticket_keys_that_a_thief_has_left() {
         assert_eq!((operate("ticket-keys"), operate("stewards").trim()), (ours, ""));
     });
 }
+
+/// The fence is across the only straight way out.
+#[test]
+fn a_player_who_does_nothing_in_a_closed_zone_is_moved_out_and_the_replay_matches() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 2);
+    run(async {
+        let (mut client, body) = up.join().await;
+        let said = operate(&up.config, "move 7 5 1").unwrap();
+        let moved = Tick(said.split(' ').nth(1).unwrap().parse().unwrap());
+        final_state(&mut client, body, moved).await;
+        let venue = "size = [200, 160]\n\
+            [zones.corridor]\nrect = [0, 0, 200, 2]\nadmits = []\n\
+            [zones.fence]\nrect = [0, 2, 20, 3]\nadmits = []";
+        Operator::new(up.config.clone()).unwrap().api.call::<Value>("PUT", "venue", venue).unwrap();
+        let waiting = final_state(&mut client, body, moved + 600).await.place();
+        assert!(metres(waiting.y) < 2.0, "they found their own way to {waiting:?}");
+        for seconds in 21.. {
+            let place = final_state(&mut client, body, moved + 30 * seconds).await.place();
+            if metres(place.y) > 2.0 {
+                return assert!((20.0..22.0).contains(&metres(place.x)), "{place:?}");
+            }
+            assert!(seconds < 120, "they are still at {place:?}");
+        }
+    });
+    up.stop(Signal::INT);
+    succeed(top.path(), "replay show");
+}
+
+#[test]
+fn a_restore_that_was_killed_just_before_its_opening_can_be_run_again_at_once() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 2);
+    let banned = operate(&up.config, "ban 7").unwrap();
+    let tick = Tick(banned.split(' ').nth(1).unwrap().parse().unwrap());
+    wait_until("the ban is in history", || archived(&up.config) > tick);
+    up.stop(Signal::INT);
+    // A later tick is chosen every second, so one try alone might meet no earlier checkpoint.
+    for nth in 0..3 {
+        succeed(top.path(), &format!("restore --store show/history --data killed-{nth} --take-over"));
+        let openings = fs::read_dir(top.path().join("show/history/openings")).unwrap();
+        fs::remove_file(openings.map(|it| it.unwrap().path()).max().unwrap()).unwrap();
+    }
+    succeed(top.path(), "restore --store show/history --data again/show --take-over");
+    let up = Up::start(&top.path().join("again"), 2);
+    assert!(is_banned(&up, 7) && !is_banned(&up, 8));
+    let tick = Operator::new(up.config.clone()).unwrap().cluster_state().unwrap().kept.tick;
+    wait_until("history goes on", || archived(&up.config) > tick);
+    up.stop(Signal::INT);
+    succeed(top.path(), "replay again/show");
+}

@@ -16,7 +16,7 @@ fn bad_usage_exits_2_and_says_what_to_change() {
     let init =
         format!("init --hosts localhost,b,c --out show --first-port {}", 8000 + std::process::id() % 8000);
     let made = quayside(folder.path(), &init);
-    assert!(made.status.success() && String::from_utf8_lossy(&made.stderr).contains("without --store"));
+    assert!(made.status.success() && String::from_utf8_lossy(&made.stdout).contains("a whole copy"));
     let mut config = Config::load(&folder.path().join("show/cluster.toml")).unwrap();
     config.parts.get_mut(&"sim-0".parse().unwrap()).unwrap().inner = taken.local_addr().unwrap().to_string();
     config.save().unwrap();
@@ -31,6 +31,7 @@ fn bad_usage_exits_2_and_says_what_to_change() {
         ("run --config show/cluster.toml --data d --machine 9", "name another"),
         ("run --config show/cluster.toml --data bad.toml/d sim-2", "give --data a folder"),
         ("run --config absent.toml --data d sim-0", "`quayside init`"),
+        ("init --hosts a:22,b,c --out other", "no scheme or port"),
         ("init --hosts a,b --out other", "three machines"),
         ("init --hosts a,b,c --out show", "exists"),
         ("up --nodes 0 --data d", "--nodes"),

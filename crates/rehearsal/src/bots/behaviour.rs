@@ -11,7 +11,7 @@ use super::huddle::Huddles;
 use super::role::Role;
 use super::routes::Routes;
 use super::steering::{Moment, Steering, point};
-use crate::scenario::{Deed, Movement, Scenario};
+use crate::scenario::{Action, Deed, Movement, Scenario};
 
 const TICK_SECONDS: f64 = 1.0 / TICKS_PER_SECOND as f64;
 
@@ -34,6 +34,8 @@ pub struct Behaviour {
     /// When the stage has called for everybody to jump.
     called_jump: Option<Duration>,
     held_intent: Intent,
+    /// For the show's rules. The first goes before its next input.
+    words: Vec<u16>,
     has_ended: bool,
 }
 
@@ -56,6 +58,7 @@ impl Behaviour {
             last_beat: None,
             called_jump: None,
             held_intent: Intent::default(),
+            words: Vec::new(),
             has_ended: false,
         }
     }
@@ -80,7 +83,17 @@ impl Behaviour {
         if old.jump_bpm != new.jump_bpm {
             self.last_beat = None;
         }
+        for deed in &started {
+            if let Deed::Act(Action::Say { word }) = *deed {
+                self.words.push(word);
+            }
+        }
         started
+    }
+
+    /// To be said just before the intent that it has decided on.
+    pub fn take_word(&mut self) -> Option<u16> {
+        (!self.words.is_empty()).then(|| self.words.remove(0))
     }
 
     /// Ends every cue. Says whether this is the first time.
@@ -102,13 +115,13 @@ impl Behaviour {
         self.steering.start_afresh();
     }
 
-    /// To be called once a tick. `place` is asked only when there is an input to make.
-    pub fn decide(&mut self, now: Duration, place: impl FnOnce() -> Option<Place>) -> Option<Intent> {
+    /// To be called once a tick. `place`, which has a height, is asked only when there is an input to make.
+    pub fn decide(&mut self, now: Duration, place: impl FnOnce() -> Option<(Place, i32)>) -> Option<Intent> {
         let jumps = self.hears_beat(now) | self.called_jump.take_if(|at| *at <= now).is_some();
         let shoves = self.rng.f64() < self.directions.shoves_per_s * TICK_SECONDS;
         self.owed += self.directions.inputs_per_s.unwrap_or(self.usual_inputs_per_s) * TICK_SECONDS;
         // The threshold is drawn anew each time, so that the mean is exact and the gaps are not.
-        if self.owed <= self.rng.f64() && !jumps && !shoves {
+        if self.owed <= self.rng.f64() && !jumps && !shoves && self.words.is_empty() {
             return None;
         }
         self.owed = (self.owed - 1.0).max(-2.0);
@@ -119,14 +132,15 @@ impl Behaviour {
         Some(if shoves { intent.and_shove() } else { intent })
     }
 
-    fn steer(&mut self, now: Duration, place: Place) -> Intent {
+    fn steer(&mut self, now: Duration, (place, z): (Place, i32)) -> Intent {
         let moment = Moment {
             at: point(place),
             elapsed: now.saturating_sub(self.directions.movement_since).as_secs_f32(),
             gap: now.saturating_sub(std::mem::replace(&mut self.last_input, now)).as_secs_f32().min(2.0),
         };
-        if let (Movement::Walk { to, speed }, None) = (self.directions.movement, self.directions.surf_to)
-            && let Some(waypoint) = self.routes.waypoint(self.role, place, to)
+        if let (Movement::Walk { to, floor, speed }, None) =
+            (self.directions.movement, self.directions.surf_to)
+            && let Some(waypoint) = self.routes.waypoint(self.role, (place, z), (to, floor))
         {
             return self.steering.pass(waypoint, speed as f32, moment);
         }

@@ -58,6 +58,7 @@ impl Directions {
             Deed::Act(Action::Jump { bpm }) => self.jump_bpm = Some(bpm),
             Deed::Act(Action::Shove { per_s }) => self.shoves_per_s = per_s,
             Deed::Act(Action::Surf { to }) => self.surf_to = Some(to),
+            Deed::Act(Action::Say { .. }) => {}
             Deed::Line(Line::Rate { inputs_per_s }) => self.inputs_per_s = Some(inputs_per_s),
             Deed::Line(Line::Lag { add, loss, way }) => {
                 for (lag, spared_by) in [(&mut self.up, Way::Down), (&mut self.down, Way::Up)] {

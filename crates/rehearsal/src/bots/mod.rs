@@ -6,19 +6,22 @@
 //!  └───own place──────┴─────── emulated link ◀─────┴─────────┘
 //! ```
 //!
-//! A process plays one part of the crowd, on a few threads that share nothing but the record.
+//! A process plays one part of the crowd, in a few groups that share nothing but the record. Each has a thread.
 
 mod abuse;
 mod behaviour;
-mod bot_thread;
 mod cues;
+mod dry_run;
+mod group;
 mod huddle;
+mod inbox;
 mod link;
 mod player;
 mod prefetch;
 mod raid;
 mod role;
 mod routes;
+mod sockets;
 mod steering;
 mod switchboard;
 #[cfg(test)]
@@ -26,9 +29,11 @@ mod tests;
 mod timetable;
 mod watch;
 mod wheel;
+mod workers;
 
 use std::io;
 use std::num::NonZero;
+use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -37,16 +42,25 @@ use quayside_wire::{TicketIssuer, Time};
 use roaring::RoaringBitmap;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::record::Record;
+pub use self::dry_run::{DryRun, dry_run};
+use crate::record::{BotKind, Record};
 use crate::scenario::Scenario;
-use bot_thread::BotThread;
+use group::BotGroup;
 use raid::Raid;
 use role::Role;
 pub use routes::Routes;
+use sockets::Sockets;
 use watch::RecordWriter;
+use workers::Post;
 
 /// A run that sends no more inputs than this lists them all in its record.
 const MOST_INPUTS_LISTED: f64 = 2e6;
+
+/// One player in so many is of the control.
+const CONTROL_EVERY: u64 = 50;
+
+/// In honest players. An abuser may send hundreds of packets a second, each by itself.
+const AN_ABUSERS_WORK: usize = 8;
 
 /// All that a process of bots needs to know.
 #[derive(Clone, Debug)]
@@ -56,6 +70,8 @@ pub struct Performance {
     pub routes: std::sync::Arc<Routes>,
     /// In the same order for every part.
     pub gates: Vec<Route>,
+    /// How many threads each has, where the configuration says.
+    pub gate_threads: Vec<Option<NonZero<u8>>>,
     pub trust: Trust,
     pub issuer: TicketIssuer,
     pub start: Time,
@@ -91,14 +107,28 @@ impl Performance {
     pub fn play(&self, mut progress: impl FnMut(Duration, &Record)) -> io::Result<Record> {
         let (clock, roles) = (Clock::start(), self.roles());
         let record_writer = RecordWriter::new(self.blank_record(roles.len()));
+        let of_kind =
+            |kind| (kind, Vec::from_iter(roles.iter().filter(|it| self.kind_of(it) == kind).cloned()));
+        let kinds = [BotKind::Lean, BotKind::Control].map(of_kind);
+        let shares = Vec::from_iter(kinds.iter().flat_map(|(kind, roles)| {
+            let each = roles.len().div_ceil(self.threads_for(*kind, roles)).max(1);
+            roles.chunks(each).map(|roles| (*kind, roles))
+        }));
+        let sockets = shares.iter().map(|&(kind, _)| Sockets::open(self, kind, clock).map(Mutex::new));
+        let sockets = sockets.collect::<io::Result<Vec<_>>>()?;
+        let post = |(&share, sockets): (&(BotKind, &[Role]), _)| {
+            let group = BotGroup::new(self, share, record_writer.clone(), clock, sockets);
+            Post::new(group, sockets, Duration::from_millis(self.turn_ms(share.0).into()))
+        };
+        let posts = &Vec::from_iter(shares.iter().zip(&sockets).map(post));
         thread::scope(|scope| {
-            let spawn = |roles| {
-                let record_writer = record_writer.clone();
-                let perform = move || BotThread::new(self, roles, record_writer, clock)?.perform();
-                thread::Builder::new().name("bots".into()).spawn_scoped(scope, perform)
+            let spawn = |nth| {
+                thread::Builder::new()
+                    .name("bots".into())
+                    .spawn_scoped(scope, move || workers::work(posts, nth, clock))
             };
-            let shares = roles.chunks(roles.len().div_ceil(self.threads_for(roles.len())).max(1));
-            let mut threads = shares.map(spawn).collect::<io::Result<Vec<_>>>()?;
+            // Each needs another to stand in for it.
+            let mut threads = (0..posts.len().max(2)).map(spawn).collect::<io::Result<Vec<_>>>()?;
             threads.extend(Raid::new(self, &roles).map(|raid| scope.spawn(move || raid.perform(clock))));
             let (mut second, mut cpu) = (0, cpu_micros());
             while !threads.iter().all(|thread| thread.is_finished()) {
@@ -162,21 +192,35 @@ impl Performance {
         ours.map(|(_, role)| role).collect()
     }
 
-    /// Each thread is meant to be about half idle at 30 inputs a second, so that it is not what is measured.
-    fn threads_for(&self, players: usize) -> usize {
-        let players_per_thread = if self.shares_packets() { 700 } else { 250 };
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        self.threads.map_or(players.div_ceil(players_per_thread).clamp(1, cores), NonZero::get)
+    /// Players who share connections have no packets of their own to compare, and so no control.
+    fn kind_of(&self, role: &Role) -> BotKind {
+        let has_control =
+            self.players_per_connection.get() == 1 && self.transport != Some(Transport::WebSocket);
+        if has_control && role.player.0.is_multiple_of(CONTROL_EVERY) {
+            BotKind::Control
+        } else {
+            BotKind::Lean
+        }
     }
 
-    /// Whether a packet's cost is spread over enough players to be a small part of theirs.
-    fn shares_packets(&self) -> bool {
-        self.players_per_connection.get() >= 8
+    /// Each thread is meant to be about half idle at 30 inputs a second, so that it is not what is measured.
+    fn threads_for(&self, kind: BotKind, roles: &[Role]) -> usize {
+        let work = |role: &Role| if role.may_abuse(&self.scenario) { AN_ABUSERS_WORK } else { 1 };
+        let players: usize = roles.iter().map(work).sum();
+        let players_per_thread = match kind {
+            // A shared machine may lose half of its time to its host.
+            BotKind::Lean if self.is_on_a_fleet() => 350,
+            BotKind::Lean => 750,
+            BotKind::Control => 250,
+        };
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let asked = self.threads.filter(|_| kind == BotKind::Lean);
+        asked.map_or(players.div_ceil(players_per_thread).clamp(1, cores), NonZero::get)
     }
 
     /// How often a thread wakes. What it reads has waited up to this long, and that counts against the venue.
-    fn turn_ms(&self) -> u8 {
-        if self.shares_packets() { 2 } else { 1 }
+    fn turn_ms(&self, kind: BotKind) -> u8 {
+        if kind == BotKind::Lean { 2 } else { 1 }
     }
 
     fn blank_record(&self, players: usize) -> Record {

@@ -79,7 +79,7 @@ impl Steering {
         let wish = match movement {
             Movement::Idle => self.idle(moment, rng),
             Movement::Wander { area } => self.wander(area, moment, rng),
-            Movement::Walk { to, speed } => Wish::stop_at(point(to), speed as f32, moment),
+            Movement::Walk { to, speed, .. } => Wish::stop_at(point(to), speed as f32, moment),
             Movement::Press { to, effort } => {
                 Wish { stance: Stance::Press, toward: point(to) - moment.at, pace: effort as f32 }
             }

@@ -1,14 +1,19 @@
-//! One thread's connections, and who sits where on each.
+//! One group's connections, and who sits where on each.
 
 use std::io;
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use quayside_client::transport::{ConnectionId, Event, Hub, Transport};
+use quayside_client::transport::{ConnectionId, PacketCounts, Transport};
 use quayside_wire::{MAX_BATCH, MAX_DATAGRAM, Seat, Time};
 use rustc_hash::FxHashMap;
 
 use super::Performance;
+use super::prefetch::prefetch_line;
+use super::sockets::{News, Sockets};
 use super::timetable::Timetable;
+use super::wheel::Slot;
+use crate::record::BotKind;
 
 /// A shared connection that has been silent for this long gets no new players: its gate may be dead.
 const SUSPECT_AFTER: Duration = Duration::from_millis(500);
@@ -30,7 +35,7 @@ pub struct Line {
     shared: bool,
     timetable: Timetable,
     is_open: bool,
-    /// Each seat's player, by its place in the thread, until it hangs up.
+    /// Each seat's player, by its place in the group, until it hangs up.
     seats: Vec<Option<u32>>,
     seated: u16,
     heard: Time,
@@ -61,18 +66,37 @@ impl Line {
 
 pub struct Switchboard<'a> {
     performance: &'a Performance,
-    hub: Hub,
+    sockets: &'a Mutex<Sockets>,
     lines: FxHashMap<ConnectionId, Line>,
     /// The shared lines, oldest first.
     shared: Vec<ConnectionId>,
     pub most_lines: usize,
 }
 
+/// Another thread can read the sockets only while they are not locked, so nothing else is done meanwhile.
+fn lock(sockets: &Mutex<Sockets>) -> MutexGuard<'_, Sockets> {
+    sockets.lock().expect("no bot has panicked")
+}
+
 impl<'a> Switchboard<'a> {
-    pub fn new(performance: &'a Performance) -> io::Result<Switchboard<'a>> {
-        let mut hub = Hub::dialling(&performance.trust)?;
-        hub.acknowledge_as_browsers_do();
-        Ok(Switchboard { performance, hub, lines: FxHashMap::default(), shared: Vec::new(), most_lines: 0 })
+    pub fn new(performance: &'a Performance, sockets: &'a Mutex<Sockets>) -> Switchboard<'a> {
+        Switchboard { performance, sockets, lines: FxHashMap::default(), shared: Vec::new(), most_lines: 0 }
+    }
+
+    pub fn line(&self, connection: ConnectionId) -> Option<&Line> {
+        self.lines.get(&connection)
+    }
+
+    pub fn note_heard(&mut self, now: Time, connection: ConnectionId) {
+        if let Some(line) = self.lines.get_mut(&connection) {
+            (line.heard, line.is_open) = (now, true);
+            line.seats.first().into_iter().for_each(prefetch_line);
+        }
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId) {
+        self.lines.remove(&connection);
+        self.shared.retain(|&other| other != connection);
     }
 
     /// Also says whether the connection is open already.
@@ -96,14 +120,16 @@ impl<'a> Switchboard<'a> {
         let line = self.lines.get_mut(&connection).expect("it was just found or dialled");
         line.seats.push(Some(player));
         line.seated += 1;
-        self.hub.admit(connection, line.seated.into());
+        lock(self.sockets).hub.admit(connection, line.seated.into());
         let seat = Seat(line.seats.len() as u16 - 1);
         Ok((line.connection_seat(seat), line.is_open))
     }
 
     fn dial(&mut self, now: Time, gate: usize, shared: bool) -> io::Result<ConnectionId> {
-        let connection = self.hub.dial(&self.performance.gates[gate], self.performance.transport_to(gate))?;
-        let (players, turn_ms) = (self.performance.sharing_to(gate), self.performance.turn_ms());
+        let connection = lock(self.sockets)
+            .hub
+            .dial(&self.performance.gates[gate], self.performance.transport_to(gate))?;
+        let (players, turn_ms) = (self.performance.sharing_to(gate), self.performance.turn_ms(BotKind::Lean));
         let jitters = self.performance.scenario.crowds.iter().map(|crowd| crowd.link.jitter);
         let jitter = jitters.min().unwrap_or_default();
         let timetable = if shared {
@@ -128,7 +154,7 @@ impl<'a> Switchboard<'a> {
         Ok(connection)
     }
 
-    /// Says whether it went.
+    /// Says whether it will go with the next flush.
     pub fn send(&mut self, connection_seat: ConnectionSeat, packet: &[u8]) -> bool {
         let most = if connection_seat.connection.transport() == Transport::WebSocket {
             MAX_BATCH
@@ -136,17 +162,16 @@ impl<'a> Switchboard<'a> {
             MAX_DATAGRAM
         };
         let Some(line) = self.lines.get_mut(&connection_seat.connection) else { return false };
-        if line.seats[usize::from(connection_seat.seat.0)].is_none() {
+        // A line that is not shared ends with its one seat.
+        if line.shared && line.seats[usize::from(connection_seat.seat.0)].is_none() {
             return false;
         }
         if !line.shared {
-            self.hub.send(line.connection, packet);
-            // Its inputs are timed from now.
-            self.hub.flush();
+            lock(self.sockets).hub.send(line.connection, packet);
             return true;
         }
         if line.outbox.len() + packet.len() > most {
-            self.hub.send(line.connection, &line.outbox);
+            lock(self.sockets).hub.send(line.connection, &line.outbox);
             line.outbox.clear();
         }
         line.outbox.extend_from_slice(packet);
@@ -161,9 +186,8 @@ impl<'a> Switchboard<'a> {
         let Some(line) = self.lines.get_mut(&connection_seat.connection) else { return };
         line.seated -= u16::from(line.seats[usize::from(connection_seat.seat.0)].take().is_some());
         if line.seated == 0 {
-            self.hub.close(connection_seat.connection, "goodbye");
-            self.lines.remove(&connection_seat.connection);
-            self.shared.retain(|&connection| connection != connection_seat.connection);
+            lock(self.sockets).hub.close(connection_seat.connection, "goodbye");
+            self.forget(connection_seat.connection);
         }
     }
 
@@ -172,66 +196,66 @@ impl<'a> Switchboard<'a> {
         let Some(line) = self.lines.get_mut(&connection_seat.connection) else { return };
         line.seated -= u16::from(line.seats[usize::from(connection_seat.seat.0)].take().is_some());
         if line.seated == 0 {
-            self.hub.abandon(connection_seat.connection);
-            self.lines.remove(&connection_seat.connection);
-            self.shared.retain(|&connection| connection != connection_seat.connection);
+            lock(self.sockets).hub.abandon(connection_seat.connection);
+            self.forget(connection_seat.connection);
         }
+    }
+
+    /// Those of its connection so far, if that is QUIC and not shared.
+    pub fn packets(
+        &self,
+        ConnectionSeat { connection, .. }: ConnectionSeat,
+    ) -> Option<(ConnectionId, PacketCounts)> {
+        self.lines.get(&connection).filter(|line| !line.shared)?;
+        Some((connection, lock(self.sockets).hub.packets(connection)?))
     }
 
     pub fn deafen(&mut self, connection_seat: ConnectionSeat) {
-        self.hub.deafen(connection_seat.connection);
+        lock(self.sockets).hub.deafen(connection_seat.connection);
     }
 
-    /// Does not wait.
-    pub fn receive(&mut self, now: Time, mut hear: impl FnMut(&Line, Event)) -> io::Result<()> {
-        self.hub.wait(Duration::ZERO)?;
-        self.hub.receive(|connection, event| match &event {
-            Event::Opened | Event::Message(..) => {
-                if let Some(line) = self.lines.get_mut(&connection) {
-                    (line.heard, line.is_open) = (now, true);
-                    hear(line, event);
-                }
-            }
-            Event::Closed(ending) => {
-                tracing::debug!("a connection ended: {ending}");
-                self.shared.retain(|&other| other != connection);
-                self.lines.remove(&connection).inspect(|line| hear(line, event));
-            }
-        });
-        Ok(())
+    /// Replaces `news`, and says whether more is waiting. It does not wait.
+    pub fn read(&mut self, news: &mut Slot<News>) -> io::Result<bool> {
+        let mut sockets = lock(self.sockets);
+        sockets.read()?;
+        sockets.take_news(news);
+        Ok(sockets.hub.has_unread())
     }
 
+    /// Sends what this line holds, and all that has been sent on lines that are not shared.
     pub fn flush_line(&mut self, connection: ConnectionId) {
         if let Some(line) = self.lines.get_mut(&connection).filter(|line| !line.outbox.is_empty()) {
-            self.hub.send(connection, &line.outbox);
+            lock(self.sockets).hub.send(connection, &line.outbox);
             line.outbox.clear();
-            self.hub.flush();
         }
+        self.flush_own_lines();
+    }
+
+    pub fn flush_own_lines(&mut self) {
+        lock(self.sockets).flush();
     }
 
     pub fn flush(&mut self) {
         for connection in &self.shared {
             let line = self.lines.get_mut(connection).expect("a shared line is a line");
             if !line.outbox.is_empty() {
-                self.hub.send(*connection, &line.outbox);
+                lock(self.sockets).hub.send(*connection, &line.outbox);
                 line.outbox.clear();
             }
         }
-        self.hub.flush();
-    }
-
-    pub fn has_unread(&self) -> bool {
-        self.hub.has_unread()
+        lock(self.sockets).flush();
     }
 
     pub fn has_work(&self) -> bool {
-        self.hub.patience().is_zero()
+        lock(self.sockets).hub.patience().is_zero()
     }
 }
 
 impl Drop for Switchboard<'_> {
     fn drop(&mut self) {
-        self.lines.keys().for_each(|&connection| self.hub.close(connection, "the script is over"));
-        self.hub.flush();
+        self.lines
+            .keys()
+            .for_each(|&connection| lock(self.sockets).hub.close(connection, "the script is over"));
+        lock(self.sockets).flush();
     }
 }

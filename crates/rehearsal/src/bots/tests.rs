@@ -68,8 +68,9 @@ impl Stage {
                 if behaviour.is_cued(now) {
                     behaviour.take_cues(&self.scenario, now, Some(place));
                 }
+                let z = self.world.bodies()[body.0 as usize].elevation();
                 let number = InputNumber(tick.0 as u32);
-                inputs.extend(behaviour.decide(now, || Some(place)).map(|intent| Input {
+                inputs.extend(behaviour.decide(now, || Some((place, z))).map(|intent| Input {
                     body,
                     number,
                     intent,
@@ -117,6 +118,23 @@ fn walkers_find_the_stairs_to_the_top_of_the_amphitheatre() {
     let astray =
         Vec::from_iter(stage.world.bodies().iter().map(Body::place).filter(|&it| !goal.contains(it)));
     assert_eq!(astray, []);
+}
+
+#[test]
+fn walkers_find_the_stairs_to_the_floor_over_their_heads_and_back() {
+    let text = "duration_s = 120\nvenue.file = 'venues/balcony.venue'\n[[crowd]]\ncount = 40\nspawn = 'arcade'\n\
+                cues = [{ at_s = 0, do = 'walk', to = [12, 25], floor = 3.6 }, { at_s = 60, do = 'walk', to = [12, 25] }]";
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../show.toml");
+    let mut stage = Stage::of(Scenario::parse(file.as_ref(), text).unwrap());
+    // The last to come stand in a queue.
+    let goal = Bounds::from_metres([5.0, 18.0, 19.0, 30.0]);
+    for (seconds, is_upstairs) in [(59.0, true), (120.0, false)] {
+        stage.run_to(seconds);
+        let is_astray = |body: &&Body| !goal.contains(body.place()) || (body.elevation() > 0) != is_upstairs;
+        let at = |body: &Body| [body.place().x, body.place().y, body.elevation()].map(quayside_world::metres);
+        let astray = Vec::from_iter(stage.world.bodies().iter().filter(is_astray).map(at));
+        assert!(astray.is_empty(), "at {seconds} s: {astray:?}");
+    }
 }
 
 #[test]

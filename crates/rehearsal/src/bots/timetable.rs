@@ -29,6 +29,10 @@ impl Timetable {
         Timetable { every_ms, phase_ms: (nth * usize::from(turn_ms) % usize::from(every_ms)) as u8 }
     }
 
+    pub fn is_shared(self) -> bool {
+        self.every_ms > 0
+    }
+
     /// When a packet that was sent `now` goes onto the socket.
     #[inline]
     pub fn departure(self, now: Time, drawn: Duration, possible: &RangeInclusive<Duration>) -> Time {

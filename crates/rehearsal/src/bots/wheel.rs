@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::prefetch::prefetch;
+use super::prefetch::{prefetch, prefetch_after};
 
 /// Milliseconds that one turn of the wheel covers. Longer waits are rare, and go to a map.
 const SLOTS: u64 = 1024;
@@ -24,6 +24,9 @@ impl<T: Copy> Slot<T> {
     pub fn push(&mut self, tag: T, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
         self.ends.push((tag, self.bytes.len() as u32));
+        // Hundreds of slots are being filled at once, which is more than the processor foresees.
+        self.ends.last().into_iter().for_each(prefetch_after);
+        self.bytes.last_chunk::<32>().into_iter().for_each(prefetch_after);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (T, &[u8])> + Clone {
@@ -42,7 +45,11 @@ impl<T: Copy> Slot<T> {
         prefetch(&self.bytes[..]);
     }
 
-    fn clear(&mut self) {
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn clear(&mut self) {
         self.ends.clear();
         self.bytes.clear();
     }
@@ -79,6 +86,16 @@ impl<T: Copy> Wheel<T> {
             slot.push(tag, bytes);
         } else {
             self.later.entry(due).or_default().push(tag, bytes);
+        }
+    }
+
+    /// Visits what is due in that millisecond, if it is within a turn of the wheel.
+    pub fn revise(&mut self, due_ms: u64, mut visit: impl FnMut(&mut T, &[u8])) {
+        if (self.next..self.next + SLOTS).contains(&due_ms) {
+            let (Slot { ends, bytes }, mut start) = (&mut self.slots[(due_ms % SLOTS) as usize], 0);
+            for (tag, end) in ends {
+                visit(tag, &bytes[std::mem::replace(&mut start, *end as usize)..*end as usize]);
+            }
         }
     }
 

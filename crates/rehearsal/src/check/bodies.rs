@@ -36,7 +36,7 @@ impl IntentWatch {
     pub fn new(evidence: &Evidence) -> IntentWatch {
         let deadlines = evidence.record.lives.iter().flat_map(|life| {
             let deadlines =
-                life.silences.iter().map(|silence| (silence.from + INTENT_ENDS_WITHIN, silence.until));
+                life.silences.iter().map(Silence::surely).map(|it| (it.start + INTENT_ENDS_WITHIN, it.end));
             deadlines.filter(|&(at, until)| at + IN_FLIGHT < until).map(|(at, _)| (at, life.body))
         });
         let mut deadlines = Vec::from_iter(deadlines.filter(|(at, _)| evidence.script().contains(at)));
@@ -145,6 +145,14 @@ fn unasked(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
     }
 }
 
+/// From the start of each tick that some gate was as long as a silence in sending, until it did. Lapses are judged for as long as
+/// the bots listen, so the ticks after the script count too.
+fn gate_stalls(evidence: &Evidence, walk: &Walk) -> impl Iterator<Item = Range<Time>> {
+    let deliveries = evidence.record.deliveries.iter();
+    let sendings = deliveries.filter_map(|(&tick, it)| Some(walk.calendar.due(tick)..it.last?.0));
+    sendings.filter(|span| span.end.since(span.start) >= Silence::LEAST)
+}
+
 fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &mut Violations) {
     // A venue that stands still has broken P4 or is recovering, and is not held to P6's 2 s as well.
     let slow = Spans::from_iter(troubles.slow_spells());
@@ -152,10 +160,15 @@ fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &m
     let recovering = waived(evidence, troubles, Subject::AcceptingInputs);
     let gate_faults =
         failures(evidence).filter(|(it, _)| it.victims.iter().any(|part| matches!(part, Address::Gate(_))));
-    // Nor has one to a gate that a busy computer held up for as long as a silence. That has broken P4 already.
-    let stalls = troubles.gate_stalls(Silence::LEAST);
-    let unheard =
-        Spans::from_iter(gate_faults.map(|(_, span)| span).chain(troubles.majority_lost()).chain(stalls));
+    // Nor has one to a gate that a busy computer held up for as long as a silence. Within the script, that has broken P4 already.
+    let stalls = gate_stalls(evidence, walk);
+    let unheard = Spans::from_iter(
+        gate_faults
+            .map(|(_, span)| span)
+            .chain(troubles.majority_lost())
+            .chain(troubles.stops())
+            .chain(stalls),
+    );
     let before = |at: Time| -> Range<Time> { at - INTENT_ENDS_WITHIN - IN_FLIGHT..at };
 
     for &(at, body) in walk

@@ -37,6 +37,7 @@ pub struct Troubles<'a> {
 #[derive(PartialEq)]
 enum Excuse {
     Recovery,
+    Stop,
     /// The catching up after a lost majority, beyond the 2 s that are aimed at.
     PastAim,
 }
@@ -62,21 +63,21 @@ impl<'a> Troubles<'a> {
         self.outages.iter().map(|outage| outage.start..self.caught_up(outage).max(outage.end + RECOVERY))
     }
 
+    /// Those that the operator asked for. Nothing is waived before or after one.
+    pub fn stops(&self) -> impl Iterator<Item = Range<Time>> {
+        self.evidence.manifest.stops.iter().map(|stop| stop.span.clone())
+    }
+
     /// When the venue was there again for a player who lost their connection in `span`.
     pub fn open_from(&self, span: &Range<Time>) -> Time {
-        let downs = self.outages.iter().map(|outage| outage.start..self.caught_up(outage));
+        let downs =
+            self.outages.iter().map(|outage| outage.start..self.caught_up(outage)).chain(self.stops());
         downs.filter(|down| overlap(down, span)).map(|down| down.end).fold(span.start, Time::max)
     }
 
     /// From the start of each tick that was slow to become final, until it did.
     pub fn slow_spells(&self) -> impl Iterator<Item = Range<Time>> {
         self.passages.iter().filter(|it| it.ends > it.deadline()).map(|it| it.due..it.ends)
-    }
-
-    /// From the start of each tick that some gate was this long in sending, until it did.
-    pub fn gate_stalls(&self, least: Duration) -> impl Iterator<Item = Range<Time>> {
-        let sendings = self.passages.iter().filter_map(|it| Some(it.due..it.sent?.0));
-        sendings.filter(move |span| span.end.since(span.start) >= least)
     }
 
     /// From the start of each tick that was held up before it came to any gate, until every player can have had it.
@@ -120,6 +121,8 @@ impl<'a> Troubles<'a> {
             total: self.passages.len(),
             late: late.len(),
             late_outside_faults: outside.len(),
+            late_excused: late.len() - outside.len(),
+            late_by_receive_stamp: late.iter().filter(|passage| passage.is_late_by_receive_stamp()).count(),
             late_at_a_player: late.iter().filter(|passage| passage.is_late_at_a_player()).count(),
             late_at_last_gate: self.passages.iter().filter(|it| it.last_gate > it.deadline()).count(),
             late_past_aim: late
@@ -157,7 +160,7 @@ impl<'a> Troubles<'a> {
         self.evidence.manifest.strikes.iter().map(&mut describe).collect()
     }
 
-    /// The schedule may restart only after a majority was lost.
+    /// The schedule may restart only after a majority was lost, or in a stop.
     pub fn restarts(&self, calendar: &Calendar, violations: &mut Violations) -> Vec<Restart> {
         let mut restarts = Vec::new();
         for &(tick, _) in calendar.schedules.iter().skip(1) {
@@ -165,7 +168,8 @@ impl<'a> Troubles<'a> {
             if overlap(&skipped, &self.evidence.script()) {
                 let (at_s, skipped_ms) =
                     (self.evidence.seconds(skipped.end), millis(skipped.start, skipped.end));
-                violations.note(4, (!self.was_down(&skipped)).into(), || {
+                let is_in_a_stop = self.stops().any(|stop| stop.contains(&skipped.end));
+                violations.note(4, (!self.was_down(&skipped) && !is_in_a_stop).into(), || {
                     format!(
                         "the schedule restarted at tick {tick} ({at_s:.1} s), though no majority was lost"
                     )
@@ -189,6 +193,9 @@ impl<'a> Troubles<'a> {
             inside(span.start, span.end + RECOVERY) && (passage.is_final() || span.end == Time::NEVER)
         }) {
             return Some(Excuse::Recovery);
+        }
+        if passage.is_final() && self.stops().any(|stop| inside(stop.start, stop.end)) {
+            return Some(Excuse::Stop);
         }
         let catching_up = self.outages.iter().any(|outage| inside(outage.start, self.caught_up(outage)));
         (catching_up && passage.is_final()).then_some(Excuse::PastAim)

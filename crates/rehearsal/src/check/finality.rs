@@ -35,6 +35,8 @@ pub struct Passage {
     pub last_gate: Time,
     /// When the last honest, connected player was sent it, and by which gate.
     pub sent: Option<Sighting>,
+    /// When the kernel had received it for all of them.
+    pub arrived: Option<Time>,
     /// How many such players never were.
     pub skipped: u32,
 }
@@ -49,11 +51,23 @@ impl Passage {
     }
 
     pub fn is_late(&self) -> bool {
-        self.ends > self.deadline() || !self.is_final() || self.is_late_at_a_player()
+        self.is_late_at_a_gate() || self.is_late_at_a_player()
+    }
+
+    pub fn is_late_by_receive_stamp(&self) -> bool {
+        self.is_late_at_a_gate() || self.misses_a_player(self.arrived)
+    }
+
+    fn is_late_at_a_gate(&self) -> bool {
+        self.ends > self.deadline() || !self.is_final()
     }
 
     pub fn is_late_at_a_player(&self) -> bool {
-        self.skipped > 0 || self.sent.is_some_and(|(at, _)| at > self.due + SENT_WITHIN)
+        self.misses_a_player(self.sent.map(|(at, _)| at))
+    }
+
+    fn misses_a_player(&self, last_reached: Option<Time>) -> bool {
+        self.skipped > 0 || last_reached.is_some_and(|at| at > self.due + SENT_WITHIN)
     }
 
     /// When its lateness was over, for counting recoveries.
@@ -108,7 +122,13 @@ pub fn passages(evidence: &Evidence, walk: &Walk) -> Vec<Passage> {
         let due = walk.calendar.due(tick);
         // A lane reports a tick only once it has the events of a later one.
         let needed = |group| if group == Group::Control { tick + HORIZON } else { tick };
-        let sealed = last_of(stages.sealed.iter().map(|(&group, seals)| seals.reached(needed(group))));
+        let is_there = |seals: &Progress| {
+            let generation = |tick| walk.calendar.generation_of(tick);
+            let first = seals.0.partition_point(|&(other, _)| generation(other) < generation(tick));
+            seals.0.get(first).is_some_and(|&(other, _)| generation(other) == generation(tick))
+        };
+        let groups = stages.sealed.iter().filter(|(_, seals)| is_there(seals));
+        let sealed = last_of(groups.map(|(&group, seals)| seals.reached(needed(group))));
         let stepped =
             last_of(walk.ownership.peopled(tick).map(|lot| stages.stepped.get(&(tick, lot)).copied()));
         let last_gate = stages.heard(evidence, tick, due);
@@ -125,6 +145,7 @@ pub fn passages(evidence: &Evidence, walk: &Walk) -> Vec<Passage> {
             ends,
             last_gate,
             sent: delivery.last.and_then(|(at, gate)| Some((at, *gates.get(usize::from(gate))?))),
+            arrived: delivery.last.map(|_| delivery.last_arrival.max(due)),
             skipped: if was_overdue { delivery.skipped } else { 0 },
         }
     };
@@ -234,8 +255,7 @@ pub fn blame(evidence: &Evidence, passage: &Passage, usual: &BTreeMap<Stage, Spr
     };
     let (sent_ms, skipped) = (passage.sent_ms(), passage.skipped);
     let sent_by = passage.sent.map(|(_, gate)| gate.to_string());
-    let arrived = evidence.record.deliveries.get(&tick).filter(|it| it.last.is_some());
-    let arrived_ms = arrived.map(|delivery| millis(passage.due, delivery.last_arrival.max(passage.due)));
+    let arrived_ms = passage.arrived.map(|at| millis(passage.due, at));
     SlowTick {
         tick,
         at_s,

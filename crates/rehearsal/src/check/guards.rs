@@ -63,7 +63,7 @@ struct Judge<'a> {
     evidence: &'a Evidence,
     all: Period,
     /// By [`Subject`].
-    unwaived: [Period; 4],
+    unwaived: [Period; 6],
     guards: Vec<Guard>,
 }
 
@@ -102,7 +102,14 @@ pub fn guards(
     troubles: &Troubles,
     rollback: &Rollback,
 ) -> (Vec<Guard>, f64) {
-    let subjects = [Subject::AcceptingInputs, Subject::FinalState, Subject::ProvisionalState, Subject::Other];
+    let subjects = [
+        Subject::AcceptingInputs,
+        Subject::FinalState,
+        Subject::ProvisionalState,
+        Subject::Other,
+        Subject::Accuracy,
+        Subject::ProvisionalAccuracy,
+    ];
     let mut judge = Judge {
         evidence,
         all: Period::new(evidence, Spans::default()),
@@ -184,7 +191,9 @@ impl Judge<'_> {
         self.provisional("input missing from provisional state, at worst", "ms", AtMost(100.0), |it| {
             it.bots.input_missing_ms.max()
         });
-        self.provisional("correction, p99", "cm", AtMost(30.0), |it| p99(&it.bots.correction_cm));
+        self.about(Subject::ProvisionalAccuracy, "correction, p99", "cm", AtMost(30.0), |it| {
+            p99(&it.bots.correction_cm)
+        });
         self.about(Subject::FinalState, "age of final state, p99", "ms", AtMost(450.0), |it| {
             p99(&it.bots.final_age_ms)
         });
@@ -234,12 +243,12 @@ impl Judge<'_> {
         self.about(Subject::Other, "the whole crowd shown", "%", AtLeast(99.0), |it| {
             percent(whole_crowd::shown(of(it).into_iter()))
         });
-        self.about(Subject::Other, "error of the whole crowd, p99", "cm", AtMost(45.0), |it| {
+        self.about(Subject::Accuracy, "error of the whole crowd, p99", "cm", AtMost(45.0), |it| {
             let frames = of(it).into_iter().filter(|frame| !frame.most_are_running);
             whole_crowd::joined(frames, |frame| &frame.errors_cm).quantile(0.99)
         });
         self.about(
-            Subject::Other,
+            Subject::Accuracy,
             "error of the whole crowd in its worst frame, p99",
             "cm",
             AtMost(75.0),
@@ -304,15 +313,20 @@ impl Judge<'_> {
         }
         let answered =
             record.lives.iter().map(|it| it.player).chain(record.refused_joins.iter().map(|it| it.player));
+        let answered = answered.chain(record.waits.iter().filter(|it| it.told.is_some()).map(|it| it.player));
         let answered =
             BTreeSet::from_iter(answered.chain(record.never_came.iter().chain(&record.spectators).copied()))
                 .len() as u64;
         let joins = percent([answered, evidence.scenario.players().into()]);
         self.always("players let in or turned away", "%", AtLeast(99.0), joins);
+        if !record.waits.is_empty() {
+            let out_of_turn = super::queue::figures(record).out_of_turn;
+            self.always("players let in out of turn", "", AtMost(0.0), Some(out_of_turn as f64));
+        }
     }
 
     fn crowd(&mut self, walk: &Walk) {
-        self.about(Subject::Other, "bodies on one node with their island", "%", AtLeast(95.0), |period| {
+        self.about(Subject::Accuracy, "bodies on one node with their island", "%", AtLeast(95.0), |period| {
             let wholeness = walk.islands.wholeness(|at| period.has_moment(at)).by_contact;
             percent([wholeness.whole, wholeness.counted])
         });

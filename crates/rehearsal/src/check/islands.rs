@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quayside_cluster::Address;
-use quayside_cluster::placement::Sizing;
+use quayside_placement::Sizing;
 use quayside_wire::Time;
 use quayside_world::{Islands, TICKS_PER_SECOND, Wholeness, metres};
 

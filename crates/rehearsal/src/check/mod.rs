@@ -7,6 +7,7 @@ mod bans;
 mod bodies;
 mod clocks;
 mod contacts;
+mod cost;
 mod doors;
 mod exercised;
 mod faults;
@@ -17,8 +18,10 @@ mod islands;
 mod overload;
 mod ownership;
 mod players;
+mod queue;
 mod rollback;
 mod show;
+mod stops;
 mod summary;
 #[cfg(test)]
 mod tests;

@@ -16,6 +16,7 @@ use crate::report::Violations;
 /// The door counts a body from before its first tick until after its last. And the log may hear of overload a
 /// moment after the director records it.
 const DOOR_IS_OFF_BY: Duration = Duration::from_secs(1);
+const QUEUE_MISSES_WITHIN: Duration = Duration::from_secs(15);
 /// A venue that has carried a load for this long must not be overloaded by less for twice as long.
 const CARRIED_FOR_S: usize = 5;
 /// Provisional state has slowed down if players are shown their own bodies in less than this share of the ticks.
@@ -74,6 +75,14 @@ fn capacity(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
     let stays = walk.ownership.stays.values();
     let mut joins = Vec::from_iter(stays.clone().map(|&(joined, _)| walk.calendar.start_of(joined)));
     let mut leaves = Vec::from_iter(stays.filter_map(|&(_, left)| Some(walk.calendar.start_of(left?))));
+    // Room is kept for those in the queue, even for a while after they have gone.
+    for wait in &evidence.record.waits {
+        joins.push(wait.came);
+        let stay = wait.body.and_then(|body| walk.ownership.stays.get(&body));
+        leaves.push(
+            stay.map_or(wait.ended + QUEUE_MISSES_WITHIN, |&(joined, _)| walk.calendar.start_of(joined)),
+        );
+    }
     [&mut joins, &mut leaves].into_iter().for_each(|times| times.sort_unstable());
     let bodies_about = |join: &RefusedJoin| {
         joins.partition_point(|&at| at <= join.at + DOOR_IS_OFF_BY)

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::Event;
 use quayside_cluster::protocol::assignment::Assignment;
+use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_cluster::protocol::ids::{LotId, PlanId};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_world::{BodyId, MemberHash, Tick};
@@ -79,6 +80,16 @@ impl Ownership {
             tick_events.plan,
             self.member_hashes.iter().map(|(&lot, member_hash)| (lot, member_hash.count)).collect(),
         ));
+    }
+
+    /// A new generation numbers the lots anew, and leaves out whoever was leaving in the `last` tick before it.
+    pub fn open(&mut self, opening: &FullCheckpoint, last: Tick) {
+        let lots = opening.lots.iter().flat_map(|(lot, bodies)| bodies.iter().map(|body| (body.id, *lot)));
+        let lots = FxHashMap::from_iter(lots);
+        for body in Vec::from_iter(self.owned_bodies.keys().copied()) {
+            self.shift(last, body, lots.get(&body).copied());
+        }
+        self.plans.resize(opening.checkpoint.tick.0 as usize, Default::default());
     }
 
     fn shift_all(&mut self, tick_events: &TickEvents) {

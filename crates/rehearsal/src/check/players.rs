@@ -7,8 +7,8 @@ use quayside_cluster::Event;
 
 use super::faults::{Troubles, struck};
 use super::{Evidence, RECOVERY, overlap, share};
-use crate::record::Band;
-use crate::report::{DelayBand, Inputs, Players, Violations, Witnesses};
+use crate::record::{Band, Means};
+use crate::report::{BotMeans, Census, DelayBand, Inputs, Players, Violations, Witnesses};
 use crate::scenario::Harm;
 
 pub fn players(evidence: &Evidence) -> Players {
@@ -35,6 +35,20 @@ pub fn witnesses(evidence: &Evidence) -> Option<Witnesses> {
         provisional_age_ms: (&bots.provisional_age_ms).into(),
         final_age_ms: (&bots.final_age_ms).into(),
     })
+}
+
+pub fn census(evidence: &Evidence) -> Option<Census> {
+    let of_kind = |means: &Means| BotMeans {
+        players: means.packets_sent.count(),
+        packets_sent_per_s: means.packets_sent.mean(),
+        packets_received_per_s: means.packets_received.mean(),
+        ack_extra_ms: means.ack_extra_ms.mean(),
+        provisional_age_ms: means.provisional_age_ms.mean(),
+        final_age_ms: means.final_age_ms.mean(),
+    };
+    let census = &evidence.record.census;
+    Some(Census { lean: of_kind(&census.lean), control: of_kind(&census.control) })
+        .filter(|it| it.lean.players > 0)
 }
 
 fn sent_on(event: &Event) -> u64 {

@@ -34,7 +34,8 @@ pub fn figures(evidence: &Evidence, calendar: &Calendar, measured: &[Passage]) -
         // The frame that a pass names is the lane's own word. One that names a frame yet to come counts in the present.
         let present = calendar
             .schedules
-            .first()
+            .iter()
+            .find(|&&(from, _)| calendar.generation_of(from) == calendar.generation_of(*frame))
             .map_or(*frame, |(_, first)| first.tick_at(venue_time + CLOCK_STEPS_BY));
         *passes.entry((node, *lot, era, present.min(*frame))).or_insert(0) += 1;
     }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayside_cluster::Address;
+use quayside_cluster::{Address, Event};
 use quayside_server::recorder::Recorded;
 use quayside_wire::Time;
 
@@ -12,10 +12,11 @@ use super::faults::{self, Troubles};
 use super::finality::{self, Passage};
 use super::walk::{self, Walk};
 use super::{
-    Evidence, bans, bodies, doors, exercised, guards, millis, overlap, overload, players, rollback, share,
+    Evidence, bans, bodies, cost, doors, exercised, guards, millis, overlap, overload, players, queue,
+    rollback, share,
 };
 use crate::record::{Exact, Outcome};
-use crate::report::{Cluster, Costs, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
+use crate::report::{Cluster, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
 
 const WORST_TICKS: usize = 8;
 /// A process that is killed takes its last events with it.
@@ -38,12 +39,16 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
     let overloads = troubles.overloads.iter().filter(|span| overlap(span, &evidence.script()));
     let (guards, guards_judged_s) = guards::guards(evidence, &walk, measured, &troubles, &rollback);
     let drawn = walk.whole_crowd.frames.iter().filter(|frame| evidence.after_warmup().contains(&frame.at));
+    let cluster = cluster(evidence, &walk);
     let mut report = Report {
         verdict: Verdict::Pass,
         players: players::players(evidence),
         witnesses: players::witnesses(evidence),
+        census: players::census(evidence),
         doors: doors::figures(evidence),
-        cluster: cluster(evidence, &walk),
+        queue: queue::figures(&evidence.record),
+        bill: cost::bill(evidence, &cluster.messages_per_s),
+        cluster,
         inputs: players::inputs(evidence),
         ticks: troubles.ticks(&mut violations),
         finality_ms: measured.iter().map(Passage::lag_ms).collect(),
@@ -57,6 +62,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         overlap_cm: walk.contacts.all.centimetres(),
         input_shows_ms: (&bots.input_shows_ms).into(),
         playing_again_ms: guards::playing_again(evidence),
+        bots_read_delay_ms: (&bots.read_delay_ms).into(),
         rollback,
         islands: walk.islands.figures(),
         faults: troubles.faults(&mut violations),
@@ -64,6 +70,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         guards,
         whole_crowd: super::whole_crowd::figures(drawn),
         show: guards::show(evidence, &walk),
+        rules: walk.usage,
         guards_judged_s,
         reasons: Vec::new(),
         notes: notes(evidence, &walk),
@@ -71,6 +78,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         worst_ticks: worst_ticks(evidence, &passages, &stages_ms),
         stages_ms,
         schedule_restarts: troubles.restarts(&walk.calendar, &mut violations),
+        stops: super::stops::figures(evidence),
         overloaded_s: overloads
             .map(|it| [it.start, it.end.min(evidence.script().end)].map(|at| evidence.seconds(at)))
             .collect(),
@@ -89,6 +97,7 @@ fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Tro
         let life = passage.due..passage.ends + UNWRITTEN;
         let kills = faults::struck(evidence)
             .map(|(_, span)| span.start)
+            .chain(evidence.manifest.stops.iter().flat_map(|it| [it.span.start, it.span.end]))
             .chain(evidence.manifest.deaths.iter().map(|it| it.at));
         passage.is_final() && !{ kills }.any(|at| life.contains(&at))
     };
@@ -109,8 +118,8 @@ fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Tro
 
 /// A wrong answer fails a run even if it is void. Slowness does not, as the rehearsal may be to blame.
 fn decide(evidence: &Evidence, report: &Report) -> (Verdict, Vec<String>) {
-    let mut reasons =
-        Vec::from_iter(evidence.manifest.mishaps.iter().cloned().chain(evidence.record.fell_behind()));
+    let mut reasons = Vec::from_iter(evidence.manifest.mishaps.iter().cloned().chain(fell_behind(evidence)));
+    reasons.extend(evidence.record.census.differences());
     for strike in evidence.manifest.strikes.iter().filter(|strike| strike.struck.is_none()) {
         let (harm, target) = (strike.fault.harm.name(), strike.fault.target.name());
         reasons.push(format!("the {harm} of {target} that was due at {:.1?} never struck", strike.due));
@@ -128,6 +137,19 @@ fn decide(evidence: &Evidence, report: &Report) -> (Verdict, Vec<String>) {
         () => Verdict::Fail,
     };
     (verdict, reasons)
+}
+
+/// On a fleet it says where. Each gate's part of the crowd is played on that gate's machine, and the later parts are witnesses.
+fn fell_behind(evidence: &Evidence) -> Option<String> {
+    let why = evidence.record.fell_behind()?;
+    let gates = evidence.parts.iter().filter(|(part, _)| matches!(part, Address::Gate(_)));
+    let place = |&part: &u32| match gates.clone().nth(part as usize) {
+        Some((gate, machine)) => format!("machine {} (with {gate})", machine.0),
+        None => format!("the witnesses' machine with bots-{part}"),
+    };
+    let places = Vec::from_iter(evidence.record.parts_behind.iter().map(place));
+    let is_a_fleet = evidence.manifest.hosts.iter().any(|host| host.machine.is_some());
+    Some(if is_a_fleet && !places.is_empty() { format!("{why}, on {}", places.join(", ")) } else { why })
 }
 
 fn notes(evidence: &Evidence, walk: &Walk) -> Vec<String> {
@@ -191,32 +213,21 @@ fn cluster(evidence: &Evidence, walk: &Walk) -> Cluster {
         machines: BTreeSet::from_iter(evidence.parts.values()).len(),
         server_cores: evidence.manifest.server_cores,
         bot_cores: evidence.manifest.bot_cores,
-        costs: costs(evidence),
+        pinned: evidence.manifest.pinned.clone(),
+        gates_with_xdp: (evidence.events.values())
+            .filter(|events| events.iter().any(|it| matches!(it.event, Event::UsesXdp { is_on: true, .. })))
+            .count(),
+        costs: cost::by_kind_of_part(evidence),
+        messages_per_s: cost::by_kind_of_message(evidence),
+        growth: evidence.manifest.growth.clone(),
         network_per_s: evidence.manifest.network,
         probes: evidence.manifest.probes,
+        hosts: evidence.manifest.hosts.clone(),
     }
-}
-
-fn costs(evidence: &Evidence) -> BTreeMap<&'static str, Costs> {
-    let mut kinds = BTreeMap::<_, Costs>::new();
-    for (part, cost) in &evidence.manifest.parts {
-        let kind = match part {
-            Address::Log(..) => "log",
-            Address::Sim(_) => "sim",
-            Address::Gate(_) => "gate",
-            Address::Director(_) => "director",
-            Address::Archive(_) => "archive",
-        };
-        let sum = kinds.entry(kind).or_default();
-        sum.processes += 1;
-        sum.cores += cost.cores;
-        sum.most_cores = sum.most_cores.max(cost.cores);
-        sum.most_resident_bytes = sum.most_resident_bytes.max(cost.peak_resident_bytes);
-    }
-    kinds
 }
 
 fn run(evidence: &Evidence) -> Run {
+    let (conditions, ms) = (evidence.scenario.conditions, |span: Duration| span.as_nanos() as f64 / 1e6);
     Run {
         name: evidence.scenario.name.clone(),
         seed: evidence.scenario.seed,
@@ -224,6 +235,8 @@ fn run(evidence: &Evidence) -> Run {
         warmup_s: evidence.scenario.warmup.as_secs_f64(),
         transport: evidence.record.transport.clone(),
         players_per_connection: evidence.manifest.players_per_connection,
+        between_machines_ms: ms(conditions.between_machines),
+        sync_ms: conditions.sync.map(ms),
     }
 }
 

@@ -110,8 +110,11 @@ fn neighbours(frame: &Frame, view_sample: &ViewSample, index: usize) -> Option<N
 /// By brute force, so that it shares nothing with the gates' way of finding them.
 fn nearest_first(state: &State, player: &Body) -> Vec<BodyId> {
     let squared = |a: i32, b: i32| u64::from(a.abs_diff(b)).pow(2);
-    let distance =
-        |body: &Body| squared(body.place().x, player.place().x) + squared(body.place().y, player.place().y);
+    let has_ceilings = state.venue.0.has_ceilings();
+    let up = |body: &Body| if has_ceilings { squared(body.elevation(), player.elevation()) } else { 0 };
+    let distance = |body: &Body| {
+        squared(body.place().x, player.place().x) + squared(body.place().y, player.place().y) + up(body)
+    };
     let others = state.bodies.iter().filter(|body| body.id != player.id);
     let mut others = Vec::from_iter(others.map(|body| (distance(body), body.id)));
     if others.len() > NEAREST + NEXT {

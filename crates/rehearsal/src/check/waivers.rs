@@ -18,6 +18,10 @@ pub enum Subject {
     FinalState,
     ProvisionalState,
     Other,
+    /// How true a picture or a cut is. That is no deadline, so no stop waives it. Otherwise it is as `Other`.
+    Accuracy,
+    /// The same, of provisional state.
+    ProvisionalAccuracy,
 }
 
 /// What a fault took from the players' way to the show.
@@ -95,7 +99,10 @@ pub fn waived(evidence: &Evidence, troubles: &Troubles, subject: Subject) -> Spa
             _ => spans.push(recovery),
         }
     }
-    if subject == Subject::ProvisionalState {
+    if !matches!(subject, Subject::Accuracy | Subject::ProvisionalAccuracy) {
+        spans.extend(troubles.stops());
+    }
+    if matches!(subject, Subject::ProvisionalState | Subject::ProvisionalAccuracy) {
         let always = evidence.scenario.overloads.then_some(Time::default()..Time::NEVER);
         let provoked = Spans::from_iter(failures(evidence).map(|(_, span)| span).chain(always));
         spans.extend(troubles.overloads.iter().flat_map(|overload| provoked.within(overload)));

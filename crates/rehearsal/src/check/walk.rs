@@ -4,6 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
 
+use quayside_cluster::protocol::finality::FullCheckpoint;
+use quayside_cluster::protocol::show::Usage;
 use quayside_server::archive::Entry;
 use quayside_wire::{Schedule, Time};
 use quayside_world::{Body, BodyId, Digest, Ground, Tick, Touch, Venue};
@@ -47,12 +49,14 @@ pub struct State {
 pub struct Calendar {
     /// Each schedule, and the tick whose events brought it in.
     pub schedules: Vec<(Tick, Schedule)>,
+    /// The numbers between two generations, which no tick has had.
+    pub gaps: Vec<Range<Tick>>,
 }
 
 pub struct Walk<'a> {
     pub replay: Result<Outcome, ReplayError>,
     /// Of every replayed tick, from tick 1.
-    pub digests: Vec<Digest>,
+    pub digests: Vec<Option<Digest>>,
     pub calendar: Calendar,
     pub ownership: Ownership,
     pub inputs: InputAudit<'a>,
@@ -63,14 +67,17 @@ pub struct Walk<'a> {
     pub programme: Programme,
     pub whole_crowd: CrowdAudit<'a>,
     pub bans: LoggedBans,
+    /// Of the show's own rules.
+    pub usage: Usage,
 }
 
 /// What has to be followed in step with the replay, because the frames are made from it.
 struct Framer {
-    digests: Vec<Digest>,
+    digests: Vec<Option<Digest>>,
     calendar: Calendar,
     ownership: Ownership,
     state: Arc<State>,
+    usage: Usage,
 }
 
 pub fn walk(evidence: &Evidence) -> Walk<'_> {
@@ -83,7 +90,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
     let look = |frame: &Frame| (Contacts::of(frame, measured.contains(&frame.starts)), views.look(frame));
 
     let (sender, frames) = mpsc::sync_channel(BATCH);
-    let (replay, Framer { digests, mut calendar, ownership, .. }) = std::thread::scope(|scope| {
+    let (replay, Framer { digests, mut calendar, ownership, usage, .. }) = std::thread::scope(|scope| {
         let stepper = scope.spawn(move || Framer::run(evidence, &sender));
         let batches = std::iter::repeat_with(|| Vec::from_iter(frames.iter().take(BATCH)));
         for batch in batches.take_while(|batch| !batch.is_empty()) {
@@ -119,6 +126,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
         programme,
         whole_crowd,
         bans,
+        usage,
     }
 }
 
@@ -130,14 +138,35 @@ impl Framer {
             venue: ground(&evidence.scenario.venue),
         });
         let (digests, calendar, ownership) = Default::default();
-        let mut framer = Framer { digests, calendar, ownership, state };
-        let pass_on = |step: Step| frames.send(framer.frame(step)).expect("the frames are all taken");
+        let mut framer = Framer { digests, calendar, ownership, state, usage: Usage::default() };
+        let pass_on = |step: Step| {
+            let gap = Tick(framer.digests.len() as u64).next()..step.world.tick();
+            if !gap.is_empty() {
+                framer.open(
+                    &evidence.history.checkpoint(gap.end - 1).expect("the replay has begun with it"),
+                    gap,
+                );
+            }
+            frames.send(framer.frame(step)).expect("the frames are all taken")
+        };
         (replay::replay(&evidence.history, Options::default(), pass_on), framer)
     }
 
-    fn frame(&mut self, Step { entry, touches, world }: Step) -> Frame {
-        self.digests.push(world.digest());
-        self.calendar.schedules.extend(entry.tick_events.schedule.map(|schedule| (world.tick(), schedule)));
+    fn open(&mut self, opening: &FullCheckpoint, gap: Range<Tick>) {
+        self.digests.resize(opening.checkpoint.tick.0 as usize, None);
+        self.ownership.open(opening, gap.start - 1);
+        self.calendar.gaps.push(gap);
+        let mut bodies = Vec::from_iter(opening.lots.iter().flat_map(|(_, bodies)| bodies.iter().copied()));
+        bodies.sort_unstable_by_key(|body| body.id);
+        let owned_bodies =
+            bodies.iter().map(|body| self.ownership.owned(body.id).unwrap_or_default()).collect();
+        self.state = Arc::new(State { bodies, owned_bodies, venue: ground(&opening.checkpoint.venue) });
+    }
+
+    fn frame(&mut self, Step { entry, touches, world, show }: Step) -> Frame {
+        self.usage.add(show.usage());
+        self.digests.push(Some(world.digest()));
+        entry.tick_events.schedule.inspect(|&schedule| self.calendar.enter(world.tick(), schedule));
         self.ownership.follow(&entry.tick_events, world.bodies().len());
         let after = Arc::new(State {
             bodies: world.bodies().to_vec(),
@@ -167,7 +196,7 @@ impl Walk<'_> {
     }
 
     pub fn digest(&self, tick: Tick) -> Option<Digest> {
-        self.digests.get(tick.0.checked_sub(1)? as usize).copied()
+        self.digests.get(tick.0.checked_sub(1)? as usize).copied()?
     }
 }
 
@@ -184,6 +213,23 @@ impl State {
 }
 
 impl Calendar {
+    /// A generation is prepared with a schedule by which no tick begins. Its first leader's takes its place.
+    fn enter(&mut self, tick: Tick, schedule: Schedule) {
+        match self.schedules.last_mut() {
+            Some((from, first))
+                if first.tick == *from && self.gaps.last().is_some_and(|gap| gap.end == *from) =>
+            {
+                *first = schedule
+            }
+            _ => self.schedules.push((tick, schedule)),
+        }
+    }
+
+    /// How many generations have ended before this tick's.
+    pub fn generation_of(&self, tick: Tick) -> usize {
+        self.gaps.partition_point(|gap| gap.end <= tick)
+    }
+
     pub fn start_of(&self, tick: Tick) -> Time {
         self.by_schedule_of(tick, tick)
     }
@@ -191,12 +237,14 @@ impl Calendar {
     /// The same, except for the first tick after a restart. That was due by the old schedule, and counting
     /// from there keeps the outage in the figures.
     pub fn due(&self, tick: Tick) -> Time {
-        self.by_schedule_of(tick - 1, tick).min(self.start_of(tick))
+        let opens = self.gaps.iter().any(|gap| gap.end == tick);
+        self.by_schedule_of(if opens { tick } else { tick - 1 }, tick).min(self.start_of(tick))
     }
 
     /// The ticks that were due in a span of time.
     pub fn ticks_in(&self, span: &Range<Time>) -> Vec<Tick> {
-        let ticks = (1..).map(Tick).take_while(|&tick| self.due(tick) < span.end);
+        let ticks = (1..).map(Tick).filter(|tick| !self.gaps.iter().any(|gap| gap.contains(tick)));
+        let ticks = ticks.take_while(|&tick| self.due(tick) < span.end);
         ticks.filter(|&tick| self.due(tick) >= span.start).collect()
     }
 

@@ -12,23 +12,29 @@ use quayside_server::config::teams;
 use crate::run::PartState;
 use crate::scenario::{Fault, Harm, Pick, Target};
 
-/// What counts as one of a fault's `count`: a process, or all those of a machine.
+/// What counts as one of a fault's `count`: a process, or all those of a machine or a zone.
 pub type Victim = Vec<Address>;
 
 /// None if there is nobody to hit just now, as during an election. `involved` are the nodes of the handoff
-/// that the fault waited for, and `is_out` tells the parts that another fault has stopped or cut off.
+/// that the fault waited for, and `is_out` tells the parts that another fault has stopped or cut off. Zones
+/// are struck by `turn`.
 pub fn choose(
     fault: &Fault,
     config: &Config,
     parts: &BTreeMap<Address, PartState>,
     involved: &[NodeId],
     is_out: impl Fn(Address) -> bool,
-    random: &mut fastrand::Rng,
+    (random, turn): (&mut fastrand::Rng, usize),
 ) -> Option<Vec<Victim>> {
     let state = |part: &Address| parts.get(part).copied().unwrap_or_default();
     let mut victims = candidates(fault.target, config, parts);
     if fault.target == Target::All {
         return Some(victims);
+    }
+    if fault.target == Target::Zone {
+        let zones = victims.len();
+        let in_turn = victims.into_iter().cycle().skip(turn).take(zones.min(fault.count as usize));
+        return Some(in_turn.collect());
     }
     random.shuffle(&mut victims);
     victims.retain(|victim| victim.iter().any(|part| state(part).is_running));
@@ -68,6 +74,7 @@ fn candidates(target: Target, config: &Config, parts: &BTreeMap<Address, PartSta
         Target::Machine => {
             config.machines().into_iter().map(|machine| config.parts_on(machine).collect()).collect()
         }
+        Target::Zone => config.zones().into_iter().map(|zone| config.parts_in(zone).collect()).collect(),
         Target::All => each(|_| true),
     }
 }

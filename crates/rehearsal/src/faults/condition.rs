@@ -66,7 +66,7 @@ pub struct FaultedPart {
 impl FaultedPart {
     pub fn suffer(&mut self, part: Address, condition: Condition, stage: &Stage) -> anyhow::Result<()> {
         if condition.sabotage != self.condition.sabotage {
-            condition.sabotage.write(&stage.sabotage_folder, part)?;
+            stage.write_sabotage(part, condition.sabotage.clone())?;
             // A process that has no handler yet would die of the signal, and has yet to read the file anyway.
             if stage.launcher.child(part).is_some_and(|child| child.catches(Signal::USR1)) {
                 stage.launcher.signal(part, Signal::USR1);

@@ -40,6 +40,8 @@ struct Blow {
     victims: Vec<Victim>,
     copies: Option<Copies>,
     random: fastrand::Rng,
+    /// Among those that strike zones, from a start that the seed gives.
+    turn: usize,
     has_looked: bool,
 }
 
@@ -56,7 +58,9 @@ pub(crate) struct FaultInjector {
 impl FaultInjector {
     pub fn new(scenario: &Scenario, start: Time) -> FaultInjector {
         let mut random = fastrand::Rng::with_seed(scenario.seed);
-        let blow = |strike| Blow {
+        let mut turns = usize::from(scenario.seed as u8)..;
+        let blow = |strike: Strike| Blow {
+            turn: (strike.fault.target == Target::Zone).then(|| turns.next()).flatten().unwrap_or(0),
             strike,
             victims: Vec::new(),
             copies: None,
@@ -138,7 +142,7 @@ impl FaultInjector {
     }
 
     fn aim(&mut self, index: usize, stage: &mut Stage) -> anyhow::Result<Option<Vec<Victim>>> {
-        let Blow { strike: Strike { fault, due, .. }, random, has_looked, .. } = &mut self.blows[index];
+        let Blow { strike: Strike { fault, due, .. }, random, turn, has_looked, .. } = &mut self.blows[index];
         let (proposal, now, due) = (stage.proposal()?, wall_time(), self.start + *due);
         // Every machine has to look at the same moment, however late it comes to do so.
         let (at, involved) = match proposal {
@@ -156,7 +160,7 @@ impl FaultInjector {
             &stage.survey(at),
             &involved,
             is_out,
-            &mut random.clone(),
+            (&mut random.clone(), *turn),
         ))
     }
 
@@ -212,7 +216,7 @@ impl FaultInjector {
 fn copy_disks(target: Target, index: usize, stage: &Stage) -> Copies {
     let may_be_hit = |part: &Address| match part {
         Address::Log(..) => !matches!(target, Target::Sim | Target::Gate | Target::Director),
-        _ => part.has_disk() && matches!(target, Target::Machine | Target::All),
+        _ => part.has_disk() && matches!(target, Target::Machine | Target::Zone | Target::All),
     };
     let disks = stage.ours.iter().copied().filter(may_be_hit).map(|part| stage.launcher.home.disk(part));
     Copies::begin(disks.collect(), stage.sabotage_folder.join(format!("copies-{index}")))

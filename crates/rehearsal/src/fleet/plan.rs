@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::config::{Ports, Post, Size, teams};
+use quayside_server::config::{Dealer, Ports, Post, Size, teams};
 use quayside_server::{Config, keys, misuse};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,8 @@ pub struct Plan {
 /// has machines of its own, so that no tick waits behind a busy gate.
 pub struct Machines {
     pub hosts: Vec<String>,
+    /// That of each host, or none.
+    pub zones: Vec<String>,
     /// It comes before them all, and runs no part.
     pub first_only_checks: bool,
     pub log: u16,
@@ -65,6 +67,10 @@ impl Plan {
         store: Option<String>,
     ) -> anyhow::Result<Config> {
         let scenario = Scenario::load(script).map_err(|error| misuse!("{error}"))?;
+        scenario.check_zones(&machines.zones)?;
+        if scenario.changes_the_cluster() {
+            return Err(misuse!("only `rehearse` plays a call that changes the cluster").into());
+        }
         let folder = RunFolder::new(folder);
         let mut config = Config::new(folder.home().config(), size.layout());
         ensure!(
@@ -72,6 +78,7 @@ impl Plan {
             misuse!("{} exists; give --out another folder", config.path.display())
         );
         (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
+        config.broadcast = scenario.broadcast.then(Default::default);
         config.store = store.unwrap_or(config.store);
         self.place(&mut config, size, machines)?;
         self.secret = fastrand::u64(..i64::MAX as u64);
@@ -101,21 +108,25 @@ impl Plan {
             let host = &machines.hosts[machine];
             let next = ports.entry(host).or_insert(u32::from(machines.first_port));
             *next += 1;
-            format!("{host}:{}", *next - 1)
+            quayside_server::config::address::join(host, *next - 1)
         };
         self.machines = (0..machines.hosts.len()).map(&mut address).collect();
 
         config.place(Size { machines: 1, ..size }, Ports::on_hosts(&machines.hosts, 0))?;
-        let kind = |is: fn(&Address) -> bool| Vec::from_iter(config.parts.keys().copied().filter(is));
-        let pools: [(Vec<Address>, Range<usize>); 3] = [
-            (teams(config.layout).concat(), first_log..log),
-            (kind(|part| matches!(part, Address::Sim(_))), log..first_gate),
-            (kind(|part| matches!(part, Address::Gate(_))), first_gate..servers),
+        let pools: [(Vec<Vec<Address>>, Range<usize>); 3] = [
+            (teams(config.layout), first_log..log),
+            (vec![size.sims().collect()], log..first_gate),
+            (vec![size.gates().collect()], first_gate..servers),
         ];
-        for (part, machine) in pools.into_iter().flat_map(|(parts, pool)| parts.into_iter().zip(pool.cycle()))
-        {
-            let post: &mut Post = config.parts.get_mut(&part).expect("every team was placed");
-            (post.machine, post.inner) = (MachineId(machine as u16), address(machine));
+        let deal = |(teams, pool): (Vec<Vec<Address>>, Range<usize>)| {
+            let mut dealer = Dealer::new(pool.map(|machine| machine as u16), &machines.zones);
+            teams.into_iter().flat_map(move |team| dealer.deal(team))
+        };
+        for (part, id) in pools.into_iter().flat_map(deal) {
+            let (post, machine): (&mut Post, _) =
+                (config.parts.get_mut(&part).expect("every team was placed"), id.index());
+            (post.machine, post.zone, post.inner) =
+                (id, machines.zones.get(machine).cloned(), address(machine));
             post.public = post.public.as_ref().map(|_| address(machine));
             post.monitor = Some(address(machine));
         }

@@ -175,6 +175,15 @@ fn join(whole: &mut Manifest, more: Manifest) {
     whole.deaths.extend(more.deaths);
     whole.mishaps.extend(more.mishaps);
     whole.parts.extend(more.parts);
+    whole.hosts.extend(more.hosts);
+    // A sample that one machine missed would look like a dip.
+    whole.growth.retain_mut(|ours| {
+        more.growth
+            .iter()
+            .find(|theirs| theirs.at_s == ours.at_s)
+            .inspect(|theirs| ours.join(theirs))
+            .is_some()
+    });
     merge(&mut whole.server_cores, more.server_cores, |a, b| a + b);
     merge(&mut whole.bot_cores, more.bot_cores, |a, b| a + b);
     merge(&mut whole.probes, more.probes, Probes::join);

@@ -7,7 +7,7 @@ use super::Record;
 
 const EXTENSION: &str = "record";
 /// Changes whenever a record's layout does.
-const MAGIC: &[u8] = b"quayside bots 9\n";
+const MAGIC: &[u8] = b"quayside bots 12\n";
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecordError {
@@ -40,7 +40,9 @@ impl Record {
     pub fn load(path: &Path) -> Result<Record, RecordError> {
         let packed = fs::read(path).map_err(at(path))?;
         let decode = || postcard::from_bytes(zstd::decode_all(&packed[..]).ok()?.strip_prefix(MAGIC)?).ok();
-        decode().ok_or_else(|| RecordError::Unreadable(path.to_owned()))
+        let record: Record = decode().ok_or_else(|| RecordError::Unreadable(path.to_owned()))?;
+        let parts_behind = record.fell_behind().map_or(Vec::new(), |_| record.parts.clone());
+        Ok(Record { parts_behind, ..record })
     }
 
     /// Joins the records in `folder` and below it. They must be of one run, and hold each part once.

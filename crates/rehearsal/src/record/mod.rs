@@ -10,6 +10,7 @@
 //! it goes onto the socket. So every latency is already "beyond the player's own delay".
 
 mod breach;
+mod census;
 mod delivery;
 mod drawings;
 mod file;
@@ -19,6 +20,7 @@ mod second;
 mod show;
 mod summary;
 mod views;
+mod wait;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -30,6 +32,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub use breach::{Breach, BreachKind, Breaches};
+pub use census::{BotKind, Census, Means};
 pub use delivery::Delivery;
 pub use drawings::{DecodedSlice, Drawing, DrawnFigure};
 pub use file::RecordError;
@@ -39,11 +42,14 @@ pub use second::{Second, Stamps};
 pub use show::{Audience, Listener, Seen, ShowRecord};
 pub(crate) use views::mix;
 pub use views::{Exact, FinalViews, Outcome, SampledFrame, ViewMark, ViewSample};
+pub use wait::Wait;
 
 use crate::scenario::Abuse;
 
 /// P4: a tick is late if a player is sent it later than this after its start, or never.
 pub const SENT_WITHIN: Duration = Duration::from_millis(500);
+/// A run is void if a bot is ever further behind its script than this.
+pub const MOST_BEHIND: Duration = Duration::from_secs(1);
 
 /// What one process of bots saw or, after [`Record::join`], what several did.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,6 +57,9 @@ pub struct Record {
     /// Which of the `of` parts of the crowd this holds, from 0.
     pub parts: Vec<u32>,
     pub of: u32,
+    /// Those of them that, taken alone, [fell behind](Record::fell_behind). It is worked out as each is loaded.
+    #[serde(skip)]
+    pub parts_behind: Vec<u32>,
     /// When the script began.
     pub start: Time,
     /// "webtransport" or "websocket".
@@ -67,6 +76,7 @@ pub struct Record {
     /// Those who were let in with no body, once for each stay.
     pub spectators: Vec<PlayerId>,
     pub refused_joins: Vec<RefusedJoin>,
+    pub waits: Vec<Wait>,
     /// From when to when players were asking to join who then stopped, before any answer came.
     pub abandoned_joins: Vec<Range<Time>>,
     /// Players whom a `vanish` cue took while they had no body. They are owed no answer at the door.
@@ -96,6 +106,7 @@ pub struct Record {
     pub split_seconds: RoaringBitmap,
     pub tenths: BTreeMap<usize, Second>,
     pub breaches: Breaches,
+    pub census: Census,
 }
 
 /// One body, from its join to its leaving or the end.
@@ -126,6 +137,8 @@ pub struct Life {
 pub struct Silence {
     pub from: Time,
     pub until: Time,
+    /// How long each of the two packets may have taken to leave. The silence may be so much shorter at either end.
+    pub doubt: [Duration; 2],
     /// A cue had taken the player's line. Otherwise they were there, and had no gate to speak to.
     pub by_own_line: bool,
 }
@@ -134,6 +147,11 @@ impl Silence {
     pub const LEAST: Duration = Duration::from_millis(1400);
     /// A venue may show out a body whose player has been gone for this long.
     pub const BODY_KEPT_FOR: Duration = Duration::from_secs(60);
+
+    /// The time in which nothing can have left.
+    pub fn surely(&self) -> Range<Time> {
+        self.from + self.doubt[0]..self.until - self.doubt[1]
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -177,6 +195,7 @@ impl Record {
     /// Adds what another part of the same crowd saw.
     pub fn join(&mut self, other: Record) {
         self.parts.extend(other.parts);
+        self.parts_behind.extend(other.parts_behind);
         self.players_wanted += other.players_wanted;
         self.players_per_connection = self.players_per_connection.max(other.players_per_connection);
         self.connections += other.connections;
@@ -185,6 +204,7 @@ impl Record {
         self.spectators.extend(other.spectators);
         self.refused_joins.extend(other.refused_joins);
         self.abandoned_joins.extend(other.abandoned_joins);
+        self.waits.extend(other.waits);
         self.never_came.extend(other.never_came);
         self.outages.extend(other.outages);
         other.announced.into_iter().for_each(|(tick, announced)| self.note_announced(tick, announced));
@@ -202,6 +222,7 @@ impl Record {
         other.seconds.iter().enumerate().for_each(|(index, second)| self.second_mut(index).join(second));
         other.tenths.iter().for_each(|(&tenth, figures)| self.tenths.entry(tenth).or_default().join(figures));
         self.breaches.join(other.breaches);
+        self.census.join(&other.census);
     }
 
     pub fn note_schedule(&mut self, schedule: Schedule) {
@@ -257,8 +278,9 @@ impl Record {
     pub fn fell_behind(&self) -> Option<String> {
         let behind = self.total(|_, _| true).behind_script_ms;
         let (p99, worst) = (behind.quantile(0.99)?, behind.max()?);
-        (p99 > quayside_wire::TICK.as_secs_f64() * 1000.0 || worst > 1000.0).then(|| {
-            format!("the bots fell behind their script, by {p99:.0} ms at p99 and {worst:.0} ms at worst")
+        (p99 > quayside_wire::TICK.as_secs_f64() * 1000.0 || worst > MOST_BEHIND.as_secs_f64() * 1000.0).then(|| {
+            let when = self.seconds.iter().position(|it| it.behind_script_ms.max() == Some(worst)).unwrap_or(0);
+            format!("the bots fell behind their script, by {p99:.0} ms at p99 and {worst:.0} ms at worst, at {when} s")
         })
     }
 }

@@ -54,6 +54,11 @@ impl Samples {
         reached.map(|(value, _)| value)
     }
 
+    pub fn mean(&self) -> Option<f64> {
+        let sum = self.buckets().map(|(value, count)| value * count as f64).reduce(|a, b| a + b)?;
+        Some(sum / self.count() as f64)
+    }
+
     pub fn max(&self) -> Option<f64> {
         self.buckets().next_back().map(|(value, _)| value)
     }

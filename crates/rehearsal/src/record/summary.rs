@@ -46,13 +46,15 @@ impl Record {
             spread("kbit/s", &warm.kbit),
             spread("between grids, ms", &warm.grid_gap_ms),
             spread("bots behind, ms", &all.behind_script_ms),
+            spread("read delay, ms", &warm.read_delay_ms),
         ];
         lines.extend(self.breaches.counts.iter().map(|(kind, count)| {
             let example = self.breaches.examples.iter().find(|breach| breach.kind == *kind);
             let detail = example.map_or("", |breach| &breach.detail);
             format!("P{} is broken {count} times: {kind:?}: {detail}", kind.promise())
         }));
-        lines.extend(self.fell_behind().map(|why| format!("the run is void: {why}")));
+        let flaws = self.fell_behind().into_iter().chain(self.census.differences());
+        lines.extend(flaws.map(|why| format!("the run is void: {why}")));
         lines.join("\n")
     }
 }

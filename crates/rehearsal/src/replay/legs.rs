@@ -61,13 +61,13 @@ impl Leg {
         options: Options,
         export: Option<&Export>,
     ) -> Result<Leg, ReplayError> {
-        let (mut world, mut leg) = (world_at(history, stretch, start)?, Leg::default());
+        let ((mut world, mut show), mut leg) = (world_at(history, stretch, start)?, Leg::default());
         let mut rows = export.map(Export::rows).transpose()?;
         let mut segments = history.follow(stretch, start);
         let count = end.map_or(usize::MAX, |end| end.since(start).div_ceil(SEGMENT_TICKS) as usize);
         for segment in segments.by_ref().take(count) {
             for entry in segment?.0.entries {
-                step(&mut world, &entry, options.pieces)?;
+                step(&mut world, &mut show, &entry, options.pieces)?;
                 leg.ticks.push((world.digest(), entry.tick_events.announced.clone()));
                 rows.iter_mut().try_for_each(|rows| rows.add(&world))?;
             }
@@ -78,8 +78,9 @@ impl Leg {
             let archived = history.state(stretch, end)?;
             let checkpoint = &archived.checkpoint;
             leg.difference = Difference::between(&archived, &world);
-            let is_alike =
-                (end, checkpoint.digest, &checkpoint.venue) == (world.tick(), world.digest(), world.venue());
+            let is_alike = (end, checkpoint.digest, &checkpoint.venue)
+                == (world.tick(), world.digest(), world.venue())
+                && checkpoint.show == show.state;
             leg.differs_otherwise = (!is_alike && leg.difference.is_none()).then_some(end);
         }
         leg.exported = rows.map(|rows| rows.finish()).transpose()?;

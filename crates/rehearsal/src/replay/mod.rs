@@ -10,12 +10,12 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Instant;
 
-use quayside_cluster::protocol::finality::FullCheckpoint;
+use quayside_rules::{Acted, WholeShow};
 use quayside_server::Config;
 use quayside_server::archive::{Entry, History, HistoryError, StorePlace, Stretch};
 use quayside_server::launcher::Home;
 use quayside_world::{
-    BodyId, Digest, Events, Piece, RULES_VERSION, Solver, StateSum, TICKS_PER_SECOND, Tick, Touch, World,
+    BodyId, Digest, Events, Piece, RULES_VERSION, Solver, TICKS_PER_SECOND, Tick, Touch, World,
 };
 use rayon::prelude::*;
 use serde::Serialize;
@@ -87,6 +87,7 @@ pub struct Step<'a> {
     /// The pairs that touched in the tick before, by their indices in its bodies.
     pub touches: Vec<Touch>,
     pub world: &'a World,
+    pub show: &'a WholeShow,
 }
 
 /// The history of a rehearsal or a cluster, given its folder: the `store` of its cluster.toml. Also takes the history's
@@ -153,7 +154,7 @@ fn each_stretch(
             let latest = opened.checkpoint.digest;
             let mut digest_checker =
                 DigestChecker { compared: start, waiting: VecDeque::new(), latest, outcome };
-            if before.is_some_and(|before| start == stretch.start.0 && !follows(&opened, before)) {
+            if before.is_some_and(|before| start == stretch.start.0 && !opened.goes_on_from(before)) {
                 digest_checker.mismatch(start);
             }
             stepped += replay(stretch, &history_checkpoints, &mut digest_checker)?;
@@ -166,12 +167,6 @@ fn each_stretch(
     }
     let show_seconds = stepped as f64 / TICKS_PER_SECOND as f64;
     Ok(Outcome { times_real_time: show_seconds / began.elapsed().as_secs_f64(), ..outcome })
-}
-
-/// Whether a generation was opened from the state in which the one before it ends. Its first digest goes on from that one's last.
-fn follows(FullCheckpoint { checkpoint, lots }: &FullCheckpoint, ended: Digest) -> bool {
-    checkpoint.digest
-        == ended.then(checkpoint.tick, lots.iter().map(|(_, bodies)| StateSum::of(bodies)).sum())
 }
 
 /// Where to start for a replay from `from`, and the checkpoints after that. History can do without one that is damaged.
@@ -203,38 +198,46 @@ fn replay_stretch(
     digest_checker: &mut DigestChecker,
     watch: &mut impl FnMut(Step),
 ) -> Result<u64, ReplayError> {
-    let (start, mut world) = (digest_checker.compared, world_at(history, stretch, digest_checker.compared)?);
+    let (start, (mut world, mut show)) =
+        (digest_checker.compared, world_at(history, stretch, digest_checker.compared)?);
     std::thread::scope(|scope| {
         let (ahead, segments) = mpsc::sync_channel(1);
         scope.spawn(move || history.follow(stretch, start).try_for_each(|read| ahead.send(read).ok()));
         for segment in segments {
             for entry in segment?.0.entries {
-                let touches = step(&mut world, &entry, options.pieces)?;
+                let touches = step(&mut world, &mut show, &entry, options.pieces)?;
                 digest_checker.enter(world.digest(), &entry.tick_events.announced);
                 if history_checkpoints.binary_search(&world.tick()).is_ok() {
-                    digest_checker.note(Difference::between(&history.state(stretch, world.tick())?, &world));
+                    let archived = history.state(stretch, world.tick())?;
+                    match Difference::between(&archived, &world) {
+                        None if archived.checkpoint.show != show.state => {
+                            digest_checker.mismatch(world.tick())
+                        }
+                        difference => digest_checker.note(difference),
+                    }
                 }
-                watch(Step { entry, touches, world: &world });
+                watch(Step { entry, touches, world: &world, show: &show });
             }
         }
         Ok(world.tick().since(start))
     })
 }
 
-fn world_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<World, ReplayError> {
+fn world_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<(World, WholeShow), ReplayError> {
     let full_checkpoint = history.state(stretch, tick)?;
     let bodies = full_checkpoint.lots.iter().flat_map(|(_, bodies)| bodies.iter().copied()).collect();
-    Ok(World::restore(
+    let world = World::restore(
         tick,
         full_checkpoint.checkpoint.digest,
         full_checkpoint.checkpoint.venue.clone(),
         bodies,
-    )
-    .under(stretch.rules()?))
+    );
+    Ok((world.under(stretch.rules()?), WholeShow::new(full_checkpoint.checkpoint.show.clone())))
 }
 
 fn step(
     world: &mut World,
+    show: &mut WholeShow,
     Entry { tick_events, inputs }: &Entry,
     pieces: Option<usize>,
 ) -> Result<Vec<Touch>, ReplayError> {
@@ -242,7 +245,7 @@ fn step(
         return Err(ReplayError::Gap(world.tick().next()));
     }
     // A log that lets a body in twice is wrong. That shows as a mismatch, and need not end the replay.
-    let mut joins = Vec::from_iter(tick_events.joins.iter().map(|join| join.newcomer()));
+    let mut joins = tick_events.joined();
     joins.retain(|body| world.body(body.id).is_none());
     joins.dedup_by_key(|body| body.id);
     let leaves: Vec<BodyId> = tick_events.leaves.iter().map(|&(body, _)| body).collect();
@@ -257,12 +260,20 @@ fn step(
         None => world.advance(),
     };
     let touches = moved.touches().collect();
-    moved.act(Events {
+    let events = Events {
         joins: &joins,
         leaves: &leaves,
         relocations: &tick_events.relocated(),
         venue: tick_events.venue.as_ref(),
         inputs,
+    };
+    show.act_by(moved, events, tick_events, |ruling, bodies| {
+        let size = bodies.len().div_ceil(pieces.as_ref().map_or(1, Vec::len).max(1)).max(1);
+        let acted = bodies.par_chunks_mut(size).map(|some| ruling.act(tick_events.tick, some, inputs));
+        acted.reduce(Acted::default, |mut all, more| {
+            all.add(&more);
+            all
+        })
     });
     Ok(touches)
 }
@@ -282,6 +293,14 @@ impl DigestChecker {
     fn enter(&mut self, replayed: Digest, announced: &[(Tick, Digest)]) {
         self.waiting.push_back(replayed);
         self.latest = replayed;
+        // The log records each digest once. One that comes again begins an idle span, whose last digest stands for all of it.
+        if let &[(before, _), (last, _)] = announced
+            && before <= self.compared
+        {
+            while self.compared.next() < last && self.waiting.pop_front().is_some() {
+                (self.compared, self.outcome.ticks) = (self.compared.next(), self.outcome.ticks + 1);
+            }
+        }
         announced.iter().for_each(|&(tick, digest)| self.compare(tick, digest));
     }
 

@@ -1,6 +1,7 @@
 //! Shows any tick of a history, by stepping on from where it is or from the nearest checkpoint.
 
 use quayside_cluster::protocol::ids::LotId;
+use quayside_rules::WholeShow;
 use quayside_server::archive::{Entry, History, Stretch};
 use quayside_world::{Body, BodyId, Digest, Tick, Touch, World};
 use rustc_hash::FxHashMap;
@@ -13,6 +14,7 @@ pub struct Projector {
     stretch: Stretch,
     history_checkpoints: Vec<Tick>,
     world: World,
+    show: WholeShow,
     lots: FxHashMap<BodyId, LotId>,
     /// The rest of the segment in hand.
     ahead: std::vec::IntoIter<Entry>,
@@ -33,7 +35,8 @@ impl Projector {
         let stretch = history.last_stretch()?;
         let mut projector = Projector {
             history_checkpoints: history.checkpoints()?.into_iter().map(|(tick, _)| tick).collect(),
-            world: world_at(&history, &stretch, stretch.start.0)?,
+            world: world_at(&history, &stretch, stretch.start.0)?.0,
+            show: WholeShow::default(),
             lots: FxHashMap::default(),
             ahead: Default::default(),
             history,
@@ -63,7 +66,7 @@ impl Projector {
 
     fn jump_to(&mut self, history_checkpoint: Tick) -> Result<(), ReplayError> {
         let lots = self.history.state(&self.stretch, history_checkpoint)?.lots;
-        (self.world, self.ahead) =
+        ((self.world, self.show), self.ahead) =
             (world_at(&self.history, &self.stretch, history_checkpoint)?, Default::default());
         self.lots = lots.iter().flat_map(|(lot, bodies)| bodies.iter().map(|body| (body.id, *lot))).collect();
         Ok(())
@@ -81,6 +84,6 @@ impl Projector {
         }
         self.lots.extend(entry.tick_events.joins.iter().map(|join| (join.body, join.lot)));
         entry.tick_events.leaves.iter().for_each(|(body, _)| _ = self.lots.remove(body));
-        step(&mut self.world, &entry, None)
+        step(&mut self.world, &mut self.show, &entry, None)
     }
 }

@@ -24,13 +24,15 @@ pub struct Chart<'a> {
     pub range: [f64; 2],
     pub lines: Vec<Line>,
     pub limit: Option<(f64, &'static str)>,
+    /// The most seconds between two points of an unbroken line.
+    pub step_s: f64,
 }
 
 impl<'a> Chart<'a> {
     /// A chart that starts at zero, and is tall enough for all its lines.
     pub fn fitted(report: &'a Report, lines: Vec<Line>) -> Chart<'a> {
         let most = lines.iter().flat_map(|line| &line.points).map(|&(_, value)| value).fold(1.0, f64::max);
-        Chart { report, height: 210.0, range: [0.0, most * 1.08], lines, limit: None }
+        Chart { report, height: 210.0, range: [0.0, most * 1.08], lines, limit: None, step_s: 1.0 }
     }
 
     pub fn draw(&self) -> String {
@@ -70,7 +72,7 @@ impl<'a> Chart<'a> {
     }
 
     /// Keeps the highest value in each column of pixels, so that no spike is lost however long the run. The
-    /// line breaks where nothing was measured for more than a second.
+    /// line breaks where nothing was measured for more than a step.
     fn line(&self, line: &Line) -> String {
         let stretch = |points: &[(f64, f64)]| {
             let columns = points.chunk_by(|a, b| self.x(a.0) as u32 == self.x(b.0) as u32);
@@ -78,7 +80,7 @@ impl<'a> Chart<'a> {
             let points = peaks.map(|&(at, value)| format!("{:.1},{:.1} ", self.x(at), self.y(value)));
             format!(r#"<polyline stroke="{}" points="{}"/>"#, line.colour, String::from_iter(points))
         };
-        line.points.chunk_by(|a, b| b.0 - a.0 < 1.5).map(stretch).collect()
+        line.points.chunk_by(|a, b| b.0 - a.0 < 1.5 * self.step_s).map(stretch).collect()
     }
 
     fn grid(&self) -> String {

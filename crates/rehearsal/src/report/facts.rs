@@ -1,7 +1,9 @@
 //! The report's figures in words, for the terminal and the page alike.
 
-use super::{Cluster, Doors, Inputs, Islands, Players, Report, Restart, Spread, Stage, Ticks, Witnesses};
-use crate::manifest::{Network, Probes};
+use super::{
+    BotMeans, Cluster, Doors, Inputs, Islands, Players, Report, Restart, Run, Spread, Stage, Ticks, Witnesses,
+};
+use crate::manifest::{Host, Network, Pinned, Probes};
 
 /// A figure to a sensible number of digits, or a dash.
 pub(super) fn figure(value: impl Into<Option<f64>>) -> String {
@@ -35,6 +37,7 @@ impl Report {
             ("late inputs a tick", self.rollback.late_inputs_per_tick),
             ("· six or more ticks late", self.rollback.six_ticks_late_per_tick),
             ("rollback depth, ticks", self.rollback.depth_ticks),
+            ("bots' read delay, ms", self.bots_read_delay_ms),
         ];
         let finality = [("finality, ms".to_owned(), self.finality_ms)].into_iter();
         let stages = [Stage::Sealed, Stage::Stepped, Stage::Announced].map(stage);
@@ -61,11 +64,29 @@ impl Report {
             ("placing", placing(&self.islands)),
             ("replay", self.replay_in_words()),
         ];
+        facts.extend(self.bill.map(|it| ("bill", it.in_words(!self.overloaded_s.is_empty()))));
+        facts.extend(conditions(&self.run).map(|it| ("emulated", it)));
+        facts.push(match self.cluster.gates_with_xdp {
+            0 => ("gates", "use sockets".to_owned()),
+            count => ("gates", format!("{count} use XDP")),
+        });
+        facts.extend(self.cluster.pinned.as_ref().map(|it| ("pinned", pinned(it))));
+        facts.extend(stolen(&self.cluster.hosts).map(|it| ("stolen", it)));
+        facts.extend(
+            self.census.iter().flat_map(|it| [("bots", bots(it.lean)), ("control", bots(it.control))]),
+        );
         facts.extend(self.witnesses.map(|it| ("afar", witnesses(it))));
         facts.extend(self.cluster.network_per_s.map(|it| ("network", network(it))));
         facts.extend(self.cluster.probes.map(|it| ("probes", probes(it))));
+        if let super::Queue { waited: waited @ 1.., admitted, out_of_turn, .. } = self.queue {
+            facts.push((
+                "queue",
+                format!("{waited} waited, and {admitted} of them got in; {out_of_turn} got in out of turn"),
+            ));
+        }
         facts.extend(self.doors.returns.iter().map(|wave| ("returns", wave.to_string())));
         facts.extend(self.schedule_restarts.iter().map(|it| ("schedule", restart(it))));
+        facts.extend(self.stops.iter().map(|it| ("stop", stop(it))));
         for [from, to] in &self.overloaded_s {
             facts.push(("overload", format!("declared from {from:.1} to {to:.1} s")));
         }
@@ -105,12 +126,54 @@ impl Report {
     }
 }
 
-fn ticks(
-    Ticks { total, late, late_outside_faults, late_at_a_player, late_at_last_gate, .. }: &Ticks,
-) -> String {
+fn ticks(ticks: &Ticks) -> String {
+    let Ticks { total, late, late_outside_faults, late_at_a_player, late_at_last_gate, .. } = ticks;
     format!(
         "{total} in all, {late} late ({late_outside_faults} outside faults, {late_at_a_player} at a player); \
-         {late_at_last_gate} late as timed to the last gate"
+         {} late by the kernel's receive stamp, {late_at_last_gate} as timed to the last gate",
+        ticks.late_by_receive_stamp
+    )
+}
+
+fn conditions(&Run { between_machines_ms: delay, sync_ms: [least, most], .. }: &Run) -> Option<String> {
+    let delay = (delay > 0.0).then(|| format!("{delay} ms each way between machines"));
+    let sync = (most > 0.0).then(|| format!("syncs of {least} to {most} ms"));
+    delay.into_iter().chain(sync).reduce(|delay, sync| format!("{delay}, and {sync}"))
+}
+
+fn pinned(Pinned { servers, bots }: &Pinned) -> String {
+    format!("servers on the cores {servers}, and bots on {bots}")
+}
+
+impl Host {
+    pub(super) fn name(&self) -> String {
+        self.machine.map_or("this computer".to_owned(), |machine| format!("machine {machine}"))
+    }
+}
+
+/// The few that lost the most. The page lists them all.
+fn stolen(hosts: &[Host]) -> Option<String> {
+    const NAMED: usize = 3;
+    let mut hosts = hosts.to_vec();
+    hosts.sort_by(|a, b| b.stolen_share.total_cmp(&a.stolen_share));
+    let median = percent(Some(hosts.get(hosts.len() / 2)?.stolen_share));
+    let named = hosts.iter().take(NAMED).map(|host| {
+        let [all, worst, idle] =
+            [host.stolen_share, host.worst_second_stolen_share, host.idle_share].map(Some).map(percent);
+        format!("{all} of the time of {} ({worst} in its worst second; {idle} idle)", host.name())
+    });
+    let rest = (hosts.len() > NAMED).then(|| format!("{median} at the median of {}", hosts.len()));
+    Some(Vec::from_iter(named.chain(rest)).join(", "))
+}
+
+fn bots(means: BotMeans) -> String {
+    let [sent, received] = [means.packets_sent_per_s, means.packets_received_per_s].map(figure);
+    let [ack, provisional, fin] =
+        [means.ack_extra_ms, means.provisional_age_ms, means.final_age_ms].map(figure);
+    format!(
+        "each of {} sends {sent} packets a second and gets {received}; acknowledged after {ack} ms, \
+         provisional state after {provisional}, final after {fin}",
+        means.players
     )
 }
 
@@ -171,6 +234,19 @@ fn placing(islands: &Islands) -> String {
     format!(
         "{handoffs} bodies handed off a second; of {counted} in lasting islands, {whole} were with their island \
          ({by_heir} by heir)"
+    )
+}
+
+fn stop(
+    super::Stop { at_s, what, given_up, stood_still_ms, playing_again_ms: back }: &super::Stop,
+) -> String {
+    let back = back.p50.zip(back.max).map(|(half, all)| {
+        format!("; half of the players were back after {half:.0} ms, and all after {all:.0}")
+    });
+    let given_up = given_up.as_ref().map(|why| format!("; {why}")).unwrap_or_default();
+    format!(
+        "asked for by the operator at {at_s:.1} s ({what}): ticks stood still for {stood_still_ms:.0} ms{}{given_up}",
+        back.unwrap_or_default()
     )
 }
 

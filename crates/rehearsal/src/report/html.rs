@@ -1,7 +1,8 @@
 //! `report.html`: one file, with no script and nothing fetched.
 
+use super::cost::{MESSAGE_HEADINGS, PART_HEADINGS};
 use super::facts::{figure, percent};
-use super::{Picture, Report, Verdict, plots};
+use super::{Picture, Report, Ticks, Verdict, plots};
 
 const PROMISES: [&str; 11] = [
     "saved when acknowledged",
@@ -23,7 +24,7 @@ pub fn page(report: &Report) -> String {
         tiles(report),
         promises(report),
         list("reasons", &report.reasons),
-        list("reasons excuses", excuses(report).as_slice()),
+        list("reasons excuses", &excuses(report)),
     ];
     let body = Vec::from_iter(head.into_iter().chain(sections(report)));
     format!(
@@ -40,7 +41,7 @@ pub fn page(report: &Report) -> String {
     )
 }
 
-fn sections(report: &Report) -> [String; 6] {
+fn sections(report: &Report) -> [String; 7] {
     let about_finality = "Milliseconds from each tick's scheduled start to the end of each stage. The input window closes at 300.";
     let about_guards = format!(
         "The figure covers all {} s after warm-up. What is judged leaves out what the promises \
@@ -56,8 +57,16 @@ fn sections(report: &Report) -> [String; 6] {
         section("At the players", about_players, plots::players(report) + &spreads(report)),
         section("Islands", "From the replay, and the handoffs in the log.", plots::islands(report)),
         report.series.picture.as_ref().map(crowd).unwrap_or_default(),
-        section("The run", "", table("facts", &[], facts)),
+        cost(report),
+        section("The run", "", table("facts", &[], facts) + &hosts(report)),
     ]
+}
+
+fn cost(report: &Report) -> String {
+    let bill = report.bill.map(|bill| bill.in_words(!report.overloaded_s.is_empty()) + ".");
+    let parts = table("", &PART_HEADINGS, report.cluster.part_rows());
+    let messages = table("", &MESSAGE_HEADINGS, report.cluster.message_rows());
+    section("Cost", &bill.unwrap_or_default(), parts + &plots::growth(report) + &messages)
 }
 
 fn crowd(picture: &Picture) -> String {
@@ -82,9 +91,12 @@ fn list(class: &str, items: &[String]) -> String {
     }
 }
 
-fn excuses(report: &Report) -> Option<String> {
+fn excuses(report: &Report) -> Vec<String> {
     let (excused, all) = (report.guards.iter().filter(|guard| guard.excused).count(), report.guards.len());
-    (excused > 0).then(|| format!("{excused} of the {all} guards below are held only by an excuse."))
+    let guards = format!("{excused} of the {all} guards below are held only by an excuse.");
+    let Ticks { late, late_excused, .. } = report.ticks;
+    let ticks = format!("Faults excuse {late_excused} of the {late} late ticks.");
+    [(late_excused, ticks), (excused, guards)].into_iter().filter(|it| it.0 > 0).map(|it| it.1).collect()
 }
 
 fn table(class: &str, headings: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
@@ -128,6 +140,14 @@ fn worst_ticks(report: &Report) -> String {
         first.chain(it.stages_ms.map(figure)).chain([culprit]).collect()
     });
     table("", &["Worst ticks", "sealed", "stepped", "announced", "heard", "waited to be"], rows)
+}
+
+fn hosts(report: &Report) -> String {
+    let rows = report.cluster.hosts.iter().map(|it| {
+        let shares = [it.idle_share, it.stolen_share, it.worst_second_stolen_share].map(Some).map(percent);
+        [it.name(), it.cores.to_string()].into_iter().chain(shares).collect()
+    });
+    table("", &["Computer", "cores", "idle", "stolen", "stolen in its worst second"], rows)
 }
 
 fn faults(report: &Report) -> String {

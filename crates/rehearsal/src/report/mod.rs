@@ -1,6 +1,7 @@
 //! What a check found. `report.json` is this, field for field; `docs/checking.md` explains it.
 
 mod chart;
+mod cost;
 mod facts;
 mod html;
 mod plots;
@@ -15,8 +16,9 @@ use std::{fmt, fs};
 use quayside_world::{Tick, Venue};
 use serde::Serialize;
 
-use crate::manifest::{Network, Probes};
+use crate::manifest::{Holdings, Host, Network, Pinned, Probes};
 use crate::replay::Outcome;
+pub use cost::{Bill, Costs, MessageRates};
 pub use spread::Spread;
 pub use violations::{Exercised, Violations};
 
@@ -27,8 +29,12 @@ pub struct Report {
     pub violations: Violations,
     pub players: Players,
     pub witnesses: Option<Witnesses>,
+    /// Null unless players had WebTransport connections of their own.
+    pub census: Option<Census>,
     pub doors: Doors,
+    pub queue: Queue,
     pub cluster: Cluster,
+    pub bill: Option<Bill>,
     pub inputs: Inputs,
     pub ticks: Ticks,
     /// Until every gate that was the first to send a tick to some player had heard of it.
@@ -46,6 +52,8 @@ pub struct Report {
     pub input_shows_ms: Spread,
     /// From each lost connection, whatever else was down.
     pub playing_again_ms: Spread,
+    /// From when the kernel received a packet to when the bots read it. It is part of every age above.
+    pub bots_read_delay_ms: Spread,
     pub rollback: Rollback,
     pub islands: Islands,
     pub faults: Vec<Fault>,
@@ -56,6 +64,8 @@ pub struct Report {
     /// Null if no bot was in for long enough to be owed it.
     pub whole_crowd: Option<WholeCrowd>,
     pub show: Show,
+    /// Of the show's own rules, in the replay: each call counts once, however many lanes made it.
+    pub rules: quayside_cluster::protocol::show::Usage,
 
     /// Why the verdict is not "pass".
     pub reasons: Vec<String>,
@@ -66,6 +76,8 @@ pub struct Report {
     pub stages_ms: BTreeMap<Stage, Spread>,
     pub worst_ticks: Vec<SlowTick>,
     pub schedule_restarts: Vec<Restart>,
+    /// Those that the operator asked for.
+    pub stops: Vec<Stop>,
     /// From and until when the venue called itself overloaded.
     pub overloaded_s: Vec<[f64; 2]>,
     pub replay: Outcome,
@@ -80,6 +92,17 @@ pub enum Verdict {
     Pass,
     Fail,
     Void,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Queue {
+    /// How often a player was given a place, and how often that ended with a body.
+    pub waited: usize,
+    pub admitted: usize,
+    /// Those who got in before a present player of their priority who had come over a second earlier, and was waiting.
+    pub out_of_turn: usize,
+    /// Of those who were admitted.
+    pub wait_s: Spread,
 }
 
 /// Faults and all.
@@ -101,6 +124,9 @@ pub struct Run {
     pub transport: String,
     /// The most, if the bots of some machines shared connections and others did not.
     pub players_per_connection: u32,
+    /// The scenario's conditions. Zero where it has none.
+    pub between_machines_ms: f64,
+    pub sync_ms: [f64; 2],
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -122,6 +148,24 @@ pub struct Witnesses {
     pub ack_extra_ms: Spread,
     pub provisional_age_ms: Spread,
     pub final_age_ms: Spread,
+}
+
+/// The two kinds of bot, side by side. If they differ, the run is void.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Census {
+    pub lean: BotMeans,
+    pub control: BotMeans,
+}
+
+/// For one player, after warm-up.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct BotMeans {
+    pub players: u64,
+    pub packets_sent_per_s: Option<f64>,
+    pub packets_received_per_s: Option<f64>,
+    pub ack_extra_ms: Option<f64>,
+    pub provisional_age_ms: Option<f64>,
+    pub final_age_ms: Option<f64>,
 }
 
 /// As a sample of bots decoded and drew it after warm-up, against the replay.
@@ -166,18 +210,18 @@ pub struct Cluster {
     pub machines: usize,
     pub server_cores: Option<f64>,
     pub bot_cores: Option<f64>,
+    /// Null if servers and bots shared their cores.
+    pub pinned: Option<Pinned>,
+    /// The others used sockets alone.
+    pub gates_with_xdp: usize,
     /// By kind of part.
     pub costs: BTreeMap<&'static str, Costs>,
     pub network_per_s: Option<Network>,
     pub probes: Option<Probes>,
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Costs {
-    pub processes: usize,
-    pub cores: f64,
-    pub most_cores: f64,
-    pub most_resident_bytes: u64,
+    pub hosts: Vec<Host>,
+    /// By kind of message.
+    pub messages_per_s: BTreeMap<String, MessageRates>,
+    pub growth: Vec<Holdings>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -215,6 +259,11 @@ pub struct Ticks {
     pub total: usize,
     pub late: usize,
     pub late_outside_faults: usize,
+    /// The rest of the late ones, which fell inside a recovery.
+    pub late_excused: usize,
+    /// As `late`, if a tick reached a player when the kernel received it, and not when the bot read it. Nothing is
+    /// judged by this.
+    pub late_by_receive_stamp: usize,
     /// Of the late ones, those that some player was sent after 500 ms, or never.
     pub late_at_a_player: usize,
     /// By `last_gate_ms` alone.
@@ -332,6 +381,17 @@ pub struct Restart {
     pub tick: Tick,
     pub at_s: f64,
     pub skipped_ms: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Stop {
+    pub at_s: f64,
+    pub what: String,
+    /// Why, if the cluster went back.
+    pub given_up: Option<String>,
+    pub stood_still_ms: f64,
+    /// From its start, over the players who had to reconnect.
+    pub playing_again_ms: Spread,
 }
 
 /// What is only drawn.

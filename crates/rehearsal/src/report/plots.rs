@@ -1,12 +1,15 @@
 //! The pictures of `report.html`.
 
+use std::collections::BTreeMap;
+
 use quayside_world::{Bounds, metres};
 
 use super::chart::{Chart, Line};
 use super::{CrowdSecond, Picture, Report, Stage};
+use crate::manifest::{Held, Holdings};
 
 /// From Okabe and Ito's palette, which the colour-blind can tell apart.
-const COLOURS: [&str; 4] = ["#56b4e9", "#009e73", "#e69f00", "#7a5cd6"];
+const COLOURS: [&str; 6] = ["#56b4e9", "#009e73", "#e69f00", "#7a5cd6", "#d55e00", "#cc79a7"];
 
 /// The stages close up, and then the whole of any outage.
 pub fn finality(report: &Report) -> String {
@@ -15,7 +18,7 @@ pub fn finality(report: &Report) -> String {
         Line { name: stage.name(), colour: COLOURS[stage as usize], points: points.collect() }
     };
     let (lines, limit) = (Stage::ALL.map(line).into(), Some((400.0, "400 ms")));
-    let close_up = Chart { report, height: 330.0, range: [295.0, 425.0], lines, limit };
+    let close_up = Chart { report, height: 330.0, range: [295.0, 425.0], lines, limit, step_s: 1.0 };
     let whole = Chart { limit, ..Chart::fitted(report, vec![line(Stage::Heard)]) };
     close_up.draw() + &if whole.range[1] > 1.5 * close_up.range[1] { whole.draw() } else { String::new() }
 }
@@ -42,6 +45,23 @@ pub fn islands(report: &Report) -> String {
         line("splits a second", 0, |it| it.splits),
     ];
     Chart::fitted(report, sizes).draw() + &Chart::fitted(report, churn).draw()
+}
+
+/// Memory and disk over the run, summed for each kind of part.
+pub fn growth(report: &Report) -> String {
+    let samples @ [first, second, ..] = &report.cluster.growth[..] else { return String::new() };
+    let chart = |title: &str, of: fn(&Holdings) -> &BTreeMap<String, Held>| {
+        let line = |(name, colour): (&'static str, _)| {
+            let point =
+                |sample: &Holdings| Some((sample.at_s as f64, of(sample).get(name)?.bytes as f64 / 1e6));
+            Line { name, colour, points: samples.iter().filter_map(point).collect() }
+        };
+        let kinds = report.cluster.costs.keys().copied().chain(["history"]);
+        let lines = kinds.zip(COLOURS).map(line).filter(|line| !line.points.is_empty()).collect();
+        let chart = Chart { step_s: (second.at_s - first.at_s) as f64, ..Chart::fitted(report, lines) };
+        format!("<p>{title}</p>{}", chart.draw())
+    };
+    chart("Memory, MB", |it| &it.memory) + &chart("Disk, MB", |it| &it.disk)
 }
 
 /// In tenths of a metre, with north up. A body is a round-capped line of no length.

@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use super::cost::{MESSAGE_HEADINGS, PART_HEADINGS};
 use super::facts::figure;
 use super::{Guard, Hindered, Limit, Report, SlowTick, Spread, Wave};
 
@@ -12,6 +13,8 @@ impl Display for Report {
         for (name, spread) in self.spreads() {
             writeln!(f, "{name:<26}{}", spread.figures().map(|figure| format!("{figure:>9}")).concat())?;
         }
+        table(f, &PART_HEADINGS, self.cluster.part_rows())?;
+        table(f, &MESSAGE_HEADINGS, self.cluster.message_rows().take(5))?;
         writeln!(f, "\nworst ticks, in ms (sealed / stepped / announced / heard)")?;
         self.worst_ticks.iter().take(5).try_for_each(|tick| writeln!(f, "  {tick}"))?;
         if !self.faults.is_empty() {
@@ -25,17 +28,38 @@ impl Display for Report {
         let judged = self.guards.iter().filter(|guard| guard.verdict.is_some()).count();
         writeln!(
             f,
-            "\n{}: {}. {held} of {judged} measured guards held, judged over {} of {} s.",
+            "\n{}: {}. {} of {} ticks late, {} of them excused. {held} of {judged} measured guards held, judged over {} of {} s.",
             self.run.name,
             self.verdict.to_string().to_uppercase(),
+            self.ticks.late,
+            self.ticks.total,
+            self.ticks.late_excused,
             self.guards_judged_s,
             figure(self.run.duration_s - self.run.warmup_s)
         )?;
+        if self.players.joined < self.players.wanted as usize {
+            writeln!(f, "  Only {} of {} players were let in.", self.players.joined, self.players.wanted)?;
+        }
         self.reasons.iter().try_for_each(|reason| writeln!(f, "  {reason}"))?;
         self.guards
             .iter()
             .filter(|guard| guard.excused)
             .try_for_each(|guard| writeln!(f, "  excused: {guard}"))
+    }
+}
+
+/// Writes nothing if there are no rows.
+fn table(f: &mut Formatter<'_>, headings: &[&str], rows: impl Iterator<Item = Vec<String>>) -> fmt::Result {
+    fn line(cells: &[impl Display]) -> String {
+        format!(
+            "{:<26}{}\n",
+            cells[0],
+            String::from_iter(cells[1..].iter().map(|cell| format!("{cell:>12}")))
+        )
+    }
+    match String::from_iter(rows.map(|row| line(&row))) {
+        rows if rows.is_empty() => Ok(()),
+        rows => write!(f, "\n{}{rows}", line(headings)),
     }
 }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use quayside_server::launcher::Child;
+use quayside_server::launcher::{Child, Cores};
 use quayside_server::process;
 use quayside_wire::Time;
 
@@ -11,6 +11,8 @@ use crate::manifest::RunFolder;
 
 /// Dropping it kills them.
 pub struct BotProcesses<'a> {
+    /// Without them, bots run wherever this thread may.
+    pub cores: Option<&'a Cores>,
     program: &'a Path,
     folder: &'a RunFolder,
     start: Time,
@@ -20,7 +22,7 @@ pub struct BotProcesses<'a> {
 
 impl<'a> BotProcesses<'a> {
     pub fn new(program: &'a Path, folder: &'a RunFolder, start: Time, seed: u64) -> BotProcesses<'a> {
-        BotProcesses { program, folder, start, seed, children: Vec::new() }
+        BotProcesses { cores: None, program, folder, start, seed, children: Vec::new() }
     }
 
     /// `options` are more of `quayside bots`.
@@ -38,7 +40,7 @@ impl<'a> BotProcesses<'a> {
         command.args(["--start", &self.start.0.to_string(), "--seed", &self.seed.to_string()]);
         command.args(["--part", &part.to_string(), "--of", &of.to_string()]);
         command.args(options.iter().flat_map(|(name, value)| [name, value.as_str()]));
-        let child = Child::spawn(&mut command, &home.log(&name))?;
+        let child = Child::spawn_on(self.cores, &mut command, &home.log(&name))?;
         self.children.push((name, child));
         Ok(())
     }

@@ -41,6 +41,8 @@ impl<'a> Caller<'a> {
         while let Some((at, nth)) = self.due.pop_if(|(at, _)| self.start + *at <= now) {
             let requests = match self.scenario.calls[nth].request {
                 Request::Cue => vec![cue(nth, at)],
+                Request::Given { ref topic, ref data } => vec![moment(topic, data)],
+                Request::Change { .. } => continue,
                 Request::Ban { .. } => {
                     Vec::from_iter(self.bans.extract_if(.., |_, due| *due == at).map(|(it, _)| ban(it)))
                 }
@@ -69,6 +71,11 @@ fn cue(nth: usize, at: Duration) -> ApiRequest {
     let (topic, data) = Call::cue(nth, at);
     let cue = serde_json::to_string(&NewCue { topic, data: data.into(), ..NewCue::default() });
     ("POST", "cues".into(), cue.expect("it is plain data"))
+}
+
+fn moment(topic: &str, data: &str) -> ApiRequest {
+    let cue = NewCue { topic: topic.into(), data: data.into(), tick: None, for_s: Some(0.0) };
+    ("POST", "cues".into(), serde_json::to_string(&cue).expect("it is plain data"))
 }
 
 fn ban(player: PlayerId) -> ApiRequest {

@@ -14,7 +14,9 @@ pub fn make_ready(folder: &RunFolder, script: &[u8]) -> anyhow::Result<()> {
     // A manifest is no mark, as `check` writes one for a real cluster too.
     if folder.sabotage().exists() {
         let reports = ["report.json", "report.html"].map(|name| folder.0.join(name));
-        let traces = [folder.manifest_file(), home.logs(), folder.sabotage()];
+        let traces = [folder.manifest_file(), home.logs(), folder.sabotage(), home.changes()];
+        let old_disks = (1..).map(|nth| folder.0.join(format!("parts.generation-{nth}")));
+        let traces = Vec::from_iter(old_disks.take_while(|it| it.exists()).chain(traces));
         for path in world(folder).iter().chain(&reports).chain(&traces) {
             remove(path).with_context(|| format!("cannot clear {}", path.display()))?;
         }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use quayside_cluster::Address;
 use quayside_server::launcher::Usage;
 
+use super::host::{self, CoreTimes};
 use crate::fleet::Counters;
 use crate::manifest::{Cost, Manifest};
 
@@ -16,16 +17,19 @@ pub struct Reading {
     pub bots: Duration,
     /// Only on one of several machines.
     pub network: Option<Counters>,
+    pub core_times: Option<CoreTimes>,
 }
 
 #[derive(Default)]
 pub struct Meter {
     first: Option<Reading>,
     last: Option<Reading>,
+    core_times: Vec<CoreTimes>,
 }
 
 impl Meter {
     pub fn note(&mut self, reading: Reading) {
+        self.core_times.extend(reading.core_times);
         *(if self.first.is_none() { &mut self.first } else { &mut self.last }) = Some(reading);
     }
 
@@ -46,5 +50,6 @@ impl Meter {
         manifest.network =
             first.network.zip(last.network).map(|(before, after)| after.since(before, last.at - first.at));
         manifest.bot_cores = Some(cores(first.bots, last.bots));
+        manifest.hosts.extend(host::summarise(&self.core_times));
     }
 }

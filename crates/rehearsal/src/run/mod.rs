@@ -2,9 +2,13 @@
 
 mod bot_processes;
 mod calls;
+mod changes;
 mod clearing;
+mod growth;
+mod host;
 mod meter;
 mod show;
+mod split;
 mod stage;
 mod watch;
 
@@ -18,9 +22,10 @@ use quayside_server::{Config, keys};
 pub(crate) use self::bot_processes::BotProcesses;
 pub(crate) use self::clearing::make_ready;
 pub(crate) use self::show::{RunningShow, curtain};
+pub use self::split::CoreSplit;
 pub(crate) use self::stage::{PartState, Stage};
 pub(crate) use self::watch::ClusterWatch;
-use crate::manifest::{Manifest, RunFolder};
+use crate::manifest::{Manifest, Pinned, RunFolder};
 use crate::scenario::Scenario;
 
 const OPEN_WITHIN: Duration = Duration::from_secs(60);
@@ -40,28 +45,31 @@ pub struct Rehearsal {
     pub folder: RunFolder,
     pub scenario: Scenario,
     pub size: Size,
+    /// That of each machine, or none.
+    pub zones: Vec<String>,
     pub players_per_connection: u32,
     /// As the bots' `--transport` takes it.
     pub transport: Option<String>,
+    pub split: Option<CoreSplit>,
 }
 
 impl Rehearsal {
     /// Leaves everything that the check needs in the folder, and no process behind. `source` is the
     /// scenario's file.
     pub fn play(&self, source: &Path, observer: &mut dyn Observer) -> anyhow::Result<Manifest> {
+        self.scenario.check_zones(&self.zones)?;
         let script = Scenario::standalone(source)?.into_bytes();
         let _lock = self.folder.home().occupy()?;
         let config = self.prepare(&script)?;
         let parts = config.parts.keys().copied().collect();
-        let mut show = RunningShow::new(
-            &self.scenario,
-            Stage::new(&self.program, config, parts, &self.folder)?,
-            observer,
-        )?;
+        let mut stage = Stage::new(&self.program, config, parts, &self.folder, self.scenario.conditions)?;
+        stage.launcher.cores = self.split.as_ref().map(|split| split.servers.clone());
+        let mut show = RunningShow::new(&self.scenario, stage, observer)?;
         show.open(wall_time() + OPEN_WITHIN)?;
 
         let start = wall_time() + curtain(&self.scenario);
         let mut bot_processes = BotProcesses::new(&self.program, &self.folder, start, self.scenario.seed);
+        bot_processes.cores = self.split.as_ref().map(|split| &split.bots);
         let connections = self.scenario.players().div_ceil(self.players_per_connection);
         let of = connections.div_ceil(CONNECTIONS_PER_PROCESS).max(1);
         let mut options = vec![("--players-per-connection", self.players_per_connection.to_string())];
@@ -70,6 +78,10 @@ impl Rehearsal {
 
         let manifest = Manifest {
             players_per_connection: self.players_per_connection,
+            pinned: self
+                .split
+                .as_ref()
+                .map(|split| Pinned { servers: split.servers.to_string(), bots: split.bots.to_string() }),
             ..show.perform(start, bot_processes)?
         };
         self.folder.save(&manifest)?;
@@ -80,7 +92,9 @@ impl Rehearsal {
         make_ready(&self.folder, script)?;
         let mut config = Config::new(self.folder.home().config(), self.size.layout());
         (config.venue, config.capacity) = (self.scenario.venue.clone(), self.scenario.capacity);
-        config.place(self.size, Ports::local())?;
+        config.supervisors.extend(self.scenario.changes_the_cluster().then(Default::default));
+        config.broadcast = self.scenario.broadcast.then(Default::default);
+        config.place_in_zones(self.size, Ports::local(), &self.zones)?;
         config.save()?;
         keys::make_missing(&config)?;
         Ok(config)

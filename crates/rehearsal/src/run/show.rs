@@ -16,6 +16,9 @@ use quayside_wire::Time;
 use quayside_world::{TICKS_PER_SECOND, Tick};
 
 use super::calls::Caller;
+use super::changes::Changer;
+use super::growth::GrowthSampler;
+use super::host::CoreTimes;
 use super::meter::{Meter, Reading};
 use super::{BotProcesses, Observer, Stage};
 use crate::faults::FaultInjector;
@@ -82,15 +85,23 @@ impl<'a> RunningShow<'a> {
         self.manifest.start = start;
         let (mut injector, mut meter) = (FaultInjector::new(self.scenario, start), Meter::default());
         let (mut round, mut measure) = (Time::default(), start);
+        let mut growth = GrowthSampler::new(self.scenario.duration, &self.stage);
         // Of several machines, one plays the operator.
-        let makes_calls =
-            !self.scenario.calls.is_empty() && self.stage.ours.contains(&Address::Director(DirectorId(0)));
+        let makes_calls = (!self.scenario.calls.is_empty() || self.scenario.rules.is_some())
+            && self.stage.ours.contains(&Address::Director(DirectorId(0)));
         let api = makes_calls.then(|| ApiClient::as_operator(&self.stage.launcher.config)).transpose()?;
+        if let Some((api, wasm)) = api.as_ref().zip(self.scenario.rules.as_ref()) {
+            let code = quayside_rules::admit(wasm)?.code;
+            api.forward("PUT", "rules", None, &code)
+                .map_err(|error| error.context("cannot load the rules"))?;
+        }
         let mut caller = api.map(|api| Caller::new(self.scenario, api, start));
+        let mut changer = Changer::if_needed(self.scenario, &mut self.stage, start)?;
         loop {
             let now = wall_time();
             if now >= measure {
                 measure = self.measure(now, &mut bot_processes, &mut meter);
+                growth.tend(now.since(start), &self.stage);
             }
             if now >= round {
                 round = now + ROUND;
@@ -103,13 +114,20 @@ impl<'a> RunningShow<'a> {
             }
             let next_call = caller.as_mut().map_or(Time::NEVER, |caller| caller.tend(now));
             let next = injector.tend(&mut self.stage)?.min(next_call);
-            self.rest(next.min(round).min(measure).since(wall_time()))?;
+            let until = next.min(round).min(measure);
+            match &mut changer {
+                Some(changer) => changer
+                    .tend(until, &mut self.stage, &mut self.manifest)
+                    .and_then(|()| self.rest(Duration::ZERO))?,
+                None => self.rest(until.since(wall_time()))?,
+            }
         }
         drop(bot_processes);
         self.manifest.end = wall_time();
         injector.relent(&mut self.stage)?;
         self.let_archive_catch_up(&mut injector)?;
         meter.settle(self.stage.measure(), &mut self.manifest);
+        self.manifest.growth = growth.finish();
         injector.settle(&mut self.manifest);
         self.stage.launcher.stop();
         Ok(std::mem::take(&mut self.manifest))
@@ -129,12 +147,17 @@ impl<'a> RunningShow<'a> {
             bots: bot_processes.cpu(),
             parts: self.stage.measure().clone(),
             network,
+            core_times: CoreTimes::read(),
         };
         if now >= warm {
             meter.note(reading);
         }
         let edge = [warm, end].into_iter().find(|&edge| edge > now);
-        edge.map_or(Time::NEVER, |edge| edge.min(now + MEASURE_EVERY))
+        // Equal steps to the edge, as a share of a short last one would be mostly rounding.
+        edge.map_or(Time::NEVER, |edge| {
+            let left = edge.since(now);
+            now + left / (left.div_duration_f64(MEASURE_EVERY).round() as u32).max(1)
+        })
     }
 
     fn tell(&mut self, now: Time, injector: &mut FaultInjector) -> anyhow::Result<()> {
@@ -196,11 +219,11 @@ impl<'a> RunningShow<'a> {
         }
     }
 
-    /// An empty venue stores its ticks only once something happens again, and the check needs them all.
+    /// An idle venue stores its ticks only once something happens again, and the check needs them all.
     fn end_idleness(&self) {
         let Ok(operator) = Operator::new(self.stage.launcher.config.clone()) else { return };
         if let Some(cluster_state) =
-            operator.cluster_state().ok().filter(|cluster_state| cluster_state.kept.lots.is_empty())
+            operator.cluster_state().ok().filter(|cluster_state| cluster_state.kept.lots.len() <= 1)
         {
             // If this fails the archive is waited for in vain, which is reported.
             _ = operator.set_doors(cluster_state.closed);

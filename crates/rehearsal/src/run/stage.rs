@@ -7,8 +7,10 @@ use std::time::Duration;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::NodeId;
 use quayside_server::Config;
+use quayside_server::conditions::Conditions;
 use quayside_server::launcher::{Launcher, Usage};
 use quayside_server::recorder::wall_time;
+use quayside_server::sabotage::Sabotage;
 use quayside_wire::Time;
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
@@ -38,6 +40,7 @@ pub struct Stage {
     pub watch: ClusterWatch,
     /// For the parts' sabotage, and for copies of their disks.
     pub sabotage_folder: PathBuf,
+    conditions: Conditions,
     usage: BTreeMap<Address, Usage>,
     /// CPU time between the last two measurements.
     lately: BTreeMap<Address, Duration>,
@@ -50,6 +53,7 @@ impl Stage {
         config: Config,
         ours: BTreeSet<Address>,
         folder: &RunFolder,
+        conditions: Conditions,
     ) -> anyhow::Result<Stage> {
         let sabotage_folder = folder.sabotage();
         std::fs::create_dir_all(&sabotage_folder)?;
@@ -57,15 +61,23 @@ impl Stage {
         let launcher = Launcher::new(program, config, folder.home())
             .recording(Some(folder.events()))
             .sabotaged(Some(sabotage_folder.clone()));
-        Ok(Stage {
+        let stage = Stage {
             ours,
             peers: None,
             launcher,
             watch,
             sabotage_folder,
+            conditions,
             usage: BTreeMap::new(),
             lately: BTreeMap::new(),
-        })
+        };
+        stage.ours.iter().try_for_each(|&part| stage.write_sabotage(part, Sabotage::default()))?;
+        Ok(stage)
+    }
+
+    /// Writes what a part is to suffer: these faults, on top of the scenario's conditions.
+    pub fn write_sabotage(&self, part: Address, faults: Sabotage) -> anyhow::Result<()> {
+        Sabotage { conditions: self.conditions, ..faults }.write(&self.sabotage_folder, part)
     }
 
     pub fn is_running(&self, part: Address) -> bool {

@@ -43,6 +43,11 @@ impl ClusterWatch {
         }
     }
 
+    /// Says whether the part is new to it.
+    pub fn add(&mut self, part: Address, folder: &Path) -> bool {
+        !self.readers.contains_key(&part) && self.readers.insert(part, Reader::new(folder, part)).is_none()
+    }
+
     /// Reads what the chosen parts have added.
     pub fn follow(&mut self, chosen: impl Fn(Address) -> bool) -> io::Result<()> {
         let mut news = Vec::new();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use quayside_wire::PlayerId;
+use quayside_wire::{CueDraft, PlayerId};
 
 use super::reader::{Field, Result};
 use super::{Crowd, Scenario};
@@ -21,8 +21,12 @@ pub struct Call {
 pub enum Request {
     /// For two seconds later. It holds until this call's next.
     Cue,
+    /// A cue that the scenario spells out, as for the show's rules. It is for two seconds later, and is a mere moment.
+    Given { topic: String, data: String },
     /// So many more of a crowd each time, picked by the seed. The crowd is an index.
     Ban { crowd: usize, count: u32 },
+    /// As `quayside change` with these options.
+    Change { shards: Option<u8>, replicas: Option<u8>, new_authority: bool },
 }
 
 impl Call {
@@ -40,8 +44,23 @@ impl Call {
 
     pub(super) fn read(field: Field, crowds: &[Crowd], duration: Duration) -> Result<Call> {
         let table = field.table()?;
-        let is_ban = table.need("do")?.one_of(&[("cue", false), ("ban", true)])?;
-        table.allow(&["at_s", "do", "every_s", "crowd", "count"][..if is_ban { 5 } else { 3 }])?;
+        let deed = table.need("do")?.one_of(&["cue", "ban", "change"].map(|it| (it, it)))?;
+        let keys: &[&str] = match deed {
+            "ban" => &["crowd", "count"],
+            "change" => &["shards", "replicas", "new_authority"],
+            _ => &["topic", "data"],
+        };
+        table.allow(&[&["at_s", "do", "every_s"], keys].concat())?;
+        let cue = || {
+            if keys.iter().all(|key| table.get(key).is_none()) {
+                return Ok(Request::Cue);
+            }
+            let (topic, data) =
+                (table.need("topic")?.text()?, table.read("data", Field::text)?.unwrap_or(""));
+            let draft = CueDraft { topic: topic.into(), data: data.into(), ..CueDraft::default() };
+            draft.check_size().map_err(|why| field.error(why))?;
+            Ok(Request::Given { topic: topic.into(), data: data.into() })
+        };
         let ban = || {
             let names = Vec::from_iter(crowds.iter().map(|crowd| crowd.name.as_str()).zip(0..));
             let crowd = table.need("crowd")?.one_of(&names)?;
@@ -51,12 +70,24 @@ impl Call {
         Ok(Call {
             at: table.need("at_s")?.seconds_before(duration)?,
             every: table.read("every_s", Field::some_seconds)?,
-            request: if is_ban { ban()? } else { Request::Cue },
+            request: match deed {
+                "ban" => ban()?,
+                "change" => Request::Change {
+                    shards: table.read("shards", |it| it.whole(1..=u8::MAX))?,
+                    replicas: table.read("replicas", |it| it.whole(3..=5))?,
+                    new_authority: table.read("new_authority", Field::flag)?.unwrap_or(false),
+                },
+                _ => cue()?,
+            },
         })
     }
 }
 
 impl Scenario {
+    pub fn changes_the_cluster(&self) -> bool {
+        self.calls.iter().any(|call| matches!(call.request, Request::Change { .. }))
+    }
+
     /// Who is banned, and when. Nobody is picked twice, so a crowd may run out.
     pub fn bans(&self) -> BTreeMap<PlayerId, Duration> {
         let (mut bans, mut first) = (BTreeMap::new(), 1);

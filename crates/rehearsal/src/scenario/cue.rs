@@ -32,7 +32,7 @@ pub enum Deed {
 pub enum Movement {
     Idle,
     Wander { area: Bounds },
-    Walk { to: Place, speed: f64 },
+    Walk { to: Place, floor: Option<i32>, speed: f64 },
     Press { to: Place, effort: f64 },
     Mosh { area: Bounds },
     Circle { centre: Place, radius: f64 },
@@ -44,6 +44,7 @@ pub enum Action {
     Jump { bpm: f64 },
     Shove { per_s: f64 },
     Surf { to: Place },
+    Say { word: u16 },
 }
 
 /// Something that happens to a player's connection.
@@ -125,10 +126,10 @@ struct Keys<'a> {
 /// The keys that one `do` adds to those of every cue, and how to read them.
 type Kind = (&'static [&'static str], fn(&Keys) -> Result<Deed>);
 
-const KINDS: [(&str, Kind); 17] = [
+const KINDS: [(&str, Kind); 18] = [
     ("idle", (&[], |_| Ok(Deed::Move(Movement::Idle)))),
     ("wander", (&["area"], |keys| Ok(Deed::Move(Movement::Wander { area: keys.area()? })))),
-    ("walk", (&["to", "speed"], walk)),
+    ("walk", (&["to", "floor", "speed"], walk)),
     ("press", (&["to", "effort"], press)),
     ("mosh", (&["area"], |keys| Ok(Deed::Move(Movement::Mosh { area: keys.area()? })))),
     ("circle", (&["centre", "radius"], circle)),
@@ -136,6 +137,12 @@ const KINDS: [(&str, Kind); 17] = [
     ("jump", (&["bpm"], jump)),
     ("shove", (&["per_s"], shove)),
     ("surf", (&["to"], |keys| Ok(Deed::Act(Action::Surf { to: keys.table.need("to")?.point()? })))),
+    (
+        "say",
+        (&["word"], |keys| {
+            Ok(Deed::Act(Action::Say { word: keys.table.need("word")?.whole(1..=u16::MAX)? }))
+        }),
+    ),
     ("rate", (&["inputs_per_s"], new_rate)),
     ("lag", (&["add_ms", "loss", "way"], lag)),
     ("stall", (&[], |_| Ok(Deed::Line(Line::Stall)))),
@@ -169,7 +176,8 @@ impl Keys<'_> {
 
 fn walk(keys: &Keys) -> Result<Deed> {
     let speed = keys.table.read("speed", |speed| speed.number(0.0..=12.0))?.unwrap_or(1.3);
-    Ok(Deed::Move(Movement::Walk { to: keys.table.need("to")?.point_inside(keys.venue)?, speed }))
+    let floor = keys.table.read("floor", |floor| floor.number(0.0..=1000.0))?.map(quayside_world::units);
+    Ok(Deed::Move(Movement::Walk { to: keys.table.need("to")?.point_inside(keys.venue)?, floor, speed }))
 }
 
 /// The point may be beyond a wall: it only says which way to push.

@@ -31,7 +31,7 @@ pub enum Harm {
     /// It loses its traffic with the rest. If `one_way`, it still hears them.
     Cut {
         // Gains a part that does not know that it is cut off. Off, because most cuts go both ways. Turn it on
-        // to test elections. No gain was measured. See journal/bug-47-a-leader-that-gates-cannot-hear.md.
+        // to test elections. No gain was measured. See journal/bugs/bug-47-a-leader-that-gates-cannot-hear.md.
         one_way: bool,
     },
     /// It gets a tenth of a core.
@@ -64,6 +64,8 @@ pub enum Target {
     /// Every process of one failure domain.
     Machine,
     All,
+    /// Every process of one failure zone. Each zone has its turn.
+    Zone,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,13 +122,14 @@ impl Harm {
 }
 
 impl Target {
-    const EVERY: [Target; 7] = [
+    const EVERY: [Target; 8] = [
         Target::Sim,
         Target::Gate,
         Target::Log,
         Target::LogLeader,
         Target::Director,
         Target::Machine,
+        Target::Zone,
         Target::All,
     ];
 
@@ -139,6 +142,7 @@ impl Target {
             Target::LogLeader => "log-leader",
             Target::Director => "director",
             Target::Machine => "machine",
+            Target::Zone => "zone",
             Target::All => "all",
         }
     }

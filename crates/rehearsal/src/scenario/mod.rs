@@ -6,12 +6,14 @@ mod crowd;
 mod cue;
 mod fault;
 mod reader;
+mod rules;
 #[cfg(test)]
 mod tests;
 
 use std::path::Path;
 use std::time::Duration;
 
+use quayside_server::conditions::Conditions;
 use quayside_world::Venue;
 
 pub use call::{Call, Request};
@@ -40,27 +42,53 @@ pub struct Scenario {
     pub shows_overload: bool,
     /// The venue refuses joins past this many bodies.
     pub capacity: Option<u32>,
+    // Gains a measure of what a broadcast costs a show. Off, because the cost of a player is given without one. Turn it on
+    // to rehearse a show that will have one. See journal/a-broadcast-of-files.md.
+    /// The archives write a broadcast beside the cluster's file.
+    pub broadcast: bool,
     pub venue: Venue,
+    /// The show's own: a `.wasm` file, which is loaded just before the script starts.
+    pub rules: Option<Vec<u8>>,
+    /// They hold from the opening to the end, and excuse nothing.
+    pub conditions: Conditions,
     pub crowds: Vec<Crowd>,
     pub calls: Vec<Call>,
     pub faults: Vec<Fault>,
 }
 
 impl Scenario {
+    /// `zones` are those of the machines that are to play it.
+    pub fn check_zones(&self, zones: &[String]) -> std::result::Result<(), quayside_server::Misuse> {
+        if zones.is_empty() && self.faults.iter().any(|fault| fault.target == Target::Zone) {
+            return Err(quayside_server::misuse!("a fault of {} strikes a zone; add --zones", self.name));
+        }
+        Ok(())
+    }
+
     pub fn load(path: &Path) -> Result<Scenario> {
         let text = std::fs::read_to_string(path)
             .map_err(|cause| ScenarioError::Unreadable { file: path.to_owned(), cause })?;
         Scenario::parse(path, &text)
     }
 
-    /// The text of a scenario that can be kept in another folder: with any venue that it names written into it.
+    /// The text of a scenario that can be kept in another folder: with any venue or rules that it names written into it.
     pub fn standalone(path: &Path) -> anyhow::Result<String> {
         let text = std::fs::read_to_string(path)?;
         let mut top: toml::Table = text.parse()?;
-        if top.get("venue").is_none_or(|venue| venue.get("file").is_none()) {
+        let names_a_venue = top.get("venue").is_some_and(|venue| venue.get("file").is_some());
+        if !names_a_venue && !top.contains_key("rules") {
             return Ok(text);
         }
-        top.insert("venue".into(), toml::Value::try_from(Scenario::parse(path, &text)?.venue.as_written())?);
+        let scenario = Scenario::parse(path, &text)?;
+        if names_a_venue {
+            top.insert("venue".into(), toml::Value::try_from(scenario.venue.as_written())?);
+        }
+        if let Some(wasm) = &scenario.rules {
+            let refusal =
+                |why| quayside_server::misuse!("the rules of {} are refused: {why}", path.display());
+            quayside_rules::admit(wasm).map_err(refusal)?;
+            top.insert("rules".into(), rules::inline(wasm));
+        }
         Ok(top.to_string())
     }
 
@@ -76,7 +104,10 @@ impl Scenario {
             "overloads",
             "shows_overload",
             "capacity",
+            "broadcast",
             "venue",
+            "rules",
+            "conditions",
             "crowd",
             "call",
             "fault",
@@ -94,6 +125,9 @@ impl Scenario {
             overloads: top.read("overloads", Field::flag)?.unwrap_or(false),
             shows_overload: top.read("shows_overload", Field::flag)?.unwrap_or(false),
             capacity: top.read("capacity", |capacity| capacity.whole(0..=u32::MAX))?,
+            rules: top.read("rules", rules::read)?,
+            broadcast: top.read("broadcast", Field::flag)?.unwrap_or(false),
+            conditions: top.read("conditions", read_conditions)?.unwrap_or_default(),
             calls: top.each("call", |call| Call::read(call, &crowds, duration))?,
             faults: top.each("fault", |fault| Fault::read(fault, duration))?,
             crowds,
@@ -105,4 +139,14 @@ impl Scenario {
     pub fn players(&self) -> u32 {
         self.crowds.iter().map(|crowd| crowd.count).sum()
     }
+}
+
+fn read_conditions(field: Field) -> Result<Conditions> {
+    let table = field.table()?;
+    table.allow(&["between_machines_ms", "sync_ms"])?;
+    let sync = table.read("sync_ms", |sync| sync.interval(0.001))?;
+    Ok(Conditions {
+        between_machines: table.read("between_machines_ms", Field::millis)?.unwrap_or_default(),
+        sync: sync.map(|range| range.into_inner().into()).unwrap_or_default(),
+    })
 }

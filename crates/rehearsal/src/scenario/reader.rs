@@ -131,6 +131,11 @@ impl<'a> Field<'a> {
         self.value.get_ref().as_str().ok_or_else(|| self.must_be("text in quotes"))
     }
 
+    /// Of a file, from the scenario's folder.
+    pub fn path(self) -> Result<std::path::PathBuf> {
+        Ok(self.source.file.with_file_name("").join(self.text()?))
+    }
+
     pub fn flag(self) -> Result<bool> {
         self.value.get_ref().as_bool().ok_or_else(|| self.must_be("true or false"))
     }
@@ -207,7 +212,7 @@ impl<'a> Field<'a> {
             if let Some(other) = self.table()?.fields().find(|field| field.key != "file") {
                 return Err(other.must_be("left out, as `file` takes its place"));
             }
-            let path = file.with_file_name("").join(named.text()?);
+            let path = named.path()?;
             let unreadable =
                 |why| named.must_be(format!("a venue that can be read ({}: {why})", path.display()));
             let text = std::fs::read_to_string(&path).map_err(unreadable)?;

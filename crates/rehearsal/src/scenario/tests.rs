@@ -9,7 +9,8 @@ fn parse(text: &str) -> Result<Scenario> {
 #[test]
 fn every_scenario_of_the_venue_loads() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let files: Vec<_> = folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    let mut files: Vec<_> = folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    files.retain(|file| file.extension() != Some("wasm".as_ref()));
     assert!(files.len() >= 6);
     for file in files {
         assert!(Scenario::load(&file).unwrap_or_else(|error| panic!("{error}")).players() > 0);
@@ -41,6 +42,9 @@ fn a_mistake_is_named_by_file_line_and_key() {
         (fault("target = \"sim\"\nms = 4"), "show.toml:9: `ms` goes only with"),
         (fault("target = \"sim\"\none_way = true"), "show.toml:9: `one_way` goes only with"),
         (fault("target = \"sim\"\nevery_s = 0"), "show.toml:9: `every_s` must be a number"),
+        ("[conditions]\nsync_ms = [30, 5]".to_owned(), "show.toml:6: `sync_ms` must be in rising order"),
+        ("[conditions]\nbetween_machines_ms = -2".to_owned(), "show.toml:6: `between_machines_ms` must be"),
+        ("[conditions]\nloss = 0.1".to_owned(), "show.toml:6: `loss` is not a key here"),
         ("[venue]\nsize = [200, 160]\nroof = true".to_owned(), "show.toml:7: `venue.roof`"),
     ];
     for (tail, complaint) in cases {

@@ -9,7 +9,7 @@ use anyhow::anyhow;
 use quayside_cluster::OLD_LEASES_END_WITHIN;
 use serde::de::DeserializeOwned;
 
-use super::{PREFIX, relay};
+use super::{PREFIX, relay, replies};
 use crate::monitor::access::api_pass;
 use crate::monitor::{Monitors, Outgoing, Refused};
 use crate::{Config, keys};
@@ -42,17 +42,21 @@ impl ApiClient {
 
     /// `path` follows the API's prefix. An action has its effect once, however many directors are tried.
     pub fn call<T: DeserializeOwned>(&self, method: &str, path: &str, body: &str) -> anyhow::Result<T> {
-        Ok(serde_json::from_slice(&self.forward(method, path, None, body.as_bytes())?)?)
+        let (status, content) = self.forward(method, path, None, body.as_bytes())?;
+        if status == replies::UNCONFIRMED_READ {
+            tracing::warn!("what this shows is in force, {}", replies::NOT_CONFIRMED);
+        }
+        Ok(serde_json::from_slice(&content)?)
     }
 
-    /// `key` is the caller's own idempotency key, if they have one.
+    /// `key` is the caller's own idempotency key, if they have one. Returns the status and the content.
     pub fn forward(
         &self,
         method: &str,
         path: &str,
         key: Option<&str>,
         body: &[u8],
-    ) -> anyhow::Result<Vec<u8>> {
+    ) -> anyhow::Result<(u16, Vec<u8>)> {
         let key = key.map_or_else(|| format!("{:032x}", fastrand::u128(..)), String::from);
         let made = self.made.unwrap_or_else(Instant::now);
         let line = format!("{method} {PREFIX}{path}");
@@ -70,7 +74,7 @@ impl ApiClient {
                 is_dismissed = true;
                 None
             }
-            Err(error) if !error.is::<Refused>() => {
+            Err(error) if !error.is::<Refused>() && !is_unconfirmed(&error) => {
                 failure = error;
                 None
             }
@@ -100,6 +104,11 @@ impl ApiClient {
             None => Err(failure.context("no director took the call; is the cluster running?")),
         }
     }
+}
+
+/// Whether the call has its outcome in the log, and only lacks a disk elsewhere to confirm it.
+pub fn is_unconfirmed(error: &anyhow::Error) -> bool {
+    error.to_string().ends_with(replies::NOT_CONFIRMED)
 }
 
 fn refuses_the_token(error: &anyhow::Error) -> bool {

@@ -5,12 +5,15 @@ info:
   license: { name: Apache-2.0, identifier: Apache-2.0 }
   description: |
     Every director serves this at its `monitor` address, over TLS with a certificate from the cluster's own authority
-    (keys/authority.pem). Any of them will do. A console serves it too. See docs/stewards.md.
+    (keys/authority.pem). Any of them will do. A console serves it too. See docs/api.md.
 
     An action is answered once the log has committed it, and is recorded with who asked for it, even if they may not.
     A call that was held up never undoes one that was confirmed meanwhile, and a read is never older than a confirmed call.
     After a 503 or a lost connection an action may or may not have happened: send it again, to any director, with the same
     `Idempotency-Key`. For at least 30 seconds that gets the first answer, and has no second effect.
+
+    While no shard or archive can write to its disk, nothing is confirmed. An action then gets a 503 that says "in force, but
+    not confirmed", and a read that may show such an action has its usual content with the status 203.
 
     Stewards may make every GET, and the calls that are tagged `stewards`. The rest is the operator's.
 servers:
@@ -31,21 +34,26 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [name, operator]
-                properties: { name: { type: string }, operator: { type: boolean } }
+                required: [name, operator, cluster]
+                properties:
+                  name: { type: string }
+                  operator: { type: boolean }
+                  cluster: { $ref: "#/components/schemas/Cluster" }
         default: { $ref: "#/components/responses/Refusal" }
   /players:
     get:
       tags: [stewards]
       operationId: findPlayers
-      summary: Find players who have a body in the venue. Give exactly one parameter. The search is recorded
+      summary: Find players who have a body in the venue. Give one of the first four parameters, or none to list everyone by `number`. The search is recorded
       parameters:
         - { name: name, in: query, description: "Any part of it, in either case", schema: { type: string } }
-        - { name: player, in: query, schema: { $ref: "#/components/schemas/PlayerNumber" } }
+        - { name: player, in: query, schema: { $ref: "#/components/schemas/PlayerId" } }
+        - { name: number, in: query, schema: { $ref: "#/components/schemas/PlayerNumber" } }
         - { name: body, in: query, schema: { type: integer } }
+        - { name: from, in: query, description: The first `number` to list, schema: { $ref: "#/components/schemas/PlayerNumber" } }
       responses:
         "200":
-          description: At most 50, those with exactly that name first
+          description: At most 50, those with exactly that name first. A page of the list has up to 1,000
           content:
             application/json:
               schema: { type: array, items: { $ref: "#/components/schemas/Player" } }
@@ -86,9 +94,9 @@ paths:
     get:
       tags: [stewards]
       operationId: listBans
-      summary: The calls that banned those who are banned, by player
+      summary: The calls that banned those who are banned, by their `number`
       parameters:
-        - { name: from, in: query, description: The first player to list, schema: { $ref: "#/components/schemas/PlayerNumber" } }
+        - { name: from, in: query, description: The first `number` to list, schema: { $ref: "#/components/schemas/PlayerNumber" } }
       responses: &records
         "200":
           description: At most 1,000
@@ -102,13 +110,50 @@ paths:
       tags: [stewards]
       operationId: ban
       summary: Remove the player if they are inside, and refuse every ticket of theirs. At most 50,000 are banned at once
-      requestBody: { $ref: "#/components/requestBodies/Reason" }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                reason: { $ref: "#/components/schemas/Line", description: For the record. The player is not shown it }
+                message: { $ref: "#/components/schemas/Line", description: "For the player to read, now and whenever they try to join" }
       responses: *acted
     delete:
       tags: [stewards]
       operationId: unban
       summary: Let the player in again
       responses: *acted
+  /events:
+    get:
+      tags: [stewards]
+      operationId: readEvents
+      summary: The feed of final facts, in one order, a few seconds behind the show
+      parameters:
+        - { name: after, in: query, description: "An event's `cursor`, or a page's `next`. Without it the feed begins where history does", schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
+      responses:
+        "200":
+          description: A page. It may be empty though there is `more`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, next, more]
+                properties:
+                  events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+                  next: { type: string }
+                  more: { type: boolean }
+        "410":
+          description: History lacks what follows the cursor. To accept that, go on from `next`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [gap, next]
+                properties: { gap: { type: string, description: The reason }, next: { type: string } }
+        default: { $ref: "#/components/responses/Refusal" }
   /calls:
     get:
       tags: [stewards]
@@ -152,6 +197,15 @@ paths:
       responses: *acted
   /doors:
     parameters: [$ref: "#/components/parameters/Key"]
+    get:
+      tags: [stewards]
+      operationId: getDoors
+      summary: Whether a newcomer with a good ticket would get in, and if not, why
+      responses:
+        "200":
+          description: As of now
+          content: { application/json: { schema: { $ref: "#/components/schemas/Doors" } } }
+        default: { $ref: "#/components/responses/Refusal" }
     put:
       tags: [operator]
       operationId: setDoors
@@ -165,6 +219,42 @@ paths:
               required: [closed]
               additionalProperties: false
               properties: { closed: { type: boolean } }
+      responses: *acted
+  /queue:
+    parameters: [$ref: "#/components/parameters/Key"]
+    get:
+      tags: [stewards]
+      operationId: getQueue
+      summary: How many wait to get in, and how fast they do
+      responses:
+        "200":
+          description: As of now
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [waiting, longest, rate_per_s, admitted_per_s, first_has_waited_s, words]
+                properties:
+                  waiting: { type: integer }
+                  longest: { type: integer, description: Anyone beyond so many is refused }
+                  rate_per_s: { type: [integer, "null"] }
+                  admitted_per_s: { type: number, description: "Out of the queue, over about the last minute" }
+                  first_has_waited_s: { type: [integer, "null"] }
+                  words: { type: string }
+        default: { $ref: "#/components/responses/Refusal" }
+    put:
+      tags: [operator]
+      operationId: setQueueRate
+      summary: Hold newcomers to so many a second, or with null let in as many as there is room for
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [rate_per_s]
+              additionalProperties: false
+              properties: { rate_per_s: { type: [integer, "null"], minimum: 1 } }
       responses: *acted
   /venue:
     get:
@@ -250,6 +340,21 @@ paths:
                 tick: { type: [integer, "null"], description: "From a second to an hour ahead. Without it, in two seconds" }
                 for_s: { type: [number, "null"], minimum: 0, description: "How long it holds. Without it, until the next on its topic" }
       responses: *acted
+  /rules:
+    parameters: [$ref: "#/components/parameters/Key"]
+    put:
+      tags: [operator]
+      operationId: loadRules
+      summary: Try a show's own rules, and log them in the place of any others. They take over in two seconds, with the memos and the board as they are
+      requestBody:
+        required: true
+        content: { application/wasm: { schema: { type: string, format: binary } } }
+      responses: *acted
+    delete:
+      tags: [operator]
+      operationId: unloadRules
+      summary: In two seconds, go on without rules, and forget every memo and the board
+      responses: *acted
   /set-list:
     parameters: [$ref: "#/components/parameters/Key"]
     put:
@@ -285,6 +390,11 @@ paths:
       tags: [operator]
       operationId: skipSetList
       summary: Go to the start of the next item
+      parameters:
+        - name: item
+          in: query
+          description: Refuse the call unless the list is at this item, as `GET /cues` numbers them
+          schema: { type: integer, minimum: 0 }
       responses: *acted
   /notes:
     parameters: [$ref: "#/components/parameters/Key"]
@@ -309,7 +419,12 @@ components:
       scheme: bearer
       description: A steward's token from `quayside operate appoint`, or the operator's pass from `quayside operate pass`
   parameters:
-    Player: { name: player, in: path, required: true, schema: { $ref: "#/components/schemas/PlayerNumber" } }
+    Player:
+      name: player
+      in: path
+      required: true
+      description: Percent-encoded. Or put `-` here and `player=ID` in the query, which also works for the ids `.` and `..`
+      schema: { $ref: "#/components/schemas/PlayerId" }
     Key: { name: Idempotency-Key, in: header, description: A random string for each action, schema: { type: string } }
   requestBodies:
     Reason:
@@ -328,16 +443,49 @@ components:
         key is in use, or the call was held up and would undo a later one. 412: the venue has changed. 413: the body is too large. 503: the log did not answer in 3 s, or stewards are making too many calls.
       content: { text/plain: { schema: { type: string, description: A sentence that says what to do } } }
   schemas:
-    PlayerNumber: { type: string, pattern: "^[0-9]{1,20}$", description: The `sub` of the player's ticket }
+    Doors:
+      type: object
+      required: [open, obstacles, words]
+      properties:
+        open: { type: boolean, description: There is no obstacle }
+        obstacles: { type: array, items: { enum: [closed, full, overloaded, overloaded_gate, no_gate, queue, waiting] } }
+        words: { type: string, description: The same as a sentence }
+    PlayerNumber: { type: string, pattern: "^[0-9]{1,20}$", description: What other players know a player by }
+    PlayerId: { type: string, minLength: 1, maxLength: 255, description: "The `sub` of the player's ticket, of at most 255 bytes. It is not markup" }
     Line: { type: string, maxLength: 200, description: One line of at most 200 bytes }
+    Cluster:
+      type: [string, "null"]
+      description: >-
+        The cluster's name, in hex. Under one name a body id belongs to one player for good. A restore, an upgrade or a
+        move of the disks draws another. It is null only in a director's first moments
     Player:
       type: object
-      required: [player, body, name, since]
+      required: [player, number, body, name, since, cluster]
       properties:
-        player: { $ref: "#/components/schemas/PlayerNumber" }
+        cluster: { $ref: "#/components/schemas/Cluster" }
+        player: { $ref: "#/components/schemas/PlayerId" }
+        number: { $ref: "#/components/schemas/PlayerNumber" }
         body: { type: integer }
         name: { type: string, description: "From the ticket, or empty. It is not markup" }
         since: { type: integer, description: The tick in which the body joined }
+    Event:
+      type: object
+      required: [cursor, tick, time_ms, kind]
+      properties:
+        cursor: { type: string }
+        tick: { type: integer }
+        time_ms: { type: [integer, "null"], description: "Since 1970, by the venue's clock" }
+        kind: { type: string, description: "joined, left, call, left_zone, entered_zone, generation or show. Pass over any other" }
+        body: { type: integer }
+        player: { type: [string, "null"] }
+        number: { type: [string, "null"] }
+        name: { type: string }
+        role: { type: string }
+        zone: { type: string }
+        call: { $ref: "#/components/schemas/Record" }
+        generation: { type: integer }
+        account: { type: string }
+        event: { type: integer, description: "What the show's own rules have emitted" }
     Programme:
       type: object
       required: [tick, cues, set_list]
@@ -367,16 +515,21 @@ components:
             paused: { type: boolean }
     Record:
       type: object
-      required: [tick, by, action, player, body, refused]
+      required: [tick, by, action, player, number, body, name, refused]
       properties:
         tick: { type: integer, description: The tick whose events hold the call }
         by: { type: string, description: "`operator`, or a steward's name" }
         action: { type: string, description: In words }
-        player: { type: [string, "null"] }
+        player: { type: [string, "null"], description: The player's id }
+        number: { type: [string, "null"], description: What other players know them by }
         body: { type: [integer, "null"], description: "The player's, if they had one" }
+        name: { type: string, description: "Of a player who is removed or banned, if it is known, and else empty. It is not markup" }
         cue:
           type: [object, "null"]
           description: The cue that it gave
           required: [number, tick]
           properties: { number: { type: integer }, tick: { type: integer } }
+        doors:
+          description: Only in the answer to PUT /doors. It is as of now, also for a retry, and null if the log has not said
+          oneOf: [{ $ref: "#/components/schemas/Doors" }, { type: "null" }]
         refused: { type: [string, "null"], description: Why it changed nothing }

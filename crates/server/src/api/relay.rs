@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use quayside_cluster::protocol::calls::{
     self, Call, CallAttempt, CallError, CallId, CallReply, Caller, Conditions, LeaderTime, Query, Reply,
 };
-use quayside_wire::Time;
+use quayside_cluster::protocol::lineage::ClusterId;
+use quayside_wire::{LoginId, Numbering, Time};
 
 use crate::http::Request;
 
@@ -26,7 +27,11 @@ pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// A deadline ends this long before the wait does, in case the leader's clock runs slow.
 const MARGIN: Duration = Duration::from_millis(300);
 
-type Waiting = BTreeMap<CallId, SyncSender<CallReply>>;
+/// A read waits this long to be confirmed. An operator must be able to look while no other disk can be reached.
+const READS_WAIT: Duration = Duration::from_millis(500);
+
+/// Each reply comes with whether it is confirmed.
+type Waiting = BTreeMap<CallId, SyncSender<(CallReply, bool)>>;
 
 pub(crate) struct Relay {
     send: Box<dyn Fn(CallAttempt) + Send + Sync>,
@@ -34,6 +39,9 @@ pub(crate) struct Relay {
     has_room: Condvar,
     /// A recent reading of the venue's clock.
     clock: Mutex<Option<(Instant, Time)>>,
+    /// From the director's latest cluster state.
+    cluster: Mutex<Option<ClusterId>>,
+    numbering: Mutex<Option<Numbering>>,
     /// How long a visit may take, the reading of its request included.
     pub(super) patience: Duration,
 }
@@ -45,6 +53,10 @@ pub struct Silence;
 /// A caller whom the log has just vouched for, until their request has been answered.
 pub struct Visit<'a> {
     pub name: String,
+    /// If not, the last answer was [`calls::Unconfirmed`].
+    pub is_confirmed: bool,
+    /// As in [`Call`].
+    pub login: Option<LoginId>,
     caller: Caller,
     relay: &'a Relay,
     request: &'a Request,
@@ -62,8 +74,26 @@ impl Relay {
             waiting: Mutex::default(),
             has_room: Condvar::new(),
             clock: Mutex::default(),
+            cluster: Mutex::default(),
+            numbering: Mutex::default(),
             patience: LONGEST_WAIT,
         }
+    }
+
+    pub fn set_cluster(&self, cluster: Option<ClusterId>) {
+        *lock(&self.cluster) = cluster;
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        *lock(&self.cluster)
+    }
+
+    pub fn set_numbering(&self, numbering: Option<Numbering>) {
+        *lock(&self.numbering) = numbering;
+    }
+
+    pub fn numbering(&self) -> Option<Numbering> {
+        *lock(&self.numbering)
     }
 
     pub fn set_clock(&self, now: Option<Time>) {
@@ -78,7 +108,17 @@ impl Relay {
     ) -> Result<Result<Visit<'a>, CallError>, Silence> {
         let asked = Instant::now();
         let (gives_up, heard) = (asked + self.patience, (asked, LeaderTime::default()));
-        let mut visit = Visit { name: String::new(), caller, relay: self, request, gives_up, heard, asked };
+        let mut visit = Visit {
+            name: String::new(),
+            is_confirmed: true,
+            login: None,
+            caller,
+            relay: self,
+            request,
+            gives_up,
+            heard,
+            asked,
+        };
         Ok(match visit.ask(Query::Me)? {
             Ok(Reply::Me(name)) => Ok(Visit { name, ..visit }),
             other => Err(other.err().ok_or(Silence)?),
@@ -86,7 +126,7 @@ impl Relay {
     }
 
     /// Strangers, who are answered in a moment, may have all the places just now.
-    fn wait_for(&self, call: &Call) -> Result<Receiver<CallReply>, Silence> {
+    fn wait_for(&self, call: &Call) -> Result<Receiver<(CallReply, bool)>, Silence> {
         let most = if call.caller == Caller::Operator { MOST_WAITING } else { MOST_STEWARDS_WAITING };
         let is_full = |waiting: &mut Waiting| waiting.len() >= most || waiting.contains_key(&call.id);
         let waited = self.has_room.wait_timeout_while(lock(&self.waiting), SEND_AGAIN_AFTER, is_full);
@@ -100,9 +140,17 @@ impl Relay {
     }
 
     pub fn hear(&self, reply: &CallReply) {
+        self.pass_on(reply, true);
+    }
+
+    pub fn hear_unconfirmed(&self, calls::Unconfirmed(reply): &calls::Unconfirmed) {
+        self.pass_on(reply, false);
+    }
+
+    fn pass_on(&self, reply: &CallReply, is_confirmed: bool) {
         if let Some(answer) = lock(&self.waiting).get(&reply.id) {
             // Only the first of its copies fits.
-            let _ = answer.try_send(reply.clone());
+            let _ = answer.try_send((reply.clone(), is_confirmed));
         }
     }
 }
@@ -135,7 +183,14 @@ impl Visit<'_> {
     }
 
     fn draft(&self, id: CallId, request: calls::Request) -> Call {
-        Call { id, caller: self.caller, request, made: Some(self.made()), refused: None }
+        Call {
+            id,
+            caller: self.caller,
+            request,
+            made: Some(self.made()),
+            refused: None,
+            login: self.login.clone(),
+        }
     }
 
     fn send(
@@ -145,17 +200,26 @@ impl Visit<'_> {
         confirmed_after: Duration,
     ) -> Result<Result<Reply, CallError>, Silence> {
         let answered = self.relay.wait_for(&call)?;
+        // From then on an answer will do though it is not confirmed. The log checks the caller again with each call.
+        let settles = match call.request {
+            calls::Request::Ask(Query::Me) => Instant::now(),
+            calls::Request::Ask(_) => Instant::now() + READS_WAIT,
+            calls::Request::Act(_) => self.gives_up,
+        };
         let mut result = Err(Silence);
-        while result.is_err() && self.request.is_wanted() && Instant::now() < self.gives_up {
+        while (result.is_err() || !self.is_confirmed && Instant::now() < settles)
+            && self.request.is_wanted()
+            && Instant::now() < self.gives_up
+        {
             let conditions = Conditions { deadline: Some(self.deadline()), venue };
             (self.relay.send)(CallAttempt { call: call.clone(), conditions });
-            if let Ok(reply) = answered.recv_timeout(SEND_AGAIN_AFTER) {
+            if let Ok((reply, is_confirmed)) = answered.recv_timeout(SEND_AGAIN_AFTER) {
                 let has_new_leader = reply.at.term != self.heard.1.term;
                 self.heard = (Instant::now(), reply.at);
                 match reply.result {
                     Err(CallError::Expired) if has_new_leader => {}
                     Err(CallError::Expired) => std::thread::sleep(SEND_AGAIN_AFTER),
-                    answer => result = Ok(answer),
+                    answer => (result, self.is_confirmed) = (Ok(answer), is_confirmed),
                 }
             }
         }

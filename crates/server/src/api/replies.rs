@@ -1,23 +1,74 @@
-//! The JSON that the API answers with. Players' numbers are strings, as they may not fit a double.
+//! The JSON that the API answers with. A `player` is an id, and their `number` is what other players know them by.
+//! Numbers are strings, as they may not fit a double.
 
-use quayside_cluster::protocol::calls::{self, CallError, CallRecord, Found};
+use quayside_cluster::protocol::calls::{self, CallError, CallRecord, Found, Obstacle};
+use quayside_cluster::protocol::lineage::ClusterId;
 use serde::{Deserialize, Serialize};
 
 use super::cues::Programme;
+use super::queue::Queue;
 use crate::http::Reply;
+
+/// The status of a read that may show calls which are not confirmed.
+pub const UNCONFIRMED_READ: u16 = 203;
+pub(super) const NOT_CONFIRMED: &str = "but not confirmed: no shard or archive can write to its disk, so it would be lost \
+    if the control group's disks went back. See `quayside status`, and then make the call again";
+
+/// What a newcomer would meet now.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Doors {
+    pub open: bool,
+    pub obstacles: Vec<Obstacle>,
+    pub words: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DoorsSet {
+    #[serde(flatten)]
+    pub call: Record,
+    /// None if the log has not said.
+    pub doors: Option<Doors>,
+}
+
+impl From<Vec<Obstacle>> for Doors {
+    fn from(obstacles: Vec<Obstacle>) -> Doors {
+        let reasons = Vec::from_iter(obstacles.iter().map(Obstacle::to_string)).join("; and ");
+        let words = match obstacles[..] {
+            [] => "The doors are open.".into(),
+            [Obstacle::Closed] => "The doors are closed.".into(),
+            [Obstacle::OverloadedGate] => format!("Some newcomers do not get in: {reasons}."),
+            _ => format!("Newcomers do not get in: {reasons}."),
+        };
+        Doors { open: obstacles.is_empty(), obstacles, words }
+    }
+}
+
+pub(super) fn doors_set(call: &CallRecord, now: Option<calls::Reply>) -> Reply {
+    let doors = if let Some(calls::Reply::Doors(obstacles)) = now { Some(obstacles.into()) } else { None };
+    Reply::json(&DoorsSet { call: call.into(), doors })
+}
+
+/// It is a 503, so that a caller's program does what it does for any action that may not last: it sends it again.
+pub(super) fn unconfirmed(refused: Option<CallError>) -> Reply {
+    let outcome = refused.map_or("in force".into(), |why| format!("refused ({why})"));
+    Reply::text(503, &format!("this call is {outcome}, {NOT_CONFIRMED}"))
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Me {
     pub name: String,
     pub operator: bool,
+    pub cluster: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Player {
     pub player: String,
+    pub number: String,
     pub body: u32,
     pub name: String,
     pub since: u64,
+    pub cluster: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,7 +77,9 @@ pub struct Record {
     pub by: String,
     pub action: String,
     pub player: Option<String>,
+    pub number: Option<String>,
     pub body: Option<u32>,
+    pub name: String,
     pub cue: Option<GivenCue>,
     pub refused: Option<String>,
 }
@@ -49,25 +102,30 @@ impl From<&CallRecord> for Record {
         Record {
             tick: call.tick.0,
             by: call.by.clone(),
-            action: call.action.to_string(),
-            player: call.action.player().map(|player| player.0.to_string()),
+            action: call.words(),
+            player: call.action.player().map(|player| player.id(call.login.as_ref()).as_str().into()),
+            number: call.action.player().map(|player| player.0.to_string()),
             body: call.body.map(|body| body.0),
+            name: call.name.clone(),
             cue: call.cue.map(|(number, tick)| GivenCue { number: number.0, tick: tick.0 }),
             refused: call.refused.map(|error| error.to_string()),
         }
     }
 }
 
-pub(super) fn write(reply: calls::Reply) -> Reply {
-    let player = |Found { player, body, name, since }| Player {
-        player: player.0.to_string(),
+pub(super) fn write(reply: calls::Reply, cluster: Option<ClusterId>) -> Reply {
+    let cluster = cluster.map(|it| it.to_string());
+    let player = |Found { player, login, body, name, since }| Player {
+        player: player.id(login.as_ref()).as_str().into(),
+        number: player.0.to_string(),
         body: body.0,
         name,
         since: since.0,
+        cluster: cluster.clone(),
     };
     match reply {
         calls::Reply::Done(call) => Reply::json(&Record::from(&call)),
-        calls::Reply::Me(name) => Reply::json(&Me { operator: name == calls::OPERATOR, name }),
+        calls::Reply::Me(name) => Reply::json(&Me { operator: name == calls::OPERATOR, name, cluster }),
         calls::Reply::Players(found) => Reply::json(&Vec::from_iter(found.into_iter().map(player))),
         calls::Reply::Calls(calls) => Reply::json(&Vec::from_iter(calls.iter().map(Record::from))),
         calls::Reply::Cues(tick, sheet) => Reply::json(&Programme::of(tick, &sheet)),
@@ -78,6 +136,8 @@ pub(super) fn write(reply: calls::Reply) -> Reply {
         calls::Reply::TicketKeys(keys) => {
             Reply::json(&Vec::from_iter(keys.iter().map(|key| hex::encode(key.to_bytes()))))
         }
+        calls::Reply::Doors(obstacles) => Reply::json(&Doors::from(obstacles)),
+        calls::Reply::Queue(figures) => Reply::json(&Queue::from(figures)),
         calls::Reply::Stewards(names) => Reply::json(&names),
     }
 }

@@ -3,27 +3,46 @@
 use std::fmt::Display;
 use std::sync::Mutex;
 use std::thread;
+use std::time::Duration;
 
+use percent_encoding::percent_decode_str;
 use quayside_cluster::protocol::calls::{
     self, Action, CHANGE_THE_VENUE, Caller, Query, RUN_A_SET_LIST, Search, TokenHash,
 };
 use quayside_cluster::protocol::set_list::SetCommand;
-use quayside_wire::{Area, PlayerId, TicketKey};
+use quayside_cluster::protocol::show::Module;
+use quayside_rules::LEAD_TICKS;
+use quayside_wire::{Area, LoginId, Numbering, PlayerId, TICK, TicketKey};
 use quayside_world::{BodyId, Bounds, Venue};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::cues::{NewCue, read_set_list};
+use super::queue::Rate;
+use crate::busy_reporter::processor_time;
 use crate::http::{Reply, Request};
 
 /// TOML may nest 80 tables, each under a key of 80 parts, and reading that recurses. Only what is used of it takes memory.
 const TOML_STACK_BYTES: usize = 256 << 20;
+/// Half the time that every part has to compile a module.
+const MOST_FOR_A_TRIAL: Duration = TICK.saturating_mul(LEAD_TICKS as u32 / 2);
+/// In a path, it stands for the query's `player`. That can hold any id, but URLs drop a segment that is `.` or `..`.
+const IN_THE_QUERY: &str = "-";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Why {
     #[serde(default)]
     reason: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Ban {
+    #[serde(default)]
+    reason: String,
+    #[serde(default)]
+    message: String,
 }
 
 #[derive(Deserialize)]
@@ -74,19 +93,32 @@ impl From<Destination> for Area {
     }
 }
 
-/// `path` follows the API's prefix.
-pub fn read(path: &str, request: &Request, caller: Caller) -> Result<calls::Request, Reply> {
+/// `path` follows the API's prefix. If the request names a player whose number does not spell their id, `login` is set to that.
+pub fn read(
+    path: &str,
+    request: &Request,
+    caller: Caller,
+    numbering: Option<Numbering>,
+    login: &mut Option<LoginId>,
+) -> Result<calls::Request, Reply> {
+    let mut player = |segment: &str| {
+        let known = Numbering::identify(numbering, player_id(segment, request)?);
+        let (player, id) =
+            known.ok_or_else(|| Reply::text(503, "this director has only just started; try again"))?;
+        *login = id;
+        Ok::<_, Reply>(player)
+    };
     let ask = |query| Ok(calls::Request::Ask(query));
     let action = match (request.method.as_str(), &Vec::from_iter(path.split('/'))[..]) {
         ("GET", ["me"]) => return ask(Query::Me),
-        ("GET", ["players"]) => return ask(Query::Find(search(request)?)),
-        ("GET", ["bans"]) => {
-            return ask(Query::Bans { from: player(&request.parameter("from").unwrap_or("0".into()))? });
-        }
+        ("GET", ["players"]) => return ask(Query::Find(search(request, player)?)),
+        ("GET", ["bans"]) => return ask(Query::Bans { from: from(request)? }),
         ("GET", ["cues"]) => return ask(Query::Cues),
         ("GET", ["calls"]) => return ask(request.parameter("all").map_or(Query::Calls, |_| Query::AllCalls)),
         ("GET", ["ticket-keys"]) => return ask(Query::TicketKeys),
         ("GET", ["stewards"]) => return ask(Query::Stewards),
+        ("GET", ["doors"]) => return ask(Query::Doors),
+        ("GET", ["queue"]) => return ask(Query::Queue),
         ("GET", ["venue"]) => return ask(Query::Venue),
 
         ("POST", ["players", id, "remove"]) => {
@@ -95,7 +127,10 @@ pub fn read(path: &str, request: &Request, caller: Caller) -> Result<calls::Requ
         ("POST", ["players", id, "move"]) => {
             Action::Move { player: player(id)?, to: json::<Move>(request)?.to.into() }
         }
-        ("PUT", ["bans", id]) => Action::Ban { player: player(id)?, reason: json::<Why>(request)?.reason },
+        ("PUT", ["bans", id]) => {
+            let Ban { reason, message } = json(request)?;
+            Action::Ban { player: player(id)?, reason, message }
+        }
         ("DELETE", ["bans", id]) => Action::Unban { player: player(id)? },
         ("PUT", ["stewards", name]) => {
             let hash = hex::FromHex::from_hex(json::<Appointment>(request)?.token_sha256).map_err(bad)?;
@@ -103,6 +138,7 @@ pub fn read(path: &str, request: &Request, caller: Caller) -> Result<calls::Requ
         }
         ("DELETE", ["stewards", name]) => Action::Dismiss { name: steward(name) },
         ("PUT", ["doors"]) => Action::Doors { closed: json::<Doors>(request)?.closed },
+        ("PUT", ["queue"]) => Action::QueueRate(json::<Rate>(request)?.rate_per_s.map(u32::from)),
         ("PUT", ["venue"]) => toml(request, caller, CHANGE_THE_VENUE, read_venue)?,
         ("PUT", ["ticket-keys"]) => {
             let keys = json::<Keys>(request)?.keys.into_iter().map(|pem| TicketKey::from_pem(&pem));
@@ -114,8 +150,19 @@ pub fn read(path: &str, request: &Request, caller: Caller) -> Result<calls::Requ
         })?,
         ("POST", ["set-list", "pause"]) => Action::Set(SetCommand::Pause),
         ("POST", ["set-list", "resume"]) => Action::Set(SetCommand::Resume),
-        ("POST", ["set-list", "skip"]) => Action::Set(SetCommand::Skip),
+        ("POST", ["set-list", "skip"]) => Action::Set(match request.parameter("item") {
+            Some(item) => {
+                SetCommand::SkipItem(item.parse().map_err(|_| bad("`item` is what GET /cues gave"))?)
+            }
+            None => SetCommand::Skip,
+        }),
         ("DELETE", ["set-list"]) => Action::Set(SetCommand::Stop),
+        // Only the operator's is tried, as for `toml` below.
+        ("PUT", ["rules"]) => match caller {
+            Caller::Operator => Action::Rules(module(&request.body, MOST_FOR_A_TRIAL)?),
+            _ => Action::Note(calls::LOAD_THE_RULES.into()),
+        },
+        ("DELETE", ["rules"]) => Action::Rules(Default::default()),
         ("POST", ["notes"]) => Action::Note(json::<Note>(request)?.text),
         _ => return Err(Reply::text(404, "there is no such call; see /api/v1/openapi.yaml")),
     };
@@ -165,17 +212,28 @@ fn read_venue(text: &str) -> Result<Action, String> {
     Ok(Action::Venue(venue))
 }
 
-fn search(request: &Request) -> Result<Search, Reply> {
-    match ["name", "player", "body"].map(|name| request.parameter(name)) {
-        [Some(name), None, None] => Ok(Search::Name(name)),
-        [None, Some(id), None] => Ok(Search::Player(player(&id)?)),
-        [None, None, Some(id)] => Ok(Search::Body(BodyId(id.parse().map_err(bad)?))),
-        _ => Err(bad("give one of `name`, `player` and `body`")),
+fn search(request: &Request, player: impl FnOnce(&str) -> Result<PlayerId, Reply>) -> Result<Search, Reply> {
+    match ["name", "player", "number", "body"].map(|name| request.parameter(name)) {
+        [None, None, None, None] => Ok(Search::From(from(request)?)),
+        [Some(name), None, None, None] => Ok(Search::Name(name)),
+        [None, Some(_), None, None] => Ok(Search::Player(player(IN_THE_QUERY)?)),
+        [None, None, Some(number), None] => Ok(Search::Player(PlayerId(number.parse().map_err(bad)?))),
+        [None, None, None, Some(id)] => Ok(Search::Body(BodyId(id.parse().map_err(bad)?))),
+        _ => Err(bad("give one of `name`, `player`, `number` and `body`")),
     }
 }
 
-fn player(number: &str) -> Result<PlayerId, Reply> {
-    number.parse().map(PlayerId).map_err(|_| bad("a player is named by the number in their ticket's `sub`"))
+/// Where a page of a list begins.
+fn from(request: &Request) -> Result<PlayerId, Reply> {
+    let from = request.parameter("from").map_or(Ok(0), |number| number.parse());
+    from.map(PlayerId).map_err(|_| bad("`from` is one more than the last `number` of the page before"))
+}
+
+fn player_id(segment: &str, request: &Request) -> Result<LoginId, Reply> {
+    match request.parameter("player").filter(|_| segment == IN_THE_QUERY) {
+        Some(id) => id.parse().map_err(bad),
+        None => percent_decode_str(segment).decode_utf8().map_err(bad)?.parse().map_err(bad),
+    }
 }
 
 /// No body is the same as `{}`.
@@ -185,6 +243,20 @@ fn json<T: DeserializeOwned>(request: &Request) -> Result<T, Reply> {
 
 pub fn bad(flaw: impl Display) -> Reply {
     Reply::text(400, &format!("change the request: {flaw}"))
+}
+
+/// The limits on a module's shape refuse all that are known to compile slowly, and this any other. It counts processor time,
+/// so a busy machine refuses no more than an idle one.
+fn module(wasm: &[u8], most: Duration) -> Result<Module, Reply> {
+    let began = processor_time();
+    let module =
+        quayside_rules::admit(wasm).map_err(|why| bad(format_args!("the module is refused: {why}")))?;
+    match processor_time().saturating_sub(began) {
+        took if took > most => Err(bad(format_args!(
+            "the module is refused: it took {took:.1?} to compile and try, and may take {most:.1?}; split its largest function"
+        ))),
+        _ => Ok(module),
+    }
 }
 
 #[cfg(test)]
@@ -199,11 +271,14 @@ mod tests {
                 path = new.trim_end_matches(':').replace(['{', '}'], "");
             } else if let Some(method) =
                 ["get", "put", "post", "delete"].iter().find(|it| line == format!("    {it}:"))
+                // It asks nothing of the log.
+                && path != "events"
             {
                 let request =
                     Request { method: method.to_uppercase().parse().unwrap(), ..Request::default() };
                 assert!(
-                    !read(&path, &request, Caller::Operator).is_err_and(|it| it.status == 404),
+                    !read(&path, &request, Caller::Operator, None, &mut None)
+                        .is_err_and(|it| it.status == 404),
                     "{method} {path}"
                 );
                 documented += 1;
@@ -211,5 +286,11 @@ mod tests {
         }
         let rows = include_str!("requests.rs").lines().filter(|line| line.starts_with("        (\""));
         assert_eq!(documented, rows.count());
+    }
+
+    #[test]
+    fn a_module_that_takes_too_long_to_compile_is_refused() {
+        let admits = |most| super::module(quayside_rules::GAMES, most).is_ok();
+        assert_eq!([std::time::Duration::ZERO, std::time::Duration::MAX].map(admits), [false, true]);
     }
 }

@@ -61,7 +61,7 @@ fn make_with(
     let mut request = Request { method, path, query: query.into(), body: body.into(), ..Request::default() };
     request.headers.insert("authorization", format!("Bearer {token}").parse().unwrap());
     request.headers.insert("idempotency-key", "1".parse().unwrap());
-    let status = Api { verifier: Verifier::of(OPERATOR), relay }.answer(&request).unwrap().status;
+    let status = Api { feed: None, verifier: Verifier::of(OPERATOR), relay }.answer(&request).unwrap().status;
     (status, sent.lock().unwrap().take())
 }
 
@@ -99,7 +99,11 @@ fn a_pile_of_blocks_that_would_make_ticks_late_never_reaches_the_log_but_a_world
 
 #[test]
 fn a_call_with_no_token_never_reaches_the_log() {
-    let api = Api { verifier: Verifier::of(OPERATOR), relay: Relay::new(|_| panic!("it was sent")).into() };
+    let api = Api {
+        feed: None,
+        verifier: Verifier::of(OPERATOR),
+        relay: Relay::new(|_| panic!("it was sent")).into(),
+    };
     let (method, body) = ("PUT".parse().unwrap(), br#"{"closed": true}"#.into());
     let request = Request { method, path: format!("{PREFIX}doors"), body, ..Request::default() };
     assert_eq!(api.answer(&request).map(|reply| reply.status), Some(401));
@@ -181,4 +185,51 @@ fn an_unban_is_confirmed_only_when_no_gate_can_have_a_lease_on_the_ban() {
 fn a_stewards_name_may_be_escaped() {
     let asked = make(OPERATOR, "DELETE", "stewards/ada%40example.com", &[]).1.map(|it| it.call.request);
     assert_eq!(asked, Some(calls::Request::Act(Action::Dismiss { name: "ada@example.com".into() })));
+}
+
+/// The status and the text, from the log of an overloaded venue.
+fn ask_of_the_doors(method: &str, is_confirmed: bool) -> (u16, String) {
+    let relay = Arc::new_cyclic(|relay: &Weak<Relay>| {
+        let relay = relay.clone();
+        Relay::new(move |CallAttempt { call: calls::Call { id, request, .. }, .. }| {
+            let (tick, by, body, name, cue, refused) = Default::default();
+            let result = Ok(match request {
+                calls::Request::Ask(Query::Doors) => calls::Reply::Doors(vec![calls::Obstacle::Overloaded]),
+                calls::Request::Ask(_) => calls::Reply::Me(calls::OPERATOR.into()),
+                calls::Request::Act(action) => calls::Reply::Done(calls::CallRecord {
+                    login: None,
+                    id,
+                    tick,
+                    by,
+                    action,
+                    body,
+                    name,
+                    cue,
+                    refused,
+                }),
+            });
+            let (relay, reply) = (relay.upgrade().unwrap(), CallReply { id, result, at: LEADERS_CLOCK });
+            std::thread::sleep(Duration::from_millis(10));
+            if is_confirmed { relay.hear(&reply) } else { relay.hear_unconfirmed(&calls::Unconfirmed(reply)) }
+        })
+    });
+    let (method, body) = (method.parse().unwrap(), br#"{"closed": false}"#.into());
+    let mut request = Request { method, path: format!("{PREFIX}doors"), body, ..Request::default() };
+    request.headers.insert("authorization", format!("Bearer {OPERATOR}").parse().unwrap());
+    let reply = Api { feed: None, verifier: Verifier::of(OPERATOR), relay }.answer(&request).unwrap();
+    (reply.status, String::from_utf8(reply.body).unwrap())
+}
+
+#[test]
+fn what_the_log_has_not_confirmed_is_never_answered_with_200() {
+    let (status, words) = ask_of_the_doors("PUT", false);
+    assert!(status == 503 && words.contains("in force, but not confirmed"), "{status} {words}");
+    assert!(is_unconfirmed(&anyhow::anyhow!(words.trim().to_owned())));
+    assert_eq!([false, true].map(|is_confirmed| ask_of_the_doors("GET", is_confirmed).0), [203, 200]);
+}
+
+#[test]
+fn opening_the_doors_of_an_overloaded_venue_says_that_they_stay_shut() {
+    let set: replies::DoorsSet = serde_json::from_str(&ask_of_the_doors("PUT", true).1).unwrap();
+    assert!(set.doors.is_some_and(|it| !it.open && it.words.contains("overloaded")));
 }

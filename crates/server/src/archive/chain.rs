@@ -3,9 +3,10 @@
 
 use std::sync::Arc;
 
-use quayside_cluster::archive::Replayer;
+use quayside_archive::Replayer;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
-use quayside_cluster::protocol::history::{IdleSpan, Link, SEGMENT_TICKS};
+use quayside_cluster::protocol::history::{IdleSpan, Link, SEGMENT_TICKS, STORED_WHILE_PEOPLED};
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_world::{Rules, Tick};
 
 use super::stored::{Damaged, Header, Kind, Opening};
@@ -190,9 +191,40 @@ impl History {
         Ok(full_checkpoint)
     }
 
-    /// Steps to `tick` from the last sound checkpoint before it, and holds each tick to the digest that was
-    /// announced, where the segments on the way record one.
+    /// Steps to `tick` from the last sound checkpoint before it.
     pub fn replay_to(&self, stretch: &Stretch, tick: Tick) -> Result<Replayer, HistoryError> {
+        let (from, entries) = self.way_to(stretch, tick)?;
+        replay(&from, stretch.rules()?, &entries)
+    }
+
+    /// The same for a live cluster's checkpoint, which may lie among idle ticks that no file accounts for yet. They are
+    /// stepped as such, so the caller must compare the digest.
+    pub fn replay_to_kept(&self, stretch: &Stretch, kept: &Checkpoint) -> Result<Replayer, HistoryError> {
+        let may_be_idle =
+            kept.lots.len() == 1 && (1..=STORED_WHILE_PEOPLED).contains(&kept.tick.since(stretch.last));
+        if !may_be_idle {
+            return self.replay_to(stretch, kept.tick);
+        }
+        let mut replayer = self.replay_to(stretch, stretch.last)?;
+        // A handoff would not show in the digest.
+        if replayer.lots().iter().any(|(lot, _)| *lot != kept.lots[0].0) {
+            return Err(HistoryError::Hole(format!("tick {}", kept.tick)));
+        }
+        // A show's rules count the crowd by these.
+        let mut idle = TickEvents { member_hashes: vec![kept.lots[0].1], ..TickEvents::default() };
+        for tick in stretch.last.next().through(kept.tick) {
+            idle.tick = tick;
+            replayer.step(&idle, &[]);
+        }
+        Ok(replayer)
+    }
+
+    /// The last sound checkpoint up to `tick`, and the ticks from there to `tick`.
+    pub fn way_to(
+        &self,
+        stretch: &Stretch,
+        tick: Tick,
+    ) -> Result<(FullCheckpoint, Vec<Entry>), HistoryError> {
         let stored = self.checkpoints()?.into_iter().rev().map(|(tick, _)| tick);
         let mut states =
             stored.filter(|it| (stretch.start.0..=tick).contains(it)).map(|it| self.state(stretch, it));
@@ -200,31 +232,33 @@ impl History {
             Some(state) => state?,
             None => self.state(stretch, stretch.start.0)?,
         };
-        let (start, mut replayer) = (from.checkpoint.tick, Replayer::new(&from).under(stretch.rules()?));
-        let mut digests = vec![from.checkpoint.digest];
-        let mut segments = self.follow(stretch, start);
-        while replayer.world().tick() < tick {
-            let missing = || HistoryError::Hole(format!("tick {tick}"));
-            for entry in segments
-                .next()
-                .ok_or_else(missing)??
-                .0
-                .entries
-                .iter()
-                .filter(|it| it.tick_events.tick <= tick)
-            {
-                replayer.step(&entry.tick_events, &entry.inputs);
-                digests.push(replayer.world().digest());
-                let mut announced = entry.tick_events.announced.iter().filter(|(tick, _)| *tick >= start);
-                if let Some((tick, _)) =
-                    announced.find(|(tick, it)| digests.get(tick.since(start) as usize) != Some(it))
-                {
-                    return Err(HistoryError::Fork(format!(
-                        "tick {tick} does not replay as it was announced"
-                    )));
-                }
-            }
+        let (mut segments, mut entries) = (self.follow(stretch, from.checkpoint.tick), Vec::new());
+        while from.checkpoint.tick + (entries.len() as u64) < tick {
+            let (segment, _) =
+                segments.next().ok_or_else(|| HistoryError::Hole(format!("tick {tick}")))??;
+            entries.extend(segment.entries.into_iter().filter(|it| it.tick_events.tick <= tick));
         }
-        Ok(replayer)
+        Ok((from, entries))
     }
+}
+
+/// Steps through `entries`, and holds each tick to the digest that was announced, where they record one.
+pub(crate) fn replay(
+    from: &FullCheckpoint,
+    rules: Rules,
+    entries: &[Entry],
+) -> Result<Replayer, HistoryError> {
+    let (start, mut replayer) = (from.checkpoint.tick, Replayer::new(from).under(rules));
+    let mut digests = vec![from.checkpoint.digest];
+    for entry in entries {
+        replayer.step(&entry.tick_events, &entry.inputs);
+        digests.push(replayer.world().digest());
+        let mut announced = entry.tick_events.announced.iter().filter(|(tick, _)| *tick >= start);
+        if let Some((tick, _)) =
+            announced.find(|(tick, it)| digests.get(tick.since(start) as usize) != Some(it))
+        {
+            return Err(HistoryError::Fork(format!("tick {tick} does not replay as it was announced")));
+        }
+    }
+    Ok(replayer)
 }

@@ -9,6 +9,7 @@ use quayside_world::Tick;
 
 use super::format::{decode_full_checkpoint, decode_receipt, encode_full_checkpoint};
 use crate::files::Files;
+use crate::generation::DERIVATION_EXTENSION;
 
 pub struct Checkpoints {
     files: Files,
@@ -20,6 +21,10 @@ impl Checkpoints {
     pub fn open(files: Files, folder: &Path) -> io::Result<Checkpoints> {
         files.create_dir_all(folder)?;
         Ok(Checkpoints { files, folder: folder.to_owned() })
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
     }
 
     /// It is synced when this returns.
@@ -45,11 +50,16 @@ impl Checkpoints {
         Ok(paths.iter().rev().find_map(|path| decode_receipt(&self.files.read(path).ok()?).ok()?))
     }
 
-    /// And whatever a crash has left of a save.
+    /// And the derivation of any of them, and whatever a crash has left of a save.
     pub fn discard_before(&self, tick: Tick) -> io::Result<()> {
         let first = self.path(tick);
         let is_old = |path: &PathBuf| path.extension() == first.extension() && *path < first;
         let listed = self.files.list(&self.folder)?;
+        let is_spent = |path: &&PathBuf| {
+            path.extension().is_some_and(|it| it == DERIVATION_EXTENSION)
+                && path.file_stem() < first.file_stem()
+        };
+        listed.iter().filter(is_spent).try_for_each(std::fs::remove_dir_all)?;
         // The folder's stamp is written by another thread, whose draft must be left alone.
         let is_ours = |path: &PathBuf| {
             path.extension().is_some_and(|it| it.to_string_lossy().starts_with("checkpoint"))

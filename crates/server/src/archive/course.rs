@@ -28,7 +28,7 @@ impl History {
                     "{name} ({}) is not what this cluster wrote",
                     whose(&bytes)
                 ))),
-                Err(damage) => Err(HistoryError::Damaged(name, damage)),
+                Err(damage) => Err(HistoryError::unreadable(name, damage)),
             };
         }
         Ok(None)

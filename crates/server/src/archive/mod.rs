@@ -1,5 +1,7 @@
 //! An archive's disk, and its way to the object store.
 
+pub(crate) mod abridged;
+pub mod broadcast;
 mod chain;
 mod checkpoints;
 mod claim;
@@ -8,8 +10,13 @@ mod folder;
 mod format;
 mod history;
 mod holes;
+mod keeper;
 mod links;
+mod mark;
+mod own_copy;
 mod place;
+mod reserve;
+mod s3_setup;
 mod scrub;
 pub(crate) mod stored;
 #[cfg(test)]
@@ -24,17 +31,21 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use anyhow::Context;
+use quayside_archive::{Archive, Done, Job, Shipping, StoreSearch, Tend, Tended, Upload};
 use quayside_cluster::Address;
 use quayside_cluster::Worker;
-use quayside_cluster::archive::{Archive, Done, Job, Shipping, StoreSearch, Upload};
 use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::message::Receipt;
+use quayside_world::Tick;
 
 use crate::files::Files;
+use crate::generation::Derivation;
 use crate::process::Priority;
 use crate::{Launch, Shell, drive};
 pub use chain::Stretch;
+pub(crate) use chain::replay;
 pub use checkpoints::Checkpoints;
 pub use claim::Claim;
 pub use folder::FolderStore;
@@ -42,42 +53,58 @@ pub use format::{Entry, Segment, decode_full_checkpoint};
 pub(crate) use history::unless_lost;
 pub use history::{History, HistoryError};
 pub use holes::Hole;
+use keeper::StoreKeeper;
 pub use links::StoredLinks;
+pub(crate) use mark::MarkFile;
 pub use place::StorePlace;
-pub use stored::{Cut, Damaged, Header, Kind, Opening, StoredFile, Unpacked};
+pub use stored::{Cut, Damaged, Header, Kind, Opening, StoredFile, Unpacked, records};
 pub use uploader::{Outbox, Sharing, Uploader};
 pub use uptimes::Uptime;
-use uptimes::UptimeNotes;
 
-const STORE_IS_AWAY: &str =
-    "history stays in the live log until the object store takes it; check `store` in the cluster's file";
 const ASK_STORE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let Launch { config, data, build, .. } = shell.launch.clone();
     let machine = config.post(Address::Archive(id))?.machine;
-    let archive = Archive::new(config.layout, id, machine).having_served(shell.knows_of_a_world());
     let place = StorePlace::of(&config)?;
     let uploader = Uploader::new(Sharing::of(&config, &place), build).in_copy_of(shell.copy_of()).on_disk(
         &config,
         Address::Archive(id),
         &data,
     );
+    let new = if uploader.keeps_a_copy() { Archive::with_own_copy } else { Archive::new };
+    let archive = new(config.layout, id, machine).having_served(shell.knows_of_a_world());
     let reach = move |may_create| if may_create { History::create(&place) } else { History::open(&place) };
     let worker = ArchiveWorker::open(&data, uploader, reach)?;
-    drive(shell, archive, worker, Priority::Spare)
+    let archive = archive.with_mark(worker.mark.load());
+    match &config.broadcast {
+        Some(to) => drive(
+            shell,
+            broadcast::OnAir::start(archive, id, &config, to)?,
+            broadcast::OnAirWorker(worker),
+            Priority::Spare,
+        ),
+        None => drive(shell, archive, worker, Priority::Spare),
+    }
 }
 
 /// Opens the object store. It is told whether a folder that is not there may be made.
 type Reach = Arc<dyn Fn(bool) -> Result<History, HistoryError> + Send + Sync>;
 
+enum StoreWrite {
+    Ship(Arc<Upload>),
+    Tend(Box<Tend>),
+}
+
 /// Does an [`Archive`]'s jobs. Those that need the store have threads of their own, so no checkpoint waits for it.
 pub struct ArchiveWorker {
     checkpoints: Checkpoints,
-    uploads: SyncSender<Arc<Upload>>,
+    mark: MarkFile,
+    writes: SyncSender<StoreWrite>,
     shippings: Receiver<Shipping>,
+    tendings: Receiver<Tended>,
     reach: Reach,
-    rebuilding: Option<JoinHandle<Option<FullCheckpoint>>>,
+    rebuilding: Option<JoinHandle<Option<Done>>>,
     seeking: Option<JoinHandle<Option<bool>>>,
     /// As the folder was found.
     receipt_on_disk: Option<Receipt>,
@@ -89,44 +116,30 @@ impl ArchiveWorker {
     /// needs it: the lanes need their checkpoints after a restart even if it is away.
     pub fn open(
         folder: &Path,
-        mut uploader: Uploader,
+        uploader: Uploader,
         reach: impl Fn(bool) -> Result<History, HistoryError> + Send + Sync + 'static,
     ) -> io::Result<ArchiveWorker> {
         let (checkpoints, reach) = (Checkpoints::open(Files::real(), folder)?, Arc::new(reach) as Reach);
-        let (uploads, outbound) = mpsc::sync_channel::<Arc<Upload>>(1);
-        let (inbound, shippings) = mpsc::sync_channel(1);
-        let (outbox, reach_store, mut reached) = (Outbox::of(folder), reach.clone(), None);
+        let (writes, begun) = mpsc::sync_channel(2);
+        let ((shipped, shippings), (tended, tendings)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
         let receipt_on_disk = checkpoints.last_receipt()?;
-        let mut uptime_notes = UptimeNotes::default();
-        let mut ship = move |upload: &Upload| {
-            uploader.check_has_own_name(upload)?;
-            let history = reached.take().map_or_else(|| reach_store(uploader.may_begin(upload)), Ok)?;
-            uploader.deliver(&outbox, &history, &upload.lineage)?;
-            let head = uploader.ship(&history, upload)?;
-            // A bucket dates its files by a clock of its own.
-            if let Some(uptime) = Uptime::now().filter(|_| history.is_folder()) {
-                uptime_notes.keep(&history, (upload.tick_logs[0].tick_events.tick, upload.last()), uptime);
-            }
-            Ok::<_, HistoryError>((head, uploader.survey(reached.insert(history))))
-        };
+        let mut keeper = StoreKeeper::new(uploader, Outbox::of(folder), reach.clone());
         thread::Builder::new().name("uploader".into()).spawn(move || {
             Priority::Spare.assume();
-            for upload in outbound {
+            for write in begun {
                 // If nobody is listening the worker has gone, and the loop is about to end.
-                let _ = inbound.send(match ship(&upload) {
-                    Ok((head, hole)) => Shipping::Arrived { head, hole },
-                    Err(error) if error.is_in_the_history() => Shipping::Refused(error.to_string()),
-                    Err(error) => {
-                        tracing::warn!(%error, "{STORE_IS_AWAY}");
-                        Shipping::Failed
-                    }
-                });
+                match write {
+                    StoreWrite::Ship(upload) => _ = shipped.send(keeper.ship(&upload)),
+                    StoreWrite::Tend(tend) => _ = tended.send(keeper.tend(&tend)),
+                }
             }
         })?;
         Ok(ArchiveWorker {
             checkpoints,
-            uploads,
+            mark: MarkFile::in_folder(Files::real(), folder),
+            writes,
             shippings,
+            tendings,
             reach,
             rebuilding: None,
             seeking: None,
@@ -175,18 +188,38 @@ impl ArchiveWorker {
         StoreSearch::UnderWay
     }
 
-    fn rebuild(&mut self, checkpoint: Arc<Checkpoint>) -> Option<FullCheckpoint> {
+    /// A generation's first checkpoint is computed again. The file of it is only the word of the machine that opened it.
+    fn load(&self, tick: Tick) -> Done {
+        match Derivation::read(self.checkpoints.folder(), tick)
+            .and_then(|it| it.map(|it| it.compute()).transpose())
+        {
+            Ok(None) => Done::Loaded(tick, self.checkpoints.load(tick)),
+            Ok(Some(derived)) => Done::Derived(derived),
+            Err(error) => {
+                tracing::warn!(%tick, %error, "cannot compute this generation's first state again");
+                Done::Loaded(tick, None)
+            }
+        }
+    }
+
+    fn rebuild(&mut self, checkpoint: Arc<Checkpoint>) -> Option<Done> {
         if let Some(done) = self.rebuilding.take_if(|thread| thread.is_finished()) {
             return done.join().ok().flatten();
         }
         let (reach, tick) = (self.reach.clone(), checkpoint.tick);
         let replay = move || {
             let history = reach(false)?;
-            let replayer = history.replay_to(&history.last_stretch()?, tick)?;
-            if replayer.world().digest() != checkpoint.digest {
-                return Err(HistoryError::Fork(format!("the store's tick {tick} is not this cluster's")));
+            let stretch = history.last_stretch()?;
+            if stretch.opening.as_ref().is_some_and(|it| it.tick == tick && it.pruned.is_none()) {
+                let derivation = Derivation::of_opening(&history, &stretch)?;
+                return Ok(Done::Derived(derivation.context("it lacks the generation before")?.compute()?));
             }
-            Ok(FullCheckpoint { checkpoint, lots: replayer.lots() })
+            let replayer = history.replay_to_kept(&stretch, &checkpoint)?;
+            anyhow::ensure!(
+                replayer.world().digest() == checkpoint.digest,
+                "the store's tick {tick} is not this cluster's"
+            );
+            anyhow::Ok(Done::Loaded(tick, Some(FullCheckpoint { checkpoint, lots: replayer.lots() })))
         };
         let rebuild = move || {
             let rebuilt = replay().inspect_err(|error| {
@@ -214,8 +247,10 @@ impl Worker<Archive> for ArchiveWorker {
                     saved.inspect_err(|error| tracing::warn!(%tick, %error, "cannot save a checkpoint"));
                 Done::Saved { tick, synced: saved.is_ok() }
             }
-            Job::Load(tick) => Done::Loaded(tick, self.checkpoints.load(tick)),
-            Job::Rebuild(checkpoint) => Done::Loaded(checkpoint.tick, self.rebuild(checkpoint)),
+            Job::Load(tick) => self.load(tick),
+            Job::Rebuild(checkpoint) => {
+                self.rebuild(checkpoint.clone()).unwrap_or(Done::Loaded(checkpoint.tick, None))
+            }
             Job::DiscardBefore(tick) => {
                 if let Err(error) = self.checkpoints.discard_before(tick) {
                     tracing::warn!(%error, "cannot delete old checkpoints");
@@ -223,10 +258,16 @@ impl Worker<Archive> for ArchiveWorker {
                 Done::Discarded
             }
             Job::Ship(upload) => {
-                self.uploads.try_send(upload).expect("one upload is shipped at a time");
+                self.writes.try_send(StoreWrite::Ship(upload)).expect("one upload is shipped at a time");
                 Done::Shipping(Shipping::UnderWay)
             }
+            Job::Tend(tend) => {
+                self.writes.try_send(StoreWrite::Tend(tend)).expect("one job tends the copy at a time");
+                Done::Tending(None)
+            }
+            Job::TrackTending => Done::Tending(self.tendings.try_recv().ok()),
             Job::SeekHistory => Done::HistorySought(self.seek_history()),
+            Job::SaveMark(mark) => Done::MarkSaved(self.mark.save(mark).is_ok().then_some(mark)),
             Job::SeekReceipts => {
                 Done::ReceiptsSought { on_disk: self.receipt_on_disk, in_store: self.seek_stored_receipt() }
             }

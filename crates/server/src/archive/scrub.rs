@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use quayside_cluster::protocol::catalogue::FileId;
 use quayside_world::Tick;
 
 use super::{History, HistoryError, Kind};
@@ -21,9 +22,9 @@ pub(super) struct Scrubber {
 
 impl Scrubber {
     /// Begins another round, if the last is over. What was flawed is read again first, as it may have been put back.
-    pub fn refill(&mut self, history: &History, is_whole_store: bool) -> Result<(), HistoryError> {
+    pub fn refill(&mut self, history: &History) -> Result<(), HistoryError> {
         if self.unread.is_empty() {
-            self.unread = history.every_file(is_whole_store)?;
+            self.unread = history.every_file()?;
         }
         self.unread.extend(self.flawed.values().take(MOST_FILES).map(|&(kind, tick, _)| (kind, tick)));
         Ok(())
@@ -33,12 +34,28 @@ impl Scrubber {
         let began = Instant::now();
         for _ in (0..MOST_FILES).take_while(|&nth| nth == 0 || began.elapsed() < LONGEST_TURN) {
             let Some((kind, tick)) = self.unread.pop() else { break };
-            match history.flaw_in(kind, tick)? {
-                Some(flaw) => self.flawed.insert(kind.name(tick), (kind, tick, flaw)),
-                None => self.flawed.remove(&kind.name(tick)),
-            };
+            self.read_again(history, kind, tick)?;
         }
         Ok(())
+    }
+
+    /// Tells whether the file is flawed.
+    pub fn read_again(&mut self, history: &History, kind: Kind, tick: Tick) -> Result<bool, HistoryError> {
+        let (name, flaw) = (kind.name(tick), history.flaw_in(kind, tick)?);
+        self.forget(&name);
+        Ok(flaw.map(|flaw| self.flawed.insert(name, (kind, tick, flaw))).is_some())
+    }
+
+    pub fn has_flawed(&self, name: &str) -> bool {
+        self.flawed.contains_key(name)
+    }
+
+    pub fn forget(&mut self, name: &str) {
+        self.flawed.remove(name);
+    }
+
+    pub fn flawed_files(&self) -> impl Iterator<Item = FileId> {
+        self.flawed.keys().filter_map(|name| super::own_copy::id_of(name))
     }
 
     pub fn first_flaw(&self, accepted: &[String]) -> Option<String> {
@@ -51,16 +68,16 @@ impl History {
     pub fn flawed_files(&self) -> Result<Vec<String>, HistoryError> {
         let name_if_flawed =
             |(kind, tick): (Kind, Tick)| Ok(self.flaw_in(kind, tick)?.map(|_| kind.name(tick)));
-        self.every_file(true)?.into_iter().map(name_if_flawed).filter_map(Result::transpose).collect()
+        self.every_file()?.into_iter().map(name_if_flawed).filter_map(Result::transpose).collect()
     }
 
-    /// In a whole store, also the checkpoints that should be there.
-    fn every_file(&self, is_whole_store: bool) -> Result<Vec<(Kind, Tick)>, HistoryError> {
+    /// Also the checkpoints that should be there.
+    fn every_file(&self) -> Result<Vec<(Kind, Tick)>, HistoryError> {
         let mut files = Vec::new();
         for kind in [Kind::Checkpoint, Kind::Segment, Kind::Opening, Kind::Inputs] {
             files.extend(self.ticks(kind)?.into_iter().map(|(tick, _)| (kind, tick)));
         }
-        for tick in if is_whole_store { self.beginnings()? } else { Vec::new() } {
+        for tick in self.beginnings()? {
             files.extend(Some((Kind::Checkpoint, tick)).filter(|file| !files.contains(file)));
         }
         Ok(files)

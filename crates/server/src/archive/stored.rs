@@ -1,11 +1,13 @@
-//! The files of an object store. Each is a four-byte mark and a zstd frame with a checksum, in which a header
-//! says whose the file is and what wrote it. A segment may end with a receipt, in a frame that zstd skips.
+//! The files of an object store. Each is a four-byte mark, whose last byte is its format, and a zstd frame with a checksum.
+//! In that, a header says whose the file is and what wrote it. Then comes the format again, and then records. A segment
+//! may end with a receipt, in a frame that zstd skips.
+//!
+//! Later formats must keep all that comes before the records, as that tells a newer file from a damaged one.
 
 use std::collections::BTreeMap;
 use std::io::Read;
 
 use quayside_cluster::cues::Programme;
-use quayside_cluster::log::Residents;
 use quayside_cluster::protocol::assignment::Assignment;
 use quayside_cluster::protocol::calls::{CallRecord, TokenHash};
 use quayside_cluster::protocol::finality::FullCheckpoint;
@@ -13,15 +15,40 @@ use quayside_cluster::protocol::history::{Head, IdleSpan, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{Lineage, WorldId};
 use quayside_cluster::protocol::message::Receipt;
 use quayside_cluster::protocol::tick_events::TickEvents;
-use quayside_wire::{PlayerId, Profile, Schedule, TicketKey};
+use quayside_formats::pin::Catalogue;
+use quayside_formats::{Format, Record};
+use quayside_log::Residents;
+use quayside_log::stored::REGISTER;
+use quayside_wire::{Numbering, PlayerId, Profile, Schedule, TicketKey};
 use quayside_world::{BodyId, RULES_VERSION, Rules, Tick};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::format::{Entry, Segment};
+use super::format::{Columns, Entry, Segment};
 
-/// The last byte of every mark.
-pub const FORMAT: u8 = 2;
+/// With the link of the file before it, and any idle ticks between the two.
+const SEGMENT: Record<(Link, Option<IdleSpan>, Columns)> = Record::named("segment");
+const INPUTS: Record<Columns> = Record::named("inputs");
+const OPENING: Record<Opening> = Record::named("opening");
+pub(super) const CHECKPOINT: Record<FullCheckpoint> = Record::named("checkpoint");
+pub(super) const CHECKPOINT_RECEIPT: Record<Option<Receipt>> = Record::named("checkpoint_receipt");
+const SEGMENT_RECEIPT: Record<Receipt> = Record::named("segment_receipt");
+
+pub fn records(catalogue: &mut Catalogue) {
+    catalogue
+        .add(super::mark::MARK)
+        .add(SEGMENT)
+        .add(INPUTS)
+        .add(OPENING)
+        .add(CHECKPOINT)
+        .add(CHECKPOINT_RECEIPT)
+        .add(SEGMENT_RECEIPT);
+}
+
+/// Between the header and the format's number. Files that are marked 2 have neither.
+const BEFORE_THE_FORMAT: &[u8] = b"Quayside";
+/// The mark of the second format's files, and of the fifth's, which only added records at their ends.
+pub(super) const SECOND_MARK: u8 = 2;
 /// The last build that wrote the first format, whose files have no header.
 pub const FIRST_FORMATS_BUILD: &str = "0b08bf4";
 const ZSTD_LEVEL: i32 = 1;
@@ -35,16 +62,15 @@ pub enum Damaged {
     Bytes(String),
     #[error("it is in the first format; build {FIRST_FORMATS_BUILD} replays it")]
     FirstFormat,
-    #[error("it is in format {0}, and this program has format {FORMAT}")]
-    Format(u8),
+    #[error("it is in format {}, which is newer than this program's; use build {} or a later one", .0, .1.build)]
+    Newer(u8, Header),
     #[error("it was made by version {} of the rules, not {RULES_VERSION}; build {} replays it", .0.rules, .0.build)]
     Rules(Header),
 }
 
 impl Damaged {
-    /// No checksum covers the mark, so a format that no build has written is rot too.
     pub fn is_rot(&self) -> bool {
-        matches!(self, Damaged::Bytes(_) | Damaged::Format(_))
+        matches!(self, Damaged::Bytes(_))
     }
 }
 
@@ -125,11 +151,14 @@ pub struct Opening {
     pub stewards: BTreeMap<String, TokenHash>,
     /// Empty unless a call has set them.
     pub ticket_keys: Vec<TicketKey>,
-    /// Without the places of a set list's cues. The checkpoint beside it has those.
-    #[serde(with = "quayside_cluster::protocol::added::never")]
+    /// Before the sixth format it lacks the places of a set list's cues. The checkpoint beside it has those.
     pub programme: Programme,
     /// If it stands for deleted history, in the middle of a generation.
     pub pruned: Option<Cut>,
+    #[serde(default)]
+    pub numbering: Option<Numbering>,
+    #[serde(default)]
+    pub is_off_air: bool,
 }
 
 /// What the events of a generation's own first tick would have said.
@@ -149,6 +178,16 @@ pub struct StoredFile {
 impl StoredFile {
     /// The file of the segment that follows `head`, and the head after it.
     pub fn segment(header: &Header, head: Head, segment: &Segment) -> (StoredFile, Head) {
+        StoredFile::segment_as(Format::CURRENT, header, head, segment)
+    }
+
+    /// As a program of that format would write it, from ticks that it has logged.
+    pub(crate) fn segment_as(
+        format: Format,
+        header: &Header,
+        head: Head,
+        segment: &Segment,
+    ) -> (StoredFile, Head) {
         let tick_events = segment.entries.iter().map(|entry| &*entry.tick_events);
         let (first, last) = tick_events
             .clone()
@@ -158,15 +197,15 @@ impl StoredFile {
         let idle = Some(head.idle).filter(|idle| idle.after.next() < first.tick);
         // A generation's last segment may be short.
         let named = Tick(last.tick.0.next_multiple_of(SEGMENT_TICKS));
-        let (file, link) =
-            StoredFile::new(Kind::Segment, named, header, &encode(&(head.link, idle, segment.columns())));
+        let content = SEGMENT.write_as(format, &(head.link, idle, segment.columns()));
+        let content = content.expect("a format holds whatever was read from it");
+        let (file, link) = StoredFile::in_format(format as u8, Kind::Segment, named, header, &content);
         (file, head.storing(tick_events, link))
     }
 
-    /// The same, but there is no file if the segment is idle and need not be stored.
+    /// As [`StoredFile::segment`], but there is no file if the segment is idle and need not be stored.
     pub fn segment_unless_idle(header: &Header, head: Head, segment: &Segment) -> (Option<StoredFile>, Head) {
-        let has_inputs = segment.entries.iter().any(|entry| !entry.inputs.is_empty());
-        match head.skipping(segment.entries.iter().map(|entry| &*entry.tick_events)).filter(|_| !has_inputs) {
+        match StoredFile::head_if_idle(head, segment) {
             Some(head) => (None, head),
             None => {
                 let (file, head) = StoredFile::segment(header, head, segment);
@@ -175,14 +214,20 @@ impl StoredFile {
         }
     }
 
-    /// The register follows the bodies, so that a build which knows of none reads the rest.
+    /// The head after a segment that need not be stored.
+    pub(crate) fn head_if_idle(head: Head, segment: &Segment) -> Option<Head> {
+        let has_inputs = segment.entries.iter().any(|entry| !entry.inputs.is_empty());
+        head.skipping(segment.entries.iter().map(|entry| &*entry.tick_events)).filter(|_| !has_inputs)
+    }
+
+    /// `register` is the records that follow the bodies.
     pub fn checkpoint(header: &Header, full_checkpoint: &FullCheckpoint, register: &[u8]) -> StoredFile {
-        let content = [&encode(full_checkpoint), register].concat();
+        let content = [&CHECKPOINT.write(full_checkpoint), register].concat();
         StoredFile::new(Kind::Checkpoint, full_checkpoint.checkpoint.tick, header, &content).0
     }
 
     pub fn opening(header: &Header, opening: &Opening) -> (StoredFile, Link) {
-        StoredFile::new(Kind::Opening, opening.tick, header, &encode(opening))
+        StoredFile::new(Kind::Opening, opening.tick, header, &OPENING.write(opening))
     }
 
     /// Of the segment that is named for `last`. Its events are left out.
@@ -190,17 +235,32 @@ impl StoredFile {
         for Entry { tick_events, .. } in &mut segment.entries {
             *tick_events = TickEvents { tick: tick_events.tick, ..TickEvents::default() }.into();
         }
-        StoredFile::new(Kind::Inputs, last, header, &encode(&segment.columns())).0
+        StoredFile::new(Kind::Inputs, last, header, &INPUTS.write(&segment.columns())).0
     }
 
     fn new(kind: Kind, tick: Tick, header: &Header, content: &[u8]) -> (StoredFile, Link) {
-        let bytes = [kind.mark(), &[FORMAT][..], &compress(&[&encode(header), content].concat())].concat();
+        StoredFile::in_format(Format::CURRENT as u8, kind, tick, header, content)
+    }
+
+    pub(super) fn in_format(
+        format: u8,
+        kind: Kind,
+        tick: Tick,
+        header: &Header,
+        content: &[u8],
+    ) -> (StoredFile, Link) {
+        let (marked, again) = match format > Format::Fifth as u8 {
+            true => (format, [BEFORE_THE_FORMAT, &[format]].concat()),
+            false => (SECOND_MARK, Vec::new()),
+        };
+        let bytes =
+            [kind.mark(), &[marked][..], &compress(&[&encode(header), &again, content].concat())].concat();
         (StoredFile { name: kind.name(tick), bytes }, link(header, content))
     }
 
     /// It is no part of history, and no link covers it: each archive has another.
     pub fn with_receipt(mut self, receipt: Option<Receipt>) -> StoredFile {
-        self.bytes.extend(receipt.into_iter().flat_map(receipt_frame));
+        self.bytes.extend(receipt.into_iter().flat_map(|it| receipt_frame(&SEGMENT_RECEIPT.write(&it))));
         self
     }
 
@@ -216,25 +276,37 @@ pub struct Unpacked {
     pub header: Header,
     pub receipt: Option<Receipt>,
     mark: [u8; 3],
+    format: Format,
     plain: Vec<u8>,
     content_at: usize,
 }
 
 impl Unpacked {
     pub fn of(bytes: &[u8]) -> Result<Unpacked, Damaged> {
-        let (mark, frame) = match bytes {
-            &[b'Q', b, c, FORMAT, ref frame @ ..] => ([b'Q', b, c], frame),
+        let (mark, marked, frame) = match bytes {
             [b'Q', _, _, 1, ..] => return Err(Damaged::FirstFormat),
-            &[b'Q', _, _, format, ..] => return Err(Damaged::Format(format)),
-            _ => return Err(Damaged::Bytes("it starts with the wrong mark".into())),
+            &[b'Q', b, c, marked, ref frame @ ..] => ([b'Q', b, c], marked, frame),
+            _ => return Err(damaged("it starts with the wrong mark")),
         };
         let length = zstd::zstd_safe::find_frame_compressed_size(frame)
             .map_err(|code| damaged(zstd::zstd_safe::get_error_name(code)))?;
         let (frame, rest) = frame.split_at(length);
-        let (plain, receipt) =
-            (decompress(frame)?, (!rest.is_empty()).then(|| receipt_in(rest)).transpose()?);
+        let plain = decompress(frame)?;
         let (header, content) = postcard::take_from_bytes(&plain).map_err(damaged)?;
-        Ok(Unpacked { header, receipt, mark, content_at: plain.len() - content.len(), plain })
+        let (number, content) = match content.strip_prefix(BEFORE_THE_FORMAT) {
+            Some(&[number, ref content @ ..]) => (number, content),
+            _ => (SECOND_MARK, content),
+        };
+        let format = match Format::numbered(number.into()) {
+            // No checksum covers the mark.
+            _ if marked != number => return Err(damaged("it starts with the wrong mark")),
+            // The fifth format wrote its openings as the second did.
+            Some(Format::Second) if mark != *Kind::Opening.mark() => Format::Fifth,
+            Some(format) => format,
+            None => return Err(Damaged::Newer(number, header)),
+        };
+        let receipt = (!rest.is_empty()).then(|| receipt_in(format, rest)).transpose()?;
+        Ok(Unpacked { header, receipt, mark, format, content_at: plain.len() - content.len(), plain })
     }
 
     pub fn link(&self) -> Link {
@@ -243,54 +315,71 @@ impl Unpacked {
 
     /// With the link of the file before it, and any idle ticks between the two.
     pub fn segment(&self) -> Result<(Link, Option<IdleSpan>, Segment), Damaged> {
-        let (previous, idle, columns) = self.content(Kind::Segment)?;
+        let (previous, idle, columns) = self.records(Kind::Segment)?.next(SEGMENT)?;
         Ok((previous, idle, Segment::from_columns(columns)?))
     }
 
     pub fn inputs(&self) -> Result<Segment, Damaged> {
-        Segment::from_columns(self.content(Kind::Inputs)?)
+        Segment::from_columns(self.records(Kind::Inputs)?.next(INPUTS)?)
     }
 
     pub fn full_checkpoint(&self) -> Result<FullCheckpoint, Damaged> {
-        self.content(Kind::Checkpoint)
+        self.records(Kind::Checkpoint)?.next(CHECKPOINT)
     }
 
     /// What is stored with a checkpoint, apart from the bodies. Build e83258b stored nothing.
     pub fn register(&self) -> Result<(Residents, Schedule), Damaged> {
-        self.content(Kind::Checkpoint).map(|(_, register): (FullCheckpoint, _)| register)
+        self.records(Kind::Checkpoint)?.skip(CHECKPOINT)?.next(REGISTER)
     }
 
     /// What follows the register, in a generation's first checkpoint.
-    pub(crate) fn after_register<T: DeserializeOwned>(&self) -> Result<T, Damaged> {
-        self.content(Kind::Checkpoint).map(|(.., rest): (FullCheckpoint, Residents, Schedule, _)| rest)
+    pub(crate) fn after_register<T: Serialize + DeserializeOwned>(
+        &self,
+        record: Record<T>,
+    ) -> Result<T, Damaged> {
+        self.records(Kind::Checkpoint)?.skip(CHECKPOINT)?.skip(REGISTER)?.next(record)
     }
 
     /// It reads the same under any rules.
     pub fn opening(&self) -> Result<Opening, Damaged> {
-        self.content(Kind::Opening)
+        self.records(Kind::Opening)?.next(OPENING)
     }
 
-    fn content<T: DeserializeOwned>(&self, kind: Kind) -> Result<T, Damaged> {
+    fn records(&self, kind: Kind) -> Result<Records<'_>, Damaged> {
         if self.mark != *kind.mark() {
             return Err(Damaged::Bytes("it starts with the wrong mark".into()));
         } else if kind != Kind::Opening && Rules::of(self.header.rules).is_none() {
             return Err(Damaged::Rules(self.header.clone()));
         }
-        postcard::from_bytes(&self.plain[self.content_at..]).map_err(damaged)
+        Ok(Records { format: self.format, bytes: &self.plain[self.content_at..] })
     }
 }
 
-fn receipt_frame(receipt: Receipt) -> Vec<u8> {
-    let plain = encode(&receipt);
-    let content = [&plain, &ring::digest::digest(&ring::digest::SHA256, &plain).as_ref()[..4]].concat();
+/// Those of a file that have not been read yet.
+struct Records<'a> {
+    format: Format,
+    bytes: &'a [u8],
+}
+
+impl Records<'_> {
+    fn next<T: Serialize + DeserializeOwned>(&mut self, record: Record<T>) -> Result<T, Damaged> {
+        record.take_as(self.format, &mut self.bytes).map_err(damaged)
+    }
+
+    fn skip<T: Serialize + DeserializeOwned>(mut self, record: Record<T>) -> Result<Self, Damaged> {
+        self.next(record).map(|_| self)
+    }
+}
+
+fn receipt_frame(record: &[u8]) -> Vec<u8> {
+    let content = [record, &ring::digest::digest(&ring::digest::SHA256, record).as_ref()[..4]].concat();
     [&SKIPPABLE_FRAME.to_le_bytes()[..], &(content.len() as u32).to_le_bytes(), &content].concat()
 }
 
-fn receipt_in(frame: &[u8]) -> Result<Receipt, Damaged> {
-    let receipt = frame.get(8..).and_then(|content| postcard::from_bytes(content).ok());
-    receipt
-        .filter(|&it| receipt_frame(it) == frame)
-        .ok_or_else(|| damaged("it does not end as it was written"))
+fn receipt_in(format: Format, frame: &[u8]) -> Result<Receipt, Damaged> {
+    let record = frame.get(8..frame.len().saturating_sub(4)).filter(|it| receipt_frame(it) == frame);
+    let record = record.ok_or_else(|| damaged("it does not end as it was written"))?;
+    SEGMENT_RECEIPT.read_as(format, record).map_err(damaged)
 }
 
 fn link(header: &Header, content: &[u8]) -> Link {
@@ -300,6 +389,7 @@ fn link(header: &Header, content: &[u8]) -> Link {
     Link(*hash.finish().as_ref().first_chunk().expect("it is longer"))
 }
 
+/// For what is the same in every format, and for the first format. All else is a [`Record`].
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("writing to memory cannot fail")
 }

@@ -89,10 +89,11 @@ impl History {
         Ok(self.uptime_notes()?.into_iter().map(|(_, date, note)| (note.from, date, note.uptime)).collect())
     }
 
-    /// Deletes the notes that are about no segment after this tick.
+    /// Deletes the notes that begin by this tick, and are about no segment after it.
     pub(crate) fn forget_uptimes_through(&self, tick: Tick) -> Result<(), HistoryError> {
         let notes = self.uptime_notes()?;
-        let spent = notes.windows(2).take_while(|pair| pair[1].2.from <= tick.next());
+        let spent =
+            notes.windows(2).take_while(|pair| pair[0].2.from <= tick && pair[1].2.from <= tick.next());
         self.delete(spent.map(|pair| pair[0].0.clone()).collect())
     }
 

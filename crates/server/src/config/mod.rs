@@ -1,19 +1,27 @@
 //! The one file that describes a whole cluster. Every part is given the same one.
 
+pub mod address;
+mod moves;
 mod plan;
+mod relayout;
+mod supervisors;
 mod venue;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::net::IpAddr;
 use std::num::{NonZeroU8, NonZeroU16};
 use std::path::{Path, PathBuf};
 
-use quayside_cluster::protocol::address::{Group, MachineId};
+use quayside_cluster::protocol::address::{Group, MachineId, ZoneId};
 use quayside_cluster::{Address, Layout};
-use quayside_world::Venue;
+use quayside_world::{Venue, fnv1a};
 use serde::{Deserialize, Serialize};
 
-pub use self::plan::{Ports, Size};
+pub use self::moves::{Moves, OWN_POST, Spare};
+pub use self::plan::{Ports, Size, threads_for_cores};
+pub use self::zones::{Dealer, numbered_zones};
 use crate::archive::StorePlace;
 use crate::files::Files;
 use crate::{Misuse, misuse};
@@ -24,22 +32,39 @@ pub struct Config {
     /// The file that this was read from, or will be saved to. Relative paths start from its folder.
     #[serde(skip)]
     pub path: PathBuf,
+    /// See [`Config::at_home`].
+    #[serde(skip)]
+    pub home: Option<PathBuf>,
     /// The folder of certificates and keys.
     pub keys: PathBuf,
     /// Where the archives put history: a folder, or a URL such as `s3://bucket/prefix`.
     pub store: String,
     /// Joins are refused past this many bodies.
     pub capacity: Option<u32>,
-    /// How many bodies a sim node is given while there are nodes enough. Without it, 1,500.
+    pub queue: Option<quayside_log::QueueLimits>,
+    /// How many bodies a sim node is given while there are nodes enough. Without it, 3,000.
     pub bodies_per_node: Option<NonZeroU16>,
     /// What every ticket's `aud` must name. Without it, no ticket may have one.
     pub audience: Option<String>,
+    /// For how long a replica must have been dead before a spare takes its place. Without it, a minute.
+    pub repair_after_s: Option<NonZeroU16>,
+    // Gains any number of viewers, at no cost for each. Off, because it writes the show to where others may see it, and each
+    // archive then steps the whole venue. Turn it on for a show that is to be watched. See journal/a-broadcast-of-files.md.
+    /// Where the archives put the show as files, for those who are not inside.
+    pub broadcast: Option<crate::archive::broadcast::Broadcast>,
     pub layout: Layout,
     /// The venue that a new world opens with. From then on the log says what it is.
     #[serde(with = "venue", default = "Venue::plaza")]
     pub venue: Venue,
+    /// `host:port`, at which each machine's `run --machine` takes the orders of `quayside change`.
+    #[serde(default, with = "supervisors", skip_serializing_if = "BTreeMap::is_empty")]
+    pub supervisors: BTreeMap<MachineId, String>,
     #[serde(with = "by_name")]
     pub parts: BTreeMap<Address, Post>,
+    // Gains groups that are whole again about a minute after a machine dies, with nobody there. Off, because it takes a machine
+    // that stands idle. Turn it on for a cluster that runs unwatched. See journal/repair-with-nobody-there.md.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spares: Vec<Spare>,
 }
 
 /// Where one part is.
@@ -47,14 +72,45 @@ pub struct Config {
 #[serde(deny_unknown_fields)]
 pub struct Post {
     pub machine: MachineId,
+    /// The name of the failure zone that its machine is in.
+    pub zone: Option<String>,
     /// `host:port`, at which the other parts reach it.
     pub inner: String,
     /// For a gate: `host:port`, at which players reach it, over both UDP and TCP.
     pub public: Option<String>,
-    /// For a gate: how many threads serve players. Without it, one for each of its machine's cores.
+    /// For a gate: how many threads serve players. Without it, one for each of its machine's cores, less one in eight.
     pub threads: Option<NonZeroU8>,
+    // Gains about a fifth of the time of a gate's threads. Off, because it needs privileges and a card of the gate's own, and open
+    // connections then go round the machine's firewall and traffic shaping. Turn it on for a machine that is given over to
+    // one gate. See journal/xdp.md.
+    /// For a gate: the network interface on which it uses XDP.
+    pub xdp: Option<String>,
     /// `host:port`, at which it serves its health, readiness, metrics and status.
     pub monitor: Option<String>,
+    #[serde(default, skip_serializing_if = "Listen::is_usual")]
+    pub listen: Listen,
+    /// Each `inner` from which a repair has moved it, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaces: Vec<String>,
+    /// A replica that has moved is kept from its group until that has shut the old one out, and goes on without it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_pending: bool,
+}
+
+/// Where a part listens, for each of its addresses that is mapped to another port or interface on the way to it.
+/// Each is `IP:port`, or `:port` for every interface.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a table such as { public = \":7443\" }")]
+pub struct Listen {
+    pub inner: Option<String>,
+    pub public: Option<String>,
+    pub monitor: Option<String>,
+}
+
+impl Listen {
+    fn is_usual(&self) -> bool {
+        *self == Listen::default()
+    }
 }
 
 impl Config {
@@ -65,6 +121,14 @@ impl Config {
         })?;
         let mut config: Config = toml::from_str(&text).map_err(|error| misuse!("{name}: {error}"))?;
         config.path = path.to_owned();
+        // Players are given these, and their URLs need brackets around an IPv6 address.
+        for public in config.parts.values_mut().filter_map(|post| post.public.as_mut()) {
+            if let Some((host, port)) =
+                address::split(public).filter(|(host, _)| address::read_host(host).is_ok())
+            {
+                *public = address::join(host, port);
+            }
+        }
         config.validate().map_err(|flaw| misuse!("{name}: {flaw}"))?;
         Ok(config)
     }
@@ -77,11 +141,17 @@ impl Config {
             keys,
             store,
             capacity: None,
+            queue: None,
             bodies_per_node: None,
             audience: None,
+            broadcast: None,
             layout,
             venue: Venue::plaza(),
+            supervisors: BTreeMap::new(),
             parts: BTreeMap::new(),
+            home: None,
+            repair_after_s: None,
+            spares: Vec::new(),
         }
     }
 
@@ -102,7 +172,8 @@ impl Config {
 
     /// `QUAYSIDE_KEYS` overrides the file, for a supervisor that hands each part its own keys.
     pub fn keys_folder(&self) -> PathBuf {
-        std::env::var_os("QUAYSIDE_KEYS").map_or_else(|| self.beside(&self.keys), PathBuf::from)
+        let named = std::env::var_os("QUAYSIDE_KEYS").filter(|it| !it.is_empty());
+        named.map_or_else(|| self.beside(&self.keys), PathBuf::from)
     }
 
     /// A path from the file, as seen from the working directory.
@@ -112,6 +183,16 @@ impl Config {
 
     pub fn machines(&self) -> BTreeSet<MachineId> {
         self.parts.values().map(|post| post.machine).collect()
+    }
+
+    pub fn machines_and_spares(&self) -> BTreeSet<MachineId> {
+        self.spares.iter().map(|spare| spare.machine).chain(self.machines()).collect()
+    }
+
+    /// Whether two parts are on different machines.
+    pub fn are_apart(&self, one: Address, other: Address) -> bool {
+        let machine = |part| self.parts.get(&part).map(|post| post.machine);
+        machine(one) != machine(other)
     }
 
     pub fn parts_on(&self, machine: MachineId) -> impl Iterator<Item = Address> {
@@ -131,10 +212,20 @@ impl Config {
         if shards == 0 || directors == 0 || archives == 0 {
             return Err("the layout needs at least one shard, one director and one archive".into());
         }
+        if self.keys.as_os_str().is_empty() {
+            return Err("`keys` is empty; name the folder of keys, such as \"keys\"".into());
+        }
         StorePlace::of(self).map_err(|error| format!("store: {error}"))?;
+        self.broadcast
+            .iter()
+            .try_for_each(|it| it.validate(self))
+            .map_err(|error| format!("broadcast: {error}"))?;
         let teams = teams(self.layout);
         teams.iter().try_for_each(|team| self.validate_team(team))?;
         self.validate_second_machine()?;
+        self.validate_zones()?;
+        self.validate_spares()?;
+        self.validate_supervisors()?;
         self.parts.iter().try_for_each(|(&part, post)| {
             let comes_and_goes = matches!(part, Address::Sim(_) | Address::Gate(_));
             if !comes_and_goes && !teams.iter().any(|team| team.contains(&part)) {
@@ -173,6 +264,11 @@ impl Config {
 }
 
 impl Post {
+    /// It follows from the name alone, so parts agree on it though their copies of the file differ.
+    pub fn zone_id(&self) -> ZoneId {
+        self.zone.as_ref().map_or(ZoneId::default(), |name| ZoneId(fnv1a(name.as_bytes())))
+    }
+
     pub fn host(&self) -> &str {
         self.inner.rsplit_once(':').map_or(&self.inner, |(host, _)| host)
     }
@@ -183,9 +279,26 @@ impl Post {
                 "parts.{part}: every gate needs a `public` address, and no other part has one"
             ));
         }
+        if self.xdp.is_some() && self.public.is_none() {
+            return Err(format!("parts.{part}: only a gate has `xdp`; remove it"));
+        }
         for address in [&self.inner].into_iter().chain(&self.public).chain(&self.monitor) {
-            if address.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err()) {
-                return Err(format!("parts.{part}: write `{address}` as host:port"));
+            if address::split(address).is_none_or(|(host, _)| address::read_host(host).as_deref() != Ok(host))
+            {
+                return Err(format!("parts.{part}: write `{address}` as host:port, or as [IPv6]:port"));
+            }
+        }
+        let Listen { inner, public, monitor } = &self.listen;
+        if (public.is_some() && self.public.is_none()) || (monitor.is_some() && self.monitor.is_none()) {
+            return Err(format!(
+                "parts.{part}.listen names an address that the part does not have; remove it"
+            ));
+        }
+        for local in [inner, public, monitor].into_iter().flatten() {
+            if address::split(local)
+                .is_none_or(|(host, _)| !host.is_empty() && host.parse::<IpAddr>().is_err())
+            {
+                return Err(format!("parts.{part}.listen: write `{local}` as IP:port, or as :port"));
             }
         }
         Ok(())

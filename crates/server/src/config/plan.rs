@@ -11,20 +11,25 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use quayside_cluster::protocol::address::{GateId, MachineId, NodeId};
 use quayside_cluster::{Address, Layout};
 
-use super::{Config, Post, teams};
+use super::{Config, Dealer, Listen, Post, address, teams};
 use crate::{Misuse, misuse};
 
 /// Below those that Linux usually hands to outgoing connections, so that a part's port is still free when it
 /// comes back from a crash.
 const LOCAL_PORTS: Range<u16> = 10_240..32_768;
 const PORTS_IN_A_BLOCK: u16 = 32;
-/// For a machine of four cores, with room to cover for a partner.
-const PLAYERS_PER_GATE: u32 = 1600;
-/// On one computer a gate's thread also pays for its players' side of loopback.
-const LOCAL_PLAYERS_PER_THREAD: u32 = 400;
-/// Each gate decodes the whole crowd. This many give each its four partners.
-const MOST_LOCAL_GATES: u16 = 5;
-const PLAYERS_PER_SHARD: u32 = 8000;
+/// The most for a gate's thread, once another gate has failed. On a quiet core their round then takes 20 ms of a tick's 33.
+const LOCAL_PLAYERS_PER_THREAD: u32 = 1250;
+/// The same on a cloud's shared cores, with 30 inputs a second from each.
+const PLAYERS_PER_THREAD: u32 = 600;
+/// Those of a machine of eight cores.
+const USUAL_THREADS: u16 = 7;
+/// Each gate follows the whole crowd, so few are cheapest. With this many, players still have partners when one has failed.
+const ENOUGH_GATES: u16 = 3;
+/// A smaller show makes do with one less.
+const FEW_PLAYERS: u32 = 400;
+/// At 30 inputs a second each they keep a leader half busy. A further shard costs most of a core, however idle it is.
+const PLAYERS_PER_SHARD: u32 = 10_000;
 const MOST_SHARDS: u16 = 64;
 const NODES_PER_MACHINE: u16 = 4;
 
@@ -32,15 +37,18 @@ const NODES_PER_MACHINE: u16 = 4;
 pub struct Size {
     pub nodes: u16,
     pub gates: u16,
-    /// Of all gates together. Without it, each has one for each of its machine's cores.
+    /// Of all gates together. Without it, each has [`threads_for_cores`].
     pub gate_threads: Option<u16>,
     pub shards: u8,
     pub machines: u16,
 }
 
 impl Size {
-    pub fn for_machines(machines: u16, nodes: u16, players: u32) -> Size {
-        let gates = gates_for(players, PLAYERS_PER_GATE, machines);
+    /// There are enough gates, of so many `threads` each, that the players of a dead one fit on the rest.
+    pub fn for_machines(machines: u16, nodes: u16, players: u32, threads: Option<u16>) -> Size {
+        let survivors = players.div_ceil(PLAYERS_PER_THREAD * u32::from(threads.unwrap_or(USUAL_THREADS)));
+        let gates = (survivors + 1).min(machines.into()) as u16;
+        let gates = gates.max(fewest_gates(players, machines));
         Size { nodes, gates, gate_threads: None, shards: shards_for(players, MOST_SHARDS), machines }
     }
 
@@ -49,8 +57,10 @@ impl Size {
     pub fn for_this_computer(nodes: u16, players: u32) -> Size {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u16);
         let machines = nodes.clamp(3, 6).max(nodes / NODES_PER_MACHINE);
-        let threads = gates_for(players, LOCAL_PLAYERS_PER_THREAD, cores * 5 / 8);
-        let gates = threads.min(machines).min(MOST_LOCAL_GATES);
+        let most_threads = (cores * 5 / 8).max(2);
+        let gates = fewest_gates(players, most_threads);
+        let each = players.div_ceil(LOCAL_PLAYERS_PER_THREAD * u32::from(gates - 1)).max(1);
+        let threads = (each * u32::from(gates)).min(most_threads.into()) as u16;
         let shards = shards_for(players, (cores / 8).clamp(2, MOST_SHARDS));
         Size { nodes, gates, gate_threads: Some(threads), shards, machines }
     }
@@ -64,23 +74,28 @@ impl Size {
         NonZeroU8::new(each.clamp(1, u8::MAX.into()) as u8)
     }
 
-    /// Deals the parts round the machines: teams first, so that no machine has two of one team, and none
-    /// has more of them than it must.
-    fn deal(self, layout: Layout) -> impl Iterator<Item = (Address, MachineId)> {
-        let gates = (0..self.gates).map(|gate| Address::Gate(GateId(gate)));
-        let sims = (0..self.nodes).map(|node| Address::Sim(NodeId(node)));
-        teams(layout)
-            .into_iter()
-            .flatten()
-            .chain(gates)
-            .chain(sims)
-            .zip((0..self.machines).map(MachineId).cycle())
+    pub fn gates(self) -> impl Iterator<Item = Address> {
+        (0..self.gates).map(|gate| Address::Gate(GateId(gate)))
+    }
+
+    pub fn sims(self) -> impl Iterator<Item = Address> {
+        (0..self.nodes).map(|node| Address::Sim(NodeId(node)))
+    }
+
+    fn deal(self, layout: Layout, zones: &[String]) -> impl Iterator<Item = (Address, MachineId)> {
+        let mut dealer = Dealer::new(0..self.machines, zones);
+        let kinds = teams(layout).into_iter().chain([self.gates().collect(), self.sims().collect()]);
+        kinds.flat_map(move |team| dealer.deal(team))
     }
 }
 
-/// Enough that the players of a dead one fit on the rest.
-fn gates_for(players: u32, each: u32, most: u16) -> u16 {
-    (players.div_ceil(each) + 1).clamp(2, most.max(2).into()) as u16
+fn fewest_gates(players: u32, room_for: u16) -> u16 {
+    (ENOUGH_GATES - u16::from(players <= FEW_PLAYERS)).min(room_for).max(ENOUGH_GATES - 1)
+}
+
+/// How many threads of a gate serve players, unless its file says. One core in eight is left to those that all of them wait for.
+pub fn threads_for_cores(cores: usize) -> u8 {
+    (cores - cores / 8).clamp(1, u8::MAX.into()) as u8
 }
 
 fn shards_for(players: u32, most: u16) -> u8 {
@@ -110,7 +125,7 @@ impl Ports {
     }
 
     /// On this computer, `earlier`'s port is given again if it is free, and no other cluster has reserved it.
-    fn next(&mut self, machine: MachineId, earlier: Option<&str>) -> Result<String, Misuse> {
+    pub fn next(&mut self, machine: MachineId, earlier: Option<&str>) -> Result<String, Misuse> {
         match self {
             Ports::Local { blocks, first, taken, ephemeral } => {
                 let earlier = earlier.and_then(|address| address.rsplit_once(':')?.1.parse().ok());
@@ -133,7 +148,7 @@ impl Ports {
             }
             Ports::Hosts(hosts) => {
                 let (host, port) = &mut hosts[machine.index()];
-                let address = format!("{host}:{port}");
+                let address = address::join(host, *port);
                 *port = port.checked_add(1).ok_or_else(|| misuse!("the ports run out; start lower"))?;
                 Ok(address)
             }
@@ -169,16 +184,38 @@ fn is_free(port: u16) -> bool {
 
 impl Config {
     /// Replaces the parts. The layout stays, as a world's log is sharded by it for life.
-    pub fn place(&mut self, size: Size, mut ports: Ports) -> Result<(), Misuse> {
+    pub fn place(&mut self, size: Size, ports: Ports) -> Result<(), Misuse> {
+        self.place_in_zones(size, ports, &[])
+    }
+
+    /// `zones` has each machine's, or is empty.
+    pub fn place_in_zones(&mut self, size: Size, mut ports: Ports, zones: &[String]) -> Result<(), Misuse> {
         let earlier = std::mem::take(&mut self.parts);
-        for (part, machine) in size.deal(self.layout) {
+        for (part, machine) in size.deal(self.layout, zones) {
             let earlier = earlier.get(&part);
             let inner = ports.next(machine, earlier.map(|post| post.inner.as_str()))?;
             let public = matches!(part, Address::Gate(_))
                 .then(|| ports.next(machine, earlier.and_then(|post| post.public.as_deref())));
             let monitor = Some(ports.next(machine, earlier.and_then(|post| post.monitor.as_deref()))?);
             let threads = size.threads_of_a_gate().filter(|_| public.is_some());
-            self.parts.insert(part, Post { machine, inner, public: public.transpose()?, threads, monitor });
+            self.parts.insert(
+                part,
+                Post {
+                    machine,
+                    zone: zones.get(machine.index()).cloned(),
+                    inner,
+                    public: public.transpose()?,
+                    threads,
+                    xdp: earlier.and_then(|post| post.xdp.clone()),
+                    monitor,
+                    listen: Listen::default(),
+                    replaces: Vec::new(),
+                    is_pending: false,
+                },
+            );
+        }
+        for (&machine, address) in &mut self.supervisors {
+            *address = ports.next(machine, Some(address))?;
         }
         Ok(())
     }
@@ -195,6 +232,18 @@ mod tests {
         let mut config = Config::new(folder.join("cluster.toml"), size.layout());
         config.place(size, Ports::local()).unwrap();
         config
+    }
+
+    #[test]
+    fn gates_are_few_and_have_room_for_the_players_of_one_that_fails() {
+        let gates = |machines, players, threads| Size::for_machines(machines, 4, players, threads).gates;
+        assert_eq!([0, 400, 401, 10_000, 40_000].map(|players| gates(50, players, None)), [2, 2, 3, 4, 11]);
+        assert_eq!(
+            [gates(50, 40_000, Some(4)), gates(50, 40_000, Some(28)), gates(5, 40_000, None)],
+            [18, 4, 5]
+        );
+        assert_eq!([1, 4, 8, 16, 1000].map(threads_for_cores), [1, 4, 7, 14, 255]);
+        assert!(Size::for_this_computer(16, 40_000).gates <= 3);
     }
 
     #[test]

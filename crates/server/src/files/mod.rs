@@ -4,6 +4,7 @@
 //! operations that survive a power cut: when one returns, what it did is synced, names included.
 
 mod os;
+mod scratch;
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -127,7 +128,7 @@ impl Files {
     }
 
     pub fn create_dir_all(&self, folder: &Path) -> io::Result<()> {
-        if !parent(folder).is_dir() {
+        if parent(folder) != folder && !parent(folder).is_dir() {
             self.create_dir_all(parent(folder))?;
         }
         self.create_dir(folder)
@@ -174,5 +175,15 @@ fn parent(path: &Path) -> &Path {
     match path.parent() {
         Some(parent) if parent.as_os_str().is_empty() => Path::new("."),
         parent => parent.unwrap_or(path),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_with_no_name_cannot_be_made() {
+        assert_eq!(Files::real().create_dir_all("".as_ref()).unwrap_err().kind(), ErrorKind::NotFound);
     }
 }

@@ -9,6 +9,8 @@ use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::Errno;
 
 use super::{Access, File, FileSystem};
+use crate::conditions::slowed;
+use crate::monitor::time_sync;
 
 static FULL: AtomicBool = AtomicBool::new(false);
 
@@ -50,7 +52,7 @@ impl FileSystem for Os {
     }
 
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
-        fs::File::open(path)?.sync_all()
+        time_sync(|| slowed(|| fs::File::open(path)?.sync_all()))
     }
 }
 
@@ -81,7 +83,7 @@ impl File for fs::File {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        time_sync(|| slowed(|| self.sync_data()))
     }
 
     fn evict(&self) -> io::Result<()> {

@@ -1,105 +1,127 @@
 //! The certificate that gates show to players: the operator's own if there is one, or else a self-signed one.
 
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
-use quayside_transport::{CertificateHash, Identity, Trust};
+use quayside_transport::{CertificateHash, Identity, Page, Pages, Trust, pem};
 use quayside_wire::Time;
 use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use x509_parser::pem::Pem;
+use rustls::pki_types::CertificateDer;
 use x509_parser::time::ASN1Time;
 
-use crate::keys::{provider, write_secret};
+use crate::keys::{read_text, write_secret};
 use crate::{Config, misuse};
 
 /// The operator's chain and key, as a certificate authority's client writes them.
 const CHAIN: &str = "public.pem";
 const KEY: &str = "public.key";
-/// A certificate and its key in one file. Players accept it by its hash.
+/// The first self-signed certificate and its key, in one file. Gates work out all later ones from it.
 const SELF_SIGNED: &str = "self-signed.pem";
-/// How long a show that starts now can rely on a self-signed certificate.
-const RENEW_BEFORE: Duration = Duration::from_secs(2 * 24 * 60 * 60);
+const WARN_BEFORE: Duration = Duration::from_secs(2 * 24 * 60 * 60);
 
-/// Makes a self-signed certificate, unless there is one with time left. The old one is kept under another name.
-/// The operator's own cannot be renewed here, so it is an error if that has expired.
-pub(crate) fn renew(folder: &Path) -> anyhow::Result<()> {
-    renew_self_signed(folder)?;
-    if !folder.join(CHAIN).exists() {
+/// Makes the first self-signed certificate, unless it is there. The operator's own cannot be renewed here, so it is
+/// an error if that has expired.
+pub(crate) fn make_missing(folder: &Path) -> anyhow::Result<()> {
+    if !folder.join(SELF_SIGNED).exists() {
+        let (certificate, key) = Identity::self_signed_pem();
+        write_secret(&folder.join(SELF_SIGNED), (certificate + &key).as_bytes())?;
+    }
+    let path = folder.join(CHAIN);
+    if !path.exists() {
         return Ok(());
     }
-    let (path, end) = (folder.join(CHAIN), expiry(folder, CHAIN)?);
+    let end = expiry(&read(folder, CHAIN)?).with_context(|| misuse!("cannot use {}", path.display()))?;
     if end < ASN1Time::now() {
         anyhow::bail!(misuse!("{} expired on {end}, and players will refuse it; renew it", path.display()));
-    } else if ends_soon(end) {
+    } else if end.timestamp() < ASN1Time::now().timestamp() + WARN_BEFORE.as_secs() as i64 {
         tracing::warn!("{} expires on {end}; renew it", path.display());
     }
     Ok(())
 }
 
-fn renew_self_signed(folder: &Path) -> anyhow::Result<()> {
-    let path = folder.join(SELF_SIGNED);
-    if path.exists() {
-        let end = expiry(folder, SELF_SIGNED)?;
-        if !ends_soon(end) {
-            return Ok(());
-        }
-        let mut names = (1..).map(|number| folder.join(format!("self-signed.old-{number}.pem")));
-        fs::rename(&path, names.find(|name| !name.exists()).expect("there is no end of numbers"))?;
-        tracing::warn!("renewing {}, which ends on {end}; give every gate the new one", path.display());
-    }
-    let (certificate, key) = Identity::self_signed_pem();
-    write_secret(&path, (certificate + &key).as_bytes())
+fn expiry(chain: &str) -> anyhow::Result<ASN1Time> {
+    Ok(x509_parser::parse_x509_certificate(&pem::certificates(chain)?[0])?.1.validity().not_after)
 }
 
-/// Of the first certificate in a file.
-fn expiry(folder: &Path, name: &str) -> anyhow::Result<ASN1Time> {
-    let text = read(folder, name)?;
-    let first = Pem::iter_from_buffer(text.as_bytes()).flatten().find(|pem| pem.label == "CERTIFICATE");
-    let end = first.and_then(|pem| Some(pem.parse_x509().ok()?.validity().not_after));
-    end.with_context(|| misuse!("{name} in {} holds no certificate; move it away", folder.display()))
-}
-
-fn ends_soon(end: ASN1Time) -> bool {
-    end.timestamp() < ASN1Time::now().timestamp() + RENEW_BEFORE.as_secs() as i64
-}
-
-/// Of the certificate that a gate would show if it started now.
-pub(crate) fn ends(config: &Config) -> anyhow::Result<Time> {
-    let folder = config.keys_folder();
-    Ok(Time(1_000_000 * u64::try_from(expiry(&folder, files(&folder).0)?.timestamp())?))
+/// When the certificate that a gate would show expires. A self-signed one never does.
+pub(crate) fn ends(config: &Config) -> Option<Time> {
+    let end = expiry(&read(&config.keys_folder(), CHAIN).ok()?).ok()?;
+    Some(Time(1_000_000 * u64::try_from(end.timestamp()).ok()?))
 }
 
 pub(crate) fn identity(config: &Config) -> anyhow::Result<Identity> {
     let folder = config.keys_folder();
-    let (chain, key) = files(&folder);
-    Identity::from_pem(&read(&folder, chain)?, &read(&folder, key)?)
-        .with_context(|| misuse!("cannot use {chain} and {key} in {}; replace them", folder.display()))
+    if !folder.join(CHAIN).exists() {
+        return self_signed(&folder);
+    }
+    let own = Identity::from_pem(&read(&folder, CHAIN)?, &read(&folder, KEY)?)
+        .with_context(|| misuse!("cannot use {CHAIN} and {KEY} in {}", folder.display()))?;
+    Ok(self_signed(&folder).iter().fold(own, Identity::replacing))
+}
+
+fn self_signed(folder: &Path) -> anyhow::Result<Identity> {
+    Identity::renewing(&read(folder, SELF_SIGNED)?).with_context(|| {
+        misuse!("cannot use {SELF_SIGNED} in {}; move it away, and run `quayside keys`", folder.display())
+    })
 }
 
 /// The same certificate, for a web site.
 pub fn web_tls(config: &Config) -> anyhow::Result<Arc<ServerConfig>> {
-    let folder = config.keys_folder();
-    let (chain, key) = files(&folder);
-    let chain = CertificateDer::pem_slice_iter(read(&folder, chain)?.as_bytes()).collect::<Result<_, _>>()?;
-    let key = PrivateKeyDer::from_pem_slice(read(&folder, key)?.as_bytes())?;
-    let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
-    Ok(builder.with_no_client_auth().with_single_cert(chain, key)?.into())
+    Ok(identity(config)?.server_config(b"http/1.1").into())
 }
 
-/// What a player who has this cluster's keys can pin.
+/// What an admission must pin if it is to work until then. Nothing if an authority has signed the gates' certificate:
+/// browsers refuse such a pin, and it would not outlast a renewal.
+pub fn pins(config: &Config, until: Time) -> anyhow::Result<Vec<CertificateHash>> {
+    let folder = config.keys_folder();
+    Ok(match operators_own(&folder)? {
+        Some(own) => Vec::from_iter(CertificateHash::to_pin(&own)),
+        None => self_signed(&folder)?.pins_until(system_time(until)),
+    })
+}
+
+/// For a client that has this cluster's keys. It holds for as long as the cluster runs.
 pub fn trust(config: &Config) -> anyhow::Result<Trust> {
     let folder = config.keys_folder();
-    let (chain, _) = files(&folder);
-    Ok(Trust::Pinned(vec![CertificateHash::of_pem(&read(&folder, chain)?)?]))
+    Ok(match operators_own(&folder)? {
+        Some(own) => Trust::PinnedOrAuthorities(vec![CertificateHash::of(&own)]),
+        None => Trust::Pinned(vec![self_signed(&folder)?.hash()]),
+    })
 }
 
-pub(crate) fn files(folder: &Path) -> (&'static str, &'static str) {
-    if folder.join(CHAIN).exists() { (CHAIN, KEY) } else { (SELF_SIGNED, SELF_SIGNED) }
+/// Its key need not be here.
+fn operators_own(folder: &Path) -> anyhow::Result<Option<CertificateDer<'static>>> {
+    if !folder.join(CHAIN).exists() {
+        return Ok(None);
+    }
+    let chain = pem::certificates(&read(folder, CHAIN)?);
+    Ok(chain.with_context(|| misuse!("cannot use {CHAIN} in {}", folder.display()))?.into_iter().next())
+}
+
+/// `/certificate` is the hash of the one that is shown now, and `/certificates` what to pin for the coming year.
+pub(crate) fn pages(identity: Identity) -> Pages {
+    Box::new(move |path| {
+        let (content_type, body) = match path {
+            "/certificate" => ("text/plain", identity.hash().to_string()),
+            "/certificates" => {
+                let pins = identity.coming_pins().into_iter().map(|hash| hash.to_string());
+                ("application/json", serde_json::Value::from_iter(pins).to_string())
+            }
+            _ => return None,
+        };
+        Some(Page { content_type, body: body.into_bytes().into() })
+    })
+}
+
+pub(crate) fn system_time(time: Time) -> SystemTime {
+    UNIX_EPOCH + Duration::from_micros(time.0)
+}
+
+/// Those that a gate's machine is given.
+pub(crate) fn files(folder: &Path) -> &'static [&'static str] {
+    if folder.join(CHAIN).exists() { &[CHAIN, KEY, SELF_SIGNED] } else { &[SELF_SIGNED] }
 }
 
 pub(crate) fn is_one_of_its_files(name: &str) -> bool {
@@ -108,7 +130,7 @@ pub(crate) fn is_one_of_its_files(name: &str) -> bool {
 
 fn read(folder: &Path, name: &str) -> anyhow::Result<String> {
     let path = folder.join(name);
-    fs::read_to_string(&path).with_context(|| {
+    read_text(&path).with_context(|| {
         misuse!(
             "cannot read {}; put a certificate chain in {CHAIN} and its key in {KEY}, or make a self-signed \
              one with `quayside keys --config FILE`",

@@ -14,8 +14,7 @@ pub struct Pacer {
     polls: bool,
     since: Instant,
     packets: u32,
-    /// Time spent asleep. Time in which the thread was kept from running does not count, as it could not be spent on
-    /// more players either.
+    /// Time spent asleep. To be woken late is rest too: that shows a noisy host, and fewer players would not cure it.
     rested: Duration,
 }
 
@@ -26,14 +25,18 @@ impl Pacer {
 
     /// There is work to do in `at_most`, and a busy thread should look again in `next_look`. Unparking ends its rest.
     pub fn rest(&mut self, hub: &mut Hub, at_most: Duration, next_look: Duration) -> io::Result<()> {
+        // Strangers get only what players leave, so a rush of handshakes is no sign that there is no room.
+        let on_strangers = hub.take_time_spent_on_strangers();
+        self.rested += on_strangers;
+        crate::effort::leave_out(on_strangers);
+        hub.poll_for_packets(self.polls)?;
         let (from, mut span) = (Instant::now(), at_most.min(hub.patience()));
         if self.polls && !span.is_zero() {
             span = next_look;
             thread::park_timeout(span);
         }
         hub.wait(if self.polls { Duration::ZERO } else { span })?;
-        // The hub sleeps in whole milliseconds.
-        self.rested += from.elapsed().min(if self.polls { span } else { span + Duration::from_millis(1) });
+        self.rested += if span.is_zero() { Duration::ZERO } else { from.elapsed() };
         Ok(())
     }
 

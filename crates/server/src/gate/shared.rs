@@ -1,17 +1,14 @@
-//! What frontends' threads need of the shell, which lives on the backend's.
+//! What a gate's other threads need of the shell, which lives on the backend's.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
-use mio::Waker;
 use quayside_wire::Time;
 
 use crate::Shell;
 
 pub struct Shared {
-    pub backend: Arc<Waker>,
     origin: Instant,
     /// What the venue's clock said at the origin, by its latest setting.
     time_at_origin: AtomicU64,
@@ -23,7 +20,7 @@ pub struct Shared {
 impl Shared {
     pub fn new(shell: &Shell) -> Shared {
         let (time_at_origin, mute, deaf) = Default::default();
-        let shared = Shared { backend: shell.waker(), origin: Instant::now(), time_at_origin, mute, deaf };
+        let shared = Shared { origin: Instant::now(), time_at_origin, mute, deaf };
         shared.follow(shell);
         shared
     }

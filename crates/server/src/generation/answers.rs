@@ -1,9 +1,10 @@
 //! The inputs whose answers a restored world owes: those of history's last minute (P2). `prune` may cut into that, so it
 //! sets those inputs aside: first if there is room, and else after the cut, one segment at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::protocol::history::SEGMENT_TICKS;
+use quayside_log::{Legacy, Residents};
 use quayside_world::{TICKS_PER_SECOND, Tick};
 
 use crate::archive::{
@@ -13,29 +14,43 @@ use crate::archive::{
 /// The inputs of so many of the last ticks keep their answers.
 pub(super) const ANSWERED_TICKS: u64 = 65 * TICKS_PER_SECOND;
 
-/// The last `wanted` ticks of these stretches, as far as they can be read, and then of what was pruned before `first`.
+/// Gives `take` the last `wanted` ticks of these stretches, as far as they can be read, and then of what was pruned before `first`.
 pub(super) fn last_entries(
     history: &History,
     first: &Stretch,
     stretches: &[Stretch],
     wanted: u64,
-) -> Result<Vec<Entry>, HistoryError> {
-    let mut entries = Vec::new();
+    mut take: impl FnMut(Entry),
+) -> Result<(), HistoryError> {
     let before_the_cut = wanted.saturating_sub(stretches.iter().map(length).sum());
     if before_the_cut > 0 {
         // These first, as a prune may be turning them into files of inputs.
-        let mut pruned = left_behind(history, first, before_the_cut)?;
-        for (tick, _) in history.ticks(Kind::Inputs)?.into_iter().filter(|it| it.0 <= first.start.0) {
-            pruned.extend(
-                unless_lost(history.read(Kind::Inputs, tick, Unpacked::inputs))?.map(|it| (tick, it)),
-            );
+        let mut left = left_behind(history, first, before_the_cut)?;
+        let set_aside =
+            history.ticks(Kind::Inputs)?.into_iter().map(|it| it.0).filter(|&it| it <= first.start.0);
+        for tick in BTreeSet::from_iter(left.keys().copied().chain(set_aside)) {
+            let inputs =
+                unless_lost(history.read(Kind::Inputs, tick, Unpacked::inputs))?.or(left.remove(&tick));
+            inputs.into_iter().flat_map(|it| it.entries).for_each(&mut take);
         }
-        entries.extend(pruned.into_values().flat_map(|it| it.entries));
     }
     for read in last_segments(history, stretches, wanted) {
-        entries.extend(read?.1.entries);
+        read?.1.entries.into_iter().for_each(&mut take);
     }
-    Ok(entries)
+    Ok(())
+}
+
+/// Body by body, so that each one's answers are looked up once.
+pub(super) fn note_answers(entries: &[Entry], residents: &Residents, legacy: &mut Legacy) {
+    let mut ticks = Vec::from_iter(entries.iter().map(|it| (it.tick_events.tick, &it.inputs[..])));
+    for &body in residents.players.keys() {
+        let inputs = ticks.iter_mut().flat_map(|(tick, rest)| {
+            let passed;
+            (passed, *rest) = rest.split_at(rest.iter().take_while(|input| input.body <= body).count());
+            passed.iter().filter(move |input| input.body == body).map(|&input| (*tick, input))
+        });
+        legacy.answered.accept_all(body, inputs);
+    }
 }
 
 /// Comes before the opening of a cut at this tick is stored. If the store does not take them all, they leave it no fuller.

@@ -1,17 +1,17 @@
 //! The end of a generation, as its object store has it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quayside_cluster::archive::Replayer;
-use quayside_cluster::log::{IDS_AT_THE_OPENING, Legacy, MOST_JOINS_IN_A_TICK, Residents};
 use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
+use quayside_log::{Legacy, MOST_JOINS_IN_A_TICK, Residents};
 use quayside_wire::{Schedule, Time};
 use quayside_world::{BodyId, InputNumber, TICKS_PER_SECOND, Tick};
 
-use super::answers::{ANSWERED_TICKS, last_entries};
+use super::answers::{ANSWERED_TICKS, last_entries, note_answers};
 use super::register::Register;
-use super::{Ending, Findings};
+use super::{Derivation, Ending, Findings, arithmetic};
+use crate::archive::abridged::put_back;
 use crate::archive::{Entry, Header, History, HistoryError, Hole, Kind, Stretch, unless_lost};
 
 /// A body may have had inputs that were never stored. This is three days' worth.
@@ -21,13 +21,10 @@ const SKIPPED_INPUT_NUMBERS: u32 = 1 << 24;
 const SKIPPED_TICKS_A_SECOND: u64 = 10 * TICKS_PER_SECOND;
 /// And this many at once, for clocks that differ a little.
 const SKIPPED_TICKS: u64 = 10 * TICKS_PER_SECOND;
-/// Body ids could run out, so those that are skipped grow only with the square root of the seconds.
-const SKIPPED_BODY_IDS: f64 = 65_536.0;
-const SKIPPED_BODY_IDS_IN_THE_FIRST_SECOND: f64 = 8192.0;
-/// On top of those, ids are skipped as fast as a world can give them out, but round and round, so that few are used up.
-const BODY_IDS_A_SECOND: u64 = MOST_JOINS_IN_A_TICK as u64 * TICKS_PER_SECOND;
-/// A round takes at most an eighth of what is left of these.
-const BODY_IDS_FOR_ROUNDS: u64 = IDS_AT_THE_OPENING / 4 * 3;
+/// More than the lost cluster can have given out in the four seconds that a restore usually loses. So those stay unused,
+/// even for a program that knows bodies by their ids alone. Beyond that only the cluster's name tells two bodies apart.
+const SKIPPED_BODY_IDS: u32 = 1 << 16;
+const _: () = assert!(SKIPPED_BODY_IDS as u64 > 4 * TICKS_PER_SECOND * MOST_JOINS_IN_A_TICK as u64);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// A history's latest generation, read as far as it can be.
@@ -36,8 +33,8 @@ pub struct Archived {
     register: Register,
     last: Tick,
     link: Link,
-    /// The latest, oldest first.
-    entries: VecDeque<Entry>,
+    /// Oldest first, each with whether it has inputs. Those are read again, as a large crowd's would take gigabytes.
+    latest_ticks: VecDeque<(Tick, bool)>,
     /// What is wrong with the history just after `last`, unless it simply ends.
     flaw: Option<String>,
     /// The first thing that is wrong with it before a checkpoint, from which it was read on.
@@ -61,21 +58,35 @@ impl Archived {
         let opened = last_of(Kind::Opening)?;
         let (last, named) = (last_of(Kind::Segment)?.max(opened), history.last_stretch());
         let newest = foothold(history, checkpoints(history, opened, last)?.rev(), None)?;
-        let follows =
-            |it: &Header, earlier: &Header| it.world == earlier.world && it.generation > earlier.generation;
         let (why, newest) = match (named, newest) {
             (Err(error), Some(newest)) if error.is_in_the_history() => (error, newest),
-            (Ok(stretch), Some(newest)) if follows(&newest.header, &stretch.header) => (
-                HistoryError::Hole(format!("the opening of generation {}", newest.header.generation)),
-                newest,
-            ),
-            (stretch, _) => return Ok(Archived::at_start_of(stretch?)),
+            (Ok(stretch), Some(newest)) if follows(&newest.header, &stretch.header) => {
+                (no_opening(&newest.header), newest)
+            }
+            (stretch, _) => return Archived::at_start_of(stretch?).or_its_successor(history, last),
         };
         let stretch = history.stretch_without_opening(newest.header.clone(), last)?;
         let first = foothold(history, checkpoints(history, opened, last)?, Some(&stretch.header))?;
         let mut archived = Archived { passed_over: Some(why.to_string()), ..Archived::at_start_of(stretch) };
         archived.step_to(history, first.unwrap_or(newest))?;
         Ok(archived)
+    }
+
+    /// A young generation that has lost its opening may have only abridged checkpoints. This one has what they lack.
+    fn or_its_successor(mut self, history: &History, last: Tick) -> Result<Archived, HistoryError> {
+        let mut stored = checkpoints(history, self.last, last)?.rev().map(|it| history.stored_register(it));
+        let newest = stored.find_map(Result::transpose).transpose()?.map(|(header, _)| header);
+        let Some(header) = newest.filter(|it| follows(it, &self.stretch.header)) else { return Ok(self) };
+        self.read(history)?;
+        let mut next = Archived {
+            passed_over: Some(no_opening(&header).to_string()),
+            register: self.register,
+            last: self.last,
+            gaps: self.gaps,
+            ..Archived::at_start_of(history.stretch_without_opening(header, last)?)
+        };
+        next.step_to_abridged(history)?;
+        Ok(next)
     }
 
     fn at_start_of(stretch: Stretch) -> Archived {
@@ -85,11 +96,15 @@ impl Archived {
             register,
             last,
             link,
-            entries: VecDeque::new(),
+            latest_ticks: VecDeque::new(),
             flaw: None,
             passed_over: None,
             gaps: Vec::new(),
         }
+    }
+
+    pub fn residents(&self) -> &Residents {
+        &self.register.residents
     }
 
     /// Follows the segments. Where one is lost or damaged it goes on from the next sound checkpoint, if there is one.
@@ -112,7 +127,7 @@ impl Archived {
                         self.step_to(history, next)?;
                         true
                     }
-                    None => self.leave_a_gap(history)?,
+                    None => self.step_to_abridged(history)? || self.leave_a_gap(history)?,
                 },
             };
             if !goes_on {
@@ -122,6 +137,23 @@ impl Archived {
             self.passed_over.get_or_insert(error.to_string());
         }
         Ok(())
+    }
+
+    /// No checkpoint can be completed from others. The next still has the latest bans, and what has been followed has the oldest.
+    fn step_to_abridged(&mut self, history: &History) -> Result<bool, HistoryError> {
+        let ours = (self.stretch.header.world, self.stretch.header.generation);
+        for tick in checkpoints(history, self.last.next(), self.stretch.last)? {
+            if let Some((header, (residents, schedule))) = history.stored_register(tick)?
+                && (header.world, header.generation) == ours
+            {
+                let through = residents.left_out.map(|it| it.through).filter(|&it| it > self.last);
+                self.gaps.extend(through.map(|through| Hole { after: self.last, through }));
+                let residents = put_back(residents, self.residents().clone());
+                self.step_to(history, Foothold { tick, header, residents, schedule })?;
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Build e83258b stored no registers. If a later checkpoint has the bodies, the rest is followed on from the next
@@ -156,9 +188,9 @@ impl Archived {
             for entry in segment.entries {
                 self.register.follow(&entry.tick_events);
                 self.last = entry.tick_events.tick;
-                self.entries.push_back(entry);
+                self.latest_ticks.push_back((self.last, !entry.inputs.is_empty()));
             }
-            self.entries.drain(..self.entries.len().saturating_sub(ANSWERED_TICKS as usize));
+            self.latest_ticks.drain(..self.latest_ticks.len().saturating_sub(ANSWERED_TICKS as usize));
             self.link = link;
         }
         Ok(())
@@ -176,13 +208,20 @@ impl Archived {
         Ok(())
     }
 
-    /// If this stretch is short: the last ticks before it, as far as they can be read. It had inherited their answers.
-    fn earlier_entries(&self, history: &History) -> Result<Vec<Entry>, HistoryError> {
+    /// Gives `take` the ticks whose answers are owed, oldest first. If this stretch is short, it had inherited some.
+    fn answered(&self, history: &History, mut take: impl FnMut(Entry)) -> Result<(), HistoryError> {
         let wanted = ANSWERED_TICKS.saturating_sub(self.last.since(self.stretch.start.0));
         let stretches =
             if wanted > 0 { unless_lost(history.stretches())?.unwrap_or_default() } else { Vec::new() };
-        let Some((_, earlier)) = stretches.split_last() else { return Ok(Vec::new()) };
-        last_entries(history, &stretches[0], earlier, wanted)
+        if let Some((_, earlier)) = stretches.split_last() {
+            last_entries(history, &stretches[0], earlier, wanted, &mut take)?;
+        }
+        let ticks = BTreeSet::from_iter(self.latest_ticks.iter().filter(|it| it.1).map(|it| it.0));
+        for last in BTreeSet::from_iter(ticks.iter().map(|tick| tick.0.next_multiple_of(SEGMENT_TICKS))) {
+            let entries = history.segment(Tick(last))?.entries.into_iter();
+            entries.filter(|it| ticks.contains(&it.tick_events.tick)).for_each(&mut take);
+        }
+        Ok(())
     }
 
     /// Also tells whether they are an earlier restore's.
@@ -195,7 +234,7 @@ impl Archived {
             gaps: self.gaps.clone(),
             ..Findings::default()
         };
-        match history.read(Kind::Checkpoint, self.last, |file| file.after_register()) {
+        match history.read(Kind::Checkpoint, self.last, |file| file.after_register(super::FINDINGS)) {
             Ok(Some(earlier)) => Ok((own.after(earlier), true)),
             Err(error) if !error.is_in_the_history() => Err(error),
             // The ticks that an opening skips never happened.
@@ -206,21 +245,22 @@ impl Archived {
         }
     }
 
-    pub fn replay(&self, history: &History) -> Result<Replayer, HistoryError> {
-        history.replay_to(&self.stretch, self.last)
-    }
-
-    /// `replayer` is at its last tick.
-    pub fn ending(&self, history: &History, replayer: Replayer, now: Time) -> Result<Ending, HistoryError> {
-        let (last, mut residents) = (self.last, self.register.residents.clone());
+    pub fn ending(&self, history: &History, now: Time) -> anyhow::Result<Ending> {
+        let (derivation, last_ticks) = Derivation::in_history(history, &self.stretch, self.last)?;
+        let replayer = arithmetic::checked(|| derivation.replay(&self.stretch.header, &last_ticks))?;
+        let (last, mut residents) = (self.last, self.residents().clone());
         // Only an opening that a prune by build e83258b stored can still have such players.
         residents.players.retain(|_, player| !residents.banned.contains_key(player));
 
         let mut legacy = Legacy::default();
-        for Entry { tick_events, inputs } in self.earlier_entries(history)?.iter().chain(&self.entries) {
-            let of_residents = inputs.iter().filter(|input| residents.players.contains_key(&input.body));
-            of_residents.for_each(|&input| legacy.answered.accept(tick_events.tick, input));
-        }
+        let mut entries = Vec::new();
+        self.answered(history, |entry| {
+            entries.push(entry);
+            if entries.len() as u64 == SEGMENT_TICKS {
+                note_answers(&std::mem::take(&mut entries), &residents, &mut legacy);
+            }
+        })?;
+        note_answers(&entries, &residents, &mut legacy);
         for body in replayer.world().bodies() {
             let doubted = body.last_input().0.saturating_add(SKIPPED_INPUT_NUMBERS);
             legacy.answered.doubt_through(body.id, InputNumber(doubted));
@@ -229,9 +269,11 @@ impl Archived {
         // Some may have joined in a gap.
         let last_body =
             replayer.world().bodies().iter().map(|body| body.id).fold(residents.last_body, Ord::max);
-        let (ticks, ids) = skipped(self.register.schedule.map(|it| it.start_of(last)), now, last_body);
-        residents.last_body = BodyId(last_body.0.saturating_add(ids));
+        let ticks = skipped_ticks(self.register.schedule.map(|it| it.start_of(last)), now);
+        residents.last_body = BodyId(last_body.0.saturating_add(SKIPPED_BODY_IDS));
         Ok(Ending {
+            derivation,
+            last_ticks,
             replayer,
             residents,
             legacy,
@@ -243,9 +285,9 @@ impl Archived {
     }
 }
 
-/// How many ticks and body ids are passed over, for a history that `ended` then by the venue's clock. Both grow with
-/// `now`, so that of two restores from one store the later starts beyond the earlier, or with ids a round away from it.
-fn skipped(ended: Option<Time>, now: Time, last_body: BodyId) -> (u64, u32) {
+/// How many ticks are passed over, for a history that `ended` then by the venue's clock. That grows with `now`, so that
+/// of two restores from one store the later starts beyond the earlier.
+fn skipped_ticks(ended: Option<Time>, now: Time) -> u64 {
     let seconds = match ended {
         Some(ended) if ended <= now => now.since(ended).as_secs_f64(),
         // A clock is wrong, or there is no date. So nobody knows how long it has been, and it is taken for over a day.
@@ -254,10 +296,15 @@ fn skipped(ended: Option<Time>, now: Time, last_body: BodyId) -> (u64, u32) {
                 - ended.unwrap_or(Time::NEVER).since(now).as_secs_f64() % DAY.as_secs_f64()
         }
     };
-    let ids = SKIPPED_BODY_IDS + SKIPPED_BODY_IDS_IN_THE_FIRST_SECOND * seconds.sqrt();
-    let round = 1 << (BODY_IDS_FOR_ROUNDS.saturating_sub(last_body.0.into()) / 8).max(1).ilog2();
-    let ids = ids as u64 + (seconds * BODY_IDS_A_SECOND as f64) as u64 % round;
-    (SKIPPED_TICKS + (seconds * SKIPPED_TICKS_A_SECOND as f64) as u64, ids as u32)
+    SKIPPED_TICKS + (seconds * SKIPPED_TICKS_A_SECOND as f64) as u64
+}
+
+fn follows(header: &Header, earlier: &Header) -> bool {
+    header.world == earlier.world && header.generation > earlier.generation
+}
+
+fn no_opening(header: &Header) -> HistoryError {
+    HistoryError::Hole(format!("the opening of generation {}", header.generation))
 }
 
 fn link_of(history: &History, segment: Tick) -> Result<Link, HistoryError> {
@@ -280,14 +327,10 @@ fn foothold(
     of: Option<&Header>,
 ) -> Result<Option<Foothold>, HistoryError> {
     for tick in ticks {
-        match history.read(Kind::Checkpoint, tick, |file| Ok((file.header.clone(), file.register()?))) {
-            Ok((header, _))
-                if of.is_some_and(|it| (it.world, it.generation) != (header.world, header.generation)) => {}
-            Ok((header, (residents, schedule))) => {
-                return Ok(Some(Foothold { tick, header, residents, schedule }));
-            }
-            Err(error) if error.is_in_the_history() => {}
-            Err(error) => return Err(error),
+        if let Some((header, residents, schedule)) = history.register(tick)?
+            && of.is_none_or(|it| (it.world, it.generation) == (header.world, header.generation))
+        {
+            return Ok(Some(Foothold { tick, header, residents, schedule }));
         }
     }
     Ok(None)
@@ -309,14 +352,6 @@ mod tests {
     use crate::generation::prune;
 
     const ENDED: Time = Time(1 << 51);
-    const HOUSE: u32 = 40_000;
-
-    /// How far apart the first ids are of a restore on the next day, and of another so many seconds later.
-    fn ids_apart(later: u64) -> u32 {
-        let [first, second] =
-            [0, later].map(|it| skipped(Some(ENDED), ENDED + DAY + Duration::from_secs(it), BodyId(HOUSE)).1);
-        first.abs_diff(second)
-    }
 
     /// Ten seconds more, with an input in each tick that is numbered as the tick is.
     fn play(history: &History, head: &mut Head) {
@@ -358,7 +393,8 @@ mod tests {
 
                 let mut archived = Archived::open(&history).unwrap();
                 archived.read(&history).unwrap();
-                let entries = [archived.earlier_entries(&history).unwrap(), archived.entries.into()].concat();
+                let mut entries = Vec::new();
+                archived.answered(&history, |entry| entries.push(entry)).unwrap();
                 let known =
                     Vec::from_iter(entries.iter().map(|it| (it.tick_events.tick, it.inputs[0].number)));
                 let owed = (last - 60 * TICKS_PER_SECOND).next().through(last);
@@ -386,73 +422,51 @@ mod tests {
         assert_eq!(history.ticks(Kind::Inputs).unwrap(), []);
     }
 
-    /// Until this file has been deleted, it takes none in this folder.
-    struct FullWith(PathBuf, PathBuf, Files);
+    /// It creates no file for whose path this is true.
+    struct FullIf<F>(F, Files);
 
-    impl FileSystem for FullWith {
+    impl<F: Fn(&Path) -> bool + Send + Sync> FileSystem for FullIf<F> {
         fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn File>> {
-            if access == Access::Create && self.0.exists() && path.starts_with(&self.1) {
+            if access == Access::Create && (self.0)(path) {
                 return Err(io::ErrorKind::StorageFull.into());
             }
-            self.2.system().open(path, access)
+            self.1.system().open(path, access)
         }
 
         fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-            self.2.system().rename(from, to)
+            self.1.system().rename(from, to)
         }
 
         fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
-            self.2.system().link(from, to)
+            self.1.system().link(from, to)
         }
 
         fn remove(&self, path: &Path) -> io::Result<()> {
-            self.2.system().remove(path)
+            self.1.system().remove(path)
         }
 
         fn create_dir(&self, path: &Path) -> io::Result<()> {
-            self.2.system().create_dir(path)
+            self.1.system().create_dir(path)
         }
 
         fn sync_dir(&self, path: &Path) -> io::Result<()> {
-            self.2.system().sync_dir(path)
+            self.1.system().sync_dir(path)
         }
     }
 
+    /// Until this file has been deleted, it takes none in this folder.
+    fn full_with(file: PathBuf, folder: PathBuf, under: Files) -> impl FileSystem {
+        FullIf(move |path: &Path| file.exists() && path.starts_with(&folder), under)
+    }
+
     /// It takes no more than so many files in this folder.
-    struct HasRoomFor(usize, PathBuf, Files);
+    fn has_room_for(most: usize, folder: PathBuf, under: Files) -> impl FileSystem {
+        FullIf(move |_: &Path| files_in(&folder) >= most, under)
+    }
 
     fn files_in(folder: &Path) -> usize {
         let paths = Files::real().list(folder).unwrap();
         paths.iter().map(|path| if path.is_dir() { files_in(path) } else { 1 }).sum()
-    }
-
-    impl FileSystem for HasRoomFor {
-        fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn File>> {
-            if access == Access::Create && files_in(&self.1) >= self.0 {
-                return Err(io::ErrorKind::StorageFull.into());
-            }
-            self.2.system().open(path, access)
-        }
-
-        fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-            self.2.system().rename(from, to)
-        }
-
-        fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
-            self.2.system().link(from, to)
-        }
-
-        fn remove(&self, path: &Path) -> io::Result<()> {
-            self.2.system().remove(path)
-        }
-
-        fn create_dir(&self, path: &Path) -> io::Result<()> {
-            self.2.system().create_dir(path)
-        }
-
-        fn sync_dir(&self, path: &Path) -> io::Result<()> {
-            self.2.system().sync_dir(path)
-        }
     }
 
     #[test]
@@ -462,7 +476,7 @@ mod tests {
         (0..4).for_each(|_| play(&history, &mut head));
         let oldest = folder.path().join(Kind::Checkpoint.name(Tick(HISTORY_CHECKPOINT_EVERY)));
         let full = FolderStore::open(
-            Files::over(FullWith(oldest, folder.path().into(), Files::real())),
+            Files::over(full_with(oldest, folder.path().into(), Files::real())),
             folder.path(),
         )
         .unwrap();
@@ -484,8 +498,8 @@ mod tests {
             [Kind::Checkpoint.name(Tick(HISTORY_CHECKPOINT_EVERY)), Kind::Segment.name(Tick(SEGMENT_TICKS))]
                 .map(|name| folder.path().join(name));
         let for_inputs =
-            Files::over(FullWith(segment, folder.path().join(Kind::Inputs.folder()), Files::real()));
-        let files = Files::over(FullWith(checkpoint, folder.path().into(), for_inputs));
+            Files::over(full_with(segment, folder.path().join(Kind::Inputs.folder()), Files::real()));
+        let files = Files::over(full_with(checkpoint, folder.path().into(), for_inputs));
         let full = History::over_folder(FolderStore::open(files, folder.path()).unwrap()).unwrap();
         assert_eq!(
             prune(&full, Time::NEVER, None).unwrap().begins_after,
@@ -497,7 +511,8 @@ mod tests {
     fn answered_inputs(history: &History) -> Vec<u32> {
         let mut archived = Archived::open(history).unwrap();
         archived.read(history).unwrap();
-        let entries = [archived.earlier_entries(history).unwrap(), archived.entries.into()].concat();
+        let mut entries = Vec::new();
+        archived.answered(history, |entry| entries.push(entry)).unwrap();
         entries.iter().flat_map(|it| &it.inputs).map(|it| it.number.0).collect()
     }
 
@@ -509,10 +524,10 @@ mod tests {
         let (path, most) = (folder.path().to_owned(), files_in(folder.path()));
         let full = move |fails_after: Option<Tick>| {
             let last = path.join(Kind::Inputs.name(fails_after.unwrap_or_default()));
-            let files = Files::over(HasRoomFor(
+            let files = Files::over(has_room_for(
                 most,
                 path.clone(),
-                Files::over(FullWith(last, path.clone(), Files::real())),
+                Files::over(full_with(last, path.clone(), Files::real())),
             ));
             History::over_folder(FolderStore::open(files, &path).unwrap()).unwrap()
         };
@@ -530,27 +545,27 @@ mod tests {
         assert_eq!(answered_inputs(&history), Vec::from_iter(1..=1200));
     }
 
-    fn assert_room_is_made(checkpoints: u32) {
-        let folder = tempfile::tempdir().unwrap();
+    fn assert_room_is_made(folder: tempfile::TempDir, checkpoints: u32) {
         let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
         (0..checkpoints).for_each(|_| play(&history, &mut head));
-        let files = Files::over(HasRoomFor(files_in(folder.path()), folder.path().into(), Files::real()));
+        let files = Files::over(has_room_for(files_in(folder.path()), folder.path().into(), Files::real()));
         let full = History::over_folder(FolderStore::open(files, folder.path()).unwrap()).unwrap();
         let failure = prune(&full, Time::NEVER, None).err();
         assert!(history.segments().unwrap()[0].0 > Tick(SEGMENT_TICKS), "no room was made: {failure:?}");
     }
 
-    /// Bug 183, as far as it is open. Nothing may be deleted before the opening is stored.
+    /// Bug 183. No history may be deleted before the opening is stored, so that takes the room which the archive has kept.
     #[test]
-    #[should_panic(expected = "no room was made")]
     fn or_has_no_checkpoint_before_the_cut() {
-        assert_room_is_made(2);
+        let folder = tempfile::tempdir().unwrap();
+        History::in_folder(folder.path()).unwrap().keep_reserve(0).unwrap();
+        assert_room_is_made(folder, 2);
     }
 
     /// The cut that owes no inputs fails, and the closer one has checkpoints to delete.
     #[test]
     fn room_is_made_though_only_the_first_checkpoint_owes_no_inputs() {
-        assert_room_is_made(8);
+        assert_room_is_made(tempfile::tempdir().unwrap(), 8);
     }
 
     #[test]
@@ -573,7 +588,7 @@ mod tests {
         let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
         (0..10).for_each(|_| play(&history, &mut head));
         let fills_it = folder.path().join(Kind::Inputs.name(Tick(2400)));
-        let files = Files::over(FullWith(fills_it, folder.path().into(), Files::real()));
+        let files = Files::over(full_with(fills_it, folder.path().into(), Files::real()));
         let full = History::over_folder(FolderStore::open(files, folder.path()).unwrap()).unwrap();
         assert!(prune(&full, Time::NEVER, None).is_err());
         assert_eq!(history.ticks(Kind::Inputs).unwrap(), []);
@@ -588,43 +603,11 @@ mod tests {
             [0, 600, 365 * 86_400].map(|ahead| Some(ENDED + seconds(ahead))).into_iter().chain([None])
         {
             for (first, ran) in [1, 30, 500].into_iter().flat_map(|first| [2, 60].map(|ran| (first, ran))) {
-                let [(ticks, ids), (more_ticks, more_ids)] =
-                    [first, first + ran].map(|it| skipped(ended, ENDED + seconds(it), BodyId(HOUSE)));
-                assert!(ticks > first * TICKS_PER_SECOND && more_ids > ids, "{ended:?}");
+                let [ticks, more_ticks] =
+                    [first, first + ran].map(|it| skipped_ticks(ended, ENDED + seconds(it)));
+                assert!(ticks > first * TICKS_PER_SECOND, "{ended:?}");
                 assert!(more_ticks > ticks + HISTORY_CHECKPOINT_EVERY + ran * TICKS_PER_SECOND, "{ended:?}");
             }
         }
-    }
-
-    #[test]
-    fn a_second_restore_skips_the_ids_of_a_full_house_that_came_after_the_first() {
-        let [first, second] = [0, 600]
-            .map(|later| skipped(Some(ENDED), ENDED + DAY + Duration::from_secs(later), BodyId(HOUSE)).1);
-        assert!(second >= first + HOUSE, "an id is given twice");
-        assert!((3..=3600).all(|later| ids_apart(later) >= HOUSE));
-        assert!((3600..86_400).filter(|&later| ids_apart(later) < HOUSE).count() < 120);
-    }
-
-    /// Bug 30. `restore` cannot know of an earlier one, and there are too few ids for every moment to have its own.
-    #[test]
-    #[should_panic(expected = "an id is given twice")]
-    fn two_restores_give_no_id_twice_however_far_apart_they_are() {
-        assert!((3600..86_400).all(|later| ids_apart(later) >= HOUSE), "an id is given twice");
-    }
-
-    #[test]
-    fn a_history_that_is_ten_years_old_leaves_most_body_ids() {
-        assert!(
-            (0..100).all(|days| skipped(Some(ENDED), ENDED + DAY * (3653 + days), BodyId(0)).1 < 1 << 28)
-        );
-    }
-
-    #[test]
-    fn a_world_that_is_restored_every_night_for_a_year_has_ids_left() {
-        let mut last = BodyId(0);
-        for night in 0..365 {
-            last.0 += HOUSE + skipped(Some(ENDED), ENDED + Duration::from_secs(60 + 10 * night), last).1;
-        }
-        assert!(u64::from(last.0) < IDS_AT_THE_OPENING, "{last:?}");
     }
 }

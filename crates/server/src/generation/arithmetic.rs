@@ -1,7 +1,7 @@
-//! A generation opens on one machine's word: no log has the digests of the last second or two. So that machine must
-//! first show that it computes rightly.
+//! Catches most faulty machines before `upgrade` or `restore` has changed anything. The archives catch the rest, when they
+//! compute the opening again (`derivation`).
 
-use quayside_cluster::archive::Replayer;
+use quayside_archive::Replayer;
 use quayside_world::{Digest, Events, Rules, World, scenes};
 
 use crate::misuse;
@@ -11,13 +11,6 @@ const KNOWN_DIGEST: &str = "f933569881c14bec";
 
 /// What `replay` comes to, if it does so twice, on two threads that each get a known result before it and after it.
 pub(super) fn checked(replay: impl Fn() -> anyhow::Result<Replayer> + Sync) -> anyhow::Result<Replayer> {
-    let faulty = |how| {
-        misuse!("this machine computes wrongly: {how}. Nothing has been changed; do this on another machine")
-    };
-    let check = || {
-        anyhow::ensure!(riot().to_string() == KNOWN_DIGEST, faulty("a known crowd comes to another state"));
-        Ok(())
-    };
     let once = || {
         check()?;
         let replayer = replay();
@@ -31,6 +24,16 @@ pub(super) fn checked(replay: impl Fn() -> anyhow::Result<Replayer> + Sync) -> a
     let [ours, theirs] = [&first, &second].map(|it| (it.world().digest(), it.world().bodies()));
     anyhow::ensure!(ours == theirs, faulty("it stepped the last ticks twice, to two states"));
     Ok(first)
+}
+
+/// Whether this thread comes to a known result.
+pub(crate) fn check() -> anyhow::Result<()> {
+    anyhow::ensure!(riot().to_string() == KNOWN_DIGEST, faulty("a known crowd comes to another state"));
+    Ok(())
+}
+
+fn faulty(how: &str) -> crate::Misuse {
+    misuse!("this machine computes wrongly: {how}. Nothing has been changed; do this on another machine")
 }
 
 /// Two seconds of a crowd that presses, jumps, shoves and surfs.
@@ -69,18 +72,5 @@ mod tests {
             Ok(Replayer::new(&FullCheckpoint { checkpoint, lots: Vec::new() }))
         };
         assert!(checked(slips).is_err_and(|error| error.to_string().contains("two states")));
-    }
-
-    /// Bug 118. Nothing on this machine knows where the last ticks should end.
-    #[test]
-    #[should_panic(expected = "a wrong world opens")]
-    fn a_fault_that_spares_the_riot_and_strikes_alike_twice_opens_no_generation() {
-        let step = |fault: u64| {
-            let checkpoint =
-                Checkpoint { digest: Digest(fault), ..Checkpoint::opening(Venue::plaza()) }.into();
-            Replayer::new(&FullCheckpoint { checkpoint, lots: Vec::new() })
-        };
-        let opened = checked(|| Ok(step(1))).ok().map(|it| it.world().digest());
-        assert!(opened.is_none_or(|it| it == step(0).world().digest()), "a wrong world opens");
     }
 }

@@ -1,11 +1,15 @@
 //! What a restore has found. It is stored with the new generation's first checkpoint: until that generation has history
 //! of its own, another restore starts from there, and must come to the same.
 
+use quayside_formats::Record;
 use quayside_wire::TicketKey;
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Hole;
+
+/// None if an upgrade has opened the generation.
+pub const FINDINGS: Record<Option<Findings>> = Record::named("findings");
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Findings {

@@ -5,23 +5,25 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Context;
-use quayside_cluster::archive::Replayer;
-use quayside_cluster::log::Remains;
+use quayside_archive::Replayer;
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::history::SEGMENT_TICKS;
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::tick_events::{Handoff, Join, TickEvents};
+use quayside_log::Remains;
 use quayside_wire::PlayerId;
 use quayside_world::{
     Block, Body, BodyId, Bounds, Digest, Input, InputNumber, Intent, Place, Tick, Venue, Zone, third,
 };
 
-use super::stopped::{Log, entry, inputs};
+use super::logs::Log;
+use super::stopped::inputs;
 use crate::archive::stored::{compress, decompress, encode};
 use crate::archive::{Kind, StoredFile};
-use crate::misuse;
 
+/// The version of the rules that this build had.
+pub const RULES: u32 = 3;
 const INPUT_BYTES: usize = 12;
 
 type Lots = BTreeMap<BodyId, LotId>;
@@ -208,36 +210,6 @@ impl Tail {
         Ok(())
     }
 
-    /// Steps from `start` through `last` by the rules of that build. Its own bodies are in one of the `checkpoints`,
-    /// unless it is the opening.
-    pub fn replay(
-        &self,
-        start: &FullCheckpoint,
-        checkpoints: impl Iterator<Item = Vec<u8>>,
-        remains: &Remains,
-        last: Tick,
-    ) -> anyhow::Result<Replayer> {
-        anyhow::ensure!(
-            remains.rules == 3,
-            misuse!("this program lacks version {} of the rules", remains.rules)
-        );
-        let Checkpoint { tick, digest, ref venue, .. } = *start.checkpoint;
-        let opening = (tick == Tick::OPENING)
-            .then(|| (third::World { tick, digest, venue: venue.clone(), bodies: Vec::new() }, Lots::new()));
-        let mut found = checkpoints.filter_map(|bytes| read_checkpoint(&bytes).ok()).chain(opening);
-        let (mut world, mut lots) =
-            found.find(|(world, _)| world.tick == tick).context("a checkpoint can no longer be read")?;
-        for tick in tick.next().through(last) {
-            let TickEvents { handoffs, joins, leaves, venue, .. } = &*entry(remains, tick)?.tick_events;
-            lots.extend(handoffs.iter().flat_map(|it| it.bodies.iter().map(|&body| (body, it.taker))));
-            lots.extend(joins.iter().map(|join| (join.body, join.lot)));
-            let joins = Vec::from_iter(joins.iter().map(|join| (join.body, join.place)));
-            let leaves = Vec::from_iter(leaves.iter().map(|&(body, _)| body));
-            world.step(&joins, &leaves, venue.as_ref(), inputs(remains, tick));
-        }
-        Ok(Replayer::new(&carried_over(&world, &lots)))
-    }
-
     /// The segments of the ticks after `stored`, of which the last may be short.
     pub fn last_segments(
         &self,
@@ -273,6 +245,30 @@ impl Tail {
         };
         stored.next().through(last).step_by(SEGMENT_TICKS as usize).map(segment).collect()
     }
+}
+
+/// Steps by the rules of that build. Its own bodies are in the `file` of `start`, unless that is the world's empty opening.
+pub fn replay(
+    start: &FullCheckpoint,
+    file: Option<&[u8]>,
+    entries: &[crate::archive::Entry],
+) -> anyhow::Result<Replayer> {
+    let Checkpoint { tick, digest, ref venue, .. } = *start.checkpoint;
+    let (mut world, mut lots) = match tick {
+        Tick::OPENING => {
+            (third::World { tick, digest, venue: venue.clone(), bodies: Vec::new() }, Lots::new())
+        }
+        _ => read_checkpoint(file.context("a checkpoint can no longer be read")?)?,
+    };
+    for entry in entries {
+        let TickEvents { handoffs, joins, leaves, venue, .. } = &*entry.tick_events;
+        lots.extend(handoffs.iter().flat_map(|it| it.bodies.iter().map(|&body| (body, it.taker))));
+        lots.extend(joins.iter().map(|join| (join.body, join.lot)));
+        let joins = Vec::from_iter(joins.iter().map(|join| (join.body, join.place)));
+        let leaves = Vec::from_iter(leaves.iter().map(|&(body, _)| body));
+        world.step(&joins, &leaves, venue.as_ref(), &entry.inputs);
+    }
+    Ok(Replayer::new(&carried_over(&world, &lots)))
 }
 
 fn read_shard<'a>(
@@ -365,7 +361,8 @@ fn convert(old: &frozen::TickEvents) -> TickEvents {
 fn venue((size, zones, blocks): &frozen::Venue) -> Venue {
     let bounds = |(min, max)| Bounds { min: place(min), max: place(max) };
     let zones = zones.iter().map(|(name, &rect)| (name.clone(), Zone::open(bounds(rect)))).collect();
-    let blocks = blocks.iter().map(|&(rect, height)| Block { rect: bounds(rect), height }).collect();
+    let blocks =
+        blocks.iter().map(|&(rect, height)| Block { rect: bounds(rect), height, underside: 0 }).collect();
     Venue { zones, ..Venue::hall(place(*size), blocks) }
 }
 
@@ -384,9 +381,9 @@ fn word(bytes: &[u8], at: usize) -> u32 {
 
 #[cfg(test)]
 mod tests {
-    use quayside_cluster::log::Residents;
     use quayside_cluster::protocol::history::Link;
     use quayside_cluster::protocol::lineage::WorldId;
+    use quayside_log::Residents;
     use quayside_world::{PlayerRole, units};
 
     use super::*;
@@ -418,6 +415,8 @@ mod tests {
         };
         let old = full_checkpoint(&checkpoint_with_a_fan_at(stood)).unwrap();
         let ending = Ending {
+            derivation: crate::generation::Derivation::starting_at(old.clone(), None),
+            last_ticks: Vec::new(),
             replayer: step(&old, 30),
             residents: Residents { players: [(fan, PlayerId(7))].into(), ..Residents::default() },
             legacy: Default::default(),

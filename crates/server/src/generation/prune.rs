@@ -96,9 +96,10 @@ fn prune_before(
     Ok(pruned)
 }
 
-/// The store may be too full for the opening. History is whole without the checkpoints before the cut, but for those that
+/// The store may be too full for the opening. History is whole without the reserve, and the checkpoints before the cut, but for those that
 /// stand beside an opening. Gives the sizes of those that it has deleted.
 fn make_room(history: &History, cut: Tick) -> Result<Vec<u64>, HistoryError> {
+    history.give_up_reserve()?;
     let (openings, mut spare) = (history.ticks(Kind::Opening)?, history.checkpoints()?);
     spare.retain(|&(tick, _)| tick < cut && openings.iter().all(|it| it.0 != tick));
     history.delete(spare.iter().map(|&(tick, _)| Kind::Checkpoint.name(tick)).collect())?;
@@ -133,7 +134,10 @@ fn choose_cut(
     }
     let candidates = history.checkpoints()?.into_iter().rev().map(|(tick, _)| tick);
     let candidates = candidates.filter(|&tick| stretch.start.0 < tick && tick <= old.min(kept));
-    let mut read = candidates.map(|tick| unless_lost(history.state(stretch, tick).map(|_| tick)));
+    let mut read = candidates.map(|tick| match history.is_abridged(tick)? {
+        true => Ok(None),
+        false => unless_lost(history.state(stretch, tick).map(|_| tick)),
+    });
     read.find_map(Result::transpose).transpose()
 }
 
@@ -160,6 +164,8 @@ fn opening_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<Openin
         doors_closed: residents.doors_closed,
         stewards: residents.stewards,
         ticket_keys: residents.ticket_keys,
+        numbering: residents.numbering,
+        is_off_air: residents.is_off_air,
         programme: residents.programme,
         pruned: Some(Cut { schedule: schedule.expect("the cut was dated by it"), assignment }),
     })

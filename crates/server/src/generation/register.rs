@@ -1,8 +1,8 @@
 //! What the tick events of a history add up to, apart from the bodies.
 
-use quayside_cluster::log::Residents;
 use quayside_cluster::protocol::assignment::Assignment;
 use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_log::Residents;
 use quayside_wire::Schedule;
 
 use crate::archive::Stretch;
@@ -25,6 +25,8 @@ impl Register {
             doors_closed: opening.doors_closed,
             stewards: opening.stewards,
             ticket_keys: opening.ticket_keys,
+            numbering: opening.numbering,
+            is_off_air: opening.is_off_air,
             programme: opening.programme,
             ..Residents::default()
         };

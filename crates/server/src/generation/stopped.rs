@@ -2,32 +2,28 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::Context;
-use quayside_cluster::archive::Replayer;
-use quayside_cluster::log::{Disk, Remains};
-use quayside_cluster::protocol::added;
 use quayside_cluster::protocol::address::Group;
-use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::history::{Head, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{Lineage, WorldId};
-use quayside_cluster::protocol::message::LogEnd;
-use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::{Address, Layout};
-use quayside_world::{Input, RULES_VERSION, Rules, Tick};
+use quayside_formats::Format;
+use quayside_log::Remains;
+use quayside_world::{Input, RULES_VERSION, Tick};
 
-use super::{Ending, arithmetic, first_format};
+use super::logs::{Followed, Log};
+use super::{Derivation, Ending, arithmetic, first_format};
 use crate::archive::stored::FIRST_FORMATS_BUILD;
-use crate::archive::{self, Header, History, Kind, Segment, StoredFile, decode_full_checkpoint, unless_lost};
+use crate::archive::{
+    self, Header, History, Kind, MarkFile, Segment, StoredFile, decode_full_checkpoint, unless_lost,
+};
 use crate::files::Files;
-use crate::log::{EngineDisk, owner};
+use crate::log::owner;
 use crate::membership::{Found, Stamp};
 use crate::misuse;
-
-const READ_BYTES: usize = 1 << 20;
 
 /// Nothing in it is changed.
 pub struct Stopped {
@@ -35,70 +31,98 @@ pub struct Stopped {
     pub layout: Layout,
     /// None in the first format.
     pub lineage: Option<Lineage>,
-    is_of_second_format: bool,
+    /// The first has no shapes. Its logs are opened as the second's, and `first_format` reads what is in them.
+    format: Format,
+    /// The program that ran it, where that is known without the store.
+    pub build: Option<String>,
+    /// Logs that were followed while it ran lack the inputs up to this tick.
+    pub forgotten: Tick,
 }
 
-/// One replica's.
-pub struct Log {
-    pub snapshot: Option<LogSnapshot>,
-    pub entries: Vec<Entry>,
-    /// How far other groups are known to have committed.
-    marks: Vec<(Group, LogEnd)>,
-    /// Its replica has been trusted on this disk. Until then it may lack what it acknowledged on the one before.
-    recovered: bool,
-}
+/// Gives one replica's log. The error is `InvalidData` if that is corrupt.
+type LogOf<'a> = &'a mut dyn FnMut(Address) -> io::Result<Log>;
 
 impl Stopped {
-    /// Refuses a mixture of worlds or of formats.
-    pub fn open(parts: PathBuf, layout: Layout) -> anyhow::Result<Stopped> {
+    /// Refuses a mixture of worlds or of formats. None if the parts have started, but no world has opened.
+    pub fn open(parts: PathBuf, layout: Layout) -> anyhow::Result<Option<Stopped>> {
         let folders = Files::real().list(&parts).unwrap_or_default();
+        let formats = folders.iter().map(|it| Stamp::format_of(it)).collect::<Result<Vec<_>, _>>()?;
         let stamped = Vec::from_iter(folders.iter().filter_map(|it| Some((it, Stamp::lineage_in(it)?))));
         let Some(&(newest, lineage)) = stamped.iter().max_by_key(|(_, lineage)| lineage.starts) else {
-            return Ok(Stopped { parts, layout, lineage: None, is_of_second_format: false });
+            let is_unstamped = formats.iter().all(Option::is_none);
+            let is_first = is_unstamped || folders.iter().any(|it| Stamp::is_of_first_format(it));
+            return Ok(is_first.then_some(Stopped {
+                parts,
+                layout,
+                lineage: None,
+                format: Format::Second,
+                build: None,
+                forgotten: Tick::OPENING,
+            }));
         };
-        let (is_of_second_format, newest) = (Stamp::is_of_second_format(newest), newest.display());
-        for folder in &folders {
+        let (format, newest) = (Stamp::format_of(newest)?.context("a stamp has vanished")?, newest.display());
+        for (folder, their_format) in folders.iter().zip(formats) {
             let (name, theirs) = (folder.display(), Stamp::lineage_in(folder));
-            if let Some(format) = Stamp::unreleased_format_of(folder) {
-                return Err(misuse!(
-                    "{name} is in format {format}, which no release had and this program cannot read; go on with the \
-                     build that wrote it"
-                )
-                .into());
-            } else if let Some((why, theirs)) =
-                theirs.and_then(|it| Some((lineage.reconcile(&it).err()?, it)))
-            {
+            if let Some((why, theirs)) = theirs.and_then(|it| Some((lineage.reconcile(&it).err()?, it))) {
                 return Err(
                     misuse!("{name} holds {theirs}, and {newest} {why}: {lineage}; move one away").into()
                 );
-            } else if theirs.is_none() && matches!(Stamp::read(folder)?, Found::Outdated(_)) {
+            } else if their_format != Some(format)
+                && folder.is_dir()
+                && Stamp::read(folder)? != Found::Nothing
+            {
                 return Err(misuse!("{name} is of another format than {newest}; move one away").into());
             }
         }
-        Ok(Stopped { parts, layout, lineage: Some(lineage), is_of_second_format })
+        Ok(Some(Stopped {
+            parts,
+            layout,
+            lineage: Some(lineage),
+            format,
+            build: None,
+            forgotten: Tick::OPENING,
+        }))
     }
 
-    /// With the segments that the store lacks, and how what it had been given ends. Logs are opened in `scratch`, as opening one may mend it.
+    /// With the segments that the store lacks, and how what it had been given ends. Logs are opened by way of `scratch`.
     pub fn read(&self, store: &History, scratch: &Path) -> anyhow::Result<(Ending, Vec<StoredFile>, Head)> {
+        let mut log_of = |replica: Address| {
+            let name = replica.to_string();
+            Log::read(self.format, &self.parts.join(&name).join("log"), &scratch.join(name), None)
+        };
+        self.read_from(&mut log_of, &mut Followed::default(), store)
+    }
+
+    /// The same, of logs that are elsewhere. A shard's may leave out what has been `followed` already.
+    pub fn read_from(
+        &self,
+        log_of: LogOf,
+        followed: &mut Followed,
+        store: &History,
+    ) -> anyhow::Result<(Ending, Vec<StoredFile>, Head)> {
         let (mut remains, mut old) = (Remains::default(), first_format::Tail::default());
         let (mut ends, mut marks) = (BTreeMap::new(), Vec::new());
         for group in [Group::Control].into_iter().chain(self.layout.shards().map(Group::Shard)) {
-            let log = self.longest_log(group, scratch)?;
+            let log = self.longest_log(group, log_of)?;
             ends.insert(group, log.end());
             marks.extend_from_slice(&log.marks);
             let read = match self.lineage {
-                Some(_) => self.take_in(&mut remains, group, &log),
+                Some(_) if group == Group::Control => log.tell(&mut remains),
+                Some(_) => {
+                    log.continuing(followed.entry(group).or_default()).map(|it| remains.add_shard(group, it))
+                }
                 None => old.read(group, &log, &mut remains),
             };
             read.with_context(|| {
                 misuse!("cannot read the log of {}", Address::Log(group, Default::default()))
             })?;
         }
-        if self.is_of_second_format {
-            remains.lack_spectators();
-        }
         let sealed =
             *remains.tick_events.keys().next_back().ok_or_else(|| misuse!("no world has opened here"))?;
+        for archive in self.layout.archives() {
+            let mark = MarkFile::in_folder(Files::real(), &self.parts.join(archive.to_string())).load();
+            marks.extend(mark.map(|it| (Group::Control, it.entry)));
+        }
         let unmet = marks.iter().find(|(group, mark)| ends.get(group) < Some(&(mark.term, mark.index)));
         if let Some(group) = remains.left_behind().or(unmet.map(|&(group, _)| group)) {
             return Err(misuse!(
@@ -108,16 +132,12 @@ impl Stopped {
             )
             .into());
         }
-        // Calls and inputs may have been accepted for ticks whose events were never sealed. In those nothing else
-        // happens.
-        let called = remains.unsealed.take().map(|tick_events| (tick_events.tick, Arc::new(tick_events)));
-        remains.tick_events.extend(called);
-        // A generation ends with a file, which accounts for any idle ticks before it.
-        let (archived, head) = remains.archived;
-        let least = if self.lineage.is_some() && head.stored() < archived { archived.next() } else { sealed };
-        let last =
-            remains.inputs.keys().chain(remains.tick_events.keys()).fold(least, |last, &tick| last.max(tick));
-        remains.inputs.values_mut().for_each(|inputs| inputs.sort_unstable());
+        let (last, (archived, head)) = (remains.conclude(self.lineage.is_some()), remains.archived);
+        // What a running replica says of how far history has got need not be committed.
+        anyhow::ensure!(
+            self.forgotten <= archived.min(remains.kept),
+            "the control group has taken back entries that were read earlier; try again"
+        );
 
         let stored = store.segments()?.last().map_or(Tick::OPENING, |&(tick, _)| tick);
         if stored > sealed {
@@ -129,7 +149,7 @@ impl Stopped {
         }
         let header = self.header(store, stored, remains.rules)?;
         let (files, link) = match self.lineage {
-            Some(_) => last_segments(&remains, &header, last)?,
+            Some(_) => last_segments(self.format, &remains, &header, last)?,
             None => (old.last_segments(&remains, stored.max(remains.archived.0), last)?, Link::default()),
         };
         if self.lineage.is_some() {
@@ -137,13 +157,11 @@ impl Stopped {
         }
 
         let start = self.checkpoint(&remains, sealed)?;
-        let replayer = arithmetic::checked(|| match self.lineage {
-            Some(_) => replay(&start, &header, &remains, last),
-            None => {
-                old.replay(&start, self.checkpoint_paths().filter_map(|it| fs::read(it).ok()), &remains, last)
-            }
-        })?;
-        let account = match header.rules {
+        let last_ticks = start.checkpoint.tick.next().through(last).map(|tick| entry(&remains, tick));
+        let (last_ticks, derivation) =
+            (last_ticks.collect::<Result<Vec<_>, _>>()?, self.derivation_of(start)?);
+        let replayer = arithmetic::checked(|| derivation.replay(&header, &last_ticks))?;
+        let mut account = match header.rules {
             RULES_VERSION => format!("opened anew, with every body where it was in tick {last}."),
             version => {
                 format!(
@@ -151,8 +169,18 @@ impl Stopped {
                 )
             }
         };
+        if self.lineage.is_some() && self.format == Format::Second {
+            account += " Build e83258b kept no record of who was watching, so its spectators must join again";
+            account += if remains.residents.doors_closed {
+                ", which they cannot until `operate open-doors`."
+            } else {
+                "."
+            };
+        }
         Ok((
             Ending {
+                derivation,
+                last_ticks,
                 replayer,
                 residents: remains.residents,
                 legacy: remains.legacy,
@@ -164,6 +192,20 @@ impl Stopped {
             files,
             if self.lineage.is_some() { head } else { Head::at(archived, Link::default()) },
         ))
+    }
+
+    /// If the generation has kept no checkpoint but its first, that may never have been confirmed.
+    fn derivation_of(&self, start: FullCheckpoint) -> anyhow::Result<Derivation> {
+        let tick = start.checkpoint.tick;
+        let folders = self.layout.archives().map(|archive| self.parts.join(archive.to_string()));
+        let found = folders.filter_map(|folder| Derivation::read(&folder, tick).transpose());
+        found.reduce(Result::or).unwrap_or_else(|| {
+            let mut files = self.checkpoint_paths().filter_map(|path| fs::read(path).ok());
+            let is_its = |bytes: &Vec<u8>| {
+                first_format::full_checkpoint(bytes).is_ok_and(|it| it.checkpoint.tick == tick)
+            };
+            Ok(Derivation::starting_at(start, files.find(is_its)))
+        })
     }
 
     fn checkpoint_paths(&self) -> impl Iterator<Item = PathBuf> {
@@ -178,12 +220,17 @@ impl Stopped {
             return Ok(Header { world, generation: 1, rules, build: FIRST_FORMATS_BUILD.into() });
         };
         let build = unless_lost(store.read(Kind::Segment, stored, |file| Ok(file.header.build.clone())))?;
-        Ok(Header { world, generation, rules, build: build.unwrap_or("unknown".into()) })
+        Ok(Header {
+            world,
+            generation,
+            rules,
+            build: build.or(self.build.clone()).unwrap_or("unknown".into()),
+        })
     }
 
     /// By Raft's own order. It has every entry that was committed, unless more disks are old than a group survives.
-    fn longest_log(&self, group: Group, scratch: &Path) -> anyhow::Result<Log> {
-        let logs = self.logs(group, scratch)?;
+    fn longest_log(&self, group: Group, log_of: LogOf) -> anyhow::Result<Log> {
+        let logs = self.logs(group, log_of)?;
         if let Some(stamped) = self.lineage.filter(|_| group == Group::Control) {
             self.check_start_was_committed(&stamped, &logs)?;
         }
@@ -193,7 +240,7 @@ impl Stopped {
 
     /// As after a restart of a whole group, every replica must be a witness, and most must have caught up. A majority
     /// alone is not enough: one of it may be old, and the others behind.
-    fn logs(&self, group: Group, scratch: &Path) -> anyhow::Result<Vec<Log>> {
+    fn logs(&self, group: Group, log_of: LogOf) -> anyhow::Result<Vec<Log>> {
         let (mut logs, mut lacking) = (Vec::new(), Vec::new());
         for replica in self.layout.replicas_of(group) {
             let folder = self.parts.join(replica.to_string());
@@ -207,8 +254,12 @@ impl Stopped {
                 owner::is_claimed_by(&Files::real(), replica, self.layout, &folder)
                     .with_context(|| misuse!("cannot use {name}"))?;
             }
-            match Log::read(&folder.join("log"), &scratch.join(replica.to_string())) {
-                Ok(log) if log.end() > (0, 0) => {
+            match log_of(replica) {
+                Ok(mut log) if log.end() > (0, 0) => {
+                    if self.lineage.is_some() {
+                        log.convert(self.format, group)
+                            .with_context(|| misuse!("cannot read the log in {name}"))?;
+                    }
                     if !log.recovered && self.lineage.is_some() {
                         lacking.push(format!("{replica} has not caught up since it was empty"));
                     }
@@ -239,7 +290,7 @@ impl Stopped {
         let mut lacking = 0;
         for log in logs {
             let mut remains = Remains::default();
-            self.take_in(&mut remains, Group::Control, log)?;
+            log.tell(&mut remains)?;
             lacking += usize::from(
                 remains.lineage.starts < stamped.starts || remains.lineage.reconcile(stamped).is_err(),
             );
@@ -252,11 +303,6 @@ impl Stopped {
             ));
         }
         Ok(())
-    }
-
-    fn take_in(&self, remains: &mut Remains, group: Group, log: &Log) -> anyhow::Result<()> {
-        let mut read = || Ok(remains.read(group, log.snapshot.as_ref(), &log.entries)?);
-        if self.is_of_second_format { added::left_out(read) } else { read() }
     }
 
     /// An archive saves only what is final, so any that is later than the logs shows that they are old.
@@ -296,7 +342,8 @@ impl Stopped {
         let kept = remains.kept;
         let lost = || {
             misuse!(
-                "no archive has the checkpoint of tick {kept} as the log describes it; run the world until one is kept"
+                "no archive has the checkpoint of tick {kept} as the log describes it; run the world until one is kept, \
+                 or use `quayside restore` if it does not run"
             )
         };
         Ok(chosen.ok_or_else(lost)?)
@@ -315,64 +362,9 @@ impl Stopped {
     }
 }
 
-impl Log {
-    fn read(folder: &Path, copy: &Path) -> io::Result<Log> {
-        if !folder.try_exists()? {
-            return Ok(Log { snapshot: None, entries: Vec::new(), marks: Vec::new(), recovered: false });
-        }
-        fs::create_dir_all(copy)?;
-        for file in Files::real().list(folder)? {
-            fs::copy(&file, copy.join(file.file_name().expect("it was listed")))?;
-        }
-        let mut disk = EngineDisk::open(&Files::real(), copy)?;
-        let (marks, recovered) = (disk.marks()?, disk.has_recovered());
-        let mut log = Log { snapshot: disk.snapshot()?, entries: Vec::new(), marks, recovered };
-        while let entries @ [_, ..] = &disk.read(log.end().1 + 1, READ_BYTES)?[..] {
-            log.entries.extend_from_slice(entries);
-        }
-        drop(disk);
-        fs::remove_dir_all(copy).map(|()| log)
-    }
-
-    /// Its last term and index.
-    fn end(&self) -> (u64, u64) {
-        let snapshot = self.snapshot.as_ref().map(|snapshot| (snapshot.term, snapshot.index));
-        self.entries.last().map(|entry| (entry.term, entry.index)).or(snapshot).unwrap_or_default()
-    }
-}
-
-/// Ticks that may be final are stepped by the rules that made them.
-fn replay(
-    start: &FullCheckpoint,
-    header: &Header,
-    remains: &Remains,
-    last: Tick,
-) -> anyhow::Result<Replayer> {
-    let Header { rules, build, .. } = header;
-    let rules = Rules::of(*rules).ok_or_else(|| {
-        misuse!(
-            "this program cannot step version {rules} of the rules, which made this world; use build {build}"
-        )
-    })?;
-    let mut replayer = Replayer::new(start).under(rules);
-    for tick in start.checkpoint.tick.next().through(last) {
-        let entry = entry(remains, tick)?;
-        replayer.step(&entry.tick_events, &entry.inputs);
-    }
-    Ok(replayer)
-}
-
 pub fn entry(remains: &Remains, tick: Tick) -> anyhow::Result<archive::Entry> {
-    let tick_events = match (remains.tick_events.get(&tick), remains.tick_events.range(..tick).next_back()) {
-        (Some(tick_events), _) => tick_events.clone(),
-        (None, Some((_, last))) => Arc::new(TickEvents {
-            tick,
-            plan: last.plan,
-            member_hashes: last.member_hashes.clone(),
-            ..TickEvents::default()
-        }),
-        (None, None) => anyhow::bail!("the log no longer has tick {tick}"),
-    };
+    let tick_events =
+        remains.events_of(tick).with_context(|| format!("the log no longer has tick {tick}"))?;
     Ok(archive::Entry { tick_events, inputs: inputs(remains, tick).to_vec() })
 }
 
@@ -381,17 +373,24 @@ pub fn inputs(remains: &Remains, tick: Tick) -> &[Input] {
 }
 
 /// The same files as an archive would write, or has written, except that the last is always stored, and may be short.
-fn last_segments(remains: &Remains, header: &Header, last: Tick) -> anyhow::Result<(Vec<StoredFile>, Link)> {
+fn last_segments(
+    format: Format,
+    remains: &Remains,
+    header: &Header,
+    last: Tick,
+) -> anyhow::Result<(Vec<StoredFile>, Link)> {
     let ((archived, mut head), mut files) = (remains.archived, Vec::new());
     for first in archived.next().through(last).step_by(SEGMENT_TICKS as usize) {
         let ticks = first.through(last).take(SEGMENT_TICKS as usize);
         let segment = Segment { entries: ticks.map(|tick| entry(remains, tick)).collect::<Result<_, _>>()? };
-        let (file, after) = match StoredFile::segment_unless_idle(header, head, &segment) {
-            (None, _) if first + SEGMENT_TICKS > last => {
-                let (file, after) = StoredFile::segment(header, head, &segment);
+        // Until the sixth format, archives stored every tick that had a body.
+        let is_left_out = |after: &Head| format as u8 > Format::Fifth as u8 || !after.idle.has_bodies();
+        let (file, after) = match StoredFile::head_if_idle(head, &segment).filter(is_left_out) {
+            Some(after) if first + SEGMENT_TICKS <= last => (None, after),
+            _ => {
+                let (file, after) = StoredFile::segment_as(format, header, head, &segment);
                 (Some(file), after)
             }
-            packed => packed,
         };
         files.extend(file);
         head = after;
@@ -406,8 +405,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_folder_of_an_unreleased_format_is_neither_run_nor_upgraded() {
-        for format in [3, 4] {
+    fn a_folder_of_an_unreleased_or_a_newer_format_is_neither_run_nor_upgraded() {
+        for format in [3, 4, Format::CURRENT as u32 + 1] {
             let parts = tempfile::tempdir().unwrap();
             let folder = parts.path().join("control-0");
             let mut stamp = Stamp::new(Lineage::of_generation(WorldId(1), 1, StartId(1)));

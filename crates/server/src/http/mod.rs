@@ -7,13 +7,14 @@ mod arrival;
 mod places;
 mod server;
 
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 pub use hyper::{HeaderMap, Method};
 pub use rustls::ServerConfig as TlsConfig;
 use serde::Serialize;
 
+pub(crate) use self::server::MOST_BODY_BYTES;
 pub use self::server::serve;
 
 /// The header in which whoever passes a call on says for how many milliseconds it has waited already.
@@ -22,6 +23,13 @@ pub const WAITED_MS: &str = "waited-ms";
 pub trait Route: Send + Sync {
     /// None for a request that is not its own.
     fn answer(&self, request: &Request) -> Option<Reply>;
+}
+
+/// For one that is served at several addresses.
+impl<Shared: Route> Route for Arc<Shared> {
+    fn answer(&self, request: &Request) -> Option<Reply> {
+        Shared::answer(self, request)
+    }
 }
 
 #[derive(Default)]
@@ -71,7 +79,13 @@ impl Request {
 
     /// The token of an `Authorization: Bearer` header, or nothing.
     pub fn bearer(&self) -> &str {
-        self.header("authorization").and_then(|it| it.strip_prefix("Bearer ")).unwrap_or_default()
+        self.credentials("Bearer").unwrap_or_default()
+    }
+
+    /// What follows this scheme in the `Authorization` header. A scheme has no case.
+    pub fn credentials(&self, scheme: &str) -> Option<&str> {
+        let (given, credentials) = self.header("authorization")?.split_once(' ')?;
+        given.eq_ignore_ascii_case(scheme).then(|| credentials.trim())
     }
 
     pub fn parameter(&self, name: &str) -> Option<String> {

@@ -4,10 +4,12 @@ use std::fs::{self, OpenOptions};
 use std::io;
 use std::path::Path;
 use std::process::{Command, ExitStatus, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde::{Deserialize, Serialize};
+
+use super::Cores;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
@@ -26,6 +28,7 @@ impl Usage {
 /// Dropping it kills the process.
 pub struct Child {
     process: std::process::Child,
+    pub started: Instant,
     usage: Usage,
     /// Once this is known, the process id may be another's.
     ended: Option<ExitStatus>,
@@ -39,7 +42,15 @@ impl Child {
             OpenOptions::new().append(true).create(true).open(log).map_or_else(|_| Stdio::null(), Stdio::from)
         };
         let process = command.stdout(output()).stderr(output()).spawn()?;
-        Ok(Child { process, usage: Usage::default(), ended: None })
+        Ok(Child { process, started: Instant::now(), usage: Usage::default(), ended: None })
+    }
+
+    /// The same, kept to `cores` if there are any.
+    pub fn spawn_on(cores: Option<&Cores>, command: &mut Command, log: &Path) -> io::Result<Child> {
+        match cores {
+            Some(cores) => cores.confine(|| Child::spawn(command, log))?,
+            None => Child::spawn(command, log),
+        }
     }
 
     pub fn signal(&self, signal: Signal) {
@@ -55,6 +66,13 @@ impl Child {
         self.ended = self.process.wait().ok();
     }
 
+    /// Whether every thread of it has stopped, as after SIGSTOP.
+    pub fn is_stopped(&self) -> bool {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let id = WaitId::Pid(Pid::from_child(&self.process));
+        self.ended.is_none() && waitid(id, options).is_ok_and(|status| status.is_some())
+    }
+
     pub fn ended(&mut self) -> Option<ExitStatus> {
         self.ended = self.process.try_wait().expect("a child may be waited for");
         self.ended
@@ -64,7 +82,7 @@ impl Child {
     pub fn measure(&mut self) -> Usage {
         if self.ended.is_none() {
             self.usage.cpu = self.cpu().unwrap_or(self.usage.cpu);
-            self.usage.peak_resident_bytes = self.peak().unwrap_or(self.usage.peak_resident_bytes);
+            self.usage.peak_resident_bytes = self.memory("VmHWM:").unwrap_or(self.usage.peak_resident_bytes);
         }
         self.usage
     }
@@ -83,8 +101,13 @@ impl Child {
         Some(Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64))
     }
 
-    fn peak(&self) -> Option<u64> {
-        Some(self.status("VmHWM:")?.parse::<u64>().ok()? * 1024)
+    /// The memory that it holds now.
+    pub fn resident_bytes(&self) -> Option<u64> {
+        self.memory("VmRSS:").filter(|_| self.ended.is_none())
+    }
+
+    fn memory(&self, field: &str) -> Option<u64> {
+        Some(self.status(field)?.parse::<u64>().ok()? * 1024)
     }
 
     fn status(&self, field: &str) -> Option<String> {

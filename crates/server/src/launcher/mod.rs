@@ -1,6 +1,7 @@
 //! Running parts as child processes of this one.
 
 mod child;
+mod cores;
 mod supervise;
 
 use std::collections::BTreeMap;
@@ -15,11 +16,15 @@ use quayside_cluster::Address;
 pub use rustix::process::Signal;
 
 pub use self::child::{Child, Usage};
+pub use self::cores::Cores;
 pub use self::supervise::{Interrupt, Supervisor};
+use crate::config::OWN_POST;
 use crate::files::Files;
 use crate::{Config, misuse, process};
 
 const STOP_WITHIN: Duration = Duration::from_secs(3);
+/// Ticks stand still meanwhile.
+const HANG_UP_WITHIN: Duration = Duration::from_millis(200);
 /// Those of a launcher that has been killed outlive it for a moment.
 const DEAD_PARTS_LET_GO_WITHIN: Duration = Duration::from_secs(3);
 
@@ -48,6 +53,21 @@ impl Home {
         self.disks().join(part.to_string())
     }
 
+    /// Holds what `change` has staged, and its record.
+    pub fn changes(&self) -> PathBuf {
+        self.0.join("change")
+    }
+
+    /// While this file is there, the disks may have been succeeded, and no part that has one may say anything.
+    pub fn halt_marker(&self) -> PathBuf {
+        self.changes().join("halted")
+    }
+
+    /// Holds the programs that `change` may switch this machine to.
+    pub fn programs(&self) -> PathBuf {
+        self.0.join("programs")
+    }
+
     pub fn logs(&self) -> PathBuf {
         self.0.join("logs")
     }
@@ -66,10 +86,9 @@ impl Home {
         Ok(lock)
     }
 
-    /// A part that was started by itself holds only a lock on its own folder. If it is of an earlier build, one on its log.
+    /// A part that was started by itself holds only a lock on its own folder.
     pub fn check_no_part_runs(&self) -> anyhow::Result<()> {
-        let folders = Files::real().list(&self.disks()).unwrap_or_default();
-        let paths = Vec::from_iter(folders.into_iter().flat_map(|folder| [folder.join("log"), folder]));
+        let paths = Files::real().list(&self.disks()).unwrap_or_default();
         let is_held =
             |path| File::open(path).is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)));
         let patience = Instant::now() + DEAD_PARTS_LET_GO_WITHIN;
@@ -89,10 +108,14 @@ impl Home {
 pub struct Launcher {
     pub config: Config,
     pub home: Home,
+    /// Without them, parts run wherever this thread may.
+    pub cores: Option<Cores>,
     program: PathBuf,
     /// Added to each part's command line.
     flags: Vec<(&'static str, PathBuf)>,
     running: BTreeMap<Address, Child>,
+    /// Parts that have disks are stopped, and none is started.
+    is_halted: bool,
     /// By runs that are over.
     used: BTreeMap<Address, Usage>,
 }
@@ -104,9 +127,11 @@ impl Launcher {
         Launcher {
             config,
             home,
+            cores: None,
             program: program.into(),
             flags,
             running: BTreeMap::new(),
+            is_halted: false,
             used: BTreeMap::new(),
         }
     }
@@ -121,15 +146,16 @@ impl Launcher {
         self
     }
 
-    /// Does nothing if it is running.
+    /// Does nothing if it is running, or halted.
     pub fn start(&mut self, part: Address) -> anyhow::Result<()> {
-        if !self.running.contains_key(&part) {
+        if !(self.running.contains_key(&part) || self.is_halted && part.has_disk()) {
             let mut command = process::child(&self.program);
             command.arg("run").arg(part.to_string());
+            command.envs(self.config.parts.get(&part).map(|post| (OWN_POST, &post.inner)));
             for (flag, path) in &self.flags {
                 command.arg(flag).arg(path);
             }
-            let child = Child::spawn(&mut command, &self.home.log(part));
+            let child = Child::spawn_on(self.cores.as_ref(), &mut command, &self.home.log(part));
             self.running.insert(part, child.with_context(|| format!("cannot start {part}"))?);
         }
         Ok(())
@@ -153,6 +179,21 @@ impl Launcher {
             child.kill();
             let used = self.used.entry(part).or_default();
             *used = used.then(child.measure());
+        }
+    }
+
+    /// Returns once they are gone.
+    fn kill_all(&mut self) {
+        self.running.values().for_each(|child| child.signal(Signal::KILL));
+        Vec::from_iter(self.running.keys().copied()).into_iter().for_each(|part| self.kill(part));
+    }
+
+    /// Stops the parts that have disks where they are, or lets them go on.
+    pub fn set_halted(&mut self, is_halted: bool) {
+        if std::mem::replace(&mut self.is_halted, is_halted) != is_halted {
+            let with_disks = self.running.iter().filter(|(part, _)| part.has_disk());
+            with_disks
+                .for_each(|(_, child)| child.signal(if is_halted { Signal::STOP } else { Signal::CONT }));
         }
     }
 
@@ -186,17 +227,32 @@ impl Launcher {
         self.stop_by(Signal::INT, STOP_WITHIN);
     }
 
+    /// Kills every part, but gives gates a moment to hang up, so that their players dial again at once.
+    pub fn clear(&mut self) {
+        for (part, child) in &self.running {
+            child.signal(if matches!(part, Address::Gate(_)) { Signal::INT } else { Signal::KILL });
+        }
+        self.kill_after(HANG_UP_WITHIN);
+    }
+
     fn stop_by(&mut self, signal: Signal, within: Duration) {
+        if self.is_halted {
+            return self.kill_all();
+        }
         for child in self.running.values_mut() {
             child.measure();
             child.signal(signal);
             child.signal(Signal::CONT);
         }
-        let deadline = Instant::now() + within;
+        self.kill_after(within);
+    }
+
+    fn kill_after(&mut self, patience: Duration) {
+        let deadline = Instant::now() + patience;
         while !self.running.is_empty() && Instant::now() < deadline {
             sleep(Duration::from_millis(10));
             self.reap();
         }
-        Vec::from_iter(self.running.keys().copied()).into_iter().for_each(|part| self.kill(part));
+        self.kill_all();
     }
 }

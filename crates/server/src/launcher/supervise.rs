@@ -1,6 +1,6 @@
 //! Keeping parts running until told to stop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -42,7 +42,8 @@ impl Interrupt {
 pub struct Supervisor {
     pub launcher: Launcher,
     pub restarts_the_dead: bool,
-    began: Instant,
+    /// None if a show was under way by then.
+    began: Option<Instant>,
     next_start: BTreeMap<Address, Instant>,
 }
 
@@ -52,7 +53,7 @@ impl Supervisor {
         Supervisor {
             launcher,
             restarts_the_dead: true,
-            began: now,
+            began: Some(now),
             next_start: parts.into_iter().map(|part| (part, now)).collect(),
         }
     }
@@ -62,7 +63,9 @@ impl Supervisor {
     pub fn tend(&mut self) -> anyhow::Result<Vec<String>> {
         let mut news = Vec::new();
         for (part, status) in self.launcher.reap() {
-            if status.code() == Some(2) && self.began.elapsed() < OUTSET {
+            if !self.next_start.contains_key(&part) {
+                continue;
+            } else if status.code() == Some(2) && self.is_at_the_outset() {
                 return Err(misuse!("{part} cannot start:\n{}", self.launcher.last_words(part)).into());
             }
             if !self.restarts_the_dead {
@@ -71,18 +74,45 @@ impl Supervisor {
             let log = self.launcher.home.log(part);
             news.push(format!("{part} ended ({status}); see {}", log.display()));
         }
-        let now = Instant::now();
+        let (now, is_at_the_outset) = (Instant::now(), self.is_at_the_outset());
         for (part, next_start) in sims_last(&mut self.next_start) {
             if *next_start <= now && self.launcher.child(part).is_none() {
                 *next_start = now + RESTART_EVERY;
                 match self.launcher.start(part) {
                     // To give up would end the parts that still run.
-                    Err(error) if self.began.elapsed() >= OUTSET => news.push(format!("{error:#}")),
+                    Err(error) if !is_at_the_outset => news.push(format!("{error:#}")),
                     started => started?,
                 }
             }
         }
         Ok(news)
+    }
+
+    pub fn add(&mut self, part: Address) {
+        self.next_start.insert(part, Instant::now());
+    }
+
+    /// Ends a part for good. Returns whether it was being kept running.
+    pub fn dismiss(&mut self, part: Address) -> bool {
+        self.launcher.kill(part);
+        self.next_start.remove(&part).is_some()
+    }
+
+    fn is_at_the_outset(&self) -> bool {
+        self.began.is_some_and(|began| began.elapsed() < OUTSET)
+    }
+
+    /// From now on, no one part's failure ends the others.
+    pub fn carry_on_regardless(&mut self) {
+        self.began = None;
+    }
+
+    /// Keeps these running from now on. Any other hands its work over, and leaves.
+    pub fn keep_only(&mut self, parts: &BTreeSet<Address>) {
+        for (part, _) in self.next_start.extract_if(.., |part, _| !parts.contains(part)) {
+            self.launcher.signal(part, Signal::TERM);
+        }
+        parts.iter().for_each(|&part| _ = self.next_start.entry(part).or_insert_with(Instant::now));
     }
 
     /// Kills a part, and leaves it dead for a while.

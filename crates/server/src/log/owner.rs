@@ -26,7 +26,7 @@ pub fn is_claimed_by(files: &Files, replica: Address, layout: Layout, folder: &P
         theirs if theirs == ours || theirs.is_empty() => Ok(theirs == ours),
         theirs => Err(io::Error::other(format!(
             "it belongs to {theirs}, and this is {ours}; give each part its own folder, and the cluster.toml that \
-             `upgrade` or `restore` last wrote. Only `quayside upgrade --shards` changes a layout"
+             `upgrade` or `restore` last wrote. With that file, `change` or `upgrade` takes --shards and --replicas"
         ))),
     }
 }

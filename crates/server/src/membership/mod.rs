@@ -291,10 +291,10 @@ impl Membership {
 
 /// For a folder that this program cannot run as it is.
 pub fn outdated(folder: &Path, why: &str) -> Misuse {
-    let advice = match Stamp::unreleased_format_of(folder) {
-        Some(_) => "No release had that format, so `quayside restore` from its store",
-        None => "Stop the whole cluster and run `quayside upgrade --data DIR`",
-    };
+    if let Err(unreadable) = Stamp::format_of(folder) {
+        return unreadable;
+    }
+    let advice = "Stop the whole cluster and run `quayside upgrade --data DIR`";
     misuse!(
         "{} {why}. Nothing has been changed. {advice}, or go on with the program that wrote it",
         folder.display()

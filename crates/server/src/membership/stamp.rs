@@ -9,19 +9,19 @@ use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
 use quayside_cluster::protocol::lineage::{ClusterId, Lineage};
+use quayside_formats::Format;
 use quayside_world::RULES_VERSION;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::files::Files;
+use crate::{Misuse, misuse};
 
 pub(super) const FILE: &str = "world";
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
-/// Of logs and checkpoints. Raise it when a released program could no longer read them, and teach `upgrade` the
-/// one before. The first had no stamp.
-pub const FOLDER_FORMAT: u32 = 5;
-/// No release had them. Their entries have only some of the added fields.
-const UNRELEASED_FORMATS: [u32; 2] = [3, 4];
+/// Of logs and checkpoints. The first had no stamp.
+pub const FOLDER_FORMAT: u32 = Format::CURRENT as u32;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stamp {
@@ -36,6 +36,13 @@ pub struct Stamp {
     pub(super) first_name: Option<ClusterId>,
     /// None in a folder that has been prepared for a part, which may then be taken to any machine.
     location: Option<Location>,
+}
+
+/// Every format's stamp has these.
+#[derive(Deserialize)]
+struct Versions {
+    format: u32,
+    rules: u32,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -83,12 +90,6 @@ impl Stamp {
             tracing::warn!("{} is damaged, and will be written again", folder.join(FILE).display());
             return Ok(Found::Nothing);
         };
-        /// Every format has these.
-        #[derive(Deserialize)]
-        struct Versions {
-            format: u32,
-            rules: u32,
-        }
         let Versions { format, rules } = serde_json::from_str(json)?;
         Ok(match (format, rules) {
             (FOLDER_FORMAT, RULES_VERSION) => Found::Stamp(serde_json::from_str(json)?),
@@ -101,12 +102,22 @@ impl Stamp {
         Stamp::under_any_rules(folder).map(|stamp| stamp.lineage).filter(Lineage::is_named)
     }
 
-    pub fn is_of_second_format(folder: &Path) -> bool {
-        Stamp::under_any_rules(folder).is_some_and(|stamp| stamp.format == 2)
+    pub fn is_of_first_format(folder: &Path) -> bool {
+        !folder.join(FILE).exists() && unstamped(folder) != Found::Nothing
     }
 
-    pub fn unreleased_format_of(folder: &Path) -> Option<u32> {
-        Stamp::under_any_rules(folder).map(|stamp| stamp.format).filter(|it| UNRELEASED_FORMATS.contains(it))
+    /// None if it has no sound stamp. Fails if this program cannot read that format.
+    pub fn format_of(folder: &Path) -> Result<Option<Format>, Misuse> {
+        let Some(Versions { format, .. }) = json_in(folder) else { return Ok(None) };
+        let advice = match format > FOLDER_FORMAT {
+            true => "which is newer than this program's. Go on with the build that wrote it, or a later one",
+            false => {
+                "which no release had. Go on with the build that wrote it, or `quayside restore` from its store"
+            }
+        };
+        let refusal =
+            || misuse!("{} is in format {format}, {advice}. Nothing has been changed", folder.display());
+        Format::numbered(format).map(Some).ok_or_else(refusal)
     }
 
     /// Whether a folder has been copied or moved since it was stamped.
@@ -122,9 +133,7 @@ impl Stamp {
     }
 
     fn under_any_rules(folder: &Path) -> Option<Stamp> {
-        let stamp: Stamp =
-            serde_json::from_str(verified(&std::fs::read_to_string(folder.join(FILE)).ok()?)?).ok()?;
-        (2..=FOLDER_FORMAT).contains(&stamp.format).then_some(stamp)
+        json_in(folder).filter(|stamp: &Stamp| Format::numbered(stamp.format).is_some())
     }
 
     pub fn write(&self, files: &Files, folder: &Path) -> io::Result<()> {
@@ -179,6 +188,10 @@ impl Stamper {
     pub(super) fn starts(&self) -> u64 {
         self.starts.load(Ordering::Relaxed)
     }
+}
+
+fn json_in<T: DeserializeOwned>(folder: &Path) -> Option<T> {
+    serde_json::from_str(verified(&std::fs::read_to_string(folder.join(FILE)).ok()?)?).ok()
 }
 
 fn verified(text: &str) -> Option<&str> {

@@ -26,7 +26,7 @@ pub enum Origin {
 }
 
 pub struct Callers {
-    listener: TcpListener,
+    listeners: Vec<TcpListener>,
     pub hosts: BTreeSet<IpAddr>,
     waiting: [VecDeque<TcpStream>; 2],
     /// When to look at the kernel's queue, unless it is known to be empty.
@@ -37,9 +37,9 @@ pub struct Callers {
 }
 
 impl Callers {
-    pub fn new(listener: TcpListener, hosts: BTreeSet<IpAddr>, parts: usize) -> Callers {
+    pub fn new(listeners: Vec<TcpListener>, hosts: BTreeSet<IpAddr>, parts: usize) -> Callers {
         let (share, used_until) = (EXPECTED_EVERY / (2 * parts.max(1) as u32), Instant::now());
-        Callers { listener, hosts, waiting: Default::default(), look_at: None, share, used_until }
+        Callers { listeners, hosts, waiting: Default::default(), look_at: None, share, used_until }
     }
 
     pub fn on_knock(&mut self) {
@@ -51,8 +51,13 @@ impl Callers {
         if self.look_at.is_none_or(|due| Instant::now() < due) {
             return;
         }
+        self.look_at = (0..self.listeners.len()).filter_map(|nth| self.accept_at(nth)).min();
+    }
+
+    /// Returns when to look at this listener again.
+    fn accept_at(&mut self, nth: usize) -> Option<Instant> {
         for _ in 0..ACCEPTS_IN_A_TURN {
-            match self.listener.accept() {
+            match self.listeners[nth].accept() {
                 Ok((stream, from)) => {
                     let queue = usize::from(!self.hosts.contains(&from.ip()));
                     let waiting = &mut self.waiting[queue];
@@ -60,11 +65,12 @@ impl Callers {
                     waiting.drain(..waiting.len().saturating_sub(MOST_WAITING[queue]));
                 }
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return self.look_at = None,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return None,
                 // As for lack of files. The kernel's queue then fills, and nobody can knock any more.
-                Err(_) => return self.look_at = Some(Instant::now() + TRY_AGAIN_AFTER),
+                Err(_) => return Some(Instant::now() + TRY_AGAIN_AFTER),
             }
         }
+        self.look_at
     }
 
     pub fn next(&mut self, origin: Origin) -> Option<TcpStream> {

@@ -1,6 +1,7 @@
 //! One TLS connection between two parts. Either may send on it, whichever dialled.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
@@ -13,7 +14,7 @@ use super::Route;
 use super::backlog::Backlog;
 use super::callers::Origin;
 use super::frame::{self, Deframer, EncodedInputs, Flaw, Hello};
-use crate::keys::{Credentials, server_name};
+use crate::keys::{Credentials, Editions, server_name};
 use crate::membership::Provenance;
 
 /// The most that is read from one connection, or written to it, before the part gets its turn.
@@ -28,7 +29,8 @@ const CONNECT_WITHIN: Duration = Duration::from_millis(250);
 const GREET_WITHIN: Duration = Duration::from_secs(2);
 /// What the kernel has taken can no longer be dropped when it goes stale, so it is given little.
 const UNSENT_IN_KERNEL: u32 = 256 << 10;
-const LONGEST_HELLO: usize = 4 << 10;
+/// With a move of every replica of the largest layout.
+const LONGEST_HELLO: usize = 64 << 10;
 /// Gates face the public, so one that is broken into must not be able to fill the others' memory.
 const LONGEST_FROM_A_GATE: usize = 8 << 20;
 
@@ -45,8 +47,11 @@ pub enum Breakage {
 pub struct Link {
     pub stream: TcpStream,
     tls: Connection,
+    editions: Arc<Editions>,
     /// Known from the start if we dialled, and otherwise from the peer's hello.
     pub route: Option<Route>,
+    /// Where we dialled it, if we did.
+    pub dialled: Option<std::net::SocketAddr>,
     pub origin: Origin,
     /// The peer has proved who it is, and has our versions.
     pub greeted: bool,
@@ -54,6 +59,8 @@ pub struct Link {
     pub provenance: Option<Provenance>,
     /// From the peer's hello.
     pub place: u64,
+    pub moves: usize,
+    pub told: Vec<u8>,
     pub opened: Instant,
     connected: bool,
     /// The peer has hung up, so there will be no further word that there is something to read.
@@ -66,9 +73,15 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn dial(stream: TcpStream, route: Route, keys: &Credentials, hello: Hello) -> Result<Link, Breakage> {
+    pub fn dial(
+        stream: TcpStream,
+        route: Route,
+        keys: &Credentials,
+        hello: Hello,
+        told: &[u8],
+    ) -> Result<Link, Breakage> {
         let tls = ClientConnection::new(keys.client.clone(), server_name(route.peer))?;
-        Link::new(stream, tls.into(), Some(route), Hello { channel: route.channel, ..hello })
+        Link::new(stream, keys, tls.into(), Some(route), Hello { channel: route.channel, ..hello }, told)
     }
 
     pub fn answer(
@@ -76,18 +89,21 @@ impl Link {
         origin: Origin,
         keys: &Credentials,
         hello: Hello,
+        told: &[u8],
     ) -> Result<Link, Breakage> {
         Ok(Link {
             origin,
-            ..Link::new(stream, ServerConnection::new(keys.server.clone())?.into(), None, hello)?
+            ..Link::new(stream, keys, ServerConnection::new(keys.server.clone())?.into(), None, hello, told)?
         })
     }
 
     fn new(
         stream: TcpStream,
+        keys: &Credentials,
         mut tls: Connection,
         route: Option<Route>,
         hello: Hello,
+        told: &[u8],
     ) -> Result<Link, Breakage> {
         let socket = SockRef::from(&stream);
         socket.set_tcp_nodelay(true)?;
@@ -96,16 +112,20 @@ impl Link {
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(30)))?;
         tls.set_buffer_limit(None);
         let mut greeting = Vec::new();
-        frame::encode(&hello, &mut greeting);
+        frame::encode(&(hello, told), &mut greeting);
         tls.writer().write_all(&greeting)?;
         Ok(Link {
             stream,
+            editions: keys.editions.clone(),
             tls,
             route,
+            dialled: None,
             origin: Origin::Cluster,
             greeted: false,
             provenance: None,
             place: 0,
+            moves: 0,
+            told: Vec::new(),
             opened: Instant::now(),
             connected: route.is_none(),
             closing: false,
@@ -171,10 +191,12 @@ impl Link {
                 },
                 _ => {
                     let theirs = ours.meet(frame)?;
+                    self.told = frame::decode::<(Hello, Vec<u8>)>(frame).map_or(Vec::new(), |it| it.1);
                     self.verify(theirs.from)?;
                     self.route.get_or_insert(Route { peer: theirs.from, channel: theirs.channel });
                     ours.accept(self.provenance.insert(theirs.provenance))?;
                     (self.greeted, self.place) = (true, theirs.place);
+                    self.moves = theirs.moves;
                 }
             }
         }
@@ -189,7 +211,21 @@ impl Link {
         }
     }
 
+    /// Fails if they shut out the peer. One that has yet to greet is judged when it does.
+    pub fn heed(&mut self, editions: &Arc<Editions>) -> Result<(), Breakage> {
+        self.editions = editions.clone();
+        self.route.filter(|_| self.greeted).map_or(Ok(()), |route| self.check_edition(route.peer))
+    }
+
+    fn check_edition(&self, peer: Address) -> Result<(), Breakage> {
+        match self.editions.shut_out(peer, self.tls.peer_certificates()) {
+            true => Err(Flaw::ShutOut(peer).into()),
+            false => Ok(()),
+        }
+    }
+
     fn verify(&self, claimed: Address) -> Result<(), Breakage> {
+        self.check_edition(claimed)?;
         let certificate =
             self.tls.peer_certificates().and_then(<[_]>::first).ok_or(Flaw::Impostor(claimed))?;
         rustls::client::verify_server_name(&ParsedCertificate::try_from(certificate)?, &server_name(claimed))

@@ -20,6 +20,9 @@ use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 /// What the pass is a signature of. No call begins like it.
 const API_PASS: &[u8] = b"the API";
 
+/// What comes first in an order to a supervisor. No call begins like it either.
+const ORDER: &[u8] = b"an order\n";
+
 /// What a signature covers.
 #[derive(Clone, Copy, Debug)]
 pub struct SignedCall<'a> {
@@ -41,6 +44,15 @@ impl SignedCall<'_> {
 
 pub fn api_pass(operator_token: &str) -> String {
     hex::encode(signing_key(operator_token).sign(API_PASS).as_ref())
+}
+
+/// `challenge` is that of the one supervisor which is to obey.
+pub fn sign_order(operator_token: &str, challenge: &str, order: &[u8]) -> String {
+    hex::encode(signing_key(operator_token).sign(&covered(challenge, order)).as_ref())
+}
+
+fn covered(challenge: &str, order: &[u8]) -> Vec<u8> {
+    [ORDER, digest(&SHA256, order).as_ref(), challenge.as_bytes()].concat()
 }
 
 pub fn viewer_token(operator_token: &str) -> String {
@@ -75,6 +87,10 @@ impl Verifier {
 
     pub fn has_signed(&self, call: SignedCall, signature: &str) -> bool {
         self.verifies(&call.to_bytes(), signature)
+    }
+
+    pub fn has_signed_order(&self, challenge: &str, order: &[u8], signature: &str) -> bool {
+        self.verifies(&covered(challenge, order), signature)
     }
 
     fn verifies(&self, message: &[u8], signature: &str) -> bool {

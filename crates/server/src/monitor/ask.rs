@@ -1,16 +1,17 @@
 //! The other end of the parts' monitors. Nothing is sent until the part has shown the certificate of its name.
 
 use std::io::{Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use quayside_cluster::Address;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
 use super::access::SignedCall;
 use super::routes::NOT_THE_OPERATOR;
+use crate::config::address;
 use crate::http::WAITED_MS;
 use crate::{Config, keys, misuse};
 
@@ -77,7 +78,7 @@ impl Monitors {
     fn ask_with(&self, part: Address, authorization: &str, line: &str) -> anyhow::Result<Vec<u8>> {
         let headers = &format!("Authorization: {authorization}\r\n");
         let request = Outgoing { line, headers, body: &[], patience: PATIENCE, made: Instant::now() };
-        self.exchange(part, &request, || {})
+        self.exchange(part, &request, || {}).map(|(_, content)| content)
     }
 
     /// If it fails without having called `before_sending`, the part has heard nothing of the request.
@@ -86,7 +87,7 @@ impl Monitors {
         part: Address,
         request: &Outgoing,
         before_sending: impl FnOnce(),
-    ) -> anyhow::Result<Vec<u8>> {
+    ) -> anyhow::Result<(u16, Vec<u8>)> {
         let (Outgoing { line, headers, body, patience, made }, mut stream) = (request, self.connect(part)?);
         before_sending();
         stream.sock.set_read_timeout(Some(*patience))?;
@@ -106,13 +107,24 @@ impl Monitors {
         let words = || String::from_utf8_lossy(&content).trim().to_owned();
         ensure!(status < 500, words());
         ensure!(status < 400, Refused { status, words: words() });
-        Ok(content)
+        Ok((status, content))
     }
 
     fn connect(&self, part: Address) -> anyhow::Result<StreamOwned<ClientConnection, TcpStream>> {
         let missing = || misuse!("parts.{part} has no `monitor` address; give it one, and restart it");
         let address = self.config.post(part)?.monitor.as_deref().ok_or_else(missing)?;
-        let address = address.to_socket_addrs()?.min_by_key(|it| it.is_ipv6()).context("no such host")?;
+        let mut outcome = Err(anyhow!("no such host"));
+        for address in address::resolve(address)? {
+            outcome = outcome.or_else(|_| self.connect_at(part, address));
+        }
+        outcome
+    }
+
+    fn connect_at(
+        &self,
+        part: Address,
+        address: SocketAddr,
+    ) -> anyhow::Result<StreamOwned<ClientConnection, TcpStream>> {
         let mut socket = TcpStream::connect_timeout(&address, CONNECT_WITHIN)?;
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(PATIENCE))?;
@@ -121,6 +133,10 @@ impl Monitors {
         while tls.is_handshaking() {
             tls.complete_io(&mut socket).context("it does not answer with this cluster's certificate")?;
         }
+        ensure!(
+            !keys::Editions::read(&self.config.keys_folder())?.shut_out(part, tls.peer_certificates()),
+            "it has an old certificate, which has been shut out; start it with its new bundle"
+        );
         Ok(StreamOwned::new(tls, socket))
     }
 }

@@ -4,17 +4,21 @@ use std::time::Duration;
 
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::{Registry, Unit};
-use quayside_cluster::Event;
 use quayside_cluster::protocol::control::ClusterState;
+use quayside_cluster::{Address, Event};
 use quayside_wire::FINAL_WITHIN;
 
-use super::Status;
+use super::timings::{new_histogram, syncs};
+use super::{Machine, Status};
 
 /// Finest between the window's closing and the deadline.
 const LAG_BUCKETS_S: [f64; 12] = [0.31, 0.32, 0.33, 0.34, 0.35, 0.36, 0.38, 0.4, 0.5, 1.0, 2.0, 5.0];
+
+type OneLabel = [(&'static str, String); 1];
 
 /// Clones count together.
 #[derive(Clone)]
@@ -32,6 +36,8 @@ pub struct Metrics {
     missed_seal: Counter,
     joins_refused: Counter,
     sent_on: Counter,
+    elections: Counter,
+    round_trips: Family<OneLabel, Histogram>,
 }
 
 impl Default for Metrics {
@@ -50,11 +56,17 @@ impl Default for Metrics {
             missed_seal: Counter::default(),
             joins_refused: Counter::default(),
             sent_on: Counter::default(),
+            elections: Counter::default(),
+            round_trips: Family::new_with_constructor(new_histogram),
         }
     }
 }
 
 impl Metrics {
+    pub fn round_trips_to(&self, peer: Address) -> Histogram {
+        self.round_trips.get_or_create(&[("peer", peer.to_string())]).clone()
+    }
+
     pub fn count(&self, event: &Event, lag: Option<Duration>) {
         if let Some(lag) = lag {
             self.late_ticks.inc_by((lag > FINAL_WITHIN).into());
@@ -64,6 +76,7 @@ impl Metrics {
                 lag.into_iter().for_each(|lag| self.lag.observe(lag.as_secs_f64()))
             }
             Event::RolledBack { depth, .. } => self.rollback_depth.observe((*depth).into()),
+            Event::Leads(true) => _ = self.elections.inc(),
             Event::Proposed { .. } => _ = self.plans.inc(),
             Event::Restored { .. } => _ = self.restores.inc(),
             Event::HandedOff { bodies, .. } => _ = self.handoffs.inc_by((*bodies).into()),
@@ -105,6 +118,7 @@ impl Metrics {
                 "Bodies that changed lots in the ticks that this director announced",
                 &self.handoffs,
             ),
+            ("elections", "Times that this part took the lead", &self.elections),
             ("joins_refused", "Joins that this gate refused", &self.joins_refused),
             ("sent_on", "Players whom this gate asked to move to one with more room", &self.sent_on),
         ];
@@ -127,6 +141,15 @@ impl Metrics {
                 ConstGauge::new(bytes),
             );
         }
+        if let Some(time) = status.certificate_expires {
+            let (help, seconds) =
+                ("The Unix time at which this gate's certificate expires", (time.0 / 1_000_000) as i64);
+            registry.register_with_unit("certificate_expiry", help, Unit::Seconds, ConstGauge::new(seconds));
+        }
+        registry.register("build", "What it was built from", Info::new([("commit", status.build.clone())]));
+        let round_trip = "From asking a control replica the time until reading its answer";
+        registry.register_with_unit("round_trip", round_trip, Unit::Seconds, self.round_trips.clone());
+        register_machine(&mut registry, &status.machine);
         let cpu = ConstCounter::new(status.cpu_s);
         registry.register_with_unit("cpu", "Used by this process", Unit::Seconds, cpu);
         let lag = "From a tick's start until this director announced it, or this gate heard that";
@@ -143,10 +166,33 @@ impl Metrics {
     }
 }
 
+fn register_machine(registry: &mut Registry, machine: &Machine) {
+    let histogram = syncs().histogram.clone();
+    registry.register_with_unit("sync", "Syncing a file or a folder", Unit::Seconds, histogram);
+    let stolen =
+        "Of the time that this machine wanted in the last 30 s, the share that its host gave to others";
+    registry.register("stolen_ratio", stolen, ConstGauge::new(machine.stolen));
+    let waiting = "The share of the last 30 s for which this part's loop waited for a core";
+    registry.register("kept_waiting_ratio", waiting, ConstGauge::new(machine.kept_waiting));
+    let [free, size]: [Family<OneLabel, Gauge>; 2] = Default::default();
+    for (holds, space) in &machine.disks {
+        for (gauges, bytes) in [(&free, space.free_bytes), (&size, space.size_bytes)] {
+            gauges.get_or_create(&[("holds", holds.clone())]).set(bytes.try_into().unwrap_or(i64::MAX));
+        }
+    }
+    registry.register_with_unit(
+        "disk_free",
+        "On the disk with its data, or with the store",
+        Unit::Bytes,
+        free,
+    );
+    registry.register_with_unit("disk_size", "Of that disk", Unit::Bytes, size);
+}
+
 /// A gauge's name, help and value.
 type Reading = (&'static str, &'static str, i64);
 
-fn own_gauges(status: &Status) -> [Reading; 13] {
+fn own_gauges(status: &Status) -> [Reading; 19] {
     let tick = status.tick.unwrap_or_default().0 as i64;
     [
         ("healthy", "1 if its loop turns", status.healthy.into()),
@@ -161,19 +207,37 @@ fn own_gauges(status: &Status) -> [Reading; 13] {
             "1 if this archive has found older history to be missing",
             status.store_hole.is_some().into(),
         ),
+        ("copy_lacks", "Files that this archive's own copy of the history lacks", status.copy_lacks as i64),
         ("unproven", "1 if this replica has yet to show that its disk lacks nothing", status.unproven.into()),
         ("draining", "1 if it has been asked to hand its work over", status.draining.into()),
         ("leads", "1 if it leads its group, or places the islands", status.leads.into()),
         ("alarm", "1 if it found two results that must be equal not to be", status.alarm.is_some().into()),
         ("tick", "The last tick that it sealed, stepped or knows to be final", tick),
         ("bodies", "Bodies that this node owns", status.bodies.into()),
+        (
+            "final_bodies",
+            "Bodies in the last tick that this director announced",
+            status.final_bodies.unwrap_or(0).into(),
+        ),
         ("players", "Players that this gate serves", status.players.into()),
         (
             "cut_off",
             "1 if this gate is out of touch with the log, the directors or the sim nodes",
             status.cut_off.is_some().into(),
         ),
-        ("strained", "1 if this gate thins its frames and refuses joins", status.strained.into()),
+        ("queued", "Players in the queue, if this replica leads the control group", status.queued.into()),
+        (
+            "queue_rate",
+            "Likewise, the operator's limit on newcomers in a second, or 0",
+            status.queue_rate.unwrap_or(0).into(),
+        ),
+        (
+            "rules_halted",
+            "1 if this director has found the show's own rules halted",
+            status.rules.as_ref().is_some_and(|it| it.is_halted).into(),
+        ),
+        ("strained", "1 if this gate thins its frames", status.strained.into()),
+        ("xdp", "1 if this gate uses XDP, and 0 if sockets alone", (status.xdp == Some(true)).into()),
     ]
 }
 

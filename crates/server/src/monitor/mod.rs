@@ -6,9 +6,12 @@
 pub mod access;
 mod ask;
 mod console_cache;
+mod machine;
 mod metrics;
 mod routes;
+mod timings;
 mod touch;
+mod usage;
 mod vitals;
 
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -18,7 +21,7 @@ use std::time::{Duration, Instant};
 use mio::Waker;
 use quayside_cluster::permissions::Denial;
 use quayside_cluster::protocol::calls;
-use quayside_cluster::protocol::message::WallOffset;
+use quayside_cluster::protocol::message::{AskFeed, Stored, WallOffset};
 use quayside_cluster::{Address, Event, Message};
 use quayside_wire::Time;
 
@@ -26,14 +29,22 @@ pub(crate) use self::ask::Outgoing;
 pub use self::ask::{Monitors, Refused};
 use self::console_cache::ConsoleCache;
 pub use self::console_cache::StatusReport;
+pub use self::machine::{Machine, Space};
 use self::metrics::Metrics;
+pub use self::routes::OPEN_METRICS;
+use self::timings::Timings;
+pub(crate) use self::timings::time_sync;
 use self::touch::Connectivity;
 pub(crate) use self::touch::OUT_OF_TOUCH;
+pub use self::usage::Usage;
 pub use self::vitals::Status;
 use self::vitals::Vitals;
-use crate::api::Relay;
+use crate::api::{FeedRelay, Relay};
 use crate::archive::StoredLinks;
+use crate::config::Moves;
+use crate::feed::Desk;
 use crate::gate::certificate;
+use crate::repair::Whereabouts;
 use crate::{Launch, http, keys};
 
 /// An operator's claim on a part ends by itself, in case they never come back.
@@ -51,6 +62,8 @@ pub(crate) enum Call {
     Leave,
     /// For a director to send to the log.
     Relay(calls::CallAttempt),
+    /// A request for the feed, or its answer.
+    Send(Address, Box<Message>),
 }
 
 /// The way from the monitor's threads to the part's loop.
@@ -75,31 +88,47 @@ pub(crate) struct Monitor {
     calls: Calls,
     /// A director's.
     relay: Option<Arc<Relay>>,
+    feed_relay: Option<Arc<FeedRelay>>,
     /// An archive's.
     links: Option<StoredLinks>,
+    feed_desk: Option<Desk>,
     vitals: Arc<Mutex<Vitals>>,
+    whereabouts: Arc<Mutex<Whereabouts>>,
     pub metrics: Metrics,
 }
 
 impl Monitor {
     /// Serves at the part's `monitor` address, if it has one. Each call wakes the part's loop.
     pub fn open(
-        Launch { config, me, data, .. }: &Launch,
+        launch @ Launch { config, me, data, build, .. }: &Launch,
         waker: Arc<Waker>,
     ) -> anyhow::Result<(Monitor, Receiver<Call>)> {
         let (queue, called) = mpsc::sync_channel(MOST_CALLS_WAITING);
         let links = matches!(me, Address::Archive(_)).then(|| StoredLinks::of(data));
         let monitor = Monitor { links, ..Monitor::new(*me, Calls { queue, waker }) };
+        let monitor = monitor.with_feed(config)?;
         monitor.vitals().touch = matches!(me, Address::Gate(_)).then(Connectivity::default);
         // One that cannot be read keeps the gate from starting, with a better message.
         monitor.vitals().certificate_ends =
-            certificate::ends(config).ok().filter(|_| matches!(me, Address::Gate(_)));
+            certificate::ends(config).filter(|_| matches!(me, Address::Gate(_)));
         monitor.vitals().status.unproven = matches!(me, Address::Log(..));
-        if let Some(address) = &config.post(*me)?.monitor {
-            let listener = crate::mesh::listen(address, &format!("parts.{me}.monitor"))?;
-            let routes = routes::Routes::new(monitor.clone(), keys::operator_verifier(config)?)?;
+        monitor.vitals().status.build = build.to_string();
+        let vitals = Arc::downgrade(&monitor.vitals);
+        machine::watch(launch, move |machine| {
+            let Some(vitals) = vitals.upgrade() else { return false };
+            vitals.lock().expect("no holder panics").status.machine = machine;
+            true
+        })?;
+        let post = config.post(*me)?;
+        monitor.vitals().status.usage.computer = Some(crate::effort::computer(post.host())?);
+        if let Some(address) = &post.monitor {
+            let listeners =
+                crate::listen::inner(address, &post.listen.monitor, &format!("parts.{me}.monitor"))?;
+            let routes = Arc::new(routes::Routes::new(monitor.clone(), keys::operator_verifier(config)?)?);
             let tls = keys::Credentials::load(&config.keys_folder(), *me)?.monitor;
-            http::serve(listener.into(), Some(tls), None, routes)?;
+            for listener in listeners {
+                http::serve(listener, Some(tls.clone()), None, routes.clone())?;
+            }
         }
         Ok((monitor, called))
     }
@@ -108,7 +137,35 @@ impl Monitor {
         let to_the_loop = calls.clone();
         let relay = Relay::new(move |call| to_the_loop.pass_on(Call::Relay(call)));
         let relay = matches!(me, Address::Director(_)).then(|| relay.into());
-        Monitor { me, calls, relay, links: None, vitals: Arc::default(), metrics: Metrics::default() }
+        Monitor {
+            me,
+            calls,
+            relay,
+            feed_relay: None,
+            links: None,
+            feed_desk: None,
+            vitals: Arc::default(),
+            whereabouts: Arc::default(),
+            metrics: Metrics::default(),
+        }
+    }
+
+    fn with_feed(mut self, config: &crate::Config) -> anyhow::Result<Monitor> {
+        let (calls, monitor) = (self.calls.clone(), self.clone());
+        let send = move |to, message: Message| calls.pass_on(Call::Send(to, message.into()));
+        let stored = move || monitor.with_console_cache(|it| it.cluster_state.as_deref().map(Stored::of));
+        match self.me {
+            Address::Archive(_) => {
+                self.feed_desk = Some(Desk::open(config, move |to, page| send(to, page.into()))?)
+            }
+            Address::Director(_) => {
+                let ask = move |to, ask: AskFeed| send(to, ask.into());
+                self.feed_relay =
+                    Some(FeedRelay::new(config.layout.archives().collect(), ask, stored).into());
+            }
+            _ => {}
+        }
+        Ok(self)
     }
 
     /// Call it with every message that the part receives.
@@ -118,12 +175,21 @@ impl Monitor {
             self.vitals().answered = Some(Instant::now());
         }
         self.metrics.messages_received.inc();
-        if let (Message::CallReply(reply), Some(relay)) = (message, &self.relay) {
-            relay.hear(reply);
+        match (message, &self.relay) {
+            (Message::CallReply(reply), Some(relay)) => relay.hear(reply),
+            (Message::Unconfirmed(reply), Some(relay)) => relay.hear_unconfirmed(reply),
+            (Message::AskFeed(ask), _) => self.feed_desk.iter().for_each(|desk| desk.hear(from, ask)),
+            (Message::FeedPage(page), _) => self.feed_relay.iter().for_each(|relay| relay.hear(from, page)),
+            _ => {}
         }
         if ConsoleCache::cares_for(self.me, message) {
             self.vitals().console_cache.overhear(message);
         }
+    }
+
+    pub fn note_round_trip(&self, peer: Address, took: Duration) {
+        let first = || Timings::counted_in(self.metrics.round_trips_to(peer));
+        self.vitals().round_trips.entry(peer).or_insert_with(first).note(took);
     }
 
     /// Logs ever fewer of them, so that a flood cannot fill the disk.
@@ -136,7 +202,15 @@ impl Monitor {
 
     /// Call it with all that the part is about to send.
     pub fn oversee(&self, messages: &[(Address, Message)]) {
-        messages.iter().for_each(|(to, message)| self.keep_in_touch(*to, message));
+        for (to, message) in messages {
+            self.keep_in_touch(*to, message);
+            // Every director is sent the same.
+            if *to == Address::Director(Default::default()) && Usage::cares_for(message) {
+                let mut vitals = self.vitals();
+                vitals.status.usage.note(message);
+                vitals.usage_told = Some(Instant::now());
+            }
+        }
     }
 
     fn keep_in_touch(&self, peer: Address, message: &Message) {
@@ -171,14 +245,33 @@ impl Monitor {
     pub fn turn(&self, now: Option<Time>, draining: bool, events: &[Event]) {
         self.relay.iter().for_each(|relay| relay.set_clock(now));
         let mut vitals = self.vitals();
+        let cluster = vitals.console_cache.cluster_state.as_ref().map(|it| it.lineage.cluster);
+        self.relay.iter().for_each(|relay| relay.set_cluster(cluster));
+        let numbering = vitals.console_cache.cluster_state.as_ref().and_then(|it| it.admission.numbering);
+        self.relay.iter().for_each(|relay| relay.set_numbering(numbering));
         vitals.turned = Some((Instant::now(), now));
         vitals.status.ready = now.is_some() && !draining;
         vitals.status.draining = draining;
         for event in events {
+            if let Event::Misses(misses) = event {
+                self.whereabouts().misses.clone_from(misses);
+            }
             vitals.console_cache.note(now.unwrap_or_default(), event);
             let lag = vitals.note(now.unwrap_or_default(), event);
             self.metrics.count(event, lag);
         }
+    }
+
+    pub fn note_editions(&self, editions: &keys::Editions) {
+        self.vitals().status.editions = editions.by_name();
+    }
+
+    pub fn note_moves(&self, moves: Moves) {
+        self.whereabouts().moves = moves;
+    }
+
+    fn whereabouts(&self) -> MutexGuard<'_, Whereabouts> {
+        self.whereabouts.lock().expect("no holder panics")
     }
 
     pub fn note_leaving(&self) {

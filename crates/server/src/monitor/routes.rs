@@ -11,12 +11,13 @@ use super::access::{SignedCall, Verifier};
 use super::{Call, Monitor};
 use crate::api::{self, Api};
 use crate::http::{Reply, Request, Route};
+use crate::repair::Whereabouts;
 
 pub const NOT_THE_OPERATOR: &str = "use `quayside operate`, with the cluster's keys/operator.token";
 const NOT_A_VIEWER: &str = "send keys/viewer.token as a bearer token; it is made from keys/operator.token";
 const IN_THE_CLEAR: &str =
     "use https, with keys/authority.pem; a token that was sent here has crossed the network in the clear";
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub struct Routes {
     monitor: Monitor,
@@ -34,6 +35,11 @@ impl Route for Routes {
             "/healthz" => verdict(self.monitor.status().healthy),
             "/readyz" => verdict(self.monitor.status().ready),
             _ if !request.is_secure => Reply::text(403, IN_THE_CLEAR),
+            // A spare machine has no token.
+            "/moves" => {
+                let (is_ready, told) = (self.monitor.status().ready, self.monitor.whereabouts().clone());
+                Reply::json(&Whereabouts { is_ready, ..told })
+            }
             "/challenge" => Reply::text(200, &self.challenge.lock().expect("no holder panics").to_string()),
             path if path.starts_with(api::PREFIX) => match &self.api {
                 Some(api) => return api.answer(request),
@@ -59,16 +65,20 @@ impl Route for Routes {
 
 impl Routes {
     pub fn new(monitor: Monitor, verifier: Verifier) -> anyhow::Result<Routes> {
-        let api = monitor.relay.clone().map(|relay| Api { verifier: verifier.clone(), relay });
+        let api = monitor.relay.clone().map(|relay| Api {
+            verifier: verifier.clone(),
+            relay,
+            feed: monitor.feed_relay.clone(),
+        });
         Ok(Routes { monitor, verifier, api, challenge: Mutex::new(u128::from(getrandom::u64()?) << 64) })
     }
 
     fn is_allowed(&self, request: &Request) -> bool {
-        match request.header("authorization").and_then(|it| it.split_once(' ')) {
-            Some(("Bearer", token)) => {
+        match (request.credentials("Bearer"), request.credentials("Signature")) {
+            (Some(token), _) => {
                 (!request.is_post() && self.verifier.is_viewer(token)) || self.verifier.is_operator(token)
             }
-            Some(("Signature", signature)) => {
+            (_, Some(signature)) => {
                 let mut challenge = self.challenge.lock().expect("no holder panics");
                 let call = SignedCall {
                     part: self.monitor.me,
@@ -149,6 +159,9 @@ mod tests {
 
         let viewer = format!("Bearer {}", viewer_token("secret"));
         assert_eq!(ask(&director, "GET", "/status", &viewer), 200);
+        for scheme in ["bearer", "BEARER", "Bearer "] {
+            assert_eq!(ask(&director, "GET", "/status", &viewer.replace("Bearer", scheme)), 200);
+        }
         assert_eq!(ask(&director, "POST", "/leave", &viewer), 401);
         assert_eq!(ask(&director, "GET", "/leave", &viewer), 404);
         assert_eq!(ask(&gate, "POST", "/leave", &format!("Bearer {}", api_pass("secret"))), 401);

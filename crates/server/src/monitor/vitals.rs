@@ -3,16 +3,20 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use quayside_cluster::Event;
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::WallOffset;
+use quayside_cluster::protocol::show::ShowHealth;
+use quayside_cluster::{Address, Event};
 use quayside_wire::Time;
 use quayside_world::{TICKS_PER_SECOND, Tick};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::console_cache::ConsoleCache;
+use super::machine::Machine;
+use super::timings::Timings;
 use super::touch::{Connectivity, OUT_OF_TOUCH};
+use super::usage::Usage;
 
 /// An idle part's loop turns once a second.
 const HUNG_AFTER: Duration = Duration::from_secs(3);
@@ -46,12 +50,17 @@ pub struct Status {
     pub worst_lag_ms: Option<f64>,
     /// For a director or a gate: how long ago the tick that it is waiting for started.
     pub awaited_ms: Option<f64>,
-    /// For a sim node: the bodies that it owns.
+    /// For a sim node: the bodies that it has stepped as their owner in the last second.
     pub bodies: u32,
+    /// For a director: all the bodies in the last tick that it announced.
+    pub final_bodies: Option<u32>,
     /// For a gate: the players that it serves.
     pub players: u32,
     /// For a gate: it cannot keep up, so it thins its frames and refuses joins.
     pub strained: bool,
+    /// For a gate: whether it uses XDP or sockets alone, and why not XDP if its file asks for that.
+    pub xdp: Option<bool>,
+    pub xdp_refused: Option<String>,
     /// For a gate: which of the parts that its players need it is out of touch with, or that they will
     /// refuse its certificate.
     pub cut_off: Option<String>,
@@ -70,18 +79,56 @@ pub struct Status {
     pub archived_tick: Option<Tick>,
     pub overloaded: bool,
     pub closed: bool,
+    /// For the control group's leader: how many are in the queue, and the operator's limit on newcomers in a second.
+    #[serde(default)]
+    pub queued: u32,
+    pub queue_rate: Option<u32>,
     /// Why finality has stopped, if this part raised the alarm.
     pub alarm: Option<String>,
     /// For an archive: why it will not write to the object store.
     pub store_refused: Option<String>,
     /// The object store has not taken this archive's upload for a long while.
     pub store_is_away: bool,
-    /// For the archive on duty: what older history the object store has lost.
+    /// For the archive on duty, or one that keeps its own copy: what older history the store has lost.
     pub store_hole: Option<String>,
+    /// For an archive that keeps its own copy of the history: how many files of other copies it lacks, and why it cannot take them.
+    pub copy_lacks: u64,
+    pub copy_trouble: Option<String>,
+    /// For an archive: why it cannot add to the broadcast.
+    pub broadcast_trouble: Option<String>,
     /// For a log replica or an archive: its disk is full or failing.
     pub disk_refuses: bool,
+    /// For a director: how the show's own rules do, if it has any.
+    #[serde(default)]
+    pub rules: Option<ShowHealth>,
     /// Used by its process so far.
     pub cpu_s: f64,
+    #[serde(default)]
+    pub usage: Usage,
+    #[serde(default)]
+    pub machine: Machine,
+    /// To each control replica: the 90th percentile of the recent ones.
+    #[serde(default)]
+    pub round_trips_ms: BTreeMap<String, f64>,
+    /// For a gate that shows the operator's certificate.
+    #[serde(default)]
+    pub certificate_expires: Option<Time>,
+    /// The commit that it was built from.
+    #[serde(default)]
+    pub build: String,
+    /// For each part whose key has been replaced: the earliest certificate that this part accepts.
+    #[serde(default)]
+    pub editions: BTreeMap<String, u32>,
+}
+
+impl Status {
+    /// How many bodies the last final tick has. What sim nodes own adds up to that only while they all answer and keep up,
+    /// so it serves only if no director tells of a tick.
+    pub fn bodies_in_venue<'a>(parts: impl IntoIterator<Item = &'a Status>) -> u32 {
+        let parts = Vec::from_iter(parts);
+        let latest = parts.iter().filter_map(|it| it.tick.zip(it.final_bodies)).max();
+        latest.map_or_else(|| parts.iter().map(|it| it.bodies).sum(), |(_, bodies)| bodies)
+    }
 }
 
 #[derive(Default)]
@@ -92,6 +139,8 @@ pub(super) struct Vitals {
     pub touch: Option<Connectivity>,
     /// When a control replica last told it the time, which every part asks each second.
     pub answered: Option<Instant>,
+    pub round_trips: BTreeMap<Address, Timings>,
+    pub usage_told: Option<Instant>,
     pub certificate_ends: Option<Time>,
     pub wall_offset: WallOffset,
     /// Whether the timekeepers' wall clocks are far from the venue's clock, and this machine's from theirs.
@@ -114,10 +163,17 @@ impl Vitals {
     /// Returns the finality lag, if the event is a tick becoming final, or a gate finding that scenes keep coming late.
     pub fn note(&mut self, now: Time, event: &Event) -> Option<Duration> {
         match *event {
-            Event::Leads(leads) => self.status.leads = leads,
+            Event::Leads(leads) => {
+                (self.status.leads, self.status.queued, self.status.queue_rate) = (leads, 0, None)
+            }
+            Event::Queue { waiting, rate } => (self.status.queued, self.status.queue_rate) = (waiting, rate),
             Event::StoreRefused(ref why) => self.status.store_refused.clone_from(why),
             Event::StoreIsAway(is_away) => self.status.store_is_away = is_away,
+            Event::BroadcastFails(ref why) => self.status.broadcast_trouble.clone_from(why),
             Event::StoreHasHole(ref hole) => self.status.store_hole.clone_from(hole),
+            Event::CopyLacks { files, ref why } => {
+                (self.status.copy_lacks, self.status.copy_trouble) = (files, why.clone())
+            }
             Event::DiskRefuses(refuses) => self.status.disk_refuses = refuses,
             Event::Trusted => (self.status.unproven, self.status.waits) = (false, None),
             Event::Waits(ref what) => self.status.waits = Some(what.clone()),
@@ -128,6 +184,10 @@ impl Vitals {
                 self.scenes_awaited = [self.scenes_awaited[1], self.age_of(tick.next(), now)?];
                 return self.late_scenes().filter(|_| self.status.tick > Some(tick));
             }
+            Event::UsesXdp { is_on, ref refused } => {
+                (self.status.xdp, self.status.xdp_refused) = (Some(is_on), refused.clone())
+            }
+            Event::Ruled(ref health) => self.status.rules = health.clone(),
             Event::Strained(strained) => self.status.strained = strained,
             Event::Sealed { tick, .. } => (self.status.tick, self.status.waits) = (Some(tick), None),
             Event::Followed { tick } => self.status.tick = Some(tick),
@@ -135,6 +195,7 @@ impl Vitals {
                 self.status.tick = Some(tick);
                 self.owned.insert(lot, (if owner { bodies } else { 0 }, now));
             }
+            Event::Counted { bodies } => self.status.final_bodies = Some(bodies),
             Event::Alarm { ref what, .. } => self.status.alarm = Some(what.clone()),
             Event::Announced { tick, .. } | Event::HeardFinal { tick, .. } => {
                 self.status.tick = Some(tick);
@@ -176,6 +237,14 @@ impl Vitals {
             out_of_touch: self.answered.is_none_or(|answered| answered.elapsed() > OUT_OF_TOUCH),
             unanswered_ms: self.answered.map(|answered| answered.elapsed().as_micros() as f64 / 1000.0),
             ticket_time,
+            certificate_expires: self.certificate_ends,
+            round_trips_ms: (self.round_trips.iter())
+                .filter_map(|(peer, timings)| Some((peer.to_string(), timings.slow_ms()?)))
+                .collect(),
+            usage: match self.usage_told.is_some_and(|told| told.elapsed() < LATELY) {
+                true => self.status.usage,
+                false => self.status.usage.when_silent(),
+            },
             kept_tick: cluster_state.map(|cluster_state| cluster_state.kept.tick),
             archived_tick: cluster_state.map(|cluster_state| cluster_state.archived),
             overloaded: cluster_state.is_some_and(|cluster_state| cluster_state.overloaded),
@@ -225,6 +294,7 @@ mod tests {
             archived: Tick::OPENING,
             overloaded: false,
             closed: false,
+            airing: Default::default(),
             admission: Default::default(),
         };
         ControlUpdate {
@@ -232,6 +302,26 @@ mod tests {
             cluster_state: Some(cluster_state.into()),
             terrain: Some(Default::default()),
             ..ControlUpdate::default()
+        }
+    }
+
+    #[test]
+    fn the_venue_has_the_bodies_of_its_last_final_tick_however_long_ago_that_was() {
+        let then = Time(1 << 40);
+        let announced = |tick, bodies| {
+            vec![Event::Counted { bodies }, Event::Announced { tick: Tick(tick), digest: Default::default() }]
+        };
+        let (tick, lot, plan) = (Tick(500), LotId(0), Default::default());
+        let stepped = vec![Event::Stepped { tick, lot, plan, bodies: 2098, owner: true }];
+        for standstill in [0, 2, 600].map(Duration::from_secs) {
+            let parts = [announced(500, 2098), announced(470, 2100), stepped.clone()].map(|events| {
+                let turned = Some((Instant::now(), Some(then + standstill)));
+                let mut vitals = Vitals { turned, ..Vitals::default() };
+                events.iter().for_each(|event| _ = vitals.note(then, event));
+                vitals.status()
+            });
+            assert_eq!(Status::bodies_in_venue(&parts), 2098);
+            assert_eq!(Status::bodies_in_venue(&parts[..2]), 2098, "their owner does not answer");
         }
     }
 

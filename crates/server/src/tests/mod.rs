@@ -1,3 +1,4 @@
 //! Tests of the crate as a whole.
 
+mod formats;
 pub mod storage;

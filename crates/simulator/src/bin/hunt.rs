@@ -2,24 +2,30 @@
 //!
 //!     cargo run --profile hunt --bin hunt -- 0 1000
 //!     cargo run --profile hunt --bin hunt -- 417
-//!     cargo run --profile hunt --bin hunt -- concert 0 1000
+//!     cargo run --profile hunt --bin hunt -- concert rules changes 0 1000
+//!     cargo run --profile hunt --bin hunt -- mixed 0 1000
 
 use std::process::ExitCode;
 
-use quayside_simulator::{Script, Summary, play};
+use quayside_simulator::{FEATURES, Feature, Script, Summary, play};
 use rayon::prelude::*;
 
 fn main() -> ExitCode {
-    let mut words = std::env::args().skip(1).peekable();
-    let concert = words.next_if_eq("concert").is_some();
-    let script = |seed| Script { concert, ..Script::from_seed(seed) };
-    let seeds: Result<Vec<u64>, _> = words.map(|seed| seed.parse()).collect();
+    let mut words = Vec::from_iter(std::env::args().skip(1));
+    let mut take = |name: &str| words.extract_if(.., |word| word == name).count() > 0;
+    let is_mixed = take("mixed");
+    let named = Vec::from_iter(FEATURES.iter().filter(|feature| !is_mixed && take(feature.name)));
+    let script = |seed| if is_mixed { Script::mixed(seed) } else { Script::from_seed(seed).with(&named) };
+    let drawn = |seed| Vec::from_iter(Feature::drawn_by(seed).iter().filter(|_| is_mixed).map(|it| it.name));
+    let seeds: Result<Vec<u64>, _> = words.iter().map(|seed| seed.parse()).collect();
     let kept = match seeds.as_deref() {
         Ok(&[seed]) => one(script(seed)),
-        Ok(&[first, end]) => many(first, end, script),
+        Ok(&[first, end]) => many(first, end, script, drawn),
         _ => {
             eprintln!(
-                "give one seed to see its show in detail, or two to play from the first up to the second"
+                "give one seed to see its show in detail, or two to play from the first up to the second; \
+                 before them `mixed`, or any of: {}",
+                FEATURES.map(|feature| feature.name).join(", ")
             );
             return ExitCode::from(2);
         }
@@ -38,8 +44,15 @@ fn one(script: Script) -> bool {
     outcome.is_ok()
 }
 
-fn many(first: u64, end: u64, script: impl Fn(u64) -> Script + Sync) -> bool {
-    let play = |seed| play(&script(seed)).inspect_err(|breach| println!("seed {seed}: {breach}")).ok();
+fn many(
+    first: u64,
+    end: u64,
+    script: impl Fn(u64) -> Script + Sync,
+    drawn: impl Fn(u64) -> Vec<&'static str> + Sync,
+) -> bool {
+    let play = |seed| {
+        play(&script(seed)).inspect_err(|breach| println!("seed {seed}: {breach} {:?}", drawn(seed))).ok()
+    };
     let kept: Vec<Summary> = (first..end).par_bridge().filter_map(play).collect();
     let total = |count: fn(&Summary) -> u64| kept.iter().map(count).sum::<u64>();
     println!(

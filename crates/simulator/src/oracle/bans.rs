@@ -8,6 +8,7 @@ use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{CueDown, Down, Finding, PlayerId, envelopes};
 use quayside_world::BodyId;
 
+use super::switches::Switch;
 use super::{Breach, Summary, promise};
 
 const HOLDS_WITHIN: Duration = Duration::from_secs(1);
@@ -82,11 +83,18 @@ impl Bans {
     pub fn verdict<'a>(
         &self,
         tick_events: impl Iterator<Item = &'a TickEvents>,
+        switches: &[Switch],
         summary: &mut Summary,
     ) -> Result<BTreeSet<BodyId>, Breach> {
         let (mut logged, mut banned) = (BTreeMap::new(), BTreeSet::new());
         let (mut expelled, mut inside) = (BTreeSet::new(), BTreeMap::new());
+        let mut switches = switches.iter().peekable();
         for tick_events in tick_events {
+            // Whoever was leaving at a switch has left, though no tick says so.
+            while let Some(switch) = switches.next_if(|it| it.opening.checkpoint.tick < tick_events.tick) {
+                let staying = switch.lots();
+                inside.retain(|_, body| staying.contains_key(body));
+            }
             let late = tick_events
                 .calls
                 .iter()
@@ -128,7 +136,9 @@ impl Bans {
 pub fn serves(packet: &[u8]) -> bool {
     let mut messages = envelopes(packet).flatten().filter_map(|envelope| Down::decode(envelope).ok()?);
     messages.any(|message| match message {
-        Down::Welcome(_) | Down::Ready | Down::Frame(_) | Down::Crowd(_) | Down::Who(_) => true,
+        Down::Welcome(_) | Down::Ready | Down::Frame(_) | Down::Crowd(_) | Down::Who(_) | Down::Board(_) => {
+            true
+        }
         Down::Cue(cue) => matches!(cue, CueDown::Cues { .. }),
         Down::Exact { finding, .. } => matches!(finding, Finding::Found(..)),
         _ => false,

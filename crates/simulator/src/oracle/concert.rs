@@ -8,7 +8,8 @@ use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict, PlayerId};
 use quayside_world::{BodyId, PlayerRole, Tick};
 
-use super::promise;
+use super::switches::{before, unbroken};
+use super::{Switch, promise};
 use crate::concert::profile;
 use crate::{Breach, Summary};
 
@@ -31,7 +32,10 @@ pub struct Concert {
 struct Listener {
     /// When they last came in, unless they have gone since.
     came: Option<Tick>,
+    /// Each as it was last told.
     cues: BTreeMap<CueNumber, Cue>,
+    /// Every cue and every move of one, with the generation that told it.
+    tellings: Vec<(usize, Cue)>,
     late: u64,
 }
 
@@ -48,8 +52,18 @@ impl Concert {
         self.given.insert((client, key), Given { player, draft, verdict: None });
     }
 
-    /// `present` is the tick that the client believes it to be.
-    pub fn told(&mut self, client: usize, present: Tick, event: &Told) -> Result<(), Breach> {
+    pub fn vanished(&mut self, client: usize) {
+        self.listeners.entry(client).or_default().came = None;
+    }
+
+    /// `generation` is that of the gate which sent it, and `present` is the tick that the client believes it to be.
+    pub fn told(
+        &mut self,
+        client: usize,
+        generation: usize,
+        present: Tick,
+        event: &Told,
+    ) -> Result<(), Breach> {
         let listener = self.listeners.entry(client).or_default();
         match event {
             // A client's clock may be wrong, and no cue is owed that ended before its body began.
@@ -59,8 +73,15 @@ impl Concert {
                 let is_new = listener.cues.last_key_value().is_none_or(|(&last, _)| last < cue.number);
                 promise!(2, is_new, "client {client} was told {cue:?} twice, or out of order");
                 listener.cues.insert(cue.number, cue.clone());
+                listener.tellings.push((generation, cue.clone()));
                 let was_owed = listener.came.is_some_and(|came| came + SETTLED_IN <= cue.says.tick);
                 listener.late += u64::from(was_owed && present >= cue.says.tick);
+            }
+            Told::CueMoved(cue) => {
+                let had = listener.cues.insert(cue.number, cue.clone());
+                let is_later = had.as_ref().is_some_and(|had| had.says.tick < cue.says.tick);
+                promise!(2, is_later, "client {client} was told that {had:?} has moved to {cue:?}");
+                listener.tellings.push((generation, cue.clone()));
             }
             Told::CueJudged { key, verdict } => {
                 let given = self.given.get_mut(&(client, *key)).expect("a client judges only its own cues");
@@ -78,8 +99,16 @@ impl Concert {
         Ok(())
     }
 
-    pub fn unsettled(&self, tick_events: &AllTickEvents) -> Option<String> {
-        let logged = logged(tick_events);
+    pub fn unsettled(&self, tick_events: &AllTickEvents, switches: &[Switch]) -> Option<String> {
+        let latest = logged(tick_events);
+        let present = tick_events.keys().next_back().copied().unwrap_or_default();
+        // The verdict tells of a breach.
+        let tick_events = unbroken(tick_events, switches).ok()?;
+        let logged = logged(&tick_events);
+        let unmoved = |tick: Tick| {
+            let tick = switches.iter().find(|it| it.skips(tick)).map_or(tick, |it| it.last);
+            tick - before(tick, switches).1
+        };
         let ends = |cue: &Cue| {
             let follows = |next: &&&Cue| {
                 next.says.topic == cue.says.topic
@@ -89,10 +118,19 @@ impl Concert {
         };
         for (client, Listener { came, cues, .. }) in &self.listeners {
             let lacks = |cue: &&&Cue| {
-                !cues.contains_key(&cue.number) && came.is_some_and(|came| ends(cue) > came + 1)
+                !cues.contains_key(&cue.number) && came.is_some_and(|came| ends(cue) > unmoved(came) + 1)
             };
             if let Some(cue) = logged.values().find(lacks) {
                 return Some(format!("client {client} has not been told {cue:?}"));
+            }
+            let is_outdated = |cue: &&Cue| {
+                latest.get(&cue.number).is_some_and(|it| cue.says.tick < it.says.tick)
+                    && ends(logged[&cue.number]) > unmoved(present)
+            };
+            if let Some(cue) = cues.values().find(is_outdated).filter(|_| came.is_some()) {
+                return Some(format!(
+                    "client {client} has not been told that {cue:?}, which holds, has moved"
+                ));
             }
         }
         let is_in = |client| self.listeners.get(client).is_some_and(|it| it.came.is_some());
@@ -108,14 +146,27 @@ impl Concert {
             .map(|given| format!("{given:?} has no verdict, or is not in the tick events"))
     }
 
-    pub fn verdict(&self, tick_events: &AllTickEvents, summary: &mut Summary) -> Result<(), Breach> {
+    pub fn verdict(
+        &self,
+        tick_events: &AllTickEvents,
+        switches: &[Switch],
+        summary: &mut Summary,
+    ) -> Result<(), Breach> {
         let logged = logged(tick_events);
+        // Each later generation moves a cue, also one that is over, and so is not logged again.
+        let unbroken = unbroken(tick_events, switches)?;
+        let unmoved = self::logged(&unbroken);
         for (client, listener) in &self.listeners {
-            for cue in listener.cues.values() {
+            for (generation, cue) in &listener.tellings {
+                let moved_by: u64 = switches[..*generation].iter().map(Switch::moves_cues_by).sum();
+                let right = unmoved.get(&cue.number).map(|&it| Cue {
+                    says: CueDraft { tick: it.says.tick + moved_by, ..it.says.clone() },
+                    ..*it
+                });
                 promise!(
                     5,
-                    logged.get(&cue.number) == Some(&cue),
-                    "client {client} was told {cue:?}, which is not in the log"
+                    right.as_ref() == Some(cue),
+                    "generation {generation} told client {client} {cue:?}, and by the log it is {right:?}"
                 );
             }
             summary.cues_heard += listener.cues.len() as u64;

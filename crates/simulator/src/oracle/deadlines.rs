@@ -1,21 +1,48 @@
 //! P4 and P7, in virtual time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::protocol::address::GateId;
+use quayside_cluster::protocol::address::{GateId, Group, ShardId};
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::{Lane, Scene};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{FINAL_WITHIN, Schedule, Time};
 use quayside_world::Tick;
 
 use super::{Breach, Summary, promise};
 use crate::event_queue::true_time;
+use crate::script::SETTLED;
 use crate::{FaultProfile, Script};
 
 const RECOVERY: Duration = Duration::from_secs(2);
 /// By now every process has started. Ticks of the empty venue before that are not timed.
 const OPEN: Duration = Duration::from_millis(1500);
+
+/// For each tick of the show itself, from its start until the last gate heard of it.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Lags(pub Vec<Duration>);
+
+impl fmt::Debug for Lags {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} ticks, the worst {:?}", self.0.len(), self.0.iter().max())
+    }
+}
+
+/// How long after a tick's start every shard's leader had sealed it, a director had announced it, and every gate had heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Passage {
+    pub tick: Tick,
+    pub sealed: Duration,
+    pub announced: Duration,
+    pub heard: Duration,
+    /// And when every lot had predicted it, or a later tick.
+    pub predicted: Duration,
+    /// When the median gate had been brought every lot's provisional scene of it or a later tick, and every final one.
+    pub scenes: [Duration; 2],
+}
 
 #[derive(Default)]
 pub struct Deadlines {
@@ -23,6 +50,10 @@ pub struct Deadlines {
     schedules: BTreeMap<Tick, Schedule>,
     /// When each gate first heard of each tick.
     heard: BTreeMap<Address, BTreeMap<Tick, Duration>>,
+    sealed: BTreeMap<ShardId, BTreeMap<Tick, Duration>>,
+    announced: BTreeMap<Tick, Duration>,
+    predicted: BTreeMap<LotId, BTreeMap<Tick, Duration>>,
+    scenes: BTreeMap<(Lane, Address), BTreeMap<LotId, BTreeMap<Tick, Duration>>>,
     faults: BTreeMap<usize, Outage>,
 }
 
@@ -45,6 +76,58 @@ impl Deadlines {
 
     pub fn schedule_of(&self, tick: Tick) -> Option<Schedule> {
         self.schedules.range(..=tick).next_back().map(|(_, &schedule)| schedule)
+    }
+
+    pub fn sealed(&mut self, now: Duration, replica: Address, tick: Tick) {
+        if let Address::Log(Group::Shard(shard), _) = replica {
+            self.sealed.entry(shard).or_default().entry(tick).or_insert(now);
+        }
+    }
+
+    pub fn announced(&mut self, now: Duration, tick: Tick) {
+        self.announced.entry(tick).or_insert(now);
+    }
+
+    pub fn predicted(&mut self, now: Duration, lot: LotId, frame: Tick) {
+        self.predicted.entry(lot).or_default().entry(frame).or_insert(now);
+    }
+
+    pub fn brought(&mut self, now: Duration, gate: Address, scene: &Scene) {
+        let lots = self.scenes.entry((scene.lane, gate)).or_default();
+        // Nobody waits for a lot that is empty.
+        let came = if scene.delta.is_empty() { Duration::ZERO } else { now };
+        lots.entry(scene.lot).or_default().entry(scene.tick).or_insert(came);
+    }
+
+    fn passages(&self, script: &Script) -> Vec<Passage> {
+        let passage = |tick| {
+            let starts = self.schedule_of(tick)?.start_of(tick).since(true_time(Duration::ZERO));
+            let reached = |ticks: &BTreeMap<Tick, Duration>| {
+                ticks.range(tick..).next().map_or(Duration::MAX, |(_, at)| at.saturating_sub(starts))
+            };
+            let (sealed, announced) = (self.sealed.values().map(reached).max()?, reached(&self.announced));
+            let heard = self.heard.values().map(reached).max()?;
+            // A lot that is empty for long has no passes.
+            let has_passes = |frames: &&BTreeMap<Tick, Duration>| {
+                [tick - 15..tick, tick..tick + 15]
+                    .into_iter()
+                    .all(|ticks| frames.range(ticks).next().is_some())
+            };
+            let predicted = self.predicted.values().filter(has_passes).map(reached).max().unwrap_or_default();
+            let scenes = [Lane::Provisional, Lane::Final].map(|lane| {
+                let gates = self.scenes.iter().filter(|((of, _), _)| *of == lane).map(|(_, lots)| lots);
+                let mut times = Vec::from_iter(
+                    gates.flat_map(|lots| lots.values().filter(has_passes).map(reached).max()),
+                );
+                times.sort();
+                times.get(times.len() / 2).copied().unwrap_or_default()
+            });
+            // Followers hand out a seal that their leader has stalled before noting.
+            let passage =
+                Passage { tick, sealed: sealed.min(announced), announced, heard, predicted, scenes };
+            (SETTLED..script.length).contains(&starts).then_some(passage)
+        };
+        Tick(1).through(self.last_final()).filter_map(passage).collect()
     }
 
     pub fn heard(&mut self, now: Duration, gate: Address, tick: Tick) {
@@ -84,11 +167,20 @@ impl Deadlines {
         let gaps = self.heard.values().flat_map(|heard| heard.values().zip(heard.values().skip(1)));
         summary.longest_standstill =
             gaps.map(|(&one, next)| next.saturating_sub(one)).max().unwrap_or_default();
+        let since_start = |time: Time| time.since(true_time(Duration::ZERO));
+        let lag = |tick| {
+            let starts = since_start(self.schedule_of(tick)?.start_of(tick));
+            let heard = self.heard.values().filter_map(|heard| heard.get(&tick)).max()?;
+            (OPEN..script.length).contains(&starts).then(|| heard.saturating_sub(starts))
+        };
+        summary.lags = Lags(Tick(1).through(self.last_final()).filter_map(lag).collect());
+        if !script.weather.is_empty() {
+            summary.passages = self.passages(script);
+        }
         if script.profile == FaultProfile::Storm {
             return Ok(());
         }
         promise!(4, self.schedules.len() == 1, "the schedule restarted, though no majority was lost");
-        let since_start = |time: Time| time.since(true_time(Duration::ZERO));
         for tick in Tick(1).through(self.last_final() - 3) {
             let starts = since_start(self.schedule_of(tick).expect("tick 1 has a schedule").start_of(tick));
             let gates = (0..script.gates).map(|gate| Address::Gate(GateId(gate)));

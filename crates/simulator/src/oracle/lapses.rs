@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::packed::Packed;
-use quayside_wire::PlayerId;
-use quayside_world::{BodyId, Input, Tick};
+use quayside_wire::{PlayerId, Welcome};
+use quayside_world::{BodyId, Input, InputNumber, Tick};
 
 use super::deadlines::Deadlines;
 use super::inputs::Inputs;
@@ -19,6 +19,8 @@ const HOLDS_FOR: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub struct Lapses {
+    /// As the latest generation opened.
+    pub all_came_to_rest: Tick,
     /// With when each was first handed out.
     all: BTreeMap<(BodyId, Tick), Duration>,
     players: BTreeMap<BodyId, PlayerId>,
@@ -26,11 +28,26 @@ pub struct Lapses {
     packets: BTreeMap<PlayerId, BTreeSet<(Duration, Address)>>,
     /// When the last packet of each can have reached a gate.
     vanished: BTreeMap<BodyId, Duration>,
+    /// When each session was first welcomed, by the last input number of the sessions before it.
+    sessions: BTreeMap<(BodyId, InputNumber), Duration>,
+    /// When a session was last told that it had lost each.
+    pub replaced: BTreeMap<BodyId, Duration>,
 }
 
 impl Lapses {
-    pub fn joined(&mut self, player: PlayerId, body: BodyId) {
-        self.players.insert(body, player);
+    pub fn joined(&mut self, now: Duration, player: PlayerId, welcome: &Welcome) {
+        self.players.insert(welcome.body, player);
+        self.sessions.entry((welcome.body, welcome.last_input)).or_insert(now);
+    }
+
+    /// Whether the session that made this input had lost the body by then. Its successor is welcomed a little later.
+    fn was_taken_over(&self, body: BodyId, input: InputNumber, by: Duration) -> bool {
+        let since =
+            |first| self.sessions.range((body, first)..=(body, InputNumber(u32::MAX))).map(|it| *it.1);
+        // The show may end with that welcome on its way.
+        let is_unwelcomed = |&told: &Duration| since(InputNumber(0)).all(|at| at + LAPSE_WITHIN < told);
+        let pending = self.replaced.get(&body).copied().filter(is_unwelcomed);
+        since(input).chain(pending).any(|welcomed| welcomed <= by + LAPSE_WITHIN)
     }
 
     pub fn heard(&mut self, arrived: Duration, gate: Address, player: PlayerId) {
@@ -68,8 +85,13 @@ impl Lapses {
             let ended = self
                 .iter()
                 .any(|(its, tick)| its == body && last.is_some_and(|it| it.tick <= tick) && is_in_time(tick));
-            let was_moving = last.is_some_and(|it| it.intent.is_active());
-            promise!(6, ended || !was_moving, "body {body} ran on after its player had vanished");
+            let was_moving = last.is_some_and(|it| it.intent.is_active() && it.tick > self.all_came_to_rest);
+            let was_taken_out = inputs.expelled.get(&body).is_some_and(|&called| !is_timed || called <= due);
+            promise!(
+                6,
+                ended || was_taken_out || !was_moving,
+                "body {body} ran on after its player had vanished"
+            );
         }
         Ok(())
     }
@@ -84,7 +106,11 @@ impl Lapses {
         let is_harmful =
             |fault: usize| !matches!(script.faults[fault].harm, Harm::Drain | Harm::OverloadGate);
         for (&(body, tick), &handed_out) in &self.all {
-            let packets = self.players.get(&body).and_then(|player| self.packets.get(player));
+            // A session's packets keep only its own intent alive.
+            let is_own =
+                inputs.last_before(body, tick).is_none_or(|it| !self.was_taken_over(body, it, handed_out));
+            let packets =
+                self.players.get(&body).and_then(|player| self.packets.get(player)).filter(|_| is_own);
             let told = packets
                 .into_iter()
                 .flatten()

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use quayside_cluster::sim::Pass;
+use quayside_sim::Pass;
 use quayside_world::{Body, BodyId, Bounds, Digest, Events, Input, Venue, World};
 
 use super::{Breach, promise};
@@ -15,13 +15,13 @@ pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
     let mut own = BTreeSet::<BodyId>::from_iter(base.own.iter().map(|body| body.id));
     let mut world = World::restore(base.tick, Digest::default(), venue, [&base.own[..], &base.rim].concat());
     let region = Bounds::around(world.bodies().iter().map(Body::place));
-    let mut late = 0;
+    let (mut late, mut ruling) = (0, base.ruling.clone());
     for tick in base.tick.next().through(*frame) {
         let (mut joins, mut leaves, mut relocated) = (Vec::new(), Vec::new(), Vec::new());
         if let Some(tick_events) = pass.tick_events.iter().find(|tick_events| tick_events.tick == tick) {
             for join in &tick_events.joins {
                 if join.lot == *lot || region.is_some_and(|region| region.contains(join.place)) {
-                    joins.push(join.newcomer());
+                    joins.push(tick_events.joiner(join));
                 }
                 own.extend((join.lot == *lot).then_some(join.body));
             }
@@ -33,12 +33,11 @@ pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
         inputs.sort();
         inputs.dedup();
         late += if tick < *frame { inputs.len() as u64 } else { 0 };
-        world.step(Events {
-            joins: &joins,
-            leaves: &leaves,
-            relocations: &relocated,
-            venue: None,
-            inputs: &inputs,
+        let events =
+            Events { joins: &joins, leaves: &leaves, relocations: &relocated, venue: None, inputs: &inputs };
+        world.advance().act_and(events, |bodies| {
+            ruling.iter_mut().for_each(|ruling| ruling.predict(tick, bodies, &inputs));
+            Default::default()
         });
     }
     let right = world.bodies().iter().filter(|body| own.contains(&body.id));

@@ -3,8 +3,8 @@
 //!
 //! A power cut at just the right moment would show the same, and only one show in a hundred has such luck.
 
-use quayside_cluster::log::MemoryDisk;
-use quayside_cluster::protocol::message::LogIndex;
+use quayside_cluster::protocol::message::LogEnd;
+use quayside_log::MemoryDisk;
 use quayside_world::{BodyId, InputNumber, Tick};
 
 use super::{Breach, promise};
@@ -28,7 +28,7 @@ pub fn check(disks: &[Option<&MemoryDisk>], body: BodyId, number: InputNumber) -
 }
 
 /// A replica has handed out its log up to `index`. Entries of one index and term are the same entry.
-pub fn check_handed_out(disks: &[Option<&MemoryDisk>], LogIndex(index): LogIndex) -> Result<(), Breach> {
+pub fn check_handed_out(disks: &[Option<&MemoryDisk>], LogEnd { index, .. }: LogEnd) -> Result<(), Breach> {
     let readable = || disks.iter().flatten().filter(|disk| !disk.is_past(index));
     let terms = || readable().filter_map(|disk| disk.term_at(index));
     let alike = terms().map(|term| terms().filter(|&other| other == term).count()).max().unwrap_or(0);

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::gate::ConnectionId;
 use quayside_cluster::protocol::address::GateId;
+use quayside_gate::ConnectionId;
 use quayside_wire::{Area, PlayerId, Profile, Purpose, Seat, SessionId, Ticket, Time, Up, VERSION};
 use quayside_world::PlayerRole;
 

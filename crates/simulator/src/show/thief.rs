@@ -53,6 +53,8 @@ impl Show {
                     digest: Default::default(),
                     lots: Vec::new(),
                     footprint_map: Default::default(),
+                    show: None,
+                    has_ceilings: false,
                 }
                 .into(),
             );

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quayside_cluster::Layout;
-use quayside_cluster::placement::Sizing;
+use quayside_placement::Sizing;
 use quayside_world::Tick;
 use rayon::prelude::*;
 
@@ -73,19 +73,18 @@ fn at_nearly_eight_times_what_it_can_do_most_shows_have_no_late_tick() {
     assert!(worst.iter().all(|&it| it < Duration::from_millis(450)), "{worst:?}");
 }
 
-/// Bug 81, as far as it is left: two hand-overs in a row.
+/// Bug 81: the onset, and the hand-over that follows it.
 #[test]
-#[should_panic(expected = "ticks were late")]
 fn an_overload_of_eight_times_what_it_can_do_makes_no_tick_late() {
     let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_millis(20), flood: 0 };
     let show = |seed| one_show(seed, |script| Script { steady: true, slow_log: slow_log.clone(), ..script });
-    // Few shows have one, and any change deals them anew.
+    // Few shows had one, and any change deals them anew.
     let worst = (0..128).into_par_iter().map(|seed| show(seed).received.worst_finality);
     let late = worst.find_any(|&it| it > quayside_wire::FINAL_WITHIN);
     assert!(late.is_none(), "ticks were late: one took {late:?}");
 }
 
-/// And a turn's share that takes longer than a tick.
+/// Bug 81, as far as it is left: a turn's share that takes longer than a tick.
 #[test]
 #[should_panic(expected = "ticks were late")]
 fn nor_does_one_of_twenty_times() {
@@ -155,6 +154,32 @@ fn one_node_whose_passes_are_slow_is_replaced_and_does_not_keep_the_doors_closed
     let (profile, nodes, sizing) = (FaultProfile::SingleFaults, 16, Sizing { usual_lot: 8 });
     for show in shows(|script| Script { profile, nodes, sizing, faults: vec![slow], ..script }) {
         assert!(show.overloaded.end < TOO_MUCH.start + Duration::from_secs(5), "{:?}", show.overloaded);
+    }
+}
+
+#[test]
+fn one_slow_owner_among_a_few_closes_no_door() {
+    let slow = Fault::plain(TOO_MUCH.start, Harm::SlowJobs, Victim::Owner, TOO_MUCH.end - TOO_MUCH.start);
+    for usual_lot in [8, 24] {
+        let (profile, nodes, sizing) = (FaultProfile::SingleFaults, 16, Sizing { usual_lot });
+        for show in shows(|script| Script { profile, nodes, sizing, faults: vec![slow], ..script }) {
+            assert!(
+                show.faults == 1 && show.overloaded.is_empty(),
+                "lots of {usual_lot}: {:?}",
+                show.overloaded
+            );
+        }
+    }
+}
+
+/// Provisional passes are quick, so only the final lanes' backlog shows it.
+#[test]
+fn final_lanes_that_fall_behind_close_the_doors() {
+    let slow_ticks = SlowTicks { ticks: Tick(120)..Tick(330), lots: 1, each: Duration::from_millis(36) };
+    let sizing = Sizing { usual_lot: 1000 };
+    for show in shows(|script| Script { sizing, slow_ticks: slow_ticks.clone(), ..script }) {
+        let soon = TOO_MUCH.start..TOO_MUCH.start + Duration::from_secs(3);
+        assert!(soon.contains(&show.overloaded.start), "{:?}", show.overloaded);
     }
 }
 

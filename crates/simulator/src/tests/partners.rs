@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::placement::Sizing;
 use quayside_cluster::protocol::address::{DirectorId, GateId};
+use quayside_placement::Sizing;
 use quayside_world::{Place, Venue};
 use rayon::prelude::*;
 

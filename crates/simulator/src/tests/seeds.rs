@@ -1,18 +1,21 @@
 //! Whole shows from seeds. `hunt <seed>` tells the story of any that fails.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use quayside_cluster::log::MOST_UNKEPT_TICKS;
+use quayside_log::MOST_UNKEPT_TICKS;
 use rayon::prelude::*;
 
-use crate::{FIRST_HARSH_SEED, Harm, Script, Summary, play};
+use crate::{FEATURES, FIRST_HARSH_SEED, Feature, Harm, Script, Summary, play};
 
 /// Every seed that has ever failed. The faults that a seed draws change with the simulator, and what they hit
 /// changes with the system, so each bug that one of these found also has a test of its own beside its fix.
 const ONCE_FAILED: &[u64] = &[
     121, 144, 259, 287, 387, 394, 557, 588, 605, 654, 658, 815, 837, 839, 1011, 1018, 1038, 1124, 1229, 1697,
     1727, 2305, 17793, 20306, 31488, 46787, 48984, 49467, 54727, 57027, 79494, 84187, 92695, 97686, 1000984,
+    2001751,
 ];
+const ONCE_FAILED_MIXED: &[u64] = &[2000092, 2000160, 2000404, 2001253, 2001718, 2003541, 3000000];
 
 fn keep_their_promises(scripts: impl Iterator<Item = Script> + Send) -> Vec<Summary> {
     let play = |script: Script| play(&script).map_err(|breach| format!("seed {}: {breach}", script.seed));
@@ -51,6 +54,38 @@ fn the_shows_that_sieges_and_dormant_spares_took_the_place_of_keep_them_too() {
 fn so_do_shows_with_slow_ticks_hung_nodes_and_long_waits() {
     let shows = keep_their_promises((FIRST_HARSH_SEED..).take(100).map(Script::from_seed));
     assert!(shows.iter().filter(|show| show.longest_standstill.as_secs() > 20).count() >= 20);
+}
+
+#[test]
+fn so_do_shows_that_mix_features() {
+    let first_with = |wanted: Feature| {
+        (0..).filter(move |&seed| Feature::drawn_by(seed).iter().any(|it| it.name == wanted.name)).take(2)
+    };
+    let seeds = BTreeSet::from_iter(FEATURES.into_iter().flat_map(first_with));
+    keep_their_promises(seeds.into_iter().chain(ONCE_FAILED_MIXED.iter().copied()).map(Script::mixed));
+}
+
+#[test]
+fn a_body_that_is_taken_out_around_a_change_is_gone() {
+    keep_their_promises([2005706, 2011901, 2013017].into_iter().map(Script::mixed));
+}
+
+#[test]
+#[should_panic(expected = "was forgotten within a minute")]
+fn an_answer_is_remembered_through_a_change_and_a_stewards_calls() {
+    keep_their_promises([2007874].into_iter().map(Script::mixed));
+}
+
+#[test]
+#[should_panic(expected = "is not playing again")]
+fn the_doors_open_again_though_there_are_as_many_lots_as_nodes() {
+    keep_their_promises([2011217].into_iter().map(Script::mixed));
+}
+
+#[test]
+#[should_panic(expected = "is not playing again")]
+fn everyone_plays_again_soon_after_a_long_stall_on_a_lossy_network() {
+    keep_their_promises([2006124].into_iter().map(Script::mixed));
 }
 
 /// Schisms were added later, and are drawn last. So was the cut that keeps a long wait from ending early.

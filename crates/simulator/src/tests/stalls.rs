@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use quayside_cluster::placement::Sizing;
 use quayside_cluster::protocol::address::{ArchiveId, DirectorId, Group, NodeId, ReplicaId};
 use quayside_cluster::{Address, Layout};
+use quayside_placement::Sizing;
 use quayside_world::{TICKS_PER_SECOND, Tick};
 use rayon::prelude::*;
 
@@ -395,9 +395,8 @@ fn a_director_on_a_machine_that_loses_packets_leaves_the_lead_to_the_others() {
     }
 }
 
-/// What is left of bug 205. About one show in three has some.
+/// It misses sound nodes at once, and the others do not.
 #[test]
-#[should_panic(expected = "late ticks in each show")]
 fn the_onset_of_loss_at_the_leading_directors_machine_costs_no_late_tick() {
     let late_ticks = |seed| {
         let script = with_a_lossy_machine(Script::with_profile(FaultProfile::Calm, seed), 8, 0, &[]);
@@ -409,6 +408,32 @@ fn the_onset_of_loss_at_the_leading_directors_machine_costs_no_late_tick() {
     };
     let late: Vec<_> = (0..16).into_par_iter().map(late_ticks).collect();
     assert!(late.iter().all(|ticks| *ticks == Ok(0)), "late ticks in each show: {late:?}");
+}
+
+#[test]
+fn a_cut_between_the_leader_and_a_standby_moves_the_lead_once() {
+    let deaf = |id, to| fault(Harm::DeafTo(Address::Director(DirectorId(to))), director(id), 4, 6);
+    for show in shows(2, |calm| Script { faults: vec![deaf(0, 1), deaf(1, 0)], ..calm }) {
+        let meanwhile = show.successions.iter().filter(|it| (seconds(4)..seconds(10)).contains(&it.0));
+        assert!(meanwhile.count() <= 1 && show.late_ticks == 0, "{:.2?}", show.successions);
+    }
+}
+
+#[test]
+fn a_director_that_is_paused_or_slow_makes_no_tick_late() {
+    for (harm, victim) in
+        [Harm::Pause, Harm::Slow].into_iter().flat_map(|harm| [(harm, Victim::Director), (harm, director(2))])
+    {
+        let faults = vec![fault(harm, victim, 4, 3)];
+        for show in shows(2, |calm| Script { faults: faults.clone(), steady: true, ..calm }) {
+            let worst = show.received.worst_finality;
+            assert!(
+                show.faults == 1 && worst <= quayside_wire::FINAL_WITHIN,
+                "{harm:?} {victim:?}: {worst:?}"
+            );
+            assert!(show.overloaded.is_empty(), "{harm:?} {victim:?}: {:?}", show.overloaded);
+        }
+    }
 }
 
 #[test]
@@ -451,9 +476,8 @@ fn checkpoints_are_kept_while_any_director_reaches_most_of_the_archives() {
     stand_still_for_at_most(ms(500), &shows);
 }
 
-/// Bug 216. A shard's seal waits for the control group's disks.
+/// A shard's seal waits for the control group's disks.
 #[test]
-#[should_panic(expected = "slow control disks made a tick take")]
 fn no_tick_is_late_though_every_control_replica_takes_up_to_60_ms_to_sync() {
     let control = |id| Victim::Part(Address::Log(Group::Control, ReplicaId(id)));
     let faults = Vec::from_iter((0..3).map(|id| fault(Harm::SlowJobs, control(id), 3, 6)));
@@ -466,9 +490,8 @@ fn no_tick_is_late_though_every_control_replica_takes_up_to_60_ms_to_sync() {
     }
 }
 
-/// Bug 216. Every sync takes up to 17 ms, and ticks are final so near their deadline that the doors stay shut.
+/// Every sync takes up to 17 ms, so ticks are final near their deadline.
 #[test]
-#[should_panic(expected = "is not playing again")]
 fn the_doors_open_again_after_a_storm_on_slow_disks() {
     if let Err(breach) = play(&Script::from_seed(1_600_614)) {
         panic!("{breach}");

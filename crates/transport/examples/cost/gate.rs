@@ -7,6 +7,7 @@ use crate::{FRAME_BYTES, Options, Rota, WARM_UP, cpu_time, histogram, resident_k
 pub fn run(options: &Options) -> std::io::Result<()> {
     let identity = Identity::self_signed();
     let (mut hub, address) = Hub::listening(([127, 0, 0, 1], 0).into(), &identity, Box::new(|_| None))?;
+    hub.use_own_data_path(!options.quinn);
     let idle_kb = resident_kb();
     let players = options.start_players(address, identity.hash())?;
 

@@ -31,6 +31,19 @@ struct Options {
     // shared connections. See journal/the-cost-of-a-packet.md.
     #[arg(long, conflicts_with = "round_trip_ms")]
     websocket: bool,
+    // Gains the figure to compare with: a gate costs about half as much again. Off, because gates use their own data
+    // path. Turn it on to cost players with other ciphers. See journal/own-data-path.md.
+    /// The gate leaves its connections with quinn.
+    #[arg(long)]
+    quinn: bool,
+    // These two make the players a load generator's: cheaper, and with a browser's number of packets. Off, because the
+    // Rust client is neither. Turn them on to cost bots, or a gate that serves browsers. See journal/own-data-path.md.
+    /// The players use our own data path too.
+    #[arg(long)]
+    lean_players: bool,
+    /// The players acknowledge as often as browsers do.
+    #[arg(long)]
+    browsers_acks: bool,
     #[arg(long, default_value_t = 20)]
     inputs_per_s: u32,
     #[arg(long, default_value_t = 10)]

@@ -8,6 +8,10 @@ use crate::{FRAME_BYTES, INPUT_BYTES, Options, Rota, WARM_UP, cpu_time, histogra
 pub fn run(options: &Options, gate: SocketAddr, hash: CertificateHash) -> std::io::Result<()> {
     let players = options.players / options.processes;
     let mut hub = Hub::dialling(&Trust::Pinned(vec![hash]))?;
+    hub.use_own_data_path(options.lean_players);
+    if options.browsers_acks {
+        hub.acknowledge_as_browsers_do();
+    }
     let dial = |hub: &mut Hub| -> std::io::Result<ConnectionId> {
         let id = hub.dial(&gate.into(), options.transport())?;
         hub.admit(id, options.per_connection as u32);

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use tungstenite::handshake::client::generate_key;
 use tungstenite::handshake::derive_accept_key;
+use tungstenite::http::Uri;
 
 use crate::{Ending, PATH, Route};
 
@@ -17,7 +18,7 @@ pub struct Page {
     pub body: Cow<'static, [u8]>,
 }
 
-/// Finds the page for a path, query included. It runs on the gate's loop, so it must not block.
+/// Finds the page for a path, without its query. It runs on the gate's loop, so it must not block.
 pub type Pages = Box<dyn Fn(&str) -> Option<Page> + Send>;
 
 /// What a whole head leads to.
@@ -34,10 +35,11 @@ pub fn answer(head: &[u8], pages: &Pages) -> Result<Option<Exchange>, Ending> {
     let httparse::Status::Complete(length) = request.parse(head).map_err(Ending::because)? else {
         return Ok(None);
     };
-    let path = request.path.unwrap_or_default();
+    let target: Uri = request.path.unwrap_or_default().parse().map_err(Ending::because)?;
+    let path = target.path();
     let key = request.headers.iter().find(|header| header.name.eq_ignore_ascii_case("sec-websocket-key"));
-    let reply = match (request.method, key) {
-        (Some("GET"), Some(key)) if path.split('?').next() == Some(PATH) => {
+    let mut reply = match (request.method, key) {
+        (Some("GET"), Some(key)) if path == PATH => {
             let reply = format!(
                 "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
                  Sec-WebSocket-Accept: {}\r\n\r\n",
@@ -45,12 +47,15 @@ pub fn answer(head: &[u8], pages: &Pages) -> Result<Option<Exchange>, Ending> {
             );
             return Ok(Some(Exchange { reply: reply.into(), upgraded_after: Some(length) }));
         }
-        (Some("GET"), _) => match pages(path) {
+        (Some("GET" | "HEAD"), _) => match pages(path) {
             Some(page) => respond("200 OK", page.content_type, &page.body),
             None => plainly("404 Not Found", &format!("No such page. Players connect to {PATH}.")),
         },
-        _ => plainly("405 Method Not Allowed", "A gate takes only GET."),
+        _ => plainly("405 Method Not Allowed", "A gate takes only GET and HEAD."),
     };
+    if request.method == Some("HEAD") {
+        reply.truncate(reply.windows(4).position(|it| it == b"\r\n\r\n").expect("a reply has a head") + 4);
+    }
     Ok(Some(Exchange { reply, upgraded_after: None }))
 }
 
@@ -60,7 +65,8 @@ pub fn plainly(status: &str, sentence: &str) -> Vec<u8> {
 
 fn respond(status: &str, content_type: &str, body: &[u8]) -> Vec<u8> {
     let head = format!(
-        "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\nConnection: close\r\n\r\n",
+        "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n\
+         Allow: GET, HEAD\r\nCache-Control: no-cache\r\nConnection: close\r\n\r\n",
         body.len()
     );
     [head.as_bytes(), body].concat()

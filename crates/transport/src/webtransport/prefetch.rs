@@ -18,16 +18,22 @@ impl Region {
         Region { address: ptr::from_ref(value).addr(), bytes: size_of_val(value) }
     }
 
-    pub fn halves(self) -> [Region; 2] {
-        let bytes = self.bytes / 2;
-        [Region { bytes, ..self }, Region { address: self.address + bytes, bytes: self.bytes - bytes }]
+    /// What lies before a `part` of it, and after.
+    pub fn around(self, part: Region) -> [Region; 2] {
+        let (end, after) = (self.address + self.bytes, part.address + part.bytes);
+        [Region { bytes: part.address - self.address, ..self }, Region { address: after, bytes: end - after }]
     }
 
-    /// Starts to bring it into the cache, and does not wait.
+    /// Its first byte and its last. It is on their two pages, unless it is larger than one.
+    pub fn ends(self) -> [Region; 2] {
+        [self.address, self.address + self.bytes - 1].map(|address| Region { address, bytes: 1 })
+    }
+
+    /// Starts to bring it into the nearest cache, and does not wait.
     #[inline]
     pub fn prefetch(self) {
         for line in (self.address & !(CACHE_LINE - 1)..self.address + self.bytes).step_by(CACHE_LINE) {
-            branches::prefetch_read_data::<u8, 1>(ptr::without_provenance(line));
+            branches::prefetch_read_data::<u8, 0>(ptr::without_provenance(line));
         }
     }
 }

@@ -32,10 +32,21 @@ pub fn square_between(one: [u32; 2], other: [u32; 2]) -> u64 {
 
 /// The indices of the `most` views that are nearest to the centre, in order.
 pub fn nearest(views: &[View], centre: [u32; 2], most: usize) -> Vec<usize> {
-    let rank = |nth: usize| (square_between([views[nth].x, views[nth].y], centre), nth);
-    let mut ranks = Vec::from_iter((0..views.len()).map(rank));
-    let edge = (most < ranks.len()).then(|| *ranks.select_nth_unstable(most).1);
-    (0..views.len()).filter(|&nth| edge.is_none_or(|edge| rank(nth) < edge)).collect()
+    if views.len() <= most {
+        return (0..views.len()).collect();
+    }
+    // Places have 22 bits, so a square leaves room for an index, which breaks ties.
+    let rank = |(view, nth): (&View, u64)| square_between([view.x, view.y], centre) << 19 | nth;
+    let ranks = Vec::from_iter(views.iter().zip(0..).map(rank));
+    let edge = *ranks.clone().select_nth_unstable(most).1;
+    // Every index is written, and stays only if it is near: a branch could not be foreseen.
+    let (mut near, mut count) = (vec![0; most + 1], 0);
+    for (nth, &rank) in ranks.iter().enumerate() {
+        near[count] = nth;
+        count += usize::from(rank < edge);
+    }
+    near.truncate(count);
+    near
 }
 
 #[cfg(test)]

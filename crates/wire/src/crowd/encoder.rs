@@ -6,7 +6,7 @@ use quayside_world::{BodyId, Tick};
 
 use super::districts::{self, DISTRICTS};
 use super::fine::FineLayer;
-use super::level::{self, Past, among};
+use super::level::{self, Past, among, each_among};
 use super::notes::{Notes, Passage};
 use super::pieces::{Held, LONGEST_LEAP, Pieces};
 use super::slice::Slice;
@@ -206,7 +206,8 @@ impl SliceEncoder {
         if before.is_none() && !self.has_kept_its_members(tick, views) {
             return None;
         }
-        let poses_of = |view: &View| earlier.map(|views| among(views, view).map_or(0, |it| it.pose));
+        let mut finders = earlier.map(each_among);
+        let poses_of = |view: &View| finders.each_mut().map(|find| find(view).map_or(0, |it| it.pose));
         let poses = Vec::from_iter(views.iter().map(poses_of));
         // Districts begin as copies of the whole crowd and end once they are that again, so nobody needs a key for it.
         let fits = views.len() <= limits.members;
@@ -214,31 +215,33 @@ impl SliceEncoder {
         let are_alike = || self.chains.iter().skip(1).all(|it| it.showings.first() == first.showings.first());
         let count = if fits && are_alike() { 1 } else { DISTRICTS };
         let centres = if count > 1 { districts::centres(views) } else { Default::default() };
-        let members = |&centre: &[u32; 2]| -> (Vec<View>, Vec<[u8; 2]>) {
-            districts::nearest(views, centre, limits.members)
-                .into_iter()
-                .map(|nth| (views[nth], poses[nth]))
-                .unzip()
-        };
-        let members = Vec::from_iter(centres[..count].iter().map(members));
+        let members = Vec::from_iter(
+            centres[..count].iter().map(|&centre| districts::nearest(views, centre, limits.members)),
+        );
 
         // One level for all districts, which overlap: that of the liveliest.
         let showings = before.zip(self.turns[1].taken(2 * SLICES, tick));
         let past = Past { twenty_ticks_ago: earlier[0], showings: showings.map(<[_; 2]>::from) };
-        let level = members.iter().try_fold(Level::USUAL, |level, (views, _)| {
-            Some(level.max(level::needed(tick, views, past, limits.delta_bytes)?))
-        })?;
+        let level = level::needed(tick, views, &members, past, limits.delta_bytes)?;
+        let far_views =
+            Vec::from_iter(views.iter().zip(poses).map(|(&view, poses)| FarView::of(level, view, poses)));
+        let mut was_there = before.map(each_among);
+        let is_new = Vec::from_iter(
+            views.iter().map(|view| was_there.as_mut().is_some_and(|find| find(view).is_none())),
+        );
         self.chains.resize(count, first);
         let was_seen = |view| self.turns[0].size_of(view) > Size::SPECK || among(earlier[0], view).is_some();
         let mut leavers = leavers_by_district(before.unwrap_or_default(), views, limits).into_iter();
         let chains = self.chains.iter_mut().zip(centres).zip(&members);
-        let districts = chains.map(|((chain, centre), (views, poses))| {
-            let is_new = |view: &&View| before.is_some_and(|before| among(before, view).is_none());
+        let districts = chains.map(|((chain, centre), members)| {
+            let newcomers = members.iter().filter(|&&nth| is_new[nth]).map(|&nth| &views[nth]);
+            let (views, far_views): (Vec<_>, Vec<_>) =
+                members.iter().map(|&nth| (views[nth], far_views[nth])).unzip();
             let newcomer = |view| Passage::of(view, [earlier[1], earlier[0]], false);
             let leaver = |view| Passage::of(view, earlier, true);
             let notes = Notes {
-                sizes: shown.sizes_of(views),
-                newcomers: views.iter().filter(is_new).map(newcomer).collect(),
+                sizes: shown.sizes_of(&views),
+                newcomers: newcomers.map(newcomer).collect(),
                 leavers: leavers
                     .next()
                     .into_iter()
@@ -247,7 +250,7 @@ impl SliceEncoder {
                     .map(leaver)
                     .collect(),
             };
-            (centre, chain.show(tick, level, views, poses, &notes))
+            (centre, chain.show(tick, level, &views, &far_views, &notes))
         });
         Some(CodedTick { districts: districts.collect() })
     }
@@ -266,21 +269,27 @@ fn leavers_by_district<'a>(before: &'a [View], views: &[View], limits: CrowdLimi
 }
 
 impl Chain {
-    fn show(&mut self, tick: Tick, level: Level, views: &[View], poses: &[[u8; 2]], notes: &Notes) -> Pieces {
+    fn show(
+        &mut self,
+        tick: Tick,
+        level: Level,
+        views: &[View],
+        far_views: &[FarView],
+        notes: &Notes,
+    ) -> Pieces {
         self.showings.retain(|old| old.tick < tick && tick.since(old.tick) <= LONGEST_LEAP as u64 * SLICES);
-        let far_views =
-            Vec::from_iter(views.iter().zip(poses).map(|(&view, &poses)| FarView::of(level, view, poses)));
         let (slice, usual) = match self.showings.first().zip(self.held) {
             Some((base, held)) => {
-                let (slice, delta) = base.encode_next(held.forgets(tick), tick, level, &far_views);
+                let (slice, delta) = base.encode_next(held.forgets(tick), tick, level, far_views);
                 (slice, Some((held, delta)))
             }
-            None => (Slice::first(tick, level, &far_views), None),
+            None => (Slice::first(tick, level, far_views), None),
         };
         self.held = Some(usual.as_ref().map_or(Held::without_history(tick), |(held, _)| held.next(tick)));
         let (fine, slice, earlier) = (FineLayer::new(&slice, views), Arc::new(slice), self.showings.clone());
         self.showings.insert(0, slice.clone());
-        let (notes, (others, noted)) = (notes.encode(&slice), Default::default());
-        Pieces { slice, earlier, usual, others, notes, noted, fine }
+        let notes = notes.encode(&slice);
+        let usual = usual.map(|(held, delta)| (held, [&notes[..], &delta].concat()));
+        Pieces { slice, earlier, usual, others: Default::default(), notes, fine }
     }
 }

@@ -1,6 +1,8 @@
 //! Chooses how large a showing's cells are. That is a function of final state alone, and not of what an encoder has sent, so
 //! every gate and every district shows a body alike (P5).
 
+use std::cmp::Reverse;
+
 use quayside_world::Tick;
 
 use super::model::MOST_MOVE;
@@ -15,6 +17,8 @@ const LEVELS: [u8; 11] = [Level::USUAL.0, 44, 48, 56, 64, 76, 92, 112, 136, 164,
 const WILD_PERCENT: usize = 110;
 /// They then grow by enough to bring it to this share.
 const AIM_PERCENT: usize = 105;
+/// A trial costs as much as a delta, so only so many districts have one: those whose members swerve most.
+const TRIALS: usize = 2;
 
 /// A slice's views at earlier ticks, each by number.
 #[derive(Clone, Copy)]
@@ -24,12 +28,32 @@ pub struct Past<'a> {
     pub showings: Option<[&'a [View]; 2]>,
 }
 
-/// The finest at which a delta of these `views` is expected to fit. None if that cannot be told from what is known of the past.
-pub fn needed(tick: Tick, views: &[View], past: Past, most_bytes: usize) -> Option<Level> {
-    if most_bytes_of(views, past.twenty_ticks_ago) <= most_bytes {
+/// A body's cells at the usual level in its last three showings, oldest first.
+type Path = [FarView; 3];
+
+/// The finest at which the deltas of these `districts` are expected to fit. Each lists indices of `views`. None if that
+/// cannot be told from what is known of the past.
+pub fn needed(
+    tick: Tick,
+    views: &[View],
+    districts: &[Vec<usize>],
+    past: Past,
+    most_bytes: usize,
+) -> Option<Level> {
+    let total = |each: &[usize], members: &[usize]| members.iter().map(|&nth| each[nth]).sum::<usize>();
+    let bits = most_bits_of(views, past.twenty_ticks_ago);
+    let mut lively =
+        Vec::from_iter(districts.iter().filter(|members| total(&bits, members) / 8 > most_bytes));
+    if lively.is_empty() {
         return Some(Level::USUAL);
     }
-    let (bytes, most) = (100 * trial_bytes(tick, views, past.showings?), AIM_PERCENT * most_bytes);
+    let paths = paths_of(views, past.showings?);
+    let swerves = Vec::from_iter(paths.iter().map(|path| path.as_ref().map_or(0, bits_of_swerve)));
+    lively.sort_by_cached_key(|members| Reverse(total(&swerves, members)));
+    let trial = |members: &&Vec<usize>| {
+        trial_bytes(tick, &Vec::from_iter(members.iter().filter_map(|&nth| paths[nth])))
+    };
+    let (bytes, most) = (100 * lively.iter().take(TRIALS).map(trial).max()?, AIM_PERCENT * most_bytes);
     if bytes <= WILD_PERCENT * most_bytes {
         return Some(Level::USUAL);
     }
@@ -39,25 +63,34 @@ pub fn needed(tick: Tick, views: &[View], past: Past, most_bytes: usize) -> Opti
     Some(Level(level.unwrap_or(LEVELS[LEVELS.len() - 1])))
 }
 
-/// About the most that a crowd takes which moves so fast: from three bits for one who sways, to seven for one who runs.
+/// About the most that each takes who moves so fast: from three bits for one who sways, to seven for one who runs.
 /// So a crowd that is small or calm needs no longer past than its views do.
-fn most_bytes_of(views: &[View], earlier: &[View]) -> usize {
+fn most_bits_of(views: &[View], earlier: &[View]) -> Vec<usize> {
     let bits = |(new, old): (&View, &View)| {
         let steps = new.x.abs_diff(old.x).max(new.y.abs_diff(old.y));
         (u32::BITS - (steps / 4).leading_zeros()) as usize
     };
-    views.iter().filter_map(|view| Some((view, among(earlier, view)?))).map(bits).sum::<usize>() / 8
+    let mut earlier = each_among(earlier);
+    views.iter().map(|view| earlier(view).map_or(0, |old| bits((view, old)))).collect()
 }
 
-/// The length of a delta at the usual level. Deeds, and those who have just come, are left out: larger cells would not help with them.
-fn trial_bytes(tick: Tick, views: &[View], [last, before]: [&[View]; 2]) -> usize {
+/// Deeds, and those who have just come, are left out: larger cells would not help with them.
+fn paths_of(views: &[View], showings: [&[View]; 2]) -> Vec<Option<Path>> {
     let far = |view: &View| FarView::of(Level::USUAL, View { z: 0, pose: 0, ..*view }, [0; 2]);
-    let paths =
-        views.iter().filter_map(|view| Some([among(before, view)?, among(last, view)?, view].map(far)));
-    let paths = Vec::from_iter(paths);
+    let [mut last, mut before] = showings.map(each_among);
+    views.iter().map(|view| Some([before(view)?, last(view)?, view].map(far))).collect()
+}
+
+fn bits_of_swerve([before, last, now]: &Path) -> usize {
+    let cells = |axis: usize| (now.cell[axis] + before.cell[axis]).abs_diff(2 * last.cell[axis]);
+    (0..2).map(|axis| (u32::BITS - cells(axis).leading_zeros()) as usize).sum()
+}
+
+/// The length of a delta at the usual level.
+fn trial_bytes(tick: Tick, paths: &[Path]) -> usize {
     let at = |nth: usize| Vec::from_iter(paths.iter().map(|path| path[nth]));
     let mut base = Slice::first(tick - SLICES, Level::USUAL, &at(1));
-    for (member, [before, last, _]) in base.members.iter_mut().zip(&paths) {
+    for (member, [before, last, _]) in base.members.iter_mut().zip(paths) {
         let moved =
             |axis: usize| (last.cell[axis] as i32 - before.cell[axis] as i32).clamp(-MOST_MOVE, MOST_MOVE);
         member.moves = Some([[moved(0) as i8, moved(1) as i8]; 2]);
@@ -68,4 +101,12 @@ fn trial_bytes(tick: Tick, views: &[View], [last, before]: [&[View]; 2]) -> usiz
 /// The same body's view in a list that is by number.
 pub fn among<'a>(views: &'a [View], view: &View) -> Option<&'a View> {
     views.binary_search_by_key(&view.body, |it| it.body).ok().map(|nth| &views[nth])
+}
+
+/// The same for one body after another, in order of number.
+pub fn each_among<'a>(mut views: &'a [View]) -> impl FnMut(&View) -> Option<&'a View> {
+    move |view| {
+        views = &views[views.iter().take_while(|it| it.body < view.body).count()..];
+        views.first().filter(|it| it.body == view.body)
+    }
 }

@@ -22,7 +22,7 @@ mod view;
 
 pub use self::encoder::{CodedTick, CrowdEncoder, CrowdLimits};
 pub use self::fine::{Disc, Fine, FineLayer};
-pub use self::message::{CrowdPacket, CrowdWriter, Fragment, Holdings, Knows, PieceKind, Receipt, Watch};
+pub use self::message::{CrowdPacket, CrowdWriter, Fragment, Holdings, PieceKind, Receipt, Watch};
 pub use self::notes::{Notes, Passage};
 pub use self::pieces::{Code, Held, Pieces};
 pub use self::slice::{Member, Slice, Undecodable};

@@ -5,7 +5,6 @@ use std::sync::{Arc, OnceLock};
 use quayside_world::Tick;
 
 use super::fine::FineLayer;
-use super::message::Knows;
 use super::slice::Slice;
 use super::view::SLICES;
 
@@ -78,9 +77,8 @@ pub struct Pieces {
     /// What the usual delta starts from, and that delta.
     pub(super) usual: Option<(Held, Vec<u8>)>,
     pub(super) others: [OnceLock<Vec<u8>>; CODES - 1],
-    /// Empty if there is nothing to note. Otherwise each code is kept a second time, with these in front.
+    /// Every code begins with these. Empty if there is nothing to note.
     pub(super) notes: Vec<u8>,
-    pub(super) noted: [OnceLock<Vec<u8>>; CODES],
     pub fine: FineLayer,
 }
 
@@ -117,18 +115,8 @@ impl Pieces {
     pub fn bytes(&self, code: Code) -> &[u8] {
         match code {
             Code::Usual => self.usual.as_ref().map_or(&[], |(_, delta)| delta),
-            _ => self.others[code.number()].get_or_init(|| self.encode(code)),
+            _ => self.others[code.number()].get_or_init(|| [&self.notes[..], &self.encode(code)].concat()),
         }
-    }
-
-    /// The same in the form that a player `knows`.
-    #[inline]
-    pub fn bytes_for(&self, code: Code, knows: Knows) -> &[u8] {
-        let bytes = self.bytes(code);
-        if self.notes.is_empty() || bytes.is_empty() || !knows.has(Knows::SIZES_AND_NOTES) {
-            return bytes;
-        }
-        self.noted[code.number()].get_or_init(|| [&self.notes, bytes].concat())
     }
 
     #[cold]

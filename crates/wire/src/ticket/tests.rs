@@ -26,7 +26,13 @@ fn a_ticket_says_what_was_issued_until_it_expires() {
 fn a_ticket_says_who_its_holder_is_unless_that_is_too_long_or_unprintable() {
     let issuer = TicketIssuer::from_secret([1; 32]);
     let check = |name: &str, look: &str| {
-        let profile = Profile { role: PlayerRole::Performer, name: name.into(), look: look.into() };
+        let profile = Profile {
+            role: PlayerRole::Performer,
+            name: name.into(),
+            look: look.into(),
+            login: None,
+            reward: 0,
+        };
         let ticket = Ticket { profile, beside: Some(PlayerId(u64::MAX)), ..ticket(Area::Anywhere) };
         issuer.checker().check(&issuer.issue(&ticket), NOW).map(|read| read == ticket)
     };
@@ -86,4 +92,118 @@ fn a_ticket_that_is_foreign_altered_or_unsigned_lets_nobody_in() {
         altered.replace_range(at..=at, if &token[at..=at] == "A" { "B" } else { "A" });
         assert!(check(&altered).is_err() && check(&token[..at]).is_err(), "at byte {at}");
     }
+}
+
+fn verdict(header: serde_json::Value, claims: &serde_json::Value) -> Option<BadTicket> {
+    read(&format!("{header:#}"), &format!("{claims:#}")).err()
+}
+
+fn read(header: &str, claims: &str) -> Result<Ticket, BadTicket> {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+    use ed25519_dalek::Signer;
+
+    let issuer = TicketIssuer::from_secret([1; 32]);
+    let signed = [header, claims].map(|part| BASE64.encode(part)).join(".");
+    let signature = BASE64.encode(issuer.key.sign(signed.as_bytes()).to_bytes());
+    let mut checker = issuer.checker();
+    checker.set_numbering(Some(Numbering::new(b"secret", [])));
+    checker.check(&format!("{signed}.{signature}\r\n"), NOW)
+}
+
+#[test]
+fn an_id_is_any_text_or_whole_number_and_means_the_same_player_in_beside() {
+    let player = |id: &str| {
+        let claims = format!(r#"{{"sub": {id} , "beside": {id}, "exp": 1900000000}}"#);
+        let ticket = read(r#"{"alg": "EdDSA"}"#, &claims).unwrap();
+        assert_eq!(ticket.beside, Some(ticket.player));
+        ticket.player
+    };
+    assert_eq!([player("7"), player("\"7\"")], [PlayerId(7); 2]);
+    assert_ne!(player("\"007\""), PlayerId(7));
+    assert_eq!(player("110169484474386276334"), player("\"110169484474386276334\""));
+    assert_ne!(player("110169484474386276334"), player("110169484474386276335"));
+    assert_eq!(player(r#""zo\u00eb""#), player("\"zoë\""));
+    let longest = |last| player(&format!("\"{}{last}\"", "x".repeat(254)));
+    assert_ne!(longest('a'), longest('b'));
+}
+
+#[test]
+fn a_refusal_names_the_claim_and_what_it_should_be() {
+    for (name, value, should_be) in [
+        ("sub", json!(null), "id"),
+        ("sub", json!(""), "1 to 255 bytes"),
+        ("sub", json!("é".repeat(128)), "1 to 255 bytes"),
+        ("sub", json!(1.1e20), "written in full"),
+        ("exp", json!(null), "seconds"),
+        ("exp", json!("1900000000"), "a number"),
+        ("exp", json!(3600), "since 1970"),
+        ("nbf", json!("now"), "seconds"),
+        ("aud", json!(7), "text"),
+        ("aud", json!("chat"), "left out"),
+        ("area", json!([1, 2]), "[x0, y0, x1, y1]"),
+        ("role", json!("admin"), "performer"),
+        ("role", json!(["fan"]), "text"),
+        ("name", json!("ก".repeat(17)), "48 bytes"),
+        ("look", json!({ "hat": 1 }), "text"),
+        ("beside", json!(["8"]), "id"),
+        ("beside_anywhere", json!(1), "true or false"),
+        ("restyle", json!("true"), "true or false"),
+    ] {
+        let mut claims = json!({ "sub": "7", "exp": 1_800_000_060 });
+        claims[name] = value;
+        let said = verdict(json!({ "alg": "EdDSA" }), &claims).unwrap().to_string();
+        assert!(said.contains(&format!("`{name}`")) && said.contains(should_be), "{claims}: {said}");
+    }
+}
+
+#[test]
+fn a_ticket_is_good_as_any_standard_library_writes_it() {
+    let claims = json!({
+        "sub": "7", "exp": 1_800_000_060.25, "iat": 1_799_999_999.5, "nbf": 1.8e9, "iss": "https://login",
+        "jti": "a", "aud": null, "name": null, "area": null, "beside": null, "groups": [{ "id": 1 }],
+    });
+    for header in [
+        json!({ "alg": "Ed25519" }),
+        json!({ "alg": "EdDSA", "typ": "at+jwt", "kid": "2027", "crv": "Ed25519", "jwk": { "kty": "OKP" } }),
+        json!({ "alg": "EdDSA", "typ": null, "crit": ["b64"], "b64": true }),
+        json!({ "alg": "EdDSA", "cty": "JWT", "kid": 3, "x5t": "short" }),
+    ] {
+        assert_eq!(verdict(header.clone(), &claims), None, "{header}");
+    }
+    let claims = json!({ "sub": 7, "exp": 1_800_000_060, "nbf": null, "iat": "1800000000", "aud": [] });
+    assert_eq!(verdict(json!({ "alg": "EdDSA" }), &claims), None);
+}
+
+#[test]
+fn a_header_that_is_not_understood_is_refused_by_name() {
+    let (claims, unknown) = (json!({ "sub": "7", "exp": 1_800_000_060 }), BadTicket::UnknownHeader);
+    for (header, flaw) in [
+        (json!({ "alg": "EdDSA", "crit": ["bound-to"], "bound-to": "a device" }), unknown("crit")),
+        (json!({ "alg": "EdDSA", "crit": ["b64", "bound-to"], "b64": true }), unknown("crit")),
+        (json!({ "alg": "EdDSA", "crit": [] }), unknown("crit")),
+        (
+            json!({ "alg": "EdDSA", "crit": "bound-to" }),
+            BadTicket::Wrong { name: "crit", should_be: "a list of names" },
+        ),
+        (json!({ "alg": "EdDSA", "crit": ["b64"], "b64": false }), unknown("b64")),
+        (json!({ "alg": "HS256" }), BadTicket::OtherAlgorithm),
+        (json!({ "alg": "Ed448" }), BadTicket::OtherAlgorithm),
+    ] {
+        assert_eq!(verdict(header.clone(), &claims), Some(flaw), "{header}");
+    }
+}
+
+#[test]
+fn a_pasted_key_is_the_same_key_and_a_wrong_one_says_what_it_is() {
+    let issuer = TicketIssuer::from_secret([1; 32]);
+    let (private, public) = (issuer.to_pem(), issuer.checker().to_pem());
+    let both = format!("\u{feff}{private}\nThe public half:\n{public}\n");
+    for pasted in ["\n", " \r\n", "\n    ", " "].map(|line_end| both.replace('\n', line_end)) {
+        assert_eq!(TicketIssuer::from_pem(&pasted).unwrap().to_pem(), private);
+        assert_eq!(TicketChecker::from_pem(&pasted).unwrap().to_pem(), public);
+    }
+    let flaw = |text: &str| TicketKey::from_pem(text).unwrap_err().to_string();
+    assert!(flaw(&private).contains("PRIVATE KEY"));
+    assert!(flaw(&public.repeat(2)).contains("2 keys"));
+    assert!(flaw(&public[..60]).contains("END"));
 }

@@ -33,7 +33,9 @@ impl Venue {
     /// Whether it may take the place of `now`. A pile that is there may stay, but nothing new goes on it or beside it.
     pub fn check_change(&self, now: &Venue) -> Result<(), Cluttered> {
         at_most(MOST_IN_A_CHANGE.max(now.clutter()), self.clutter())?;
-        let key = |&Block { rect: Bounds { min, max }, height }: &Block| [min.x, min.y, max.x, max.y, height];
+        let key = |&Block { rect: Bounds { min, max }, height, underside }: &Block| {
+            [min.x, min.y, max.x, max.y, height, underside]
+        };
         let had = BTreeSet::from_iter(now.blocks.iter().map(key));
         let is_new_zone = |name: &str, zone: &Zone| now.zones.get(name) != Some(zone);
         at_most(MOST_IN_A_CHANGE, self.highest_pile(|block| !had.contains(&key(block)), is_new_zone).0)
@@ -85,7 +87,11 @@ mod tests {
         let hall = |count: u32, apart: f64| {
             let block = |nth: u32| {
                 let [x, y] = [nth % 50, nth / 50].map(|nth| f64::from(nth) * apart);
-                Block { rect: Bounds::from_metres([x, y, x + 1.0, y + 1.0]), height: units(1.0) }
+                Block {
+                    rect: Bounds::from_metres([x, y, x + 1.0, y + 1.0]),
+                    height: units(1.0),
+                    underside: 0,
+                }
             };
             Venue::hall(Place::from_metres(300.0, 300.0), (0..count).map(block).collect())
         };
@@ -105,7 +111,8 @@ mod tests {
 
     #[test]
     fn a_move_on_top_of_a_pile_looks_at_few_of_its_blocks() {
-        let block = |height| Block { rect: Bounds::from_metres([1.0, 1.0, 90.0, 90.0]), height };
+        let block =
+            |height| Block { rect: Bounds::from_metres([1.0, 1.0, 90.0, 90.0]), height, underside: 0 };
         let venue = Venue::hall(Place::from_metres(99.0, 99.0), (1..=300).map(block).collect());
         let near = Ground::new(&venue).outermost().near(Place::from_metres(50.0, 50.0)).count();
         assert!(near <= MOST_IN_A_CHANGE, "{near} blocks are looked at");
@@ -113,7 +120,11 @@ mod tests {
 
     #[test]
     fn a_pile_may_stay_or_go_but_is_never_moved_onto_a_crowd_or_built_on() {
-        let block = |x: f64, height| Block { rect: Bounds::from_metres([x, 0.0, x + 9.0, 9.0]), height };
+        let block = |x: f64, height| Block {
+            rect: Bounds::from_metres([x, 0.0, x + 9.0, 9.0]),
+            height,
+            underside: 0,
+        };
         let hall = |piles: &[(f64, i32)]| {
             let blocks = piles.iter().flat_map(|&(x, count)| (1..=count).map(move |nth| block(x, nth)));
             Venue::hall(Place::from_metres(99.0, 99.0), blocks.collect())

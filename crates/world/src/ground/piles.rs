@@ -22,7 +22,9 @@ pub(super) fn exposed(size: Place, all: &Rectangles) -> Option<Rectangles> {
 /// If a block's middle is in a pile: the most of it that one higher block buries. Of two as high, the later is on top.
 fn cover(block: &Solid, nth: u32, all: &Rectangles) -> Option<Bounds> {
     let middle = block.bounds.centre();
-    if block.is_zone || all.near(middle).nth(MOST_IN_A_CHANGE).is_none_or(|it| it.is_zone) {
+    if !block.is_grounded_block()
+        || all.near(middle).nth(MOST_IN_A_CHANGE).is_none_or(|it| !it.is_grounded_block())
+    {
         return None;
     }
     let top = all.best_near(middle, |it| {
@@ -54,7 +56,7 @@ mod tests {
         let step = |nth: i32| {
             let inset = 10.0 + f64::from(nth.min(98)) * 0.3;
             let rect = Bounds::from_metres([inset, inset, 45.0, 90.0 - inset]);
-            Block { rect, height: units(0.1) * (1 + nth.min(98)) }
+            Block { rect, height: units(0.1) * (1 + nth.min(98)), underside: 0 }
         };
         Venue::hall(Place::from_metres(90.0, 90.0), (0..100).map(step).collect())
     }

@@ -13,9 +13,9 @@ const FEW: usize = 32;
 
 #[derive(Clone, Debug)]
 pub(super) struct Rectangles {
-    /// The blocks, and then the zones.
+    /// The blocks that stand on the ground, and then the raised ones and the zones.
     pub solids: Vec<Solid>,
-    /// How many there are.
+    /// How many stand on the ground.
     pub blocks: usize,
     columns: Strips,
     rows: Strips,
@@ -32,7 +32,7 @@ impl Rectangles {
     pub fn of_parts(size: Place, parts: Vec<(Bounds, Solid)>) -> Rectangles {
         let near = || parts.iter().map(|(part, _)| part.grown(MARGIN));
         Rectangles {
-            blocks: parts.partition_point(|(_, solid)| !solid.is_zone),
+            blocks: parts.partition_point(|(_, solid)| solid.is_grounded_block()),
             columns: Strips::new(size.x, near().map(|near| near.min.x..=near.max.x)),
             rows: Strips::new(size.y, near().map(|near| near.min.y..=near.max.y)),
             solids: parts.into_iter().map(|(_, solid)| solid).collect(),

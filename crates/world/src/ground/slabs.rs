@@ -143,8 +143,16 @@ mod tests {
     fn many_wide_slabs_make_a_small_index_that_still_finds_them_all() {
         let corners = [[0.0, 0.0], [360.0, 0.0], [360.0, 360.0], [0.0, 360.0]];
         let corners = corners.map(|[x, y]| Place::from_metres(x, y)).to_vec();
-        let index =
-            SlabIndex::new(&vec![Slab { corners, height: 0, slope: [0; 2], footing: Footing::Floor }; 500]);
+        let index = SlabIndex::new(&vec![
+            Slab {
+                corners,
+                height: 0,
+                slope: [0; 2],
+                footing: Footing::Floor,
+                underside: 0
+            };
+            500
+        ]);
         assert!(index.listed.len() <= MOST_LISTED, "{} for 10 kB of terrain", index.listed.len());
         let place = Place::from_metres(360.9, 7.0);
         assert_eq!(index.near(place, Bounds::at(place).grown(MARGIN)).count(), 500);

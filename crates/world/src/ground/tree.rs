@@ -236,7 +236,7 @@ mod tests {
         let block = |nth| {
             let [x, y, width, depth] = [0, 1, 2, 3].map(|of| draw(nth, of) * grain);
             let rect = Bounds::from_metres([2.0 + x, 2.0 + y, 2.3 + x + width, 2.3 + y + depth]);
-            Block { rect, height: units(0.07 * draw(nth, 4)) }
+            Block { rect, height: units(0.07 * draw(nth, 4)), underside: 0 }
         };
         let mut venue = Venue::hall(Place::from_metres(10.0, 10.0), (0..33 + 5 * seed).map(block).collect());
         venue.zones.insert("shut".into(), Zone::stage(Bounds::from_metres([2.5, 1.0, 3.0, 2.2])));
@@ -264,7 +264,7 @@ mod tests {
                     (
                         ground.walk(disc, clearance, wanted, 4000),
                         ground.landing(centre, role),
-                        ground.level_around(centre, clearance, role),
+                        ground.level_around(centre, disc.z, clearance, role),
                         ground.may_have_corner_near(disc, disc.radius),
                         ground.exits_barred_by(ground, disc),
                     )

@@ -2,14 +2,14 @@
 //! substep, and nothing resists being eased out of a solid.
 //!
 //! - Nobody crosses a speck. A line along an axis parts the two, and each keeps to its side for the tick.
-//! - Nobody goes further into a *throng* of small bodies, at whatever height they are. That bounds how many can be on one
-//!   spot, and so the pairs of a body and the halo of a lot, whatever is built.
+//! - Nobody goes further into a *throng* of small bodies, at whatever height they are, unless a floor may lie between.
+//!   That bounds how many can be on one spot, and so the pairs of a body and the halo of a lot, whatever is built.
 //!
 //! To stay put is always allowed. Limits are minima and sums over a body's own pairs, so a piece finds the same as the whole.
 
 use super::Pairs;
 use crate::body::MAX_RADIUS;
-use crate::{Body, MAX_MOVE, units};
+use crate::{Body, HEADROOM, MAX_MOVE, units};
 
 /// The radius under which a body is a speck.
 const SPECK: i32 = units(0.06);
@@ -18,7 +18,8 @@ const GROWTH: i32 = 5 * MAX_RADIUS / Body::GROWN as i32;
 /// More than so many small bodies on one side, within this distance, are a throng.
 const THRONG: u32 = 24;
 const THRONG_WITHIN: i32 = units(0.34);
-/// Those who are being eased count as this many, so that their queue is thinner than what it waits for.
+/// Those who are being eased count as this many, so that their queue is thinner than what it waits for. To
+/// someone who is leaving the queue on foot they count as one, or it would hold them in.
 const EASED_COUNT_AS: u32 = 6;
 
 /// Where one body's centre may be until the tick ends.
@@ -42,7 +43,13 @@ pub struct Leeways {
 
 impl Leeways {
     #[inline(always)]
-    pub fn find<'a>(&mut self, pairs: [&Pairs; 2], slots: usize, body: impl Fn(usize) -> &'a Body) {
+    pub fn find<'a>(
+        &mut self,
+        pairs: [&Pairs; 2],
+        slots: usize,
+        has_ceilings: bool,
+        body: impl Fn(usize) -> &'a Body,
+    ) {
         self.is_small.clear();
         self.is_small.extend((0..slots).map(|slot| !body(slot).is_grown()));
         if !self.is_small.contains(&true) {
@@ -54,7 +61,9 @@ impl Leeways {
                 let slots = [a as usize, b as usize];
                 if self.is_small[slots[0]] | self.is_small[slots[1]] {
                     let bodies = slots.map(&body);
-                    self.count(slots, bodies);
+                    if !has_ceilings || bodies[0].z.abs_diff(bodies[1].z) < HEADROOM as u32 {
+                        self.count(slots, bodies);
+                    }
                     self.part(slots, bodies);
                 }
             }
@@ -83,7 +92,9 @@ impl Leeways {
         }
         for (one, sign) in [(0, 1), (1, -1)] {
             let other = bodies[1 - one];
-            let weight = if other.is_eased() { EASED_COUNT_AS } else { u32::from(!other.is_grown()) };
+            let is_passed = other.is_in_line() && bodies[one].is_eased() && !bodies[one].is_in_line();
+            let weight =
+                if other.is_eased() && !is_passed { EASED_COUNT_AS } else { u32::from(!other.is_grown()) };
             for (beside, apart) in self.all[slots[one]].beside.iter_mut().zip(apart) {
                 beside[usize::from(apart * sign > 0)] += if apart == 0 { 0 } else { weight };
             }
@@ -150,7 +161,7 @@ impl Leeway {
     fn shut_out_throngs(&mut self, body: &Body) {
         for (axis, side) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
             let [ahead, behind] = [side, 1 - side].map(|side| self.beside[axis][side]);
-            if ahead > THRONG && (ahead > behind || body.is_eased()) {
+            if ahead > THRONG && (ahead > behind || body.is_in_line()) {
                 self.limit(axis, side, [body.x, body.y][axis]);
                 self.shut |= bit(axis, side);
             }

@@ -21,7 +21,11 @@ struct Show {
 
 impl Show {
     fn new(side: f64, walls: &[[f64; 4]]) -> Show {
-        let blocks = walls.iter().map(|&rect| Block { rect: Bounds::from_metres(rect), height: units(2.0) });
+        let blocks = walls.iter().map(|&rect| Block {
+            rect: Bounds::from_metres(rect),
+            height: units(2.0),
+            underside: 0,
+        });
         let venue = Venue::hall(Place::from_metres(side, side), blocks.collect());
         Show {
             scene: Scene::new(venue.clone(), 1),

@@ -17,6 +17,7 @@ fn stairs(count: i32, rise: f64) -> Venue {
     let step = |nth| Block {
         rect: Bounds::from_metres([50.0 + f64::from(nth) / 1e3, 49.0, 90.0, 90.0]),
         height: units(rise * f64::from(nth) / f64::from(count)),
+        underside: 0,
     };
     Venue::hall(HALL, (0..count).map(|nth| step(1 + nth * 7 % count)).collect())
 }
@@ -27,7 +28,7 @@ fn rubble(count: u64) -> Venue {
         let [x, y, width, depth, height] = [0, 1, 2, 3, 4].map(|of| (mix(5 * nth + of) % 1000) as f64 / 1e3);
         let [x, y] = [48.0 + 3.0 * x, 48.0 + 3.0 * y];
         let rect = Bounds::from_metres([x, y, x + 0.1 + width, y + 0.1 + depth]);
-        Block { rect, height: units(0.01 + height * (x - 47.9) / 2.0) }
+        Block { rect, height: units(0.01 + height * (x - 47.9) / 2.0), underside: 0 }
     };
     Venue::hall(HALL, (0..count).map(block).collect())
 }
@@ -43,7 +44,7 @@ fn scan(a_metre: u64) -> Venue {
         let [height, east, north] = [0, 1, 2].map(|of| (mix(3 * nth + of) % 6000) as i32);
         let footing =
             if mix(nth).is_multiple_of(8 * a_metre * a_metre) { Footing::Wall } else { Footing::Floor };
-        Slab { corners: corners.into(), height, slope: [east, north], footing }
+        Slab { underside: 0, corners: corners.into(), height, slope: [east, north], footing }
     };
     let slabs = Vec::from_iter((0..2 * across * across).map(triangle));
     Venue::hall(HALL, Vec::new()).on(&Terrain::new(&slabs, 0).unwrap())
@@ -106,7 +107,8 @@ fn a_move_beside_a_zone_of_500_corners_looks_at_few_edges() {
 #[test]
 fn the_index_of_a_pile_does_not_take_its_square_to_make() {
     let same = |count| {
-        let block = |height| Block { rect: Bounds::from_metres([1.0, 1.0, 90.0, 90.0]), height };
+        let block =
+            |height| Block { rect: Bounds::from_metres([1.0, 1.0, 90.0, 90.0]), height, underside: 0 };
         Venue::hall(HALL, (1..=count).map(block).collect())
     };
     for venue in [same(4000), stairs(4000, 3.0), rubble(4000)] {

@@ -12,9 +12,10 @@ use crate::{
 
 /// Where each version of the rules takes the riot, and the building works. Whoever changes one of these, other than by
 /// changing its scene, has changed the rules: that takes a new version, beside the old.
-const PINNED: [(Rules, &str, &str); 2] = [
+const PINNED: [(Rules, &str, &str); 3] = [
     (Rules::Fourth, "7b9ca187e15c33e0", "98f5e6e018fc66f1"),
     (Rules::Fifth, "3c117d4209e1dade", "8b6b9c6a7f1f9a2a"),
+    (Rules::Sixth, "3c117d4209e1dade", "5c084c86bba182fc"),
 ];
 
 /// Plain scalar code, and each set of SIMD instructions that this processor has.
@@ -65,7 +66,8 @@ fn a_riot_steps_to_the_pinned_digest_with_and_without_simd() {
 /// Blocks and zones come and go on a crowd in the amphitheatre, and then on one that presses off a terrace.
 fn digest_of_building_works(rules: Rules) -> String {
     let amphitheatre = Venue::from_toml("", include_str!("../../../../venues/amphitheatre.venue")).unwrap();
-    let terrace = Block { rect: Bounds::from_metres([0.0, 2.0, 8.0, 30.0]), height: units(4.0) };
+    let terrace =
+        Block { rect: Bounds::from_metres([0.0, 2.0, 8.0, 30.0]), height: units(4.0), underside: 0 };
     let hall = Venue::hall(Place::from_metres(8.0, 30.0), vec![terrace]);
     let (mut digest, pit) = (Digest::default(), amphitheatre.zones["pit"].rect);
     for (venue, area, count) in [(amphitheatre, pit.grown(units(6.0)), 200), (hall, terrace.rect, 700)] {
@@ -75,7 +77,7 @@ fn digest_of_building_works(rules: Rules) -> String {
         scene.fill(area, count, Role { movement, jumps_a_minute: 10, shoves_a_minute: 20 });
         scene.set_down();
         let around = |metres| Bounds::at(middle).grown(units(metres)).overlap(area).unwrap();
-        let block = |metres, height| Block { rect: around(metres), height: units(height) };
+        let block = |metres, height| Block { rect: around(metres), height: units(height), underside: 0 };
         for tick in 0..360 {
             match tick {
                 200 => scene.rebuild(|venue| venue.blocks.push(block(3.0, 5.0))),
@@ -115,7 +117,8 @@ fn heap(count: u32, middle: [f64; 2], rng: &mut TestRng) -> Vec<Body> {
 #[test]
 fn a_heap_of_any_size_steps_alike_at_every_level_whole_and_in_pieces() {
     let mut rng = TestRng::deterministic_rng(RngAlgorithm::ChaCha);
-    let block = Block { rect: Bounds::from_metres([10.0, 10.0, 12.0, 12.0]), height: units(1.0) };
+    let block =
+        Block { rect: Bounds::from_metres([10.0, 10.0, 12.0, 12.0]), height: units(1.0), underside: 0 };
     let mut venue = Venue::hall(Place::from_metres(200.0, 200.0), vec![block]);
     venue.zones.insert("wings".into(), Zone::stage(Bounds::from_metres([20.0, 20.0, 22.0, 22.0])));
     let ground = Ground::new(&venue);

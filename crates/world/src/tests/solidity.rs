@@ -6,8 +6,11 @@ use crate::scenes::{self, Faults, Movement, Role, Scene, quantile};
 use crate::{Block, Body, BodyId, Bounds, Ground, Input, InputNumber, Intent, Place, Venue, metres, units};
 
 fn scene(size: [f64; 2], blocks: &[([f64; 4], f64)]) -> Scene {
-    let blocks =
-        blocks.iter().map(|&(rect, height)| Block { rect: Bounds::from_metres(rect), height: units(height) });
+    let blocks = blocks.iter().map(|&(rect, height)| Block {
+        rect: Bounds::from_metres(rect),
+        height: units(height),
+        underside: 0,
+    });
     let size = Place::from_metres(size[0], size[1]);
     Scene::new(Venue::hall(size, blocks.collect()), 1)
 }
@@ -146,7 +149,11 @@ fn whoever_a_block_is_built_on_gets_out_gently() {
 fn a_barrier_that_is_built_over_a_wall_lets_nobody_through_it() {
     let mut scene = scene([20.0, 20.0], &[([0.0, 10.0, 20.0, 10.1], 3.0)]);
     scene.fill(Bounds::from_metres([0.2, 0.2, 19.8, 9.8]), 900, Role::default());
-    scene.venue.blocks.push(Block { rect: Bounds::from_metres([5.0, 8.0, 15.0, 10.1]), height: units(1.2) });
+    scene.venue.blocks.push(Block {
+        rect: Bounds::from_metres([5.0, 8.0, 15.0, 10.1]),
+        height: units(1.2),
+        underside: 0,
+    });
     scene.ground = Ground::new(&scene.venue);
     scene.run(5.0);
     assert_eq!(scene.bodies.iter().filter(|body| body.place().y > units(10.1)).count(), 0);
@@ -166,7 +173,8 @@ fn assert_wall_holds(wall_height: f64, change: impl Fn(&mut Venue)) {
 #[test]
 fn a_block_that_is_built_against_or_across_a_wall_lifts_nobody_over_it() {
     for (north, wall_height) in [(9.7, 1.0), (10.0, 1.0), (10.05, 3.0), (11.0, 1.0), (19.0, 3.0)] {
-        let block = Block { rect: Bounds::from_metres([5.0, 7.0, 15.0, north]), height: units(2.0) };
+        let block =
+            Block { rect: Bounds::from_metres([5.0, 7.0, 15.0, north]), height: units(2.0), underside: 0 };
         assert_wall_holds(wall_height, |venue| venue.blocks.push(block));
     }
 }
@@ -231,7 +239,7 @@ proptest! {
         places in prop::collection::vec(place(), 1..30),
         noise in prop::collection::vec(any::<u32>(), 1..50),
     ) {
-        let blocks = blocks.into_iter().map(|(a, b, height)| Block { rect: Bounds::at(a).union(Bounds::at(b)), height });
+        let blocks = blocks.into_iter().map(|(a, b, height)| Block { rect: Bounds::at(a).union(Bounds::at(b)), height, underside: 0 });
         let mut scene = Scene::new(Venue::hall(size, blocks.collect()), 1);
         places.into_iter().for_each(|place| scene.add(place, Role::default()));
         let mut solver = crate::Solver::default();

@@ -152,7 +152,11 @@ fn pieces_step_to_the_same_bits_on_the_tiers_and_a_change_keeps_the_terrain() {
         |(id, place)| Body::arrive(BodyId(id), place).at_elevation(lattice.elevation(place).unwrap());
     let joins = Vec::from_iter((1..).zip(lattice.places().take(2500)).map(newcomer));
     let mut change = venue.without_terrain();
-    change.blocks.push(Block { rect: Bounds::from_metres([55.0, 40.0, 70.0, 41.0]), height: units(4.0) });
+    change.blocks.push(Block {
+        rect: Bounds::from_metres([55.0, 40.0, 70.0, 41.0]),
+        height: units(4.0),
+        underside: 0,
+    });
     let [mut whole, mut cut] = [0, 1].map(|_| World::new(venue.clone()));
     for tick in 0..90 {
         let joins = if tick == 0 { &joins[..] } else { &[] };

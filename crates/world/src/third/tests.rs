@@ -21,7 +21,7 @@ fn digest_of_a_riot(seed: u64) -> Digest {
         let blocks = (0..3).map(|_| {
             let min = Place { x: any(8 << 16), y: any(8 << 16) };
             let max = Place { x: min.x + 1 + any(2 << 16), y: min.y + 1 + any(2 << 16) };
-            Block { rect: Bounds { min, max }, height: (1 + any(3 << 16)) >> any(6) }
+            Block { rect: Bounds { min, max }, height: (1 + any(3 << 16)) >> any(6), underside: 0 }
         });
         let venue = Venue { blocks: blocks.collect(), ..world.venue.clone() };
         let inputs = Vec::from_iter((1..=400).filter_map(|id| {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use crate::body::MAX_RADIUS;
-use crate::{Axis, Bounds, Footing, Ground, Place, PlayerRole, Venue, metres};
+use crate::{Axis, Bounds, Footing, Ground, Heights, Place, PlayerRole, Plot, Venue, metres};
 
 /// What an empty area takes before anyone lands on anyone else.
 pub const JOINS_PER_SQUARE_METRE: f64 = 5.6;
@@ -25,6 +25,7 @@ thread_local! {
 #[derive(Clone, Debug)]
 pub struct Lattice {
     area: Bounds,
+    heights: Heights,
     /// Where a centre may be.
     room: Bounds,
     columns: u32,
@@ -44,15 +45,17 @@ impl Lattice {
     /// Any rectangle will do. What lies outside the venue is cut off, or else moved to the nearest wall.
     ///
     /// Nobody lands on a tower in the middle of a pit. But an area that is mostly the top of something means that top.
-    pub fn on(ground: Arc<Ground>, area: Bounds, role: PlayerRole) -> Lattice {
+    pub fn on(ground: Arc<Ground>, area: impl Into<Plot>, role: PlayerRole) -> Lattice {
+        let Plot { rect: area, heights } = area.into();
         let area = clamped(area.union(Bounds::at(area.max)).union(Bounds::at(area.min)), ground.bounds());
         let [width, depth] = [Axis::X, Axis::Y].map(|axis| metres(area.extent(axis) as i32));
         let rows = (depth / ROW_PITCH_M).round().max(1.0);
         let columns = (JOINS_PER_SQUARE_METRE * width * depth / rows).ceil().max(1.0);
         let room = clamped(inset(area), inset(ground.bounds()));
-        let is_perch = |&place: &Place| matches!(ground.landing(place, role), Some((_, Footing::Perch)));
+        let is_perch =
+            |&place: &Place| matches!(ground.landing_within(heights, place, role), Some((_, Footing::Perch)));
         let on_perches = samples(room).filter(is_perch).count() as u64 > SAMPLES * 3 / 4;
-        Lattice { area, room, columns: columns as u32, rows: rows as u32, ground, role, on_perches }
+        Lattice { area, heights, room, columns: columns as u32, rows: rows as u32, ground, role, on_perches }
     }
 
     /// The next place, or none if the area has no ground. Start `cursor` at 0.
@@ -83,9 +86,13 @@ impl Lattice {
         self.area
     }
 
+    pub(crate) fn plot(&self) -> Plot {
+        Plot { rect: self.area, heights: self.heights }
+    }
+
     /// The height at which a joiner stands at a place, if one may land there.
     pub fn elevation(&self, place: Place) -> Option<i32> {
-        let (z, footing) = self.ground.landing(place, self.role)?;
+        let (z, footing) = self.ground.landing_within(self.heights, place, self.role)?;
         self.takes(footing).then_some(z)
     }
 
@@ -106,7 +113,9 @@ impl Lattice {
     pub(crate) fn ground_in(&self, rect: Bounds) -> f64 {
         let size = |rect: Bounds| metres(rect.extent(Axis::X) as i32) * metres(rect.extent(Axis::Y) as i32);
         let Some(part) = rect.overlap(self.area) else { return 0.0 };
-        let is_ground = |&place: &Place| self.takes(self.ground.underfoot(place, self.role).1);
+        let is_ground = |&place: &Place| {
+            self.ground.footing_within(self.heights, place, self.role).is_some_and(|it| self.takes(it.1))
+        };
         size(part) * samples(part).filter(is_ground).count() as f64 / SAMPLES as f64
     }
 

@@ -1,5 +1,6 @@
 //! The place where the show is held. It is data: the log records it, and every change to it.
 
+mod heights;
 pub(crate) mod lattice;
 mod spec;
 mod terrain;
@@ -11,6 +12,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Bounds, Place, units};
+pub use heights::{Heights, Plot};
 pub use lattice::{JOINS_PER_SQUARE_METRE, Lattice};
 pub use spec::{FileError, Flaw, VenueFile, VenueSpec};
 pub use terrain::{BadTerrain, Footing, Slab, Terrain, fnv1a};
@@ -29,16 +31,41 @@ pub struct Venue {
     pub terrain: Terrain,
 }
 
-/// Something solid that rises from a height of 0: the stage, a barrier, a tower.
+/// Something solid with a level top: the stage, a barrier, a tower, a bridge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredBlock", into = "StoredBlock")]
 pub struct Block {
     pub rect: Bounds,
     pub height: i32,
+    /// 0 if it stands on the ground.
+    pub underside: i32,
+}
+
+/// A block that stands on the ground has the bytes that it always had, as recorded calls keep a hash of them.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Block")]
+struct StoredBlock {
+    rect: Bounds,
+    /// Plus the underside, times 2 to the 32nd.
+    height: i64,
+}
+
+impl From<StoredBlock> for Block {
+    fn from(StoredBlock { rect, height: both }: StoredBlock) -> Block {
+        let height = both as i32;
+        Block { rect, height, underside: (both.wrapping_sub(height.into()) >> 32) as i32 }
+    }
+}
+
+impl From<Block> for StoredBlock {
+    fn from(Block { rect, height, underside }: Block) -> StoredBlock {
+        StoredBlock { rect, height: (i64::from(underside) << 32).wrapping_add(height.into()) }
+    }
 }
 
 impl Block {
     const PLAZA_STAGE: Block =
-        Block { rect: Bounds::from_metres([70.0, 0.0, 130.0, 10.0]), height: units(2.0) };
+        Block { rect: Bounds::from_metres([70.0, 0.0, 130.0, 10.0]), height: units(2.0), underside: 0 };
 }
 
 impl Venue {
@@ -76,6 +103,11 @@ impl Venue {
     /// The same zones and blocks on this terrain.
     pub fn on(&self, terrain: &Terrain) -> Venue {
         Venue { terrain: terrain.clone(), ..self.clone() }
+    }
+
+    /// Whether a block or a slab has an underside, so that there may be two floors over one spot.
+    pub fn has_ceilings(&self) -> bool {
+        self.terrain.has_ceilings() || self.blocks.iter().any(|block| block.underside > 0)
     }
 
     /// All that is inside the walls.

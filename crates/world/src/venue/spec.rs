@@ -10,11 +10,14 @@ use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
 use super::LONGEST_SIDE_M;
-use crate::{Block, Bounds, Place, PlayerRole, Terrain, Venue, Zone, fnv1a, metres, units};
+use crate::access::Entrant;
+use crate::{Access, Block, Bounds, Heights, Place, PlayerRole, Terrain, Venue, Zone, fnv1a, metres, units};
 
 const SHORTEST_SIDE_M: f64 = 1.0;
 const THINNEST_BLOCK_M: f64 = 0.1;
 const TALLEST_BLOCK_M: f64 = 1_000.0;
+/// One could jump onto a zone that was much lower.
+const LOWEST_ZONE_M: f64 = 1.0;
 /// So that a block from 0.2 to 0.3 counts as 0.1 thick, also once its corners are rounded to units.
 const ROUNDING_M: f64 = 2e-5;
 
@@ -33,12 +36,16 @@ pub struct VenueSpec {
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "a rectangle, or a table of rect, admits, calm and outline")]
+#[serde(
+    deny_unknown_fields,
+    expecting = "a rectangle, or a table of rect, admits, calm, outline and heights"
+)]
 struct ZoneSpec {
     rect: Vec<f64>,
     #[serde(default)]
     outline: Vec<[f64; 2]>,
-    admits: Option<BTreeSet<PlayerRole>>,
+    heights: Option<Vec<f64>>,
+    admits: Option<BTreeSet<Entrant>>,
     // Gains a place where nobody shoves, is shoved or surfs. Off, because a pit wants all three. Turn it on
     // for families, or a way out. No gain was measured. See journal/the-shape-of-a-venue.md.
     #[serde(default)]
@@ -66,6 +73,7 @@ pub struct VenueFile {
 struct BlockSpec {
     rect: Numbers,
     height: Spanned<f64>,
+    underside: Option<Spanned<f64>>,
 }
 
 /// Not an array, which would be read from a list that is too long without a word.
@@ -183,11 +191,14 @@ fn read_zone(written: &toml::Value, venue: &Venue) -> Result<Zone, String> {
     if written.is_array() {
         return venue.rect(&written.clone().try_into::<Vec<f64>>().map_err(why)?).map(Zone::open);
     }
-    let ZoneSpec { rect, outline, admits, calm } = written.clone().try_into().map_err(why)?;
+    let ZoneSpec { rect, outline, heights, admits, calm } = written.clone().try_into().map_err(why)?;
+    let admits = admits.as_ref().map(Access::of);
     let zone = Zone {
         rect: venue.rect(&rect)?,
         outline: outline.into_iter().map(|[x, y]| Place::from_metres(x, y)).collect(),
-        admits: admits.unwrap_or(PlayerRole::ALL.into()),
+        heights: heights.as_deref().map_or(Ok(Heights::ALL), read_heights)?,
+        admits: admits.map_or(PlayerRole::ALL.into(), Access::roles),
+        passes: admits.map_or(0, Access::passes),
         calm,
     };
     match zone.has_sound_outline() {
@@ -196,6 +207,24 @@ fn read_zone(written: &toml::Value, venue: &Venue) -> Result<Zone, String> {
             Err("an outline is a convex polygon inside `rect`, with its corners anticlockwise".to_owned())
         }
     }
+}
+
+fn read_heights(written: &[f64]) -> Result<Heights, String> {
+    let heights = match *written {
+        _ if !written.iter().all(|it| (0.0..=TALLEST_BLOCK_M).contains(it)) => None,
+        [bottom] => Some(Heights { bottom: units(bottom), ..Heights::ALL }),
+        [bottom, top] => Some(Heights { bottom: units(bottom), top: units(top) }),
+        _ => None,
+    };
+    heights.filter(|&it| are_sound(it)).ok_or_else(|| {
+        format!("`heights` is [bottom] or [bottom, top], from 0 to {TALLEST_BLOCK_M} m and at least {LOWEST_ZONE_M} m apart")
+    })
+}
+
+fn are_sound(Heights { bottom, top }: Heights) -> bool {
+    let tallest = units(TALLEST_BLOCK_M);
+    (0..=tallest).contains(&bottom)
+        && (top == Heights::ALL.top || (bottom + units(LOWEST_ZONE_M - ROUNDING_M)..=tallest).contains(&top))
 }
 
 fn read_size(size: &Numbers) -> Result<Place, Flaw> {
@@ -217,7 +246,14 @@ impl BlockSpec {
         if !(height > 0.0 && height <= TALLEST_BLOCK_M) {
             return Err(Flaw::of(&self.height, format!("must be above 0 and at most {TALLEST_BLOCK_M} m")));
         }
-        Ok(Block { rect, height: units(height) })
+        if let Some(underside) = self.underside.as_ref().filter(|it| !(0.0..height).contains(it.get_ref())) {
+            return Err(Flaw::of(
+                underside,
+                "must be at least 0, and below the block's `height`, which is that of its top",
+            ));
+        }
+        let underside = self.underside.as_ref().map_or(0, |it| units(*it.get_ref()));
+        Ok(Block { rect, height: units(height), underside })
     }
 }
 
@@ -236,15 +272,19 @@ impl Venue {
                 && max.x <= self.size.x
                 && max.y <= self.size.y
         };
-        let is_sound = |&Block { rect, height }: &Block| {
+        let is_sound = |&Block { rect, height, underside }: &Block| {
             is_inside(rect)
                 && (rect.max.x - rect.min.x).min(rect.max.y - rect.min.y)
                     >= units(THINNEST_BLOCK_M - 2.0 * ROUNDING_M)
                 && (0..=units(TALLEST_BLOCK_M)).contains(&height)
+                && (0..=height).contains(&underside)
         };
         fits(self.size.x)
             && fits(self.size.y)
-            && self.zones.values().all(|zone| is_inside(zone.rect) && zone.has_sound_outline())
+            && self
+                .zones
+                .values()
+                .all(|zone| is_inside(zone.rect) && zone.has_sound_outline() && are_sound(zone.heights))
             && self.blocks.iter().all(is_sound)
     }
 

@@ -13,8 +13,7 @@ use crate::{Bounds, Place, units};
 /// Corners and heights are kept to 1,024ths of a metre, which is so many units.
 const GRAIN: i32 = 64;
 
-/// A convex piece of ground with a flat top, solid all the way down. Where slabs overlap the highest counts, and
-/// where there is none the floor is at 0.
+/// A convex piece of ground with a flat top, solid down to its underside. Where there is none the floor is at 0.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Slab {
     /// Anticlockwise.
@@ -24,6 +23,8 @@ pub struct Slab {
     /// By how many units the top rises in a metre east, and in a metre north.
     pub slope: [i32; 2],
     pub footing: Footing,
+    /// It is level. 0 if the slab is solid all the way down.
+    pub underside: i32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +46,7 @@ struct Shared {
     tag: u32,
     scenery: u32,
     slabs: Vec<Slab>,
+    has_ceilings: bool,
     index: OnceLock<SlabIndex>,
 }
 
@@ -53,6 +55,7 @@ struct Shared {
 pub struct BadTerrain(&'static str);
 
 /// As docs/protocol.md has it. Lengths are in grains, and each corner is a difference from the one before.
+/// If any slab has an underside, a list of all their undersides follows.
 #[derive(Default, Serialize, Deserialize)]
 struct Packed {
     scenery: u32,
@@ -97,16 +100,27 @@ impl Terrain {
             corners: slab.corners.iter().map(&mut step).collect(),
         };
         let packed = Packed { scenery, slabs: slabs.iter().map(pack).collect() };
-        Terrain::from_bytes(postcard::to_stdvec(&packed).expect("it is plain data"))
+        let undersides = Vec::from_iter(slabs.iter().map(|slab| grains(slab.underside)));
+        let bytes = match undersides.iter().all(|&it| it == 0) {
+            true => postcard::to_stdvec(&packed),
+            false => postcard::to_stdvec(&(packed, undersides)),
+        };
+        Terrain::from_bytes(bytes.expect("it is plain data"))
     }
 
     pub fn from_bytes(bytes: Vec<u8>) -> Result<Terrain, BadTerrain> {
         if bytes.len() > Terrain::MOST_BYTES {
             return Err(BadTerrain("is over 4 MiB"));
         }
-        let Ok((Packed { scenery, slabs }, [])) = postcard::take_from_bytes(&bytes) else {
+        let Ok((Packed { scenery, slabs }, rest)) = postcard::take_from_bytes(&bytes) else {
             return Err(BadTerrain("cannot be read"));
         };
+        let undersides = match postcard::take_from_bytes::<Vec<i32>>(rest) {
+            _ if rest.is_empty() => vec![0; slabs.len()],
+            Ok((undersides, [])) if undersides.len() == slabs.len() => undersides,
+            _ => return Err(BadTerrain("cannot be read")),
+        };
+        let has_ceilings = undersides.iter().any(|&it| it != 0);
         let length =
             |grains: i32| grains.checked_mul(GRAIN).filter(|it| (0..=units(LONGEST_SIDE_M)).contains(it));
         let mut last = [0i32; 2];
@@ -114,7 +128,7 @@ impl Terrain {
             last = [last[0].checked_add(step[0])?, last[1].checked_add(step[1])?];
             Some(Place { x: length(last[0])?, y: length(last[1])? })
         };
-        let unpack = |PackedSlab { footing, height, slope, corners }| {
+        let unpack = |(PackedSlab { footing, height, slope, corners }, underside)| {
             let corners: Vec<_> = corners.into_iter().map(&mut corner).collect::<Option<_>>()?;
             let is_gentle = slope.iter().all(|rise| rise.unsigned_abs() <= units(1.0) as u32);
             (is_gentle && is_convex(&corners)).then_some(Slab {
@@ -122,11 +136,19 @@ impl Terrain {
                 height: length(height)?,
                 slope,
                 footing,
+                underside: length(underside)?,
             })
         };
-        let slabs = slabs.into_iter().map(unpack).collect::<Option<_>>();
+        let slabs = slabs.into_iter().zip(undersides).map(unpack).collect::<Option<_>>();
         let slabs = slabs.ok_or(BadTerrain("has a slab that is not convex, too steep or out of range"))?;
-        Ok(Terrain(Arc::new(Shared { tag: fnv1a(&bytes), bytes, scenery, slabs, index: OnceLock::new() })))
+        Ok(Terrain(Arc::new(Shared {
+            tag: fnv1a(&bytes),
+            bytes,
+            scenery,
+            slabs,
+            has_ceilings,
+            index: OnceLock::new(),
+        })))
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -145,6 +167,11 @@ impl Terrain {
 
     pub fn slabs(&self) -> &[Slab] {
         &self.0.slabs
+    }
+
+    /// Whether any slab has an underside.
+    pub fn has_ceilings(&self) -> bool {
+        self.0.has_ceilings
     }
 
     /// Built on first use, once for all who share the terrain.

@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
 
-use crate::{Bounds, Place, PlayerRole, Terrain, Venue, VenueFile, Zone, metres};
+use crate::access::Entrant;
+use crate::{Bounds, Heights, Place, Terrain, Venue, VenueFile, Zone, metres};
 
 #[derive(Serialize)]
 struct Written<'a> {
     size: [f64; 2],
-    zones: BTreeMap<&'a str, WrittenZone<'a>>,
+    zones: BTreeMap<&'a str, WrittenZone>,
     blocks: Vec<WrittenBlock>,
     #[serde(skip_serializing_if = "Option::is_none")]
     baked: Option<Baked>,
@@ -18,13 +19,15 @@ struct Written<'a> {
 
 #[derive(Serialize)]
 #[serde(untagged)]
-enum WrittenZone<'a> {
+enum WrittenZone {
     Open([f64; 4]),
     Ruled {
         rect: [f64; 4],
         #[serde(skip_serializing_if = "Vec::is_empty")]
         outline: Vec<[f64; 2]>,
-        admits: &'a BTreeSet<PlayerRole>,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        heights: Vec<f64>,
+        admits: BTreeSet<Entrant>,
         calm: bool,
     },
 }
@@ -33,6 +36,8 @@ enum WrittenZone<'a> {
 struct WrittenBlock {
     rect: [f64; 4],
     height: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    underside: Option<f64>,
 }
 
 #[derive(Serialize)]
@@ -60,24 +65,60 @@ impl VenueFile {
     }
 }
 
+/// The length in metres with the fewest decimals that is read back as these very units.
+fn as_typed(length: i32) -> f64 {
+    let exact = metres(length);
+    let mut rounded = [1.0, 1e1, 1e2, 1e3, 1e4, 1e5].into_iter().map(|scale| (exact * scale).round() / scale);
+    rounded.find(|&it| crate::units(it) == length).unwrap_or(exact)
+}
+
 fn written<'a>(venue: &'a Venue, scenery: Option<&[u8]>) -> Written<'a> {
-    let point = |Place { x, y }| [x, y].map(metres);
-    let corners = |Bounds { min, max }| [min.x, min.y, max.x, max.y].map(metres);
+    let point = |Place { x, y }| [x, y].map(as_typed);
+    let corners = |Bounds { min, max }| [min.x, min.y, max.x, max.y].map(as_typed);
     let zone = |zone: &'a Zone| {
         let (rect, outline) = (corners(zone.rect), zone.outline.iter().copied().map(point).collect());
+        let heights = match zone.heights {
+            Heights::ALL => Vec::new(),
+            Heights { bottom, top: i32::MAX } => vec![as_typed(bottom)],
+            Heights { bottom, top } => vec![as_typed(bottom), as_typed(top)],
+        };
         match *zone == Zone::open(zone.rect) {
             true => WrittenZone::Open(rect),
-            false => WrittenZone::Ruled { rect, outline, admits: &zone.admits, calm: zone.calm },
+            false => WrittenZone::Ruled {
+                rect,
+                outline,
+                heights,
+                admits: zone.access().entrants(),
+                calm: zone.calm,
+            },
         }
     };
     let blocks = venue.blocks.iter();
     Written {
         size: point(venue.size),
         zones: venue.zones.iter().map(|(name, it)| (name.as_str(), zone(it))).collect(),
-        blocks: blocks.map(|it| WrittenBlock { rect: corners(it.rect), height: metres(it.height) }).collect(),
+        blocks: blocks
+            .map(|it| WrittenBlock {
+                rect: corners(it.rect),
+                height: as_typed(it.height),
+                underside: (it.underside > 0).then(|| as_typed(it.underside)),
+            })
+            .collect(),
         baked: (venue.terrain != Terrain::default()).then(|| Baked {
             terrain: BASE64_STANDARD.encode(venue.terrain.bytes()),
             scenery: scenery.map(|scenery| BASE64_STANDARD.encode(scenery)),
         }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lengths_are_written_as_they_were_typed_and_none_changes() {
+        let venue = Venue::from_toml("", "blocks = [{ rect = [1.1, 1, 9, 9], height = 0.2 }]").unwrap();
+        assert!(["height = 0.2\n", "[1.1, "].iter().all(|it| venue.to_toml().contains(it)));
+        assert!((0..200_000).chain([i32::MAX]).all(|length| crate::units(as_typed(length)) == length));
     }
 }

@@ -6,7 +6,9 @@ const KEPT_SHOWINGS = 5;
 /** While the whole stream stands still, as when a gate has failed, the crowd stays for this long. */
 const STALE_TICKS = 8 * SLICES;
 /** A slice has been given up once another has had this many showings since its last. */
-const PASSED_OVER = 3;
+const PASSED_OVER = 2;
+/** It is then drawn for only so long after that showing. Walkers who are guessed at for longer are over a metre out. */
+const GUESSED_TICKS = 20;
 const SURFING = 1;
 const AIRBORNE = 2;
 const JUMP_TICKS = 13;
@@ -108,7 +110,7 @@ export class WholeCrowd {
     if (showings.length === 0 || tick < showings[0]!.tick) return undefined;
     for (let nth = 0; nth < showings.length; nth++) if (showings[nth]!.tick >= tick) return showings[nth];
     const last = showings.at(-1)!;
-    return tick < last.tick + (last.tick < this.#passed ? SLICES : STALE_TICKS) ? last : undefined;
+    return tick < last.tick + (last.tick < this.#passed ? GUESSED_TICKS : STALE_TICKS) ? last : undefined;
   }
 
   #grow(room: number): void {

@@ -1,4 +1,5 @@
 import type { Dial } from "./line.js";
+import { readHash } from "./pins.js";
 
 /** Some browsers have only the newer of these two. */
 type Datagrams = { writable?: WritableStream; createWritable?(): WritableStream };
@@ -9,7 +10,7 @@ export const dialWebTransport: Dial = ({ gate, certificates }, listener) => {
   let isWanted = true;
 
   async function carry() {
-    const pins = certificates.map((hash) => ({ algorithm: "sha-256", value: fromHex(hash) }));
+    const pins = certificates.map((hash) => ({ algorithm: "sha-256", value: fromHex(readHash(hash)) }));
     transport = new WebTransport(
       `https://${gate}/play`,
       pins.length ? { serverCertificateHashes: pins } : {},

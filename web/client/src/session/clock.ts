@@ -37,6 +37,7 @@ const PLAIN_STEP = 60 * MS;
 const AFRESH_AFTER = 5000 * MS;
 /** Beyond the round trip. An input whose answer took longer may have been held up, and says nothing of the clock. */
 const PROMPT_WITHIN = 500 * MS;
+const CLOSEST_PINGS = 30 * MS;
 const MOST_FOR_A_BUSY_GATE = 66 * MS;
 /** For how long one quick frame or answer outweighs the pings. */
 const QUICK_COUNTS_FOR = 300 * MS;
@@ -64,7 +65,8 @@ export class Clock {
   #firstHeard: number | undefined;
   /** The first pongs have all come. */
   #hasBegun = false;
-  #nearUntil = 0;
+  /** A quick frame or answer has shown a short path. That holds until a slow pong comes after this time. */
+  #nearUntil: number | undefined;
   /** How many samples in a row have met a queue on the way up. */
   #queuedUp = 0;
   /** The quickest round trip that was ever borne out, and of how many. */
@@ -75,6 +77,9 @@ export class Clock {
   #startsAfresh = false;
   /** When the last pong came that was far quicker than the others. */
   #tooQuick = -Infinity;
+  /** Since when answers have been as slow as a far player's, and slower than the path explains. */
+  #slowSince: number | undefined;
+  #lastPing = 0;
 
   get isSettled(): boolean {
     return this.#recent.length >= ENOUGH && !this.#distance!.isInDoubt && !this.#offset.isInDoubt;
@@ -89,9 +94,8 @@ export class Clock {
     return this.#queuedUp >= NEW_PATH_AFTER;
   }
 
-  /** The path to stamp by. */
-  pathAt(now: number): Path | undefined {
-    return this.path && { ...this.path, isFar: this.path.isFar && now >= this.#nearUntil };
+  pathToStampBy(): Path | undefined {
+    return this.path && { ...this.path, isFar: this.path.isFar && this.#nearUntil === undefined };
   }
 
   /**
@@ -123,8 +127,20 @@ export class Clock {
       this.#startsAfresh = true;
   }
 
+  /**
+   * Whether a packet that is going anyway should take a ping, as the path may just have turned long. Until that is proved,
+   * the player's inputs come at the very edge of their window. One pong ends the suspicion, so a slow log draws few.
+   */
+  probes(now: number, areAnswersSlow: boolean): boolean {
+    this.#slowSince = areAnswersSlow ? (this.#slowSince ?? now) : undefined;
+    const isUnexplained = (this.#samples.at(-1)?.underWay[0] ?? Infinity) < (this.#slowSince ?? -Infinity);
+    const isSuspect = isUnexplained && !this.path?.isFar;
+    return (isSuspect || !!this.#distance?.mayHaveTurnedFar) && now >= this.#lastPing + CLOSEST_PINGS;
+  }
+
   /** Gives the echo for a ping that is sent `now`. */
   ping(now: number, tardiness: number): bigint {
+    this.#lastPing = now;
     if (tardiness > 0) this.#tardy = [{ asked: now, tardiness }, ...this.#tardy].slice(0, KEPT);
     return BigInt(now);
   }
@@ -150,11 +166,17 @@ export class Clock {
     const busy = longest(latest, "wait") + divide(longest(latest, "tardiness"), 2);
     sample.skew = this.#skew(sample, busy);
     this.#queuedUp = sample.skew > 0 ? this.#queuedUp + 1 : 0;
+    const isSlow = roundTrip(sample) >= 2 * NEAR || this.#hasQueueUp;
+    if (isSlow && now >= (this.#nearUntil ?? 0)) this.#nearUntil = undefined;
     this.#followOffset(now);
 
-    const jitter = Math.max(this.#spread(wayUp), this.#spread(evenedDown), LEAST_JITTER);
+    // A computer that stalls now and then adds nothing to the quickest trips, so the median bounds this too.
+    const delays = latest.map((it) => it.wait + divide(it.tardiness, 2)).sort((a, b) => a - b);
+    const alwaysBusy = Math.min(busy, 4 * delays[delays.length >> 1]!);
+    const jitterOf = (count: number) =>
+      Math.max(this.#spread(wayUp, count), this.#spread(evenedDown, count), LEAST_JITTER);
     this.#distance ??= new Distance(now);
-    this.#distance.learn(now, { ...sample, down: evenedDown(sample) }, jitter, busy);
+    this.#distance.learn(now, { ...sample, down: evenedDown(sample) }, alwaysBusy, jitterOf);
     const firstAfter = this.#distance.isInDoubt ? SURE_WITHIN : FIRST_AFTER;
     if (this.path || now >= (this.#firstHeard ??= now) + firstAfter) this.path = this.#reckon();
   }
@@ -182,8 +204,9 @@ export class Clock {
 
   #forget(): void {
     [this.#samples, this.#recent, this.#distance, this.#offset] = [[], [], undefined, new Offset()];
-    [this.#nearUntil, this.#queuedUp, this.#floor] = [0, 0, { trip: Infinity, count: 0 }];
+    [this.#nearUntil, this.#queuedUp, this.#floor] = [undefined, 0, { trip: Infinity, count: 0 }];
     [this.#lateSince, this.#startsAfresh, this.#tooQuick] = [undefined, false, -Infinity];
+    [this.#slowSince, this.#lastPing] = [undefined, 0];
   }
 
   /** The least that a round trip can take, now that this sample has come. */
@@ -205,8 +228,11 @@ export class Clock {
   }
 
   /** One ping that was held up says little about the next packet, so the median bounds the spread. */
-  #spread(trip: (sample: Sample) => number): number {
-    const sorted = this.#recent.map(trip).sort((a, b) => a - b);
+  #spread(trip: (sample: Sample) => number, latest = KEPT): number {
+    const sorted = this.#recent
+      .slice(-latest)
+      .map(trip)
+      .sort((a, b) => a - b);
     const [least, median, most] = [sorted[0]!, sorted[sorted.length >> 1]!, sorted.at(-1)!];
     return Math.min(most - least, 3 * (median - least) + LEAST_JITTER);
   }
@@ -220,12 +246,13 @@ export class Clock {
   }
 
   #followOffset(now: number): void {
-    const samples = this.#samples;
+    const [samples, reversed] = [this.#samples, backAndThere(this.#samples)];
     // Jitter only ever adds, so the quickest trip each way is the truest, and they need not be one ping's.
     const trips = {
       up: least(samples, wayUp),
       down: least(samples, wayDown),
-      roundTrip: sureRoundTrip(samples),
+      roundTrip: reversed === undefined ? Infinity : sureRoundTrip(samples),
+      backAndThere: reversed,
       areFew: samples.filter((it) => it.skew !== 0).length > KEPT / 4,
     };
     if (samples.length <= ENOUGH) this.#offset.measure(now, trips);
@@ -260,15 +287,26 @@ function least(samples: Sample[], trip: (sample: Sample) => number): number {
 }
 
 /**
- * The quickest that two pings have shown, one after the other. If the player's clock stops for a moment, all that are
- * under way seem quicker than any can be.
+ * The quickest round trip that a pong and a later ping make together. Unlike a ping's own, it is timed by the
+ * venue's clock, so no number of stops of the player's can make it seem quicker.
+ */
+function backAndThere(samples: Sample[]): number | undefined {
+  const laterThan = (pong: Sample) => samples.filter((ping) => pong.underWay[1] < ping.underWay[0]);
+  const trip = least(samples, (pong) => pong.down + least(laterThan(pong), wayUp));
+  return trip < Infinity ? trip : undefined;
+}
+
+/**
+ * The quickest that two pings have shown, one after the other, and that the venue's clock bears out. If the player's
+ * clock stops for a moment, all pings that are under way seem quicker than any can be.
  */
 function sureRoundTrip(samples: Sample[]): number {
   if (samples.length === 0) return Infinity;
   const quickest = samples.reduce((best, it) => (roundTrip(it) < roundTrip(best) ? it : best));
   const [left, came] = quickest.underWay;
   const others = samples.filter(({ underWay }) => underWay[1] < left || came < underWay[0]);
-  return others.length > 0 ? least(others, roundTrip) : roundTrip(quickest);
+  const [second, reversed] = [least(others, roundTrip), backAndThere(samples)];
+  return others.length > 0 ? Math.max(second, reversed ?? second) : (reversed ?? roundTrip(quickest));
 }
 
 function longest(samples: Sample[], delay: "wait" | "tardiness"): number {

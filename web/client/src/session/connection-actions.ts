@@ -11,10 +11,10 @@ const STILL_HEARD_FOR = 550 * MS;
 /**
  * Something to do to the player's connections. With `switch` and `move` the standby becomes the present one.
  * With `move` the present one becomes the old one, so that no input is late and the player is covered until they have
- * a partner again. With `retireStandby` the standby does.
+ * a partner again. With `retireStandby` the standby does. With `hangUp` all are closed, as the player is far back in the queue.
  */
 export type ConnectionAction =
-  "dial" | "dialStandby" | "dropStandby" | "switch" | "move" | "retireStandby" | "dropOld";
+  "dial" | "dialStandby" | "dropStandby" | "switch" | "move" | "retireStandby" | "dropOld" | "hangUp";
 
 /** The present connection. One that is `unused` is there, and the player wants nothing of it. */
 export type Line =
@@ -37,6 +37,8 @@ export interface SessionStatus extends Deadlines {
   askedToMove: number | undefined;
   hasNeedlessOldSeat: boolean;
   isOldSeatCovering: boolean;
+  mustHangUp: boolean;
+  awayUntil: number;
   hasBody: boolean;
   isJoining: boolean;
   blindFrom: number;
@@ -49,9 +51,13 @@ export interface SessionStatus extends Deadlines {
 export function connectionActions(standing: SessionStatus): [number, ConnectionAction][] {
   const { line, standby, heard, askedToMove, roundTrip, doubt, giveUp } = standing;
   const wantsGate = giveUp !== NEVER;
-  const dropOld: [number, ConnectionAction] = [standing.hasNeedlessOldSeat ? 0 : NEVER, "dropOld"];
+  const dropOld: [number, ConnectionAction] = standing.mustHangUp
+    ? [0, "hangUp"]
+    : [standing.hasNeedlessOldSeat ? 0 : NEVER, "dropOld"];
   if (!standby.call) {
-    const dialStandby = wantsGate ? standby.dialDue(askedToMove ?? doubt) : NEVER;
+    const dialStandby = wantsGate
+      ? Math.max(standby.dialDue(askedToMove ?? doubt), standing.awayUntil)
+      : NEVER;
     return [dropOld, [giveUp, "dial"], [dialStandby, "dialStandby"]];
   }
   const served = line.is === "seated" && askedToMove === undefined ? heard : undefined;

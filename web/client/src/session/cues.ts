@@ -54,11 +54,11 @@ export class Cues {
     return Math.min(this.#replyDue, this.#unjudged.length > 0 ? this.#giveDue : NEVER);
   }
 
-  /** Returns the cue's key. Keys are taken from the venue's clock, so they also rise from one session to the next. */
-  give(venueTime: number, draft: CueDraft): number | CueRefusal {
+  /** Returns the cue's key, which counts them. */
+  give(draft: CueDraft): number | CueRefusal {
     if (!fitsACue(draft)) return "WrongSize";
     if (this.#unjudged.length === MOST_UNJUDGED) return "TooOften";
-    this.#lastKey = Math.max(Math.floor(venueTime), this.#lastKey + 1);
+    this.#lastKey += 1;
     this.#unjudged.push({ ...draft, key: this.#lastKey });
     return this.#lastKey;
   }

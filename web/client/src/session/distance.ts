@@ -5,13 +5,15 @@ import { divide, MS } from "./units.js";
 export const NEAR = 250 * MS;
 /** Assumed of every path, since a few samples can agree by chance. */
 export const LEAST_JITTER = 15 * MS;
-/** For how long pongs must keep saying otherwise. Those that a hiccup has held up all come at once. */
+/** For how long a newcomer's pongs must keep saying otherwise. Those that a hiccup has held up all come at once. */
 const FAR_AFTER = 700 * MS;
 /** What two idle computers add to the quickest trip. */
 const OVERHEAD = MS;
 /** A path that is this much longer both ways is another. A busy computer at one end lengthens one way. */
 const PLAIN_RISE = 60 * MS;
 const PLAIN_AFTER = 8;
+/** For so long. Pings then follow each other closely, and those that a stall has held up do not agree. */
+const PLAIN_FOR = 350 * MS;
 /** So is one that has been this much longer for a whole stretch. */
 const LASTING_RISE = 5 * MS;
 const STRETCH = 10_000 * MS;
@@ -36,7 +38,7 @@ interface Stretch {
  */
 export class Distance {
   isFar = false;
-  /** The least that a trip has taken on this path, since when, and of how many. */
+  /** The least that a trip has taken on this path, and of how many. */
   #way = Infinity;
   #count = 0;
   /** The quickest round trip of one ping on this path. */
@@ -49,8 +51,8 @@ export class Distance {
   #jitter = 0;
   #lastHeard = 0;
 
-  constructor(private since: number) {
-    this.#stretches = [stretchFrom(since), stretchFrom(since)];
+  constructor(private readonly firstHeard: number) {
+    this.#stretches = [stretchFrom(firstHeard), stretchFrom(firstHeard)];
   }
 
   /** Whether no one ping has been nearly as quick as the path is taken to be. A step of a clock may be why. */
@@ -70,46 +72,58 @@ export class Distance {
     return !this.isFar && (this.isRising || mayBeFar || mayHaveGrown);
   }
 
+  /** Whether the path has plainly grown, or is growing, to a length at which a few more pings would prove the player far. */
+  get mayHaveTurnedFar(): boolean {
+    const [way, count] = this.#rise ? [divide(this.#rise.roundTrip, 2), 0] : [this.#way, this.#count];
+    return !this.isFar && way >= NEAR && count < PLENTY / 4;
+  }
+
   /** Frames come many times as often as pongs, and so find the gaps between stalls that those miss. */
   onFrame(down: number): void {
     if (!this.#rise) return;
     if (!this.#isPlainlySlower("down", down) || down < this.#rise.down - LEAST_JITTER) this.#rise = undefined;
   }
 
-  /** `busy` is what busy computers may have added to each of the latest samples, one way. */
-  learn(now: number, sample: Sample, jitter: number, busy: number): void {
-    this.#jitter = Math.max(jitter, this.#jitter - divide(this.#jitter, JITTER_FADES_OVER));
+  /**
+   * `busy` is what busy computers may have added to each of the latest samples, one way. `jitterOf` gives the jitter of so
+   * many of them. A step from one path to another must not pass for jitter, which would take seconds to fade.
+   */
+  learn(now: number, sample: Sample, busy: number, jitterOf: (latest: number) => number): void {
     const doubt = (count: number) => this.#luck(8, count) + busy + OVERHEAD;
     const isSlower = this.#isPlainlySlower("up", sample.up) && this.#isPlainlySlower("down", sample.down);
     const rise = (this.#rise = isSlower ? extend(this.#rise ?? stretchFrom(now), sample) : undefined);
+    const hasRisen = rise && rise.count >= PLAIN_AFTER && now >= rise.began + PLAIN_FOR;
+    const hasFallen = this.#count > 0 && divide(sample.up + sample.down, 2) < this.#way - LEAST_JITTER;
+    const faded = this.#jitter - divide(this.#jitter, JITTER_FADES_OVER);
+    if (hasRisen) this.#jitter = jitterOf(rise.count);
+    else if (!hasFallen) this.#jitter = Math.max(jitterOf(this.#count + 1), faded);
     const present = extend(this.#stretches[0], sample);
     const isApart = this.#count === 0 || now >= this.#lastHeard + TOGETHER;
     this.#lastHeard = now;
 
-    if (rise && rise.count >= PLAIN_AFTER && now >= rise.began + FAR_AFTER) {
+    if (hasRisen) {
       this.#beginPath(rise);
-    } else if (this.#count > 0 && divide(sample.up + sample.down, 2) < this.#way - LEAST_JITTER) {
+    } else if (hasFallen) {
       // Its few samples must not borrow the certainty of the old path's many.
-      this.#beginPath({ ...extend(stretchFrom(now), sample), began: this.since });
-      this.#stretches[0] = { ...this.#stretches[0], began: now };
+      this.#beginPath(extend(stretchFrom(now), sample));
     } else {
       [this.#way, this.#count] = [Math.min(this.#way, this.#wayOf(present)), this.#count + Number(isApart)];
       this.#stretches[0] = present;
       if (now >= present.began + STRETCH) {
-        const hasRisen = this.#wayOf(present) - doubt(present.count) >= this.#way + LASTING_RISE;
-        if (hasRisen) this.#beginPath(present);
+        const hasGrown = this.#wayOf(present) - doubt(present.count) >= this.#way + LASTING_RISE;
+        if (hasGrown) this.#beginPath(present);
         this.#stretches = [stretchFrom(now), present];
       }
     }
     this.#quickestPing = Math.min(this.#quickestPing, sample.up + sample.down - sample.skew);
     // It takes more to become far than to stay so.
     const least = this.#way - (this.isFar ? this.#luck(3, this.#count) : doubt(this.#count));
-    this.isFar = least >= NEAR && now >= this.since + FAR_AFTER;
+    this.isFar = least >= NEAR && now >= this.firstHeard + FAR_AFTER;
   }
 
   #beginPath(first: Stretch): void {
     if (this.#wayOf(first) > this.#way) this.#quickestPing = Infinity;
-    [this.#way, this.since, this.#count] = [this.#wayOf(first), first.began, first.count];
+    [this.#way, this.#count] = [this.#wayOf(first), first.count];
     [this.#stretches, this.#rise] = [[first, first], undefined];
   }
 

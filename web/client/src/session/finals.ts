@@ -28,6 +28,10 @@ export class Finals {
     return this.#askFrom === AT_ONCE ? AT_ONCE : this.#askFrom + RIDES_FOR;
   }
 
+  hasReached(tick: number): boolean {
+    return tick <= this.newest;
+  }
+
   get areLacking(): boolean {
     return this.#lacking.length > 0;
   }

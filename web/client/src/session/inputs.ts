@@ -1,5 +1,6 @@
 import type { Answer, Welcome } from "../wire/down.js";
 import { held, type Intent, isActive } from "../wire/intent.js";
+import { wordOf } from "../wire/rules.js";
 import { MAX_LEAD_TICKS, startOf, type Terms, tickAt } from "../wire/time.js";
 import type { Input, Up } from "../wire/up.js";
 import type { Path } from "./clock.js";
@@ -29,6 +30,8 @@ const ASK_AT_LEAST_EVERY = 1000 * MS;
  */
 const ASK_EARLY_EVERY = 150 * MS;
 const ASKS_EARLY_ABOVE = 250 * MS;
+/** A player whose line turns longer than 250 ms, from any length, first waits for an answer for at least about this long. */
+const SLOW_AFTER = 350 * MS;
 const MOST_UNANSWERED = 1024;
 /** Chromium sends datagrams of at most 1,024 bytes. These take 777, and leave room for all else that may be due. */
 const MOST_IN_A_PACKET = 48;
@@ -58,6 +61,8 @@ export class Inputs {
   #present = 0;
   #last: Input;
   #lastActed = 0;
+  /** The first tick after that of the last word. */
+  #wordlessFrom = 0;
   /** The player's latest intent: that of the last input, or one of which no input could be made then. */
   #wanted: "nothing" | "sent" | Intent = "nothing";
   readonly #holding: Holding;
@@ -114,10 +119,20 @@ export class Inputs {
   get copiesDue(): number {
     const first = this.#latest((it) => it.copies === 0)[0];
     const again = this.#latest((it) => it.copies < MOST_COPIES).length > 0 ? this.#copyAgainAt : NEVER;
-    // A gate that has answered a later input is at work, so a backlog that is draining causes no copies.
-    const notOvertaken = this.#unanswered.find((it) => it.input.number > this.#highestAnswered);
-    const overdue = (notOvertaken?.acted ?? NEVER) + this.#patience;
+    const overdue = this.#unansweredSince + this.#patience;
     return Math.max(first ? Math.min(first.lastChance - COPY_AHEAD, overdue) : again, this.#backloggedUntil);
+  }
+
+  areAnswersSlow(now: number): boolean {
+    return now >= this.#unansweredSince + Math.max(this.#patience, SLOW_AFTER);
+  }
+
+  /**
+   * When the first input after the highest to be answered was made. A gate that has answered a later one is at work, so a
+   * backlog that is draining does not count.
+   */
+  get #unansweredSince(): number {
+    return this.#unanswered.find((it) => it.input.number > this.#highestAnswered)?.acted ?? NEVER;
   }
 
   get #overdue(): number {
@@ -130,9 +145,21 @@ export class Inputs {
     this.#due = now;
   }
 
+  /** Has the player's own gate sent a repeat of all that could still be in time. */
+  repeatTimely(now: number): void {
+    for (const it of this.#unanswered) if (now < it.acted + INPUT_WINDOW) it.again = Math.min(it.again, now);
+    this.#due = Math.min(this.#due, now + REPEAT_GAP);
+  }
+
   /** It is made as soon as it can be, unless an input is made before then. */
   want(intent: Intent): void {
     this.#wanted = intent;
+  }
+
+  /** The rules hear one word of a body in a tick, so the next input is stamped later than the last word. Gives the intent that is to hold afterwards. */
+  makeWayForAWord(): Intent {
+    this.#last = { ...this.#last, tick: Math.max(this.#last.tick, this.#wordlessFrom) };
+    return held(typeof this.#wanted === "string" ? this.#last.intent : this.#wanted);
   }
 
   /** Stamps and numbers an input, unless the player is leaving or far behind. */
@@ -147,6 +174,7 @@ export class Inputs {
     const inReach = path.isFar ? Math.floor(tickAt(terms, arrives + REPEAT_GAP - INPUT_WINDOW)) + 1 : 0;
     // A newer intent must not apply before an older one.
     const input = { number, tick: notBefore(this.#last.tick, Math.max(this.#present, inReach)), intent };
+    if (wordOf(intent) !== 0) this.#wordlessFrom = input.tick + 1;
     const lastChance = now + Math.max(0, startOf(terms, input.tick) + INPUT_WINDOW - arrives);
     this.#unanswered.push({ input, acted: now, again: 0, lastChance, copies: 0 });
     [this.#last, this.#lastActed, this.#due, this.#wanted] = [input, now, now, "sent"];

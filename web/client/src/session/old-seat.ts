@@ -1,9 +1,8 @@
-import type { Up } from "../wire/up.js";
 import { MS, NEVER } from "./units.js";
 
-/** The new gate's first frame follows the hello by two of these or more, so one `Hush` may be lost. */
+/** The new gate's first frame follows the hello by two of these or more, so one `Roles` may be lost. */
 const TELL_EVERY = 20 * MS;
-/** `Cover` has no reply. It is told so many times at that pace, and then often enough that a draining gate waits. */
+/** `Roles` has no reply. A gate that is to cover is told so many times at that pace, and then often enough that a draining gate waits. */
 const QUICK_TELLINGS = 4;
 const REMIND_EVERY = 500 * MS;
 
@@ -19,22 +18,18 @@ export class OldSeat {
   /** One that is hushed takes inputs and sends final ticks, until the new gate's welcome. */
   private constructor(
     public duty: "hushed" | "covers" | "over",
-    private readonly attempt: number,
+    /** It was the player's own gate. */
+    readonly wasOwn: boolean,
     private tellDue: number,
     private readonly mayCover: boolean,
   ) {}
 
-  static ofGate(attempt: number, hushDue: number, mayCover: boolean): OldSeat {
-    return new OldSeat("hushed", attempt, hushDue, mayCover);
+  static ofGate(hushDue: number, mayCover: boolean): OldSeat {
+    return new OldSeat("hushed", true, hushDue, mayCover);
   }
 
   static ofPartner(): OldSeat {
-    return new OldSeat("covers", 0, NEVER, true);
-  }
-
-  /** Whether it was the player's own gate. */
-  get wasOwn(): boolean {
-    return this.attempt !== 0;
+    return new OldSeat("covers", false, NEVER, true);
   }
 
   get due(): number {
@@ -52,11 +47,15 @@ export class OldSeat {
     if (this.wasOwn && (this.duty === "hushed" || this.#gate === undefined)) this.#gate = gate;
   }
 
-  takeDue(now: number): Up[] {
-    if (now < this.due) return [];
-    const [{ attempt }, gate] = [this, this.duty === "covers" ? this.#gate : undefined];
-    if (gate !== undefined) this.#tellings++;
+  get coversFor(): number | undefined {
+    return this.duty === "covers" ? this.#gate : undefined;
+  }
+
+  /** Whether it is time to tell it the roles, which is then taken to be done. */
+  tell(now: number): boolean {
+    if (now < this.due) return false;
+    if (this.coversFor !== undefined) this.#tellings++;
     this.tellDue = now + (this.#tellings < QUICK_TELLINGS ? TELL_EVERY : REMIND_EVERY);
-    return [gate === undefined ? { kind: "Hush", attempt } : { kind: "Cover", attempt, gate }];
+    return true;
   }
 }

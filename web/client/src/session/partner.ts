@@ -1,5 +1,5 @@
 import type { Down } from "../wire/down.js";
-import { PARTNER_STATES, type PartnerState, type Up } from "../wire/up.js";
+import { PARTNER_STATES, type PartnerState } from "../wire/up.js";
 
 export type Partner = Extract<Down, { kind: "Partner" }>;
 
@@ -44,10 +44,13 @@ export class Naming {
     return this.#isNews && !(hasFormer && this.#hasToldOfFormer);
   }
 
-  /** While the player has a former gate or partner, the gate must go on leaving room for it, so the new name is not confirmed. */
-  report(hasFormer: boolean): Up {
+  /** The latest name's serial, and how it stands. */
+  get standing(): { serial: number; partner: PartnerState } {
+    return { serial: this.#serial, partner: this.#state };
+  }
+
+  /** A gate takes no name as confirmed while the player has a former gate or partner, so it must be told again. */
+  noteTold(hasFormer: boolean): void {
     [this.#isNews, this.#hasToldOfFormer] = [this.#isNews && hasFormer, hasFormer];
-    const [serial, state] = hasFormer ? ([0, "Ready"] as const) : [this.#serial, this.#state];
-    return { kind: "Partnered", serial, state };
   }
 }

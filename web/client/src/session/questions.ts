@@ -1,8 +1,5 @@
-import type { VenuePart } from "../wire/down.js";
 import type { Up } from "../wire/up.js";
-import type { Venue } from "../wire/venue.js";
 import { MS } from "./units.js";
-import { VenueFetch } from "./venue.js";
 
 /** A gate answers five questions about exact state a second. */
 const EXACT_EVERY = 200 * MS;
@@ -11,14 +8,9 @@ const EXACT_EVERY = 200 * MS;
 export class Questions {
   #exact: { tick: number; body: number; due: number }[] = [];
   #exactDue = 0;
-  readonly #venue = new VenueFetch();
-
-  /** Whether to fetch the venue's description, now and whenever it changes. */
-  followsVenue = false;
 
   get due(): number {
-    const exact = Math.max(this.#exactDue, Math.min(...this.#exact.map((it) => it.due)));
-    return Math.min(exact, this.#venue.due);
+    return Math.max(this.#exactDue, Math.min(...this.#exact.map((it) => it.due)));
   }
 
   askExact(tick: number, body: number): void {
@@ -32,14 +24,6 @@ export class Questions {
     return this.#exact.length < open;
   }
 
-  onVenueTag(tag: number): void {
-    if (this.followsVenue) this.#venue.onTag(tag);
-  }
-
-  onVenuePart(part: VenuePart): Venue | undefined {
-    return this.#venue.onPart(part);
-  }
-
   takeDue(now: number, againAt: number): Up[] {
     const messages: Up[] = [];
     const exact = this.#exactDue <= now && this.#exact.find((it) => it.due <= now);
@@ -47,7 +31,6 @@ export class Questions {
       [exact.due, this.#exactDue] = [againAt, now + EXACT_EVERY];
       messages.push({ kind: "AskExact", tick: exact.tick, body: exact.body });
     }
-    for (const offset of this.#venue.ask(now, againAt)) messages.push({ kind: "AskVenue", offset });
     return messages;
   }
 }

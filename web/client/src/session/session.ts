@@ -1,10 +1,11 @@
 import type { Showing } from "../crowd/showing.js";
-import type { Answer, Down, Finding, Reason, Turnaway, Welcome } from "../wire/down.js";
+import type { Answer, Down, Finding, Reason, Standing, Turnaway, Welcome } from "../wire/down.js";
 import type { Section } from "../wire/frame.js";
 import type { Intent } from "../wire/intent.js";
+import { type Board, saying } from "../wire/rules.js";
 import { startOf, type Terms, TICKS_PER_SECOND } from "../wire/time.js";
 import type { CueDraft, CueRefusal } from "../wire/show.js";
-import { encode, type Input, type Purpose, type Up, VERSION } from "../wire/up.js";
+import { clipTicket, encode, type Input, type Purpose, type Up, VERSION } from "../wire/up.js";
 import type { Venue } from "../wire/venue.js";
 import { Clock, type Path } from "./clock.js";
 import { type CueEvent, Cues } from "./cues.js";
@@ -19,8 +20,10 @@ import { Finals } from "./finals.js";
 import { Inputs } from "./inputs.js";
 import { OldSeat } from "./old-seat.js";
 import { Questions } from "./questions.js";
+import { HANG_UP_FROM_MS, Queueing, type QueuePlace } from "./queueing.js";
 import { ASK_AGAIN_AFTER, openLineKeptUntil, Standby } from "./standby.js";
 import { AT_ONCE, divide, MS, NEVER, type Platform } from "./units.js";
+import { VenueFetch } from "./venue.js";
 import { Viewing } from "./viewing.js";
 import { type Deadlines, Watch, WORD_WITHIN } from "./watch.js";
 import { Who, type WhoEvent } from "./who.js";
@@ -50,6 +53,8 @@ export type Event =
   /** Unless it is `resumed`, this is a new body, and what was unanswered never will be. */
   | { kind: "seated"; body: number; resumed: boolean }
   | { kind: "turnedAway"; reason: Turnaway; retryMs: number }
+  /** The player has to wait. It comes again whenever it has changed. */
+  | ({ kind: "queued" } & QueuePlace)
   | ({ kind: "answer" } & Answer)
   /** Frames may be lost, doubled and overtaken. Each scene says which tick it shows. */
   | { kind: "frame"; sections: Section[] }
@@ -57,6 +62,8 @@ export type Event =
   | { kind: "crowd"; showing: Showing }
   | ({ kind: "exact"; tick: number; body: number } & Finding)
   | { kind: "venue"; venue: Venue }
+  /** Five times a second, while the show has rules of its own. Each is of a later tick than the last. */
+  | { kind: "board"; board: Board }
   | CueEvent
   | WhoEvent
   | { kind: "move"; address: string }
@@ -78,8 +85,10 @@ type Wish =
 export class Session {
   terms: Terms | undefined;
   readonly questions = new Questions();
+  readonly venue = new VenueFetch();
   readonly standby = new Standby();
   readonly who = new Who();
+  readonly queueing = new Queueing();
   readonly #cues = new Cues();
   readonly viewing = new Viewing();
   readonly #watch = new Watch();
@@ -87,6 +96,7 @@ export class Session {
   #wish: Wish = { to: "play" };
   #line: Line = { is: "none" };
   #attempt = 0;
+  #lastBoardsTick = 0;
   #pingDue = NEVER;
   #lastSent = 0;
   #askedToMove: number | undefined;
@@ -97,6 +107,8 @@ export class Session {
   #finals = new Finals(0);
   /** The last body that the player has left. No welcome to it is believed. */
   #gone: number | undefined;
+  /** From the last welcome that seated the player. */
+  cluster: bigint | undefined;
 
   /** `id` must be random. It names this stay to the venue, and the next is taken when the venue has ended it. */
   constructor(
@@ -147,7 +159,13 @@ export class Session {
   act(now: number, intent: Intent): Input | undefined {
     this.#inputs?.want(intent);
     if (this.#wish.to === "play")
-      return this.#inputs?.act(now, this.terms!, this.#clock.pathAt(now)!, intent);
+      return this.#inputs?.act(now, this.terms!, this.#clock.pathToStampBy()!, intent);
+  }
+
+  /** A word takes two inputs: itself, and the intent that held before. */
+  say(now: number, word: number): (Input | undefined)[] {
+    const intent = this.#inputs?.makeWayForAWord();
+    return intent ? [this.act(now, saying(word)), this.act(now, intent)] : [];
   }
 
   /** Makes the latest input again, less any jump, shove or emote, if it could not be made, was refused or may have lapsed. */
@@ -157,9 +175,9 @@ export class Session {
   }
 
   /** Gives a cue, as a performer. Returns the key of the `cueJudged` that will follow. */
-  giveCue(now: number, draft: CueDraft): number | CueRefusal {
+  giveCue(draft: CueDraft): number | CueRefusal {
     const isStaying = this.#inputs && this.#wish.to !== "leave";
-    return isStaying ? this.#cues.give(now + this.path!.offset, draft) : "NotAllowed";
+    return isStaying ? this.#cues.give(draft) : "NotAllowed";
   }
 
   /** The next connection action that is due, which the session takes to be done. */
@@ -175,13 +193,17 @@ export class Session {
     if (connectionAction === "dropStandby" || connectionAction === "retireStandby") standby.hangUp();
     if (connectionAction === "retireStandby") this.#oldSeat = OldSeat.ofPartner();
     if (connectionAction === "dropOld") this.#oldSeat = undefined;
+    if (connectionAction === "hangUp") {
+      [this.queueing.mustHangUp, this.#oldSeat] = [false, undefined];
+      standby.hangUp();
+    }
     if (connectionAction === "switch" || connectionAction === "move") {
       const call = standby.take(now, this.#line.is === "greeting");
       // The partner of an earlier gate would take that one for the gate which covers.
       const mayCover = call.kind === "anyGate" || call.watches;
       // A partner starts at its next round, so the old gate is left one more.
       if (connectionAction === "move")
-        this.#oldSeat = OldSeat.ofGate(this.#attempt, now + (call.isSeated ? TICK : 0), mayCover);
+        this.#oldSeat = OldSeat.ofGate(now + (call.isSeated ? TICK : 0), mayCover);
       const takesInputs = call.isSeated && this.#inputs !== undefined;
       this.#greet(now, call.wordDue(now, roundTrip, handshakeTrips), takesInputs);
       if (takesInputs) this.#inputs!.resume(now);
@@ -207,14 +229,14 @@ export class Session {
     const [line, due, { standby }] = [this.#line, this.#nextPacket, this];
     if (now < due) return [];
     const messages = this.isSeated ? this.#play(now) : [];
+    const restsUntil = this.queueing.isCalled === false ? now + this.roundTrip + ASK_AGAIN_AFTER : undefined;
     if (line.is === "greeting" && line.helloDue <= now) {
-      line.helloDue = now + HELLO_EVERY;
+      const join: Purpose = this.queueing.isWanted ? { purpose: "Queue" } : { purpose: "Join" };
+      line.helloDue = restsUntil ?? now + HELLO_EVERY;
       const lastInput = this.#inputs?.lastNumber;
-      messages.push(
-        this.#hello(lastInput === undefined ? { purpose: "Join" } : { purpose: "Resume", lastInput }),
-      );
-      // With a join, it asks for a partner first.
-      if (!this.#inputs) messages.push(standby.naming.report(this.#hasAnother));
+      messages.push(this.#hello(lastInput === undefined ? join : { purpose: "Resume", lastInput }));
+      // With a join, it asks for a partner first. With a resume, it says that no other gate needs room.
+      if (!this.#inputs || (!this.#oldSeat && !standby.call)) messages.push(this.#report());
     } else if (line.is === "greeting" && line.takesInputs) {
       // In a packet of their own, as a hello may fill one.
       messages.push(...(this.#inputs?.take(now, this.roundTrip, false) ?? []));
@@ -223,13 +245,13 @@ export class Session {
     if (messages.length === 0 && this.#keepaliveDue <= now) this.#pingDue = now;
     const ping = this.#ping(now, due === AT_ONCE ? 0 : now - due - this.platform.pumpEvery);
     if (ping) messages.push(ping);
-    if (this.isSeated && (ping || this.#reportDue === AT_ONCE))
-      messages.push(standby.naming.report(this.#hasAnother));
+    this.#pingDue = restsUntil ?? this.#pingDue;
+    if (this.isSeated && (ping || this.#reportDue === AT_ONCE)) messages.push(this.#report());
     const isFull = messages.some((it) => it.kind === "Inputs" && it.inputs.length > INPUTS_BESIDE_A_WATCH);
     if (!isFull && (this.isSeated || messages.length > 0))
       messages.push(...this.viewing.take(now, this.#attempt, messages.length > 0));
     if (messages.length > 0) this.#lastSent = now;
-    return this.viewing.introduced(messages);
+    return this.viewing.withBudget(messages);
   }
 
   transmitToStandby(now: number): Up[] {
@@ -250,19 +272,24 @@ export class Session {
     if (call!.isSeated)
       return [...first, { kind: "Ping", echo: BigInt(now) }, ...this.viewing.forPartner(now, this.#attempt)];
     if (call!.kind === "partner")
-      return this.viewing.introduced([
+      return [
         this.#hello({ purpose: "Partner", gate: naming.gate }),
-        ...(this.#inputs ? [] : [{ kind: "Partnered", serial: 0, state: "Dialling" } as const]),
+        ...(this.#inputs ? [] : [this.#roles]),
         ...this.viewing.forPartner(now, this.#attempt),
-      ]);
-    return call!.kind === "anyGate" ? [{ kind: "StandBy", ticket: this.ticket }] : [];
+      ];
+    return call!.kind === "anyGate" ? [{ kind: "StandBy", ticket: clipTicket(this.ticket) }] : [];
   }
 
   transmitToOldGate(now: number): Up[] {
     const [old, inputs] = [this.#oldSeat, this.#inputs];
     if (!old || now < this.#nextToOldGate) return [];
-    const told = old.takeDue(now);
-    if (old.duty === "covers") return [...told, ...inputs!.takeCopies(now, this.viewing.hasLowerBudget)];
+    const told = old.tell(now) ? [this.#roles] : [];
+    if (old.duty === "covers") {
+      const copies = inputs!.takeCopies(now, this.viewing.hasLowerBudget);
+      // A partner is mostly replaced because it has died.
+      if (!old.wasOwn && copies.length > 0) inputs!.repeatTimely(now);
+      return [...told, ...copies];
+    }
     return inputs!.due <= now ? [...told, ...inputs!.take(now, this.roundTrip, false)] : told;
   }
 
@@ -357,6 +384,8 @@ export class Session {
       roundTrip,
       hasNeedlessOldSeat: !!this.#oldSeat && this.#oldSeat.duty !== "hushed" && !this.#coveringSeat,
       isOldSeatCovering: !!this.#coveringSeat,
+      mustHangUp: this.queueing.mustHangUp,
+      awayUntil: this.queueing.awayUntil,
       hasBody: !!this.#inputs,
       isJoining: this.#isJoining,
     };
@@ -365,7 +394,7 @@ export class Session {
   get #deadlines(): Deadlines {
     const [line, wish, at] = [this.#line, this.#wish, (both: number) => ({ doubt: both, giveUp: both })];
     if (wish.to === "stayOut" || line.is === "unused") return at(NEVER);
-    if (line.is === "none") return at(0);
+    if (line.is === "none") return at(this.queueing.awayUntil);
     if (line.is === "greeting" && line.welcome) return this.#watch.forClock(this.roundTrip);
     if (line.is === "greeting") {
       const { doubt, giveUp } = this.#watch.forWelcome(this.roundTrip);
@@ -389,6 +418,7 @@ export class Session {
       this.#keepaliveDue,
       this.#finals.due,
       this.questions.due,
+      this.venue.due,
       this.#leaveDue,
       this.#reportDue,
     ];
@@ -419,6 +449,22 @@ export class Session {
     return call?.isSeated && this.#inputs?.isActive ? call.lastSent + KEEPALIVE_AFTER : NEVER;
   }
 
+  get #roles(): Up {
+    const [attempt, coversFor] = [this.#attempt, this.#oldSeat?.coversFor ?? null];
+    return {
+      kind: "Roles",
+      attempt,
+      coversFor,
+      ...this.standby.naming.standing,
+      hasFormer: this.#hasAnother,
+    };
+  }
+
+  #report(): Up {
+    this.standby.naming.noteTold(this.#hasAnother);
+    return this.#roles;
+  }
+
   get #reportDue(): number {
     return this.standby.naming.isNews(this.#hasAnother) ? AT_ONCE : NEVER;
   }
@@ -430,6 +476,7 @@ export class Session {
   #greet(now: number, wordDue: number, takesInputs = false): void {
     this.#line = { is: "greeting", isOpen: false, takesInputs, helloDue: now };
     [this.#attempt, this.#pingDue, this.#askedToMove] = [this.#attempt + 1, AT_ONCE, undefined];
+    [this.queueing.isCalled, this.queueing.awayUntil] = [undefined, 0];
     this.#watch.onNewGate(wordDue);
     this.standby.onNewGate();
     this.#finals.onNewGate();
@@ -437,7 +484,7 @@ export class Session {
   }
 
   #hello(purpose: Purpose): Up {
-    const [attempt, session, ticket] = [this.#attempt, this.id, this.ticket];
+    const [attempt, session, ticket] = [this.#attempt, this.id, clipTicket(this.ticket)];
     return { kind: "Hello", version: VERSION, attempt, session, ticket, ...purpose };
   }
 
@@ -451,8 +498,12 @@ export class Session {
     const againAt = now + roundTrip + ASK_AGAIN_AFTER;
     messages.push(...this.#finals.takeDue(now, againAt), ...this.questions.takeDue(now, againAt));
     // If inputs have filled the packet, these are still due, and make another.
-    if (Math.min(this.#cues.due, this.who.due) < NEVER && encode(messages).length < ROOM_FOR_THE_SHOW)
-      messages.push(...this.#cues.takeDue(now, inputs.body), ...this.who.takeDue(now, againAt));
+    if (this.venue.due <= now && encode(messages).length < ROOM_FOR_THE_SHOW)
+      messages.push(...this.venue.takeDue(now, againAt));
+    if (this.#cues.due < NEVER && encode(messages).length < ROOM_FOR_THE_SHOW)
+      messages.push(...this.#cues.takeDue(now, inputs.body));
+    if (this.who.due < NEVER && encode(messages).length < ROOM_FOR_THE_SHOW)
+      messages.push(...this.who.takeDue(now, againAt));
     if (this.#wish.to === "leave" && this.#leaveDue <= now) {
       [this.#wish.due, inputs.givenUp] = [now + ASK_AGAIN_AFTER, true];
       messages.push({ kind: "Leave", body: inputs.body });
@@ -463,8 +514,9 @@ export class Session {
   #ping(now: number, tardiness: number): Up | undefined {
     const atEase = this.#clock.isSettled && this.isSeated;
     const every = !atEase ? HURRIED_PING_EVERY : this.path!.isFar ? FAR_PING_EVERY : PING_EVERY;
+    const probes = this.isSeated && this.#clock.probes(now, !!this.#inputs?.areAnswersSlow(now));
     // A ping goes early if that lets it share a packet.
-    if (now + (atEase ? every / 3 : 0) < this.#pingDue) return;
+    if (!probes && now + (atEase ? every / 3 : 0) < this.#pingDue) return;
     this.#pingDue = now + every;
     return { kind: "Ping", echo: this.#clock.ping(now, tardiness) };
   }
@@ -482,19 +534,26 @@ export class Session {
         return this.viewing
           .onPacket(now, this.#attempt, message)
           .map((showing) => ({ kind: "crowd", showing }));
+      case "Board": {
+        const { tick, module, bytes } = message;
+        if (tick <= this.#lastBoardsTick) return [];
+        this.#lastBoardsTick = tick;
+        return [{ kind: "board", board: { tick, module, bytes } }];
+      }
       case "Answers":
         return message.body === this.body ? message.answers.flatMap((it) => this.#onAnswer(now, it)) : [];
       case "Pong":
         this.#clock.learn(Number(message.echo), message.received, message.sent, now);
-        if (!this.#clock.isSettled) this.#hurryPing(now);
+        if (!this.#clock.isSettled && this.queueing.isCalled !== false) this.#hurryPing(now);
         if (line.is === "seated") this.standby.onPath(now, this.#clock.quickestRoundTrip!);
         if (line.is === "greeting") this.#watch.onFirstWord(now);
         if (this.#isJoining && this.standby.naming.isDialling) this.#watch.onHeld(now + this.roundTrip);
         return this.#onTerms(now, message.terms);
       case "Welcome":
-        if (!isOurs || message.body === this.#gone) return [];
+        if (!isOurs || (message.body === this.#gone && message.cluster === this.cluster)) return [];
         if (line.is === "greeting") {
           line.welcome = message;
+          [this.queueing.isCalled, this.queueing.place] = [undefined, undefined];
           // The door at which the player has waited may have been another world's.
           if (!this.#inputs) this.terms = undefined;
           this.#expectFinalsOf(message);
@@ -504,10 +563,16 @@ export class Session {
         if (!isOurs || line.is !== "greeting") return [];
         this.#watch.onAnswer(now);
         return this.#goOut({ kind: "turnedAway", reason: message.reason, retryMs: message.retryMs });
+      case "Queued":
+        return isOurs && this.#isJoining ? this.#onQueued(now, message) : [];
       case "SlowDown":
         this.#inputs?.holdRepeats(now + message.retryMs * MS);
         return [];
       case "Backlogged":
+        if (this.#isJoining) {
+          this.#watch.onFirstWord(now);
+          this.#watch.onHeld(now + message.forMs * MS);
+        }
         if (line.is !== "seated") return [];
         this.#inputs?.spareTheLog(now + message.forMs * MS);
         this.#watch.onBacklogged(now, now + message.forMs * MS);
@@ -517,9 +582,14 @@ export class Session {
         this.#gone = message.body || undefined;
         return this.#goOut({ kind: "left" });
       case "Exact":
-        return this.questions.onExact(message.tick, message.body) ? [{ ...message, kind: "exact" }] : [];
+        if (!this.questions.onExact(message.tick, message.body)) return [];
+        // A denial can be overtaken by the tick itself.
+        return message.finding === "NotFinalYet" && this.#finals.hasReached(message.tick)
+          ? [{ ...message, kind: "exact", finding: "TryAgain" }]
+          : [{ ...message, kind: "exact" }];
+      case "VenueRoot":
       case "VenuePart": {
-        const venue = this.questions.onVenuePart(message);
+        const venue = message.kind === "VenueRoot" ? this.venue.onRoot(message) : this.venue.onPart(message);
         return venue ? [{ kind: "venue", venue }] : [];
       }
       case "Partner":
@@ -541,12 +611,37 @@ export class Session {
         return this.#cues.hear(now, message);
       case "People":
       case "Following":
+      case "Number":
         return this.who.hear(now, message);
       case "Ready":
         return [];
       case "Close":
         return isOurs || message.attempt === 0 ? this.#onClose(now, isOurs, message) : [];
     }
+  }
+
+  #onQueued(now: number, standing: Standing): Event[] {
+    const [{ queueing, roundTrip }, again, isCalled] = [
+      this,
+      now + standing.againMs * MS,
+      standing.againMs === 0,
+    ];
+    const wasCalled = queueing.isCalled;
+    queueing.isCalled = isCalled;
+    this.#watch.onAnswer(now);
+    if (standing.againMs >= HANG_UP_FROM_MS) {
+      [this.#line, queueing.mustHangUp, queueing.awayUntil] = [{ is: "none" }, true, again];
+    } else if (wasCalled && !isCalled) {
+      // A new attempt has no partner.
+      this.#greet(now, now + roundTrip + WORD_WITHIN);
+      this.opened(now);
+    } else if (this.#line.is === "greeting") {
+      if (wasCalled === false || !isCalled) [this.#line.helloDue, this.#pingDue] = [again, again];
+      // One hello may be lost.
+      this.#watch.onHeld(again + roundTrip + ASK_AGAIN_AFTER);
+    }
+    const place = queueing.note(standing);
+    return place ? [{ kind: "queued", ...place }] : [];
   }
 
   /** A newcomer who changes gate before they have read the clock keeps the ticks that they have had. */
@@ -592,11 +687,12 @@ export class Session {
   #onTerms(now: number, terms: Terms): Event[] {
     if (!this.terms || this.terms.version < terms.version) {
       this.terms = terms;
-      this.questions.onVenueTag(terms.venue);
+      this.venue.onTerms(terms);
     }
     const welcome = this.#line.is === "greeting" && this.#line.welcome;
     if (welcome) this.standby.onWelcome(now, this.#clock.quickestRoundTrip);
     if (!welcome || !this.path) return [];
+    if (this.cluster !== welcome.cluster) [this.cluster, this.#gone] = [welcome.cluster, undefined];
     const resumed = welcome.body === this.body;
     this.who.onNewGate();
     if (!resumed) {
@@ -640,6 +736,7 @@ export class Session {
 
   #goOut(event: Event): Event[] {
     this.#wish = { to: "stayOut" };
+    this.queueing.place = undefined;
     this.#endOldSeat();
     if (event.kind !== "ended" || END_A_SESSION.includes(event.reason)) {
       [this.id, this.#inputs] = [BigInt.asUintN(64, this.id + 1n), undefined];

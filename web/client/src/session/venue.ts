@@ -1,71 +1,111 @@
-import { attempt } from "../wire/bytes.js";
-import type { VenuePart } from "../wire/down.js";
+import { attempt, Reader } from "../wire/bytes.js";
+import type { VenuePart, VenueRoot } from "../wire/down.js";
+import type { Terms } from "../wire/time.js";
+import type { Up } from "../wire/up.js";
 import { readVenue, type Venue, venueTag } from "../wire/venue.js";
-import { NEVER } from "./units.js";
+import { MS, NEVER } from "./units.js";
 
-const PART_BYTES = 1024;
-const MOST_BYTES = 16 << 20;
-/** So many parts are asked for in each round trip. */
-const WINDOW = 4;
-/** A description begins with its terrain's tag and length. */
-const TERRAIN_NAME_BYTES = 8;
+/** No part has this name. It asks for the present root. */
+const ROOT = 0n;
+/** A list of more parts is refused: 32 MiB at the most. */
+const MOST_PARTS = 32 << 10;
+/** About 110 kbit/s, however far the player is. A gate has no room for parts that are asked for all at once. */
+const ASK_EVERY = 60 * MS;
 
-/** Fetches the venue's description, a few parts at a time. A terrain that it has is not fetched again. */
+/** How far down one version's tree the fetch has got. */
+interface Layer {
+  tag: number;
+  depth: number;
+  bytes: Uint8Array;
+  /** The parts that these bytes name, and that have yet to come, each with when to ask for it, soonest first. */
+  missing: Map<bigint, number>;
+  /** All that the tree has named so far. */
+  named: Set<bigint>;
+}
+
+/**
+ * Fetches the venue's description, part by part. Parts are named by their contents, so those that a change
+ * leaves alone are not fetched again. A version that has been begun is finished before the next is asked for.
+ */
 export class VenueFetch {
-  due = NEVER;
-  #tag: number | undefined;
-  /** By offset. */
-  #parts = new Map<number, Uint8Array>();
-  #total = 0;
-  /** How many of those last asked for have yet to come. */
-  #awaited = 0;
-  /** The last description that came whole. */
-  #last = new Uint8Array();
+  /** Whether to fetch the venue, now and whenever it changes. */
+  isWanted = false;
+  #terms: Terms | undefined;
+  /** Of the newest root that has come. */
+  #version = -1;
+  #layer: Layer | undefined;
+  #parts = new Map<bigint, Uint8Array>();
+  /** The tag of the last venue that came whole. */
+  #told: number | undefined;
+  #due = 0;
 
-  onTag(tag: number): void {
-    if (tag !== this.#tag) [this.#tag, this.#parts, this.#total, this.due] = [tag, new Map(), 0, 0];
+  get due(): number {
+    const isBehind = this.#terms && this.#told !== this.#terms.venue && this.#version < this.#terms.version;
+    const [partDue = 0] = this.#layer?.missing.values() ?? [];
+    return this.isWanted && (this.#layer || isBehind) ? Math.max(partDue, this.#due) : NEVER;
   }
 
-  /** The offsets to ask for now. */
-  ask(now: number, againAt: number): number[] {
+  onTerms(terms: Terms): void {
+    this.#terms = terms;
+  }
+
+  takeDue(now: number, againAt: number): Up[] {
     if (this.due > now) return [];
-    const offsets = this.#missing();
-    [this.#awaited, this.due] = [offsets.length, againAt];
-    return offsets;
+    const [part = ROOT] = this.#layer?.missing.keys() ?? [];
+    this.#layer?.missing.delete(part);
+    this.#layer?.missing.set(part, againAt);
+    this.#due = this.#layer ? now + ASK_EVERY : againAt;
+    return [{ kind: "AskVenue", part }];
   }
 
-  onPart({ tag, total, offset, bytes }: VenuePart): Venue | undefined {
-    // Only the terms say which of two venues is the later.
-    if (this.due === NEVER || total > MOST_BYTES || tag !== this.#tag) return;
-    if (!this.#missing().includes(offset)) return;
-    this.#parts.set(offset, Uint8Array.from(bytes));
-    this.#total = total;
-    if (--this.#awaited <= 0) this.due = 0;
-    if (this.#missing().length > 0) return;
-    const [description, held] = [new Uint8Array(total), this.#held()];
-    this.#parts.forEach((part, at) =>
-      description.set(part.subarray(0, Math.max(0, total - at)), Math.min(at, total)),
-    );
-    if (held.length <= total) description.set(held, total - held.length);
-    this.#parts.clear();
-    const venue = venueTag(description) === tag ? attempt(() => readVenue(description)) : undefined;
-    if (venue) [this.#last, this.due] = [description, NEVER];
+  /** Gives the venue, if all of it is here. No root is taken after a newer one or newer terms, so venues are told in order. */
+  onRoot({ version, tag, depth, bytes }: VenueRoot): Venue | undefined {
+    const isOvertaken = this.#terms && version < this.#terms.version && tag !== this.#terms.venue;
+    if (!this.isWanted || isOvertaken || version <= this.#version) return;
+    [this.#version, this.#layer] = [version, undefined];
+    return this.#descend({ tag, depth, bytes: Uint8Array.from(bytes), missing: new Map(), named: new Set() });
+  }
+
+  /** Gives the venue, once all of it has come. */
+  onPart({ part, bytes }: VenuePart): Venue | undefined {
+    const layer = this.#layer;
+    if (!layer?.missing.delete(part)) return;
+    this.#parts.set(part, Uint8Array.from(bytes));
+    if (layer.missing.size > 0) return;
+    this.#layer = undefined;
+    return this.#descend(layer);
+  }
+
+  #descend(layer: Layer): Venue | undefined {
+    this.#due = 0;
+    for (; layer.depth > 0; layer.depth--) {
+      const [list, count] = [new Reader(layer.bytes), layer.bytes.length >> 3];
+      if (count > MOST_PARTS) return;
+      const names = list.times(count, () => list.big());
+      for (const name of names) {
+        layer.named.add(name);
+        if (!this.#parts.has(name)) layer.missing.set(name, 0);
+      }
+      if (layer.missing.size > 0) {
+        this.#layer = layer;
+        return;
+      }
+      layer.bytes = joined(names.map((name) => this.#parts.get(name)!));
+    }
+    for (const name of this.#parts.keys()) if (!layer.named.has(name)) this.#parts.delete(name);
+    if (layer.tag === this.#told || venueTag(layer.bytes) !== layer.tag) return;
+    const venue = attempt(() => readVenue(layer.bytes));
+    if (venue) this.#told = layer.tag;
     return venue;
   }
+}
 
-  /** Only the first, until that has told how long the rest is. */
-  #missing(): number[] {
-    const [wanted, offsets] = [Math.max(1, this.#total - this.#held().length), [] as number[]];
-    for (let at = 0; at < wanted && offsets.length < WINDOW; at += PART_BYTES) {
-      if (!this.#parts.has(at)) offsets.push(at);
-    }
-    return offsets;
+function joined(parts: Uint8Array[]): Uint8Array {
+  const whole = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  let at = 0;
+  for (const part of parts) {
+    whole.set(part, at);
+    at += part.length;
   }
-
-  /** The end of the description, if that is the terrain that it has. */
-  #held(): Uint8Array {
-    const [start, name] = [this.#parts.get(0), this.#last.subarray(0, TERRAIN_NAME_BYTES)];
-    if (name.length === 0 || !name.every((byte, at) => byte === start?.[at])) return new Uint8Array();
-    return this.#last.subarray(this.#last.length - new DataView(this.#last.buffer).getUint32(4, true));
-  }
+  return whole;
 }

@@ -1,6 +1,6 @@
 import { CrowdDecoder } from "../crowd/decoder.js";
 import type { Showing } from "../crowd/showing.js";
-import { type CrowdPacket, KNOWS } from "../wire/crowd.js";
+import type { CrowdPacket } from "../wire/crowd.js";
 import type { Up } from "../wire/up.js";
 import { divide, MS, NEVER } from "./units.js";
 
@@ -101,20 +101,20 @@ export class Viewing {
   /** A partner needs only the budget, unless it is to stand in. */
   forPartner(now: number, attempt: number): Up[] {
     if (this.#decoder && now < this.#asksPartnerUntil) {
-      const wish = { budgetKbit: this.#budgetKbit, wantsCrowd: true, knows: KNOWS, camera: this.#camera };
+      const wish = { budgetKbit: this.#budgetKbit, wantsCrowd: true, camera: this.#camera };
       return [{ kind: "Watch", attempt, ...wish, receipt: null, holdings: this.#decoder.holdings }];
     }
     return this.hasLowerBudget ? [this.#bare(attempt)] : [];
   }
 
-  /** Says what this client knows, in the packet of a hello that no other `Watch` goes with. */
-  introduced(packet: Up[]): Up[] {
+  /** For the packet of a hello that no other `Watch` goes with, so that a lower budget holds from the first frame. */
+  withBudget(packet: Up[]): Up[] {
     const has = (kind: Up["kind"]) => packet.some((it) => it.kind === kind);
-    return has("Hello") && !has("Watch") ? [...packet, this.#bare(0)] : packet;
+    return this.hasLowerBudget && has("Hello") && !has("Watch") ? [...packet, this.#bare(0)] : packet;
   }
 
   #bare(attempt: number): Up {
-    const wish = { budgetKbit: this.#budgetKbit, wantsCrowd: false, knows: KNOWS, camera: null };
+    const wish = { budgetKbit: this.#budgetKbit, wantsCrowd: false, camera: null };
     return { kind: "Watch", attempt, ...wish, receipt: null, holdings: null };
   }
 
@@ -128,7 +128,6 @@ export class Viewing {
     const wish = {
       budgetKbit: this.#budgetKbit,
       wantsCrowd: this.#decoder !== undefined,
-      knows: KNOWS,
       camera: this.#camera,
     };
     const receipt = last ? { serial: last.serial, waitedMs, heard: last.heard } : null;

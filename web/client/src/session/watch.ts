@@ -67,7 +67,7 @@ export class Watch {
     this.heard = now;
   }
 
-  /** The gate holds a newcomer's join until it hears that they have reached their partner, so its welcome is due no sooner. */
+  /** The gate holds a newcomer's join until it hears that they have reached their partner and there is a place, so its welcome is due no sooner. */
   onHeld(answerDue: number): void {
     this.#answered = answerDue;
   }

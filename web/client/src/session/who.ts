@@ -14,6 +14,8 @@ export type WhoEvent =
   | { kind: "person"; body: number; person?: Person }
   /** No gate has said whose this body is. It has never joined, or the questions were lost. */
   | { kind: "whoUnanswered"; body: number }
+  /** The number by which players know the holder of this id. */
+  | { kind: "number"; id: string; player: bigint }
   /** It comes again when a friend comes or goes. */
   | { kind: "following"; friends: Friend[] };
 
@@ -21,6 +23,8 @@ export type WhoEvent =
 export class Who {
   /** By body. */
   readonly #open = new Map<number, { due: number; tries: number }>();
+  /** Ids whose numbers are wanted, each with when to ask. Every gate can tell, so none is given up. */
+  readonly #ids = new Map<string, number>();
   #nextAsk = 0;
   #friends: bigint[] = [];
   /** As the player was last told. */
@@ -29,12 +33,17 @@ export class Who {
 
   get due(): number {
     const dues = [...this.#open.values()].filter((it) => it.tries < MOST_TRIES).map((it) => it.due);
-    return Math.min(Math.max(Math.min(...dues), this.#nextAsk), this.#followDue);
+    return Math.min(Math.max(Math.min(...dues, ...this.#ids.values()), this.#nextAsk), this.#followDue);
   }
 
   ask(body: number): boolean {
     if (!this.#open.has(body) && this.#open.size < MOST_OPEN) this.#open.set(body, { due: 0, tries: 0 });
     return this.#open.has(body);
+  }
+
+  askNumber(id: string): boolean {
+    if (!this.#ids.has(id) && this.#ids.size < MOST_OPEN) this.#ids.set(id, 0);
+    return this.#ids.has(id);
   }
 
   follow(friends: bigint[]): boolean {
@@ -47,6 +56,8 @@ export class Who {
   }
 
   hear(now: number, message: WhoDown): WhoEvent[] {
+    if (message.kind === "Number")
+      return this.#ids.delete(message.id) ? [{ ...message, kind: "number" }] : [];
     if (message.kind === "People")
       return message.people
         .filter((it) => this.#open.delete(it.body))
@@ -72,6 +83,12 @@ export class Who {
   takeDue(now: number, againAt: number): Up[] {
     const messages: Up[] = this.#followDue <= now ? [{ kind: "Follow", players: this.#friends }] : [];
     if (messages.length > 0) this.#followDue = againAt;
+    const [id] = [...this.#ids].find(([, due]) => Math.max(due, this.#nextAsk) <= now) ?? [];
+    if (id !== undefined) {
+      this.#ids.set(id, againAt);
+      this.#nextAsk = now + ASK_EVERY;
+      messages.push({ kind: "AskNumber", id });
+    }
     const isDue = (it: { due: number; tries: number }) =>
       Math.max(it.due, this.#nextAsk) <= now && it.tries < MOST_TRIES;
     const asked = [...this.#open].filter(([, it]) => isDue(it)).slice(0, MAX_LOOKUPS);

@@ -30,15 +30,11 @@ export interface Holdings {
   ages: number[];
 }
 
-/** The additions to version 2 that this client can read, as they stand in a `Watch`'s flags: the fine layer's checksum, sizes and notes, and cues' places. */
-export const KNOWS = (1 << 4) | (1 << 5) | (1 << 6);
-
 /** What a player wants to be sent, and what has reached them. */
 export interface Watch {
   attempt: number;
   budgetKbit: number;
   wantsCrowd: boolean;
-  knows: number;
   /** In a view's steps. */
   camera: number[] | null;
   receipt: Receipt | null;
@@ -61,7 +57,6 @@ export function watchContents({
   attempt,
   budgetKbit,
   wantsCrowd,
-  knows,
   camera,
   receipt,
   holdings,
@@ -70,7 +65,7 @@ export function watchContents({
   return [
     ...unsigned(4, attempt),
     ...unsigned(2, budgetKbit),
-    (wantsCrowd ? 1 : 0) | (camera ? 2 : 0) | (receipt ? 4 : 0) | (holdings ? 8 : 0) | knows,
+    (wantsCrowd ? 1 : 0) | (camera ? 2 : 0) | (receipt ? 4 : 0) | (holdings ? 8 : 0),
     ...words(camera ?? []),
     ...(receipt
       ? [unsigned(2, receipt.serial), unsigned(2, receipt.waitedMs), unsigned(8, receipt.heard)].flat()

@@ -1,6 +1,7 @@
 import { Malformed, Reader } from "./bytes.js";
 import { type CrowdPacket, readCrowdPacket } from "./crowd.js";
 import { readFrame, type Section } from "./frame.js";
+import { type Board, readBoard } from "./rules.js";
 import { type CueDown, readShow, type WhoDown } from "./show.js";
 import type { Terms } from "./time.js";
 import { readState, type State } from "./view.js";
@@ -8,7 +9,7 @@ import { readState, type State } from "./view.js";
 /** A message is at most 1,150 bytes, with its header. */
 const MOST_CONTENTS = 1_145;
 const ANSWERS = ["Accepted", "Late", "Early", "Absent", "TooOldToTell"] as const;
-const TURNAWAYS = ["Full", "Overloaded", "Closed", "NoSuchArea", "TooOften"] as const;
+const TURNAWAYS = ["Full", "Overloaded", "Closed", "NoSuchArea", "TooOften", "QueueFull"] as const;
 const FINDINGS = ["Found", "Absent", "NotFinalYet", "NoLongerKept", "TryAgain"] as const;
 // prettier-ignore
 const REASONS = [
@@ -35,13 +36,29 @@ export interface Welcome {
   since: number;
   lastInput: number;
   terms: Terms;
+  cluster: bigint;
+}
+
+/** The top of the tree of parts that holds one version of the venue. */
+export interface VenueRoot {
+  version: number;
+  tag: number;
+  /** At depth 0 the bytes are the description. Otherwise they name the parts that make the bytes of one depth less. */
+  depth: number;
+  bytes: Uint8Array;
 }
 
 export interface VenuePart {
-  tag: number;
-  total: number;
-  offset: number;
+  /** Its name, which stands for these bytes at every gate and in every version of the venue. */
+  part: bigint;
   bytes: Uint8Array;
+}
+
+/** How a player stands in the queue. Each is 0 if there is none: they need not wait, no guess can be made, or they are called. */
+export interface Standing {
+  place: number;
+  waitS: number;
+  againMs: number;
 }
 
 /** A message from a gate. */
@@ -49,6 +66,7 @@ export type Down =
   | { kind: "Close"; attempt: number; reason: Reason; why: string }
   | ({ kind: "Welcome" } & Welcome)
   | { kind: "TurnedAway"; attempt: number; reason: Turnaway; retryMs: number }
+  | ({ kind: "Queued"; attempt: number } & Standing)
   | { kind: "Pong"; echo: bigint; received: number; sent: number; terms: Terms }
   | { kind: "Answers"; body: number; answers: Answer[] }
   | { kind: "SlowDown"; retryMs: number }
@@ -58,9 +76,11 @@ export type Down =
   | { kind: "Left"; body: number }
   | ({ kind: "Exact"; tick: number; body: number } & Finding)
   | ({ kind: "VenuePart" } & VenuePart)
+  | ({ kind: "VenueRoot" } & VenueRoot)
   | { kind: "Move"; address: string }
   | { kind: "Partner"; attempt: number; serial: number; gate: number; address: string }
   | { kind: "Ready" }
+  | ({ kind: "Board" } & Board)
   | CueDown
   | WhoDown;
 
@@ -95,6 +115,7 @@ function readMessage(kind: number, from: Reader): Down | undefined {
         since: u64(),
         lastInput: u32(),
         terms: terms(),
+        cluster: from.big(),
       };
     }
     case 130:
@@ -112,7 +133,15 @@ function readMessage(kind: number, from: Reader): Down | undefined {
     case 136:
       return { kind: "Exact", tick: u64(), body: u32(), ...readFinding(from) };
     case 137:
-      return { kind: "VenuePart", tag: u32(), total: u32(), offset: u32(), bytes: from.take(from.left) };
+      return { kind: "VenuePart", part: from.big(), bytes: from.take(from.left) };
+    case 142:
+      return {
+        kind: "VenueRoot",
+        version: from.unsigned(8),
+        tag: u32(),
+        depth: from.unsigned(1),
+        bytes: from.take(from.left),
+      };
     case 138:
       return { kind: "Move", address: from.text() };
     case 139:
@@ -125,6 +154,10 @@ function readMessage(kind: number, from: Reader): Down | undefined {
     }
     case 150:
       return { kind: "Backlogged", forMs: from.unsigned(2) };
+    case 170:
+      return { kind: "Queued", attempt: u32(), place: u32(), waitS: u32(), againMs: u32() };
+    case 176:
+      return { kind: "Board", ...readBoard(from) };
     default:
       return readShow(kind, from);
   }

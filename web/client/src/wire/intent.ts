@@ -1,3 +1,5 @@
+import { finite, whole } from "./arguments.js";
+
 /** What a player wants, as it is sent. It holds until the next, but a jump, shove or emote happens once. */
 export interface Intent {
   heading: number;
@@ -23,6 +25,8 @@ export interface Wish {
   emote?: number;
 }
 
+/** In metres a second. */
+const SPRINT = 4;
 const STEPS_PER_RADIAN = 256 / (2 * Math.PI);
 const stanceOf = (deeds: number): Stance => STANCES[deeds & 3] ?? "walk";
 const paceScale = (stance: Stance) => (stance === "press" ? 255 : 50);
@@ -35,14 +39,25 @@ export const held = (intent: Intent): Intent => ({ ...intent, deeds: intent.deed
 /** Whether it asks for anything but to stand still, once its jump, shove and emote are over. */
 export const isActive = ({ pace, deeds }: Intent): boolean => pace !== 0 || stanceOf(deeds) !== "walk";
 
+/** It is judged once it is rounded, so that a stick's 4.0000001 is still a sprint. */
+function paceOf(stance: Stance, pace: number): number {
+  const [steps, most] = [
+    Math.round(finite("A pace", pace) * paceScale(stance)),
+    stance === "press" ? 1 : SPRINT,
+  ];
+  if (steps >= 0 && steps <= most * paceScale(stance)) return Math.abs(steps);
+  throw new RangeError(`A pace is from 0 to ${most} in the stance "${stance}", and cannot be ${pace}.`);
+}
+
+/** Throws a `RangeError` or a `TypeError` for a value that no intent can hold. */
 export function intentOf(wish: Wish): Intent {
   const { stance = "walk", heading = 0, facing = heading, pace = 0, jump, shove, emote = 0 } = wish;
   if (!STANCES.includes(stance)) throw new RangeError(`A stance is one of ${STANCES.join(", ")}.`);
   return {
-    heading: Math.round(heading * STEPS_PER_RADIAN) & 0xff,
-    facing: Math.round(facing * STEPS_PER_RADIAN) & 0xff,
-    pace: Math.min(255, Math.max(0, Math.round(pace * paceScale(stance)))) & 0xff,
-    deeds: STANCES.indexOf(stance) | (jump ? 4 : 0) | (shove ? 8 : 0) | ((emote & 0xf) << 4),
+    heading: Math.round(finite("A heading", heading) * STEPS_PER_RADIAN) & 0xff,
+    facing: Math.round(finite("A facing", facing) * STEPS_PER_RADIAN) & 0xff,
+    pace: paceOf(stance, pace),
+    deeds: STANCES.indexOf(stance) | (jump ? 4 : 0) | (shove ? 8 : 0) | (whole("An emote", emote, 4) << 4),
   };
 }
 

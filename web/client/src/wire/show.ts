@@ -49,6 +49,7 @@ export type ShowUp =
   | { kind: "CuesHeard"; through: number }
   | ({ kind: "GiveCue"; body: number; key: number } & CueDraft)
   | { kind: "AskWho"; bodies: number[] }
+  | { kind: "AskNumber"; id: string }
   | { kind: "Follow"; players: bigint[] };
 
 export type CueDown =
@@ -56,9 +57,11 @@ export type CueDown =
   | { kind: "CueVerdict"; key: number; number: number; refusal?: CueRefusal };
 
 export type WhoDown =
-  { kind: "People"; people: { body: number; person?: Person }[] } | { kind: "Following"; friends: Friend[] };
+  | { kind: "People"; people: { body: number; person?: Person }[] }
+  | { kind: "Following"; friends: Friend[] }
+  | { kind: "Number"; player: bigint; id: string };
 
-export const SHOW_KINDS = { CuesHeard: 32, GiveCue: 33, AskWho: 34, Follow: 35 };
+export const SHOW_KINDS = { CuesHeard: 32, GiveCue: 33, AskWho: 34, Follow: 35, AskNumber: 36 };
 
 const utf8 = (text: string) => new TextEncoder().encode(text);
 
@@ -84,9 +87,18 @@ export function showContents(message: ShowUp): number[] {
     }
     case "AskWho":
       return message.bodies.flatMap((body) => unsigned(4, body));
+    case "AskNumber":
+      return [...utf8(message.id)];
     case "Follow":
       return message.players.flatMap((player) => unsigned(8, player));
   }
+}
+
+export function readCue(from: Reader): Cue {
+  const [number, by, tick] = [from.unsigned(8), from.unsigned(4), from.unsigned(8)];
+  const [lasts, elapsed] = [from.unsigned(4), from.unsigned(4)];
+  const [topic, data] = [from.text(from.unsigned(2)), from.text(from.unsigned(2))];
+  return { number, by, tick, lasts, elapsed, topic, data };
 }
 
 export function readShow(kind: number, from: Reader): CueDown | WhoDown | undefined {
@@ -98,15 +110,7 @@ export function readShow(kind: number, from: Reader): CueDown | WhoDown | undefi
   switch (kind) {
     case 160:
     case 164: {
-      const cue = () => ({
-        number: u64(),
-        by: u32(),
-        tick: u64(),
-        lasts: u32(),
-        elapsed: u32(),
-        topic: text(),
-        data: text(),
-      });
+      const cue = () => readCue(from);
       const [after, through] = [u64(), u64()];
       if (kind === 160) return { kind: "Cues", after, through, cues: from.untilEnd(cue) };
       const placed = from.untilEnd(() => ({ cue: cue(), place: u64() }));
@@ -133,5 +137,7 @@ export function readShow(kind: number, from: Reader): CueDown | WhoDown | undefi
     }
     case 163:
       return { kind: "Following", friends: from.untilEnd(() => ({ player: from.big(), body: u32() })) };
+    case 165:
+      return { kind: "Number", player: from.big(), id: from.text() };
   }
 }

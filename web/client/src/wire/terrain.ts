@@ -3,12 +3,14 @@ import { UNITS_PER_METRE } from "./view.js";
 
 export type Point = [x: number, y: number];
 
-/** A convex piece of ground with a flat top, solid all the way down. */
+/** A convex piece of ground with a flat top, solid down to its underside. */
 export interface Slab {
   /** A perch is a floor that is cut off from the rest. Nobody stands on a wall, whose height is only for drawing. */
   footing: "floor" | "perch" | "wall";
   /** Of the top, at the first corner. */
   height: number;
+  /** It is level. Without one, the slab is solid all the way down. */
+  underside?: number;
   /** Its rise in a metre east, and in a metre north. */
   slope: Point;
   /** Anticlockwise. */
@@ -44,6 +46,10 @@ export function readTerrain(tag: number, bytes: Uint8Array): Terrain {
     corners: from.times(whole(), () => [(x += step()) / GRAINS_PER_METRE, (y += step()) / GRAINS_PER_METRE]),
   });
   const [hash, slabs] = [whole(), from.times(whole(), slab)];
+  if (from.left > 0) {
+    if (whole() !== slabs.length) throw new Malformed("the undersides are not as many as the slabs");
+    for (const it of slabs) it.underside = step() / GRAINS_PER_METRE;
+  }
   from.end();
   if (slabs.some((it) => it.corners.length < 3)) throw new Malformed("a slab has under three corners");
   return { tag, scenery: hash ? `${hash.toString(16).padStart(8, "0")}.glb` : undefined, slabs };

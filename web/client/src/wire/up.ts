@@ -3,7 +3,8 @@ import { type Watch, watchContents } from "./crowd.js";
 import type { Intent } from "./intent.js";
 import { SHOW_KINDS, showContents, type ShowUp } from "./show.js";
 
-export const VERSION = 2;
+export const VERSION = 3;
+const MAX_TICKET_BYTES = 900;
 
 export interface Input {
   number: number;
@@ -13,10 +14,22 @@ export interface Input {
 
 /** A hello that resumes its session never makes a body, and never takes one over. */
 export type Purpose =
-  { purpose: "Join" } | { purpose: "Resume"; lastInput: number } | { purpose: "Partner"; gate: number };
+  | { purpose: "Join" }
+  | { purpose: "Queue" }
+  | { purpose: "Resume"; lastInput: number }
+  | { purpose: "Partner"; gate: number };
 
 export const PARTNER_STATES = ["Dialling", "Ready", "Unreachable"] as const;
 export type PartnerState = (typeof PARTNER_STATES)[number];
+
+/** Which of the player's gates is to do what. It is the same on every connection. */
+export interface Roles {
+  attempt: number;
+  coversFor: number | null;
+  serial: number;
+  partner: PartnerState;
+  hasFormer: boolean;
+}
 
 /** A message to a gate. */
 export type Up =
@@ -26,10 +39,9 @@ export type Up =
   | { kind: "Inputs"; body: number; inputs: Input[] }
   | { kind: "Leave"; body: number }
   | { kind: "AskExact"; tick: number; body: number }
-  | { kind: "AskVenue"; offset: number }
-  | { kind: "Bye" | "Hush"; attempt: number }
-  | { kind: "Cover"; attempt: number; gate: number }
-  | { kind: "Partnered"; serial: number; state: PartnerState }
+  | { kind: "AskVenue"; part: bigint }
+  | { kind: "Bye"; attempt: number }
+  | ({ kind: "Roles" } & Roles)
   /** Bit `n` of `lacks` stands for the final tick `newest - 1 - n`. */
   | { kind: "Missed"; newest: number; lacks: bigint }
   | ({ kind: "Watch" } & Watch)
@@ -44,13 +56,17 @@ const KINDS = {
   AskVenue: 6,
   Bye: 7,
   StandBy: 8,
-  Hush: 9,
-  Partnered: 10,
+  Roles: 9,
   Watch: 11,
   Missed: 12,
-  Cover: 13,
   ...SHOW_KINDS,
 };
+
+/** As much of a ticket as a gate needs. One that is too long still is, but now fits a datagram, and so is told that. */
+export function clipTicket(ticket: string): string {
+  const text = String(ticket).trim();
+  return text.slice(0, new TextEncoder().encodeInto(text, new Uint8Array(MAX_TICKET_BYTES + 4)).read);
+}
 
 /** Writes one packet. A player who is alone on a connection has seat 0. */
 export function encode(messages: (Up & { seat?: number })[]): Uint8Array<ArrayBuffer> {
@@ -77,14 +93,14 @@ function contents(message: Up): number[] {
     case "AskExact":
       return [...unsigned(8, message.tick), ...unsigned(4, message.body)];
     case "AskVenue":
-      return unsigned(4, message.offset);
+      return unsigned(8, message.part);
     case "Bye":
-    case "Hush":
       return unsigned(4, message.attempt);
-    case "Cover":
-      return [...unsigned(4, message.attempt), ...unsigned(2, message.gate)];
-    case "Partnered":
-      return [...unsigned(4, message.serial), PARTNER_STATES.indexOf(message.state)];
+    case "Roles": {
+      const own = [...unsigned(4, message.attempt), ...unsigned(2, message.coversFor ?? 0xffff)];
+      const partner = [...unsigned(4, message.serial), PARTNER_STATES.indexOf(message.partner)];
+      return [...own, ...partner, Number(message.hasFormer)];
+    }
     case "Missed":
       return [...unsigned(8, message.newest), ...unsigned(message.lacks >> 64n ? 32 : 8, message.lacks)];
     case "Watch":
@@ -100,6 +116,8 @@ function purpose(hello: Purpose): number[] {
   switch (hello.purpose) {
     case "Join":
       return [0];
+    case "Queue":
+      return [3];
     case "Resume":
       return [1, ...unsigned(4, hello.lastInput)];
     case "Partner":

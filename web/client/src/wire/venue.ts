@@ -4,22 +4,28 @@ import { UNITS_PER_METRE } from "./view.js";
 
 export type Rect = [x0: number, y0: number, x1: number, y1: number];
 
+const NO_TOP = (2 ** 31 - 1) / UNITS_PER_METRE;
 const ROLES = ["fan", "performer", "spectator"] as const;
 
 export interface Zone {
   rect: Rect;
   name: string;
   admits: (typeof ROLES)[number][];
+  /** If passes from the show's rules admit too: a bit for each. */
+  passes?: number;
   /** Nobody in it shoves, is shoved or surfs. */
   calm: boolean;
   /** Where its rules hold: a convex polygon, anticlockwise. Empty for all of `rect`. */
   outline: Point[];
+  /** Its bottom and top, if it is on only some floors. */
+  heights?: [bottom: number, top: number];
 }
 
 /** In metres, from the south-west corner. */
 export interface Venue {
   size: [width: number, depth: number];
-  blocks: { rect: Rect; height: number }[];
+  /** One with no `underside` stands on the ground. */
+  blocks: { rect: Rect; height: number; underside?: number }[];
   zones: Zone[];
   terrain: Terrain;
 }
@@ -29,11 +35,14 @@ export function readVenue(description: Uint8Array): Venue {
   const metres = () => from.signed(4) / UNITS_PER_METRE;
   const point = (): Point => [metres(), metres()];
   const rect = (): Rect => [...point(), ...point()];
-  const roles = (bits: number) => ROLES.filter((_, nth) => (bits >> nth) & 1);
+  const access = (bits: number): Pick<Zone, "admits" | "passes"> => ({
+    admits: ROLES.filter((_, nth) => (bits >> nth) & 1),
+    ...(bits >= 16 && { passes: bits >> 4 }),
+  });
   const zone = (): Zone => ({
     rect: rect(),
     name: from.text(from.unsigned(4)),
-    admits: roles(from.unsigned(1)),
+    ...access(from.unsigned(1)),
     calm: from.unsigned(1) !== 0,
     outline: from.times(from.unsigned(4), point),
   });
@@ -44,6 +53,13 @@ export function readVenue(description: Uint8Array): Venue {
     zones: from.times(from.unsigned(4), zone),
     terrain: readTerrain(tag, from.take(length)),
   };
+  if (from.left > 0) {
+    for (const block of venue.blocks) block.underside = metres();
+    for (const it of venue.zones) {
+      const [bottom, top] = point();
+      if (bottom > 0 || top < NO_TOP) it.heights = [bottom, top < NO_TOP ? top : Infinity];
+    }
+  }
   from.end();
   return venue;
 }

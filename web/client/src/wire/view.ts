@@ -84,7 +84,7 @@ export function readState(from: Reader) {
 }
 
 function marks(byte: number) {
-  return { emote: byte & 15, performer: byte >= 128 };
+  return { emote: byte & 15, ruled: (byte & 32) !== 0, performer: byte >= 128 };
 }
 
 export function viewOf(state: State): View {

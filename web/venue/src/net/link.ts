@@ -3,6 +3,8 @@ import { type FromWorker, sharedNow, type Timing, type ToWorker } from "./messag
 import { Refusal } from "./visit.js";
 
 const ASK_AGAIN_AFTER_MS = 2_000;
+/** The whole crowd takes up to 13 s to come back, so a glance at another tab keeps it. */
+const HIDDEN_AFTER_MS = 10_000;
 
 export type News =
   | Exclude<FromWorker, Timing | { kind: "needsAdmission" }>
@@ -27,6 +29,7 @@ export class Link {
       else if (data.kind === "needsAdmission") void ask();
       else this.#publish(data);
     };
+    this.#followVisibility();
     // Once there is a client, it says when to ask again.
     const enter = async () => {
       if (await ask()) return;
@@ -54,6 +57,10 @@ export class Link {
     this.#send({ kind: "act", wish });
   }
 
+  say(word: number): void {
+    this.#send({ kind: "say", word });
+  }
+
   /** The answer comes as news. */
   who(body: number): void {
     this.#send({ kind: "who", body });
@@ -74,6 +81,18 @@ export class Link {
 
   leave(): void {
     this.#send({ kind: "leave" });
+  }
+
+  #followVisibility(): void {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const tell = () => this.#send({ kind: "hidden", isHidden: document.hidden });
+    const changed = () => {
+      clearTimeout(timer);
+      if (document.hidden) timer = setTimeout(tell, HIDDEN_AFTER_MS);
+      else tell();
+    };
+    document.addEventListener("visibilitychange", changed);
+    if (document.hidden) changed();
   }
 
   #send(message: ToWorker): void {

@@ -3,10 +3,12 @@ import type { Admission, CueDraft, Update, Wish } from "quayside-client";
 export type ToWorker =
   | { kind: "admit"; admission: Admission; delayMs: number }
   | { kind: "act"; wish: Wish }
+  | { kind: "say"; word: number }
   | { kind: "who"; body: number }
   | { kind: "follow"; players: string[] }
   | { kind: "cue"; draft: Partial<CueDraft> & { topic: string } }
   | { kind: "camera"; place: { x: number; y: number } }
+  | { kind: "hidden"; isHidden: boolean }
   | { kind: "leave" };
 
 /** Times are on {@link sharedNow}'s clock. */

@@ -1,6 +1,7 @@
 import type { Admission } from "quayside-client";
+import { keep, recall } from "./memory.js";
 
-/** Who the visitor wants to be, and where. It is all in the page's address, so a link can carry it. */
+/** Who the visitor wants to be, and where. A link can carry all of it. A name and a look are also remembered. */
 export interface Visit {
   role: string;
   name: string;
@@ -13,8 +14,8 @@ export interface Visit {
 export function visitIn(query: URLSearchParams): Visit {
   return {
     role: query.get("role") ?? "fan",
-    name: query.get("name") ?? "",
-    look: query.get("look") ?? "",
+    name: query.get("name") ?? recall("profile")?.name ?? "",
+    look: query.get("look") ?? recall("profile")?.look ?? "",
     beside: playerIn(query.get("beside") ?? ""),
     area: query.get("area")?.split(",").map(Number),
   };
@@ -28,11 +29,9 @@ function playerIn(text: string): number | string | undefined {
 /** The login service has said what is wrong with the visit, so asking again will not help. */
 export class Refusal extends Error {}
 
-/** Asks the server of this page. The number is kept for the tab, so that a reload finds the same body. */
-export async function askForAdmission(visit: Visit): Promise<Admission> {
-  // A body keeps its name and role for life, so another visit is another visitor.
-  const key = `visitor ${JSON.stringify(visit)}`;
-  const number = Number((sessionStorage[key] ??= crypto.getRandomValues(new Uint32Array(1))[0]));
+/** Asks the server of this page. It may add the address of the page that plays the broadcast. */
+export async function askForAdmission(visit: Visit): Promise<Admission & { broadcast?: string }> {
+  const number = recall("number") ?? keep("number", crypto.getRandomValues(new Uint32Array(1))[0]!);
   const response = await fetch("/api/admission", {
     method: "POST",
     body: JSON.stringify({ number, ...visit }),

@@ -7,6 +7,7 @@ import type { FromWorker, ToWorker } from "./messages.js";
 const TIMING_EVERY_MS = 250;
 let client: Client | undefined;
 let hasGivenUp = false;
+let budgetKbit = 300;
 let onRenewal = (_admission: Admission) => {};
 
 const tell = (message: FromWorker) => postMessage(message);
@@ -17,6 +18,8 @@ onmessage = ({ data }: MessageEvent<ToWorker>) => {
       return client ? onRenewal(data.admission) : hasGivenUp || enter(data.admission, data.delayMs);
     case "act":
       return client?.isSpectator || client?.act(data.wish).catch(expectSetback);
+    case "say":
+      return client?.isSpectator || client?.say(data.word).catch(expectSetback);
     case "who":
       // The client keeps answers, and does not tell them twice. If it cannot ask, the page asks again.
       return client?.who(data.body).then(
@@ -29,6 +32,9 @@ onmessage = ({ data }: MessageEvent<ToWorker>) => {
       return client?.cue(data.draft).catch((why) => tell({ kind: "cueRefused", why: why.message }));
     case "camera":
       return client?.setCamera(data.place);
+    case "hidden":
+      budgetKbit = data.isHidden ? 0 : 300;
+      return client?.setBudget(budgetKbit);
     case "leave":
       return leave();
   }
@@ -36,7 +42,13 @@ onmessage = ({ data }: MessageEvent<ToWorker>) => {
 
 function enter(admission: Admission, delayMs: number): void {
   let ground: Ground | undefined;
-  client = new Client(admission, { renew, wholeCrowd: true, dial: delayMs > 0 ? delayed(delayMs) : dial });
+  client = new Client(admission, {
+    renew,
+    budgetKbit,
+    wholeCrowd: true,
+    queue: true,
+    dial: delayMs > 0 ? delayed(delayMs) : dial,
+  });
   client.subscribe((update) => {
     if (update.kind === "connected") tellTiming();
     if (update.kind === "venue") ground = new Ground(update.venue);

@@ -17,13 +17,23 @@ export class Directory {
   readonly #enquiries: Enquiries;
   /** A person, or when it was asked who that is. */
   readonly #known = new Map<number, Person | number>();
+  /** Whose bodies those are. */
+  #cluster: string | undefined;
   #followed: string[];
 
-  constructor(enquiries: Enquiries, followed: string[] = []) {
+  constructor(
+    enquiries: Enquiries,
+    followed: string[] = [],
+    private readonly onChange: (followed: string[]) => void = () => {},
+  ) {
     [this.#enquiries, this.#followed] = [enquiries, followed];
   }
 
   hear(news: News): void {
+    if (news.kind === "connected" && news.cluster !== this.#cluster) {
+      this.#cluster = news.cluster;
+      this.#known.clear();
+    }
     if (news.kind === "person" && news.person) this.#known.set(news.body, news.person);
     if (news.kind === "following") this.friends = news.friends;
     if (news.kind === "connected" && this.#followed.length > 0) this.#enquiries.follow(this.#followed);
@@ -39,15 +49,16 @@ export class Directory {
     this.#enquiries.who(body);
   }
 
-  follows(player: bigint): boolean {
+  follows(player: bigint | string): boolean {
     return this.#followed.includes(String(player));
   }
 
   /** A ninth friend takes the place of the first. */
-  toggle(player: bigint): void {
+  toggle(player: bigint | string): void {
     const others = this.#followed.filter((it) => it !== String(player));
     this.#followed = this.follows(player) ? others : [...others, String(player)].slice(-MOST_FRIENDS);
     this.friends = this.friends.filter((it) => this.follows(it.player));
     this.#enquiries.follow(this.#followed);
+    this.onChange(this.#followed);
   }
 }

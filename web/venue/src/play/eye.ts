@@ -18,8 +18,8 @@ export interface Look {
   distance: number;
 }
 
-/** How high all that is solid rises at a place. */
-export type Skyline = (x: number, y: number) => number;
+/** How high all that is solid rises at a place, but for what is wholly above `z`. */
+export type Skyline = (x: number, y: number, z: number) => number;
 
 /** Where the camera is, and the way that it looks: behind the player, or flying free. It is never in a wall. */
 export class Eye implements Place {
@@ -44,7 +44,7 @@ export class Eye implements Place {
     let free = 0;
     for (; free < distance + CLEARANCE; free += PROBE_METRES) {
       const [x, y, z] = along(free + PROBE_METRES);
-      if (z < skyline(x, y) + CLEARANCE) break;
+      if (z < skyline(x, y, z + CLEARANCE) + CLEARANCE) break;
     }
     const room = clamp(free - CLEARANCE, 0, distance);
     this.#boom = room < this.#boom ? room : mix(this.#boom, room, closing(seconds, 0.2));
@@ -63,13 +63,16 @@ export class Eye implements Place {
       level * Math.sin(yaw) - aside * Math.cos(yaw),
     ];
     const steps = Math.ceil(Math.hypot(east, north) / PROBE_METRES);
-    const isOpen = (x: number, y: number) => skyline(x, y) < this.z - CLEARANCE;
+    const isOpen = (x: number, y: number) => skyline(x, y, this.z) < this.z - CLEARANCE;
     for (let nth = 0; nth < steps; nth++) {
       if (isOpen(this.x + east / steps + CLEARANCE * Math.sign(east), this.y)) this.x += east / steps;
       if (isOpen(this.x, this.y + north / steps + CLEARANCE * Math.sign(north))) this.y += north / steps;
     }
-    const lowest = Math.min(skyline(this.x, this.y) + PIVOT_HEIGHT, FLIGHT.ceiling);
+    const [before, ground] = [this.z, skyline(this.x, this.y, this.z)];
+    const lowest = Math.min(ground + PIVOT_HEIGHT, FLIGHT.ceiling);
     this.z = Math.min(FLIGHT.ceiling, this.z + (ahead! * Math.sin(this.tilt) + rise!) * metres);
     if (this.z < lowest) this.z = Math.max(lowest - 1, mix(this.z, lowest, closing(seconds, 0.1)));
+    const meetsCeiling = this.z > before && skyline(this.x, this.y, this.z + CLEARANCE) > ground;
+    if (meetsCeiling) this.z = before;
   }
 }

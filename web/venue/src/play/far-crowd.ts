@@ -135,12 +135,12 @@ export function standOn(ground: Ground, showing: Showing): Showing {
   const [at, way] = [showing.at.slice(), showing.way.slice()];
   const [pose, earlierPose] = [showing.pose.slice(), showing.earlierPose.slice()];
   const isLifted = (x: number, y: number, rounded: number) =>
-    AROUND.every(([east, north]) => (ground.floorAt(x + east, y + north) ?? 0) + 1 <= rounded);
+    AROUND.every(([east, north]) => (ground.floorUnder(x + east, y + north, rounded) ?? 0) + 1 <= rounded);
   const settle = (x: number, y: number, rounded: number, poses: Uint8Array, nth: number) => {
     if (poses[nth]! & Pose.airborne && rounded >= 1 && isLifted(x, y, rounded)) poses[nth]! |= Pose.surfing;
     if (poses[nth]! & Pose.surfing) return rounded + 0.25;
     // The rounded place may be over the edge of the floor that it stands on.
-    const floor = ground.floorAt(x, y) ?? rounded;
+    const floor = ground.floorUnder(x, y, rounded) ?? rounded;
     return floor > rounded - 0.75 && floor < rounded + 1 ? floor : rounded;
   };
   for (let nth = 0, x = 0, y = 1, z = 2; nth < showing.body.length; nth++, x += 3, y += 3, z += 3) {

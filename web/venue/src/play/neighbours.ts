@@ -48,7 +48,12 @@ export class Neighbours {
     }
     for (const view of views) {
       const figure = figureOf(view);
-      const latest = { figure, tick, pose: view.pose, floor: ground?.floorAt(figure.x, figure.y) ?? 0 };
+      const latest = {
+        figure,
+        tick,
+        pose: view.pose,
+        floor: ground?.floorUnder(figure.x, figure.y, figure.z) ?? 0,
+      };
       const known = this.#known.get(view.body);
       if (!known)
         this.#known.set(view.body, { ...latest, vx: 0, vy: 0, isSparse: true, hoppedAt: -Infinity });

@@ -1,4 +1,4 @@
-import { buildOf } from "quayside-client";
+import { badgeIn, buildOf } from "quayside-client";
 import { chance, closing, turnToward } from "../maths.js";
 
 /** What arms do. The first five are also the emotes, and the figure's shader knows them by these numbers. */
@@ -194,7 +194,8 @@ export class People {
   #strike(at: number, { body, pose, habit }: Sighting): void {
     const { rows } = this;
     const { beat, liveliness, quick, easy, slow } = this.#step;
-    const emote = pose >> 4;
+    const badge = badgeIn(pose);
+    const emote = badge > 0 ? 0 : pose >> 4;
     let wanted = emote > 0 ? ((emote - 1) % EMOTES) + 1 : habit;
     if (wanted < 0) {
       // A habit lasts for a few bars.
@@ -205,6 +206,7 @@ export class People {
     // Arms come down before they do something else.
     if (rows[at + RAISE]! < 0.3 && wanted !== Gesture.none) rows[at + GESTURE] = wanted;
     ease(rows, at + RAISE, wanted !== Gesture.none && wanted === rows[at + GESTURE], easy);
+    rows[at + EMOTING] = badge > 0 ? -badge : Math.max(0, rows[at + EMOTING]!);
     ease(rows, at + EMOTING, emote > 0, easy);
     ease(rows, at + RECLINE, (pose & Pose.surfing) > 0, slow);
     if (pose & (Pose.airborne | Pose.surfing)) {

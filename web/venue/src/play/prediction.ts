@@ -1,4 +1,4 @@
-import { type Figure, type Input, TICKS_PER_SECOND, wishOf } from "quayside-client";
+import { type Figure, HEADROOM, type Input, STEP, TICKS_PER_SECOND, wishOf } from "quayside-client";
 import { clamp, closing, mix } from "../maths.js";
 import { type Legs, placeAt, standing, type Step, walk } from "./legs.js";
 
@@ -65,7 +65,8 @@ export class Prediction {
     this.#seen = seen;
     const nearness = ({ x, y }: Place) =>
       1 - Math.hypot(x - seen.figure.x, y - seen.figure.y) / IN_THE_WAY_WITHIN;
-    const crowding = seen.neighbours.reduce((sum, it) => sum + Math.max(0, nearness(it)), 0);
+    const level = seen.neighbours.filter(({ z }) => Math.abs(z - seen.figure.z) < HEADROOM + STEP);
+    const crowding = level.reduce((sum, it) => sum + Math.max(0, nearness(it)), 0);
     this.#freedom = 1 / (1 + crowding / CROWDING_THAT_HALVES);
     if (!seen.figure.airborne) this.#floor = seen.figure.z;
     const oldest = seen.tick - KEPT_TICKS;

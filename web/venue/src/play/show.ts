@@ -1,5 +1,6 @@
 import { type Cue, Programme, TICKS_PER_SECOND } from "quayside-client";
 import { clamp } from "../maths.js";
+import { fieldsOf, wordsOf } from "./topics.js";
 
 /** Between songs the lights drift at this tempo. */
 const IDLE_BPM = 50;
@@ -41,17 +42,23 @@ export interface Moment {
 
 /** What the page makes of cues. Their data is anybody's text, so each value is checked. */
 export class Show {
-  readonly #programme = new Programme();
+  #programme = new Programme();
   #jumps: Cue[] = [];
   /** The numbers of the last jumps that were called. One that a restore moves is not called again. */
   #called: number[] = [];
 
+  forget(): void {
+    [this.#programme, this.#jumps, this.#called] = [new Programme(), [], []];
+  }
+
   add(cue: Cue, now: number): void {
+    if (isForged(cue)) return;
     this.#programme.add(cue, now);
     this.#noteJump(cue, now);
   }
 
   move(cue: Cue, now: number): void {
+    if (isForged(cue)) return;
     this.#programme.move(cue, now);
     if (cue.tick > now && !this.#called.includes(cue.number)) this.#noteJump(cue, now);
   }
@@ -63,7 +70,7 @@ export class Show {
   at(tick: number): Moment {
     const song = this.song(tick);
     const beats = ((tick - (song?.first ?? 0)) * (song?.bpm ?? IDLE_BPM)) / (60 * TICKS_PER_SECOND);
-    const data = dataOf(this.#programme.holding("lights", tick));
+    const data = fieldsOf(this.#programme.holding("lights", tick)?.data);
     const colour = (it: unknown) => (typeof it === "string" && /^#[0-9a-f]{6}$/i.test(it) ? it : undefined);
     const lights = {
       colour: colour(data.colour) ?? HOUSE_LIGHTS.colour,
@@ -75,7 +82,7 @@ export class Show {
 
   song(tick: number): Song | undefined {
     const cue = this.#programme.holding("song", tick);
-    const { title, bpm, url, tune } = dataOf(cue);
+    const { title, bpm, url, tune } = fieldsOf(cue?.data);
     if (!cue?.data) return;
     return {
       number: cue.number,
@@ -102,17 +109,14 @@ export class Show {
         this.#called = [...this.#called, jump.number].slice(-MOST_CALLED);
       return "JUMP!";
     }
-    const { text } = dataOf(this.#programme.holding("announcement", tick));
-    return typeof text === "string" ? text : "";
+    return wordsOf(this.#programme.holding("announcement", tick)?.data);
+  }
+
+  /** The operator's own words. Nothing else in the show covers or replaces them. */
+  notice(tick: number): string {
+    return wordsOf(this.#programme.holding("operator.notice", tick)?.data);
   }
 }
 
-function dataOf(cue: Cue | undefined): Record<string, unknown> {
-  try {
-    const data = JSON.parse(cue?.data ?? "{}");
-    const isPlain = ([, value]: [string, unknown]) => typeof value !== "object";
-    return Object.fromEntries(Object.entries(data).filter(isPlain));
-  } catch {
-    return { text: cue?.data };
-  }
-}
+/** A performer may use any topic, but must not speak for the operator. */
+const isForged = (cue: Cue): boolean => cue.topic === "operator.notice" && cue.by !== 0;

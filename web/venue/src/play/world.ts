@@ -1,8 +1,10 @@
 import {
+  badgeIn,
   buildOf,
   crowdDelayMs,
   figureOf,
   Ground,
+  HEADROOM,
   type Section,
   TICKS_PER_SECOND,
   type Venue,
@@ -12,11 +14,13 @@ import { clamp, closing, mix } from "../maths.js";
 import type { News } from "../net/link.js";
 import type { Directory } from "./directory.js";
 import { FarCrowd, type Focus } from "./far-crowd.js";
+import { Games, type GamesState } from "./games.js";
 import { Neighbours } from "./neighbours.js";
 import { Gesture, People, Pose, Sighting } from "./people.js";
-import { Prediction } from "./prediction.js";
+import { type Place, Prediction } from "./prediction.js";
 import { type Moment, Show } from "./show.js";
 import { type StagePlan, stageOf } from "./stage-plan.js";
+import { Surf } from "./surf.js";
 
 const SHOVE_TICKS = 9;
 const EMOTE_TICKS = 45;
@@ -40,16 +44,39 @@ export class World {
   isSpectator = false;
   /** The share of people who dance with their arms. */
   liveliness = 0;
+  /** The demo's games, as they are to be drawn. */
+  gamesState: GamesState | undefined;
+  balls: Place[] = [];
+  readonly games = new Games();
+  readonly surf = new Surf();
   readonly show = new Show();
   readonly people = new People();
-  readonly neighbours = new Neighbours();
-  readonly farCrowd = new FarCrowd();
+  neighbours = new Neighbours();
+  farCrowd = new FarCrowd();
   #body = 0;
+  /** The bits of the player's own pose that are a badge. */
+  #badge = 0;
   #prediction = new Prediction();
   #pose = { facing: -Math.PI / 2, shovedAt: -Infinity, emote: 0, emotedAt: -Infinity };
+  #wayDownTicks = 0;
   #crowdDelayTicks: number | undefined;
 
-  constructor(readonly directory: Directory) {}
+  /** `crowdDelayFor` says by how many milliseconds the whole crowd is drawn in the past, given the round trip. */
+  constructor(
+    readonly directory: Directory,
+    private readonly crowdDelayFor: (roundTripMs: number) => number = crowdDelayMs,
+  ) {}
+
+  /** Keeps only the venue, for a viewer who jumps to another time. */
+  forget(): void {
+    [this.neighbours, this.farCrowd] = [new Neighbours(), new FarCrowd()];
+    this.show.forget();
+  }
+
+  /** The number of the player whose body this is, once the venue has said. */
+  get player(): string | undefined {
+    return this.#body ? this.directory.who(this.#body)?.player.toString() : undefined;
+  }
 
   /** How many are in the picture, in full or as specks. */
   get drawn(): number {
@@ -67,6 +94,7 @@ export class World {
     if (news.kind === "answer" && news.answer !== "Accepted") this.#prediction.onRefusal(news.number);
     if (news.kind === "frame") news.sections.forEach((section) => this.#see(section, now));
     if (news.kind === "crowd") this.farCrowd.add(news.showing);
+    if (news.kind === "board") this.games.hear(news.board);
     if (news.kind === "cue") this.show.add(news.cue, now);
     if (news.kind === "cueMoved") this.show.move(news.cue, now);
     if (news.kind === "connected" && (!news.resumed || news.body !== this.#body)) {
@@ -88,6 +116,13 @@ export class World {
     const { song, beat } = moment;
     const crowdTick = now - this.#crowdDelay(roundTripMs, seconds);
     this.liveliness = song ? 0.15 + 0.45 * neighbours.energy : 0.04;
+    this.gamesState = this.games.latest(now);
+    this.#wayDownTicks = mix(
+      this.#wayDownTicks,
+      (roundTripMs * TICKS_PER_SECOND) / 2000,
+      closing(seconds, 2),
+    );
+    this.balls = this.games.balls(now - this.#wayDownTicks);
     people.begin(seconds, beat, this.liveliness);
     const me = this.#placeMe(now, seconds);
     if (me) people.place(me);
@@ -105,7 +140,7 @@ export class World {
   }
 
   #crowdDelay(roundTripMs: number, seconds: number): number {
-    const [wanted, most] = [crowdDelayMs(roundTripMs) / 1000, seconds * SLEW].map(
+    const [wanted, most] = [this.crowdDelayFor(roundTripMs) / 1000, seconds * SLEW].map(
       (it) => it * TICKS_PER_SECOND,
     );
     const delay = this.#crowdDelayTicks ?? wanted!;
@@ -116,21 +151,22 @@ export class World {
     const [place, figure] = [this.#prediction.place(now), this.#prediction.figure];
     if (!place || !figure) return;
     const me = (this.me ??= Object.assign(new Sighting(), { body: this.#body, floor: figure.z, pull: 1 }));
-    // The prediction knows nothing of walls or stairs.
+    // The prediction knows nothing of walls, stairs or ceilings.
     const [role, { radius }] = [figure.performer ? "performer" : "fan", buildOf(me.body)] as const;
     const { x, y, floor } = this.ground?.walk(figure, [place.x, place.y], radius, role) ?? {
       ...place,
       floor: 0,
     };
-    const rise = floor - (this.ground?.floorAt(figure.x, figure.y) ?? floor);
+    const rise = floor - (this.ground?.floorUnder(figure.x, figure.y, figure.z) ?? floor);
     me.floor = mix(me.floor, floor, closing(seconds, 0.06));
-    const z = Math.abs(rise) > 1 ? place.z : place.z + rise + me.floor - floor;
+    const ceiling = this.ground?.ceilingOver(x, y, floor) ?? Infinity;
+    const z = Math.min(ceiling - HEADROOM, Math.abs(rise) > 1 ? place.z : place.z + rise + me.floor - floor);
     const { facing, shovedAt, emote, emotedAt } = this.#pose;
     const pose =
       (figure.surfing ? Pose.surfing : 0) |
       (figure.airborne ? Pose.airborne : 0) |
       (now < shovedAt + SHOVE_TICKS ? Pose.shoving : 0) |
-      (now < emotedAt + EMOTE_TICKS ? emote << 4 : 0);
+      (now < emotedAt + EMOTE_TICKS ? emote << 4 : this.#badge);
     return Object.assign(me, { x, y, z, facing, pose, size: figure.size, habit: Gesture.none });
   }
 
@@ -143,6 +179,8 @@ export class World {
     if (section.section === "Own" && own) {
       const [figure, neighbours] = [figureOf(own), others.map(figureOf)];
       this.#prediction.onProvisional({ tick, lastInput: section.lastInput, figure, neighbours });
+      this.#badge = badgeIn(own.pose) > 0 ? own.pose & 0xf0 : 0;
+      this.surf.see(tick, figure, neighbours);
     }
   }
 }

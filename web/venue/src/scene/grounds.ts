@@ -45,9 +45,6 @@ export class Grounds extends Group {
       [0, depth],
     ].map(([x, y]) => new Vector3(x, y, 0));
     const shapes = [
-      ...blocks.map(({ rect: [x0, y0, x1, y1], height }) =>
-        box([x1 - x0, y1 - y0, height], [(x0 + x1) / 2, (y0 + y1) / 2, height / 2]),
-      ),
       ...[-0.15, depth + 0.15].map((y) => box([width, 0.3, 1.2], [width / 2, y, 0.6])),
       ...[-0.15, width + 0.15].map((x) => box([0.3, depth, 1.2], [x, depth / 2, 0.6])),
       ...corners.flatMap((corner, nth) => this.#festoon(corner, corners[(nth + 1) % 4]!)),
@@ -55,6 +52,11 @@ export class Grounds extends Group {
     ];
     const concrete = lighting.material("surface", "solid", { albedo: new Color().setScalar(0.07) });
     this.add(this.#ground, this.#sky, new Mesh(mergeGeometries(shapes), concrete));
+    const barriers = blocks.map(({ rect: [x0, y0, x1, y1], height, underside = 0 }) =>
+      box([x1 - x0, y1 - y0, height - underside], [(x0 + x1) / 2, (y0 + y1) / 2, (height + underside) / 2]),
+    );
+    if (barriers.length > 0)
+      this.add(new Mesh(mergeGeometries(barriers), lighting.material("surface", "block")));
   }
 
   /** Sky and ground have no edge to be reached. */

@@ -1,3 +1,4 @@
+import { HEADROOM } from "quayside-client";
 import type { Venue } from "quayside-client";
 import {
   ACESFilmicToneMapping,
@@ -27,6 +28,7 @@ import { Grounds, HORIZON_METRES } from "./grounds.js";
 import { Instruments } from "./instruments.js";
 import { Lamps } from "./lamps.js";
 import { Lighting } from "./lighting.js";
+import { Props } from "./props.js";
 import { Quality } from "./quality.js";
 import { Stage } from "./stage.js";
 import { TerrainView } from "./terrain.js";
@@ -52,6 +54,7 @@ export class Picture {
   readonly #lighting = new Lighting();
   readonly #crowd = new Crowd(this.#lighting);
   readonly #instruments = new Instruments(this.#lighting);
+  readonly #props = new Props();
   readonly #quality: Quality;
   #scenery: Scenery | undefined;
 
@@ -65,7 +68,7 @@ export class Picture {
       this.#composer.addPass(it),
     );
     this.#renderer.info.autoReset = false;
-    this.#scene.add(this.#crowd, this.#instruments);
+    this.#scene.add(this.#crowd, this.#instruments, this.#props);
     this.#fit();
     addEventListener("resize", () => this.#fit());
   }
@@ -99,6 +102,7 @@ export class Picture {
     this.#scenery.lamps.advance(this.#camera.position);
     this.#crowd.pose(world, this.#camera, this.#quality.grade.fineWithin);
     this.#instruments.hand(world, stage.facing);
+    this.#props.place(world);
     this.#renderer.info.reset();
     this.#composer.render();
   }
@@ -113,9 +117,11 @@ export class Picture {
 
   #aim({ me, ground, stage }: World, scenery: Scenery, { look, thrust }: Steering, seconds: number): void {
     const [{ eye }, [width, depth]] = [this, scenery.venue.size];
-    const skyline = (x: number, y: number) => {
+    const skyline = (x: number, y: number, z: number) => {
       const isOutside = x < 0 || y < 0 || x > width || y > depth;
-      const floor = isOutside ? OUTER_WALL_METRES : (ground!.floorAt(x, y) ?? scenery.wallHeight);
+      const floor = isOutside
+        ? OUTER_WALL_METRES
+        : (ground!.floorUnder(x, y, z - HEADROOM) ?? scenery.wallHeight);
       return Math.max(floor, scenery.stage.heightAt(x, y));
     };
     if (me) {

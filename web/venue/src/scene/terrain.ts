@@ -1,8 +1,8 @@
 import type { Slab, Terrain } from "quayside-client";
-import { BufferGeometry, Color, DoubleSide, Group, Mesh, type MeshStandardMaterial, Vector3 } from "three";
+import { BufferGeometry, Color, DoubleSide, Group, Matrix3, Mesh, type Texture, Vector3 } from "three";
 import type { Lighting } from "./lighting.js";
 
-/** Nodes that mark something for the importer, and are not for the eye. */
+/** Nodes that mark something for the importer. It leaves them out, but the scenery of a stored world may have them. */
 const UNSEEN = /^(zone|collider)(?![a-z])/i;
 /** Each file is fetched once, however often the venue changes. */
 const scenes = new Map<string, Promise<Group>>();
@@ -11,8 +11,11 @@ const scenes = new Map<string, Promise<Group>>();
 export class TerrainView extends Group {
   constructor({ slabs, scenery }: Terrain, lighting: Lighting) {
     super();
-    const paint = (albedo: Color, map: MeshStandardMaterial["map"] = null) =>
-      lighting.material("surface", "scenery", { albedo, map, hasMap: map !== null }, { side: DoubleSide });
+    const paint = (albedo: Color, map: Texture | null = null, vertexColors = false) => {
+      map?.updateMatrix();
+      const values = { albedo, map, hasMap: map !== null, mapMatrix: map?.matrix ?? new Matrix3() };
+      return lighting.material("scenery", "scenery", values, { side: DoubleSide, vertexColors });
+    };
     this.add(
       new Mesh(new BufferGeometry().setFromPoints(slabs.flatMap(faces)), paint(new Color(0.4, 0.4, 0.4))),
     );
@@ -22,7 +25,8 @@ export class TerrainView extends Group {
       const copy = scene.clone();
       copy.traverse((node) => {
         node.visible &&= !UNSEEN.test(node.name);
-        if (node instanceof Mesh) node.material = paint(node.material.color, node.material.map);
+        if (node instanceof Mesh)
+          node.material = paint(node.material.color, node.material.map, node.material.vertexColors);
       });
       this.clear().add(copy);
     };
@@ -39,15 +43,16 @@ async function load(url: string): Promise<Group> {
   return scene;
 }
 
-/** The corners of the triangles of its top and its sides. */
-function faces({ corners, height, slope }: Slab): Vector3[] {
+/** The corners of the triangles of its top, its sides and any underside. */
+function faces({ corners, height, slope, underside = 0 }: Slab): Vector3[] {
   const [fromX, fromY] = corners[0]!;
   const top = corners.map(
     ([x, y]) => new Vector3(x, y, height + slope[0] * (x - fromX) + slope[1] * (y - fromY)),
   );
   return top.flatMap((corner, nth) => {
     const next = top[(nth + 1) % top.length]!;
-    const [foot, nextFoot] = [corner.clone().setZ(0), next.clone().setZ(0)];
-    return [top[0]!, corner, next, foot, nextFoot, next, foot, next, corner];
+    const [foot, nextFoot] = [corner.clone().setZ(underside), next.clone().setZ(underside)];
+    const under = underside > 0 ? [top[0]!.clone().setZ(underside), nextFoot, foot] : [];
+    return [top[0]!, corner, next, foot, nextFoot, next, foot, next, corner, ...under];
   });
 }

@@ -53,6 +53,12 @@ export class Music {
     this.#fader.gain.setTargetAtTime(isMuted ? 0 : VOLUME, this.#audio.currentTime, 0.03);
   }
 
+  /** Stops what is playing, until the next {@link Music.keepUp}. */
+  hush(): void {
+    this.#playing.forEach(({ source }) => source.stop());
+    this.#playing.clear();
+  }
+
   /** Call it several times a second. */
   keepUp(now: number): void {
     const songsIn = (...ticks: number[]) => ticks.flatMap((ahead) => this.show.song(now + ahead) ?? []);

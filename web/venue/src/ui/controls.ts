@@ -1,6 +1,7 @@
 import { intentOf, type Wish } from "quayside-client";
 import { clamp } from "../maths.js";
 import type { Look } from "../play/eye.js";
+import type { Surf } from "../play/surf.js";
 
 const WALK = 1.6;
 const RUN = 4;
@@ -22,6 +23,9 @@ const WAYS: Record<string, [right: number, ahead: number]> = {
   RightMouse: [0, 1],
 };
 
+/** Whether keys are meant for a form, and not for the game. */
+export const isTyping = (): boolean => document.querySelector("dialog[open], form:focus-within") !== null;
+
 /** Turns keys, the mouse and fingers into wishes. A button on the page stands for the key in its `data-key`. */
 export class Controls {
   readonly look: Look = { yaw: -Math.PI / 2, pitch: 0.32, distance: 3.8 };
@@ -29,13 +33,13 @@ export class Controls {
   readonly #held = new Set<string>();
   #stick: [right: number, ahead: number] = [0, 0];
   #facing = this.look.yaw;
-  #surfs = false;
+  readonly #surf: Surf;
   #sent = "";
 
-  constructor(surface: HTMLElement, act: (wish: Wish) => void) {
-    this.#act = act;
+  constructor(surface: HTMLElement, surf: Surf, act: (wish: Wish) => void) {
+    [this.#surf, this.#act] = [surf, act];
     addEventListener("keydown", (event) => {
-      if (event.ctrlKey || event.metaKey || event.altKey || document.querySelector("dialog[open]")) return;
+      if (event.ctrlKey || event.metaKey || event.altKey || isTyping()) return;
       if (event.code === "Space" || event.code in WAYS) event.preventDefault();
       if (!event.repeat) this.#press(event.code);
     });
@@ -51,7 +55,10 @@ export class Controls {
     surface.onpointerdown = (down) => this.#onPointer(surface, down);
     surface.oncontextmenu = (event) => event.preventDefault();
     surface.onwheel = ({ deltaY }) => this.#zoom(1.001 ** deltaY);
-    setInterval(() => this.#send(), STEER_EVERY_MS);
+    setInterval(() => {
+      this.#send();
+      this.#light("KeyE");
+    }, STEER_EVERY_MS);
   }
 
   /** Right, ahead and up, for a free camera. */
@@ -81,7 +88,7 @@ export class Controls {
   #press(key: string): void {
     this.#held.add(key);
     if (key === "KeyZ") this.#zoom(this.look.distance > 20 ? 3.8 / this.look.distance : 2.6);
-    if (key === "KeyE") this.#surfs = !this.#surfs;
+    if (key === "KeyE") this.#surf.toggle();
     const emote = Number(/^Digit([1-5])$/.exec(key)?.[1] ?? 0);
     this.#send({ jump: key === "Space", shove: key === "KeyF", emote });
     this.#light(key);
@@ -94,7 +101,7 @@ export class Controls {
   }
 
   #light(key: string): void {
-    const isOn = key === "KeyE" ? this.#surfs : this.#held.has(key);
+    const isOn = key === "KeyE" ? this.#surf.isWanted : this.#held.has(key);
     document.querySelectorAll(`[data-key="${key}"]`).forEach((it) => it.classList.toggle("on", isOn));
   }
 
@@ -109,9 +116,9 @@ export class Controls {
     const [right, ahead] = this.#way;
     const [push, presses] = [Math.min(1, Math.hypot(right, ahead)), this.#held.has("KeyQ")];
     const heading = this.look.yaw - Math.atan2(right, ahead);
-    if (push > 0 || presses || shoves || this.#surfs) this.#facing = heading;
+    if (push > 0 || presses || shoves || this.#surf.isWanted) this.#facing = heading;
     const way = { heading: this.#facing, facing: this.#facing };
-    if (this.#surfs) return { ...way, stance: "surf", pace: push > 0 ? 1 : 0.4 };
+    if (this.#surf.isWanted) return { ...way, stance: "surf", pace: push > 0 ? 1 : 0.4 };
     return presses
       ? { ...way, stance: "press", pace: 1 }
       : { ...way, pace: push * (this.#runs ? RUN : WALK) };

@@ -2,14 +2,14 @@ import type { Link } from "../net/link.js";
 import type { Visit } from "../net/visit.js";
 import type { World } from "../play/world.js";
 import type { Music } from "../sound/music.js";
+import { isTyping } from "./controls.js";
 import { element, write } from "./status.js";
 
-const SOUND_WORDS = { blocked: "Turn sound on", muted: "Unmute", on: "Mute" };
+export const SOUND_WORDS = { blocked: "Turn sound on", muted: "Unmute", on: "Mute" };
 /** A singer's calls are on a beat, and at least this many ticks ahead. */
 const NOTICE_TICKS = 60;
-const LEAVES_WITHIN_MS = 1_500;
 
-/** The buttons that are not moves: sound, who to be, an invitation, and a singer's calls. */
+/** The buttons that are not moves: sound, an invitation, and a singer's calls. */
 export class Menu {
   constructor(
     private readonly link: Link,
@@ -17,16 +17,13 @@ export class Menu {
     private readonly music: Music,
     visit: Visit,
   ) {
-    const [dialog, form] = [document.querySelector("dialog")!, document.querySelector("form")!];
-    for (const field of ["name", "look", "role"] as const)
-      (form.elements.namedItem(field) as HTMLInputElement).value = visit[field];
+    const dialog = document.querySelector("dialog")!;
     document.body.dataset.role = visit.role;
     element("menu").onclick = () => dialog.showModal();
     element("close").onclick = () => dialog.close();
     element("leave").onclick = () => link.leave();
     element("again").onclick = () => location.reload();
     element("invitation").onfocus = ({ target }) => (target as HTMLInputElement).select();
-    form.onsubmit = (event) => (event.preventDefault(), this.#comeBackAs(new FormData(form)));
 
     const toggleSound = () => (music.mute(music.state === "on"), music.wake());
     element("sound").onclick = toggleSound;
@@ -37,7 +34,7 @@ export class Menu {
       ...(visit.role === "performer" && { KeyJ: "call-jump", KeyL: "call-lights" }),
     };
     addEventListener("keydown", ({ code, repeat, ctrlKey, metaKey }) => {
-      if (!dialog.open && !repeat && !ctrlKey && !metaKey && keys[code]) element(keys[code]).click();
+      if (!isTyping() && !repeat && !ctrlKey && !metaKey && keys[code]) element(keys[code]).click();
       else music.wake();
     });
     addEventListener("pointerup", ({ target }) => element("sound").contains(target as Node) || music.wake());
@@ -49,10 +46,11 @@ export class Menu {
     write({
       sound: SOUND_WORDS[this.music.state],
       banner: world.show.banner(link.tick),
+      "staff-notice": world.show.notice(link.tick),
       song: title ? `♪ ${title}` : "",
     });
     element("sound").dataset.sound = this.music.state;
-    const player = world.me && world.directory.who(world.me.body)?.player;
+    const { player } = world;
     const [field, invitation] = [
       element("invitation") as HTMLInputElement,
       `${location.origin}${location.pathname}?beside=${player}`,
@@ -74,15 +72,5 @@ export class Menu {
       topic: "lights",
       data: JSON.stringify({ colour: colours[0], second: colours[1], drive: 1 }),
     });
-  }
-
-  /** The old body leaves first, or it would stand there for 90 s. */
-  #comeBackAs(wishes: FormData): void {
-    const query = new URLSearchParams(location.search);
-    wishes.forEach((value, name) => (value ? query.set(name, String(value)) : query.delete(name)));
-    const go = () => location.assign(`?${query}`);
-    this.link.subscribe((news) => news.kind === "left" && go());
-    this.link.leave();
-    setTimeout(go, LEAVES_WITHIN_MS);
   }
 }

@@ -1,7 +1,8 @@
-import { ADVICE, type Answer, type Transport } from "quayside-client";
+import { ADVICE, QuaysideError, type Answer, type Transport, type UpdateOf } from "quayside-client";
 import type { News } from "../net/link.js";
 
-const REFUSAL_SHOWN_MS = 4_000;
+const SHORTEST_REMARK_MS = 4_000;
+const MS_PER_LETTER = 80;
 const HINT_AFTER_MS = 8_000;
 const STILL_TRYING =
   "No gate answers. Check your network. This page keeps trying, and your place is kept for 90 s.";
@@ -15,7 +16,7 @@ const REFUSALS: Record<Exclude<Answer["answer"], "Accepted">, string> = {
 };
 
 export interface Words {
-  state: "joining" | "playing" | "reconnecting" | "out";
+  state: "joining" | "queued" | "playing" | "reconnecting" | "out";
   /** A few words that are always shown. */
   line: string;
   /** A sentence about what is wrong, if anything is. */
@@ -28,7 +29,13 @@ export class Status {
   #since = 0;
   #transport: Transport | undefined;
   #setback = "";
-  #refusal = { sentence: "", at: -Infinity };
+  #place = 0;
+  #remark = { sentence: "", until: -Infinity };
+
+  /** Shows a sentence to somebody who is playing, for as long as it takes to read. */
+  remark(sentence: string, now: number): void {
+    this.#remark = { sentence, until: now + Math.max(SHORTEST_REMARK_MS, sentence.length * MS_PER_LETTER) };
+  }
 
   hear(news: News, now: number): void {
     const enter = (state: Words["state"], setback = "") => {
@@ -47,17 +54,24 @@ export class Status {
       case "refused":
         return enter("out", news.why);
       case "cueRefused":
-        return void (this.#refusal = { sentence: news.why, at: now });
+        return this.remark(news.why, now);
       case "turnedAway":
         return enter("joining", `${ADVICE[news.reason]} This page keeps trying.`);
+      case "queued":
+        this.#place = news.place;
+        return enter(
+          "queued",
+          `${describeWait(news.waitMs)} Keep this page open. A reload keeps your place.`,
+        );
       case "ended":
-        return enter("out", ADVICE[news.reason]);
+        return enter("out", new QuaysideError(news.reason, news.why).message + stewardsWords(news));
       case "left":
         return enter("out", "You have left the venue.");
       case "gaveUp":
         return enter("out", "You have stopped trying to join.");
       case "answer":
-        if (news.answer !== "Accepted") this.#refusal = { sentence: REFUSALS[news.answer], at: now };
+        // On a bad line these are many, and must not wipe out what is still being read.
+        if (news.answer !== "Accepted" && now >= this.#remark.until) this.remark(REFUSALS[news.answer], now);
     }
   }
 
@@ -65,6 +79,12 @@ export class Status {
     const [state, isLong] = [this.#state, now > this.#since + HINT_AFTER_MS];
     const hint = isLong ? "No gate answers. Check your network, and that the show is on, then reload." : "";
     if (state === "joining") return { state, line: "Joining", notice: this.#setback || hint };
+    if (state === "queued")
+      return {
+        state,
+        line: `Number ${this.#place.toLocaleString("en")} in the queue`,
+        notice: this.#setback,
+      };
     if (state === "out") return { state, line: "Not in the venue", notice: this.#setback };
     if (state === "reconnecting") {
       return {
@@ -75,9 +95,23 @@ export class Status {
     }
     const delay = Math.max(1, Math.round(roundTripMs / 2));
     const line = `${delay} ms from the venue${delay > FAR_ONE_WAY_MS ? ", so you see others late" : ""}`;
-    const notice = now < this.#refusal.at + REFUSAL_SHOWN_MS ? this.#refusal.sentence : "";
+    const notice = now < this.#remark.until ? this.#remark.sentence : "";
     return { state, line: `${line} · ${this.#transport}`, notice };
   }
+}
+
+/** It is only a guess, and a notice that changed every second would be read out as often. */
+function describeWait(ms: number | undefined): string {
+  if (ms === undefined) return "There is no room just now, and you will be let in when it is your turn.";
+  if (ms < 60_000) return "You should be in within a minute.";
+  const [count, unit] = ms < 90 * 60_000 ? [ms / 60_000, "minute"] : [ms / 3_600_000, "hour"];
+  return `You should be in after about ${Math.round(count).toLocaleString("en", { style: "unit", unit, unitDisplay: "long" })}.`;
+}
+
+/** A ban's `why` has them after its first colon, if the steward wrote any for the player. */
+function stewardsWords({ reason, why }: UpdateOf<"ended">): string {
+  const words = reason === "Banned" && /: (.+)/s.exec(why)?.[1];
+  return words ? ` They wrote: “${words}”` : "";
 }
 
 export function show({ state, line, notice }: Words, people: number): void {

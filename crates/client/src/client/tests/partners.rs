@@ -51,7 +51,7 @@ fn is_shown_the_ticket(identity: &Identity, trust: Trust, host: &str) -> bool {
                         reply(Down::Partner(Partner { attempt, serial: 1, gate: 0, address }));
                     }
                     Up::Ping { echo } => reply(pong(echo)),
-                    Up::Partnered { state: PartnerState::Unreachable, .. } => {
+                    Up::Roles(quayside_wire::Roles { partner: PartnerState::Unreachable, .. }) => {
                         gave_up.get_or_insert_with(Instant::now);
                     }
                     _ => {}
@@ -119,7 +119,7 @@ fn a_partner_that_refuses_the_ticket_is_shown_a_new_one() {
                 address = gate.try_recv().map_or(address, |gate| gate.leak());
                 vec![welcome(attempt), Down::Partner(Partner { attempt, serial: 1, gate: 0, address })]
             }
-            Up::Partnered { serial, state: PartnerState::Unreachable, .. } => {
+            Up::Roles(quayside_wire::Roles { serial, partner: PartnerState::Unreachable, .. }) => {
                 vec![Down::Partner(Partner { attempt: 1, serial: serial + 1, gate: 0, address })]
             }
             Up::Ping { echo } => vec![pong(echo)],

@@ -268,7 +268,15 @@ fn a_player_who_holds_a_key_is_heard_twice_a_second() {
 #[test]
 fn a_newcomer_whom_a_partner_covers_leaves_only_a_gate_that_has_shown_them_nothing() {
     let (terms, last_input) = (Stage::arriving(0, usual(300)).terms, InputNumber(0));
-    let welcome = Welcome { attempt: 1, player: PlayerId(1), body: BODY, since: Tick(1), last_input, terms };
+    let welcome = Welcome {
+        attempt: 1,
+        player: PlayerId(1),
+        body: BODY,
+        since: Tick(1),
+        last_input,
+        terms,
+        cluster: 1,
+    };
     for (has_shown, action) in [(true, None), (false, Some(ConnectionAction::Switch))] {
         let (mut session, mut own, mut partners) = (Session::new("", SessionId(1)), Vec::new(), Vec::new());
         session.connected(ms(0));
@@ -298,7 +306,15 @@ fn a_newcomer_who_is_welcomed_twice_asks_for_no_tick_that_they_have() {
     for (attempt, ticks) in [(1, 1..20), (2, 20..22)] {
         let (now, mut packet) = (ms(ticks.start * 33), Vec::new());
         session.connected(now);
-        let welcome = Welcome { attempt, player: PlayerId(1), body: BODY, since: Tick(1), last_input, terms };
+        let welcome = Welcome {
+            attempt,
+            player: PlayerId(1),
+            body: BODY,
+            since: Tick(1),
+            last_input,
+            terms,
+            cluster: 1,
+        };
         Down::Welcome(welcome).encode(Seat(0), &mut packet);
         for tick in ticks {
             FrameWriter::write_blank(
@@ -332,7 +348,15 @@ fn an_intent_is_made_again_after_a_long_wait_for_a_seat() {
         session.connected(from);
         (1..=29).map(|nth| from + ms(100 * nth)).for_each(|now| hear(&mut session, now, pong(now)));
         let now = from + seconds(3);
-        let welcome = Welcome { attempt, player: PlayerId(1), body: BODY, since: Tick(1), last_input, terms };
+        let welcome = Welcome {
+            attempt,
+            player: PlayerId(1),
+            body: BODY,
+            since: Tick(1),
+            last_input,
+            terms,
+            cluster: 1,
+        };
         hear(&mut session, now, Down::Welcome(welcome));
         hear(&mut session, now, pong(now));
         let walk = Intent::new(Stance::Walk, 0, 50);
@@ -360,6 +384,20 @@ fn a_newcomer_waits_at_one_gate_while_they_reach_their_partner_or_joins_where_th
     }
 }
 
+#[test]
+fn a_newcomer_stays_at_a_gate_for_as_long_as_it_says_that_they_are_queued() {
+    let mut stage = Stage::arriving(0, Link { loss: 0.0, ..usual(100) });
+    // It names no partner, and so never lets the join go.
+    stage.pairs_newcomers = true;
+    for _ in 0..40 {
+        stage.play(ms(200), 0);
+        stage.tell_of_backlog(200);
+    }
+    assert_eq!((stage.gates_used, stage.has_standby(), stage.session.body()), (1, false, None));
+    stage.play(seconds(3), 0);
+    assert!(stage.gates_used > 1);
+}
+
 /// Bug 200. A rehearsal's world has been replaced by the show's, whose versions begin again.
 #[test]
 fn whoever_has_waited_at_the_door_of_another_world_believes_the_terms_of_their_welcome() {
@@ -368,7 +406,15 @@ fn whoever_has_waited_at_the_door_of_another_world_believes_the_terms_of_their_w
     let rehearsal = Terms { version: terms.version + 5, schedule: rehearsal, ..terms };
     let pong =
         Pong { echo: 0, received: terms.schedule.starts, sent: terms.schedule.starts, terms: rehearsal };
-    let welcome = Welcome { attempt: 2, player: PlayerId(1), body: BODY, since: Tick(1), last_input, terms };
+    let welcome = Welcome {
+        attempt: 2,
+        player: PlayerId(1),
+        body: BODY,
+        since: Tick(1),
+        last_input,
+        terms,
+        cluster: 1,
+    };
     let mut session = Session::new("", SessionId(1));
     for (now, message) in [(ms(30), Down::Pong(pong)), (seconds(9), Down::Welcome(welcome))] {
         let mut packet = Vec::new();

@@ -144,7 +144,7 @@ fn but_one_whose_line_turns_slow_is_soon_in_time_again() {
         };
         let slowest = (0..100).map(last_late).max().unwrap();
         println!("{delay_ms} ms and {lag_ms} more: last late after {slowest} ms");
-        assert!(slowest < 4_500, "{delay_ms} ms and {lag_ms} more");
+        assert!(slowest < 2_500, "{delay_ms} ms and {lag_ms} more");
     }
 }
 

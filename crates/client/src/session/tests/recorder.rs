@@ -46,7 +46,7 @@ impl Recorder {
 
     pub fn give_cue(&mut self, now: Duration, bytes: usize) -> Option<u64> {
         let draft = CueDraft { topic: "song".into(), data: "x".repeat(bytes).into(), ..CueDraft::default() };
-        let given = self.session.give_cue(now, draft);
+        let given = self.session.give_cue(draft);
         let said = given.map_or_else(|refusal| format!("{refusal:?}"), |key| key.to_string());
         self.note(now, format_args!("giveCue {bytes} => {said}"));
         given.ok()
@@ -130,6 +130,7 @@ fn name(event: &Event) -> String {
         Event::CueJudged { verdict: Some(_), .. } => " cueJudged".into(),
         Event::Person { .. } => " person".into(),
         Event::WhoUnanswered { .. } => " whoUnanswered".into(),
+        Event::Number { .. } => " number".into(),
         Event::Following(_) => " following".into(),
         _ => String::new(),
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quayside_wire::{
     Answer, Close, Down, Finding, FrameWriter, Missed, Partner, PartnerState, PlayerId, Pong, Purpose,
-    Reason, Refusal, Schedule, Seat, SessionId, Terms, Tier, Time, Up, Welcome, envelopes,
+    Reason, Refusal, Roles, Schedule, Seat, SessionId, Terms, Tier, Time, Up, Welcome, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
@@ -315,6 +315,7 @@ impl Stage {
                 ConnectionAction::Move => [standby, None, present],
                 ConnectionAction::RetireStandby => [present, None, standby],
                 ConnectionAction::DropOld => [present, standby, None],
+                ConnectionAction::HangUp => [None; 3],
             };
             self.gates_used += u32::from(self.roles[0] != present);
         }
@@ -374,6 +375,10 @@ impl Stage {
         for envelope in envelopes(packet) {
             let reply = match (Up::decode(envelope.unwrap()).unwrap(), ailment) {
                 (_, Some(Ailment::Dead)) => continue,
+                (Up::Roles(roles), _) if self.is_own(call) && roles.attempt > self.calls[call].attempt => {
+                    self.calls[call].hushed = true;
+                    continue;
+                }
                 (Up::Ping { echo }, _) => Down::Pong(Pong { echo, received: time, sent: read, terms }),
                 (Up::Hello { purpose: Purpose::Partner { .. }, .. }, None) if self.pairs_newcomers => {
                     Down::Ready
@@ -385,11 +390,14 @@ impl Stage {
                     }
                     Down::Move { address: "partner:1" }
                 }
-                (Up::Partnered { serial: 1.., state: PartnerState::Ready }, None) if self.pairs_newcomers => {
+                (
+                    Up::Roles(Roles { serial: 1.., partner: PartnerState::Ready, has_former: false, .. }),
+                    None,
+                ) if self.pairs_newcomers => {
                     self.pairs_newcomers = self.referrals >= self.gates_used;
                     continue;
                 }
-                (Up::Partnered { .. }, None) if self.roles[1] == Some(call) => continue,
+                (Up::Roles(_), None) if self.roles[1] == Some(call) => continue,
                 (Up::Hello { attempt, session, purpose, .. }, None) => {
                     self.hellos.push((session, purpose));
                     let covers = matches!(purpose, Purpose::Partner { .. }) && !self.is_own(call);
@@ -402,6 +410,7 @@ impl Stage {
                         since: Tick(1),
                         last_input,
                         terms,
+                        cluster: 1,
                     })
                 }
                 (Up::Inputs { body, inputs }, None) if self.calls[call].seated => {
@@ -414,7 +423,10 @@ impl Stage {
                     };
                     Down::Answers(body, inputs.iter().map(log).collect())
                 }
-                (Up::Partnered { serial, state }, None) if self.names_partners => {
+                (Up::Roles(Roles { serial, partner: state, has_former, .. }), None)
+                    if self.names_partners =>
+                {
+                    let serial = if has_former { 0 } else { serial };
                     let Call { attempt, named, .. } = &mut self.calls[call];
                     *named +=
                         u32::from(*named == 0 || (serial, state) == (*named, PartnerState::Unreachable));
@@ -437,10 +449,6 @@ impl Stage {
                 (Up::StandBy { .. }, None) => Down::Ready,
                 (Up::Missed(missed), None) => {
                     self.calls[call].missed = missed;
-                    continue;
-                }
-                (Up::Hush { .. }, _) => {
-                    self.calls[call].hushed = true;
                     continue;
                 }
                 _ => continue,

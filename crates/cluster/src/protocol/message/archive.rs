@@ -8,8 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Receipt, Report};
 use crate::protocol::address::MachineId;
+use crate::protocol::catalogue::{Catalogue, FileId};
+use crate::protocol::control::ClusterState;
 use crate::protocol::finality::{Checkpoint, LotHashes};
 use crate::protocol::ids::LotId;
+use crate::protocol::lineage::WorldId;
 use crate::protocol::packed::Packed;
 
 /// One lot's bodies at a checkpoint's tick. A lane sends it to every archive unasked. It is also the answer
@@ -19,6 +22,7 @@ pub struct CheckpointPart {
     pub tick: Tick,
     pub lot: LotId,
     /// By id.
+    #[serde(with = "crate::protocol::packed::compressed")]
     pub bodies: Packed<Body>,
 }
 
@@ -75,4 +79,69 @@ pub struct Register {
     pub tick: Tick,
     /// The residents and the schedule, which the archive stores unread.
     pub bytes: Bytes,
+}
+
+/// An archive that keeps its own copy of the history to the others, again and again: these files are synced to my disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OfferHistory {
+    pub catalogue: Arc<Catalogue>,
+}
+
+/// An archive to one that has offered these files. The answer is [`HistoryFiles`], which may have only the first few.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchHistory {
+    pub files: Vec<FileId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryFiles(pub Vec<(FileId, Bytes)>);
+
+/// One archive's answer to another's [`FetchCheckpointPart`] for a generation's first checkpoint, until a second has
+/// confirmed that: I have computed it myself, and it is what the log says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpeningDerived {
+    pub tick: Tick,
+}
+
+/// A reader's request for events, which a director passes on. The answer is a [`FeedPage`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AskFeed {
+    pub id: u64,
+    pub after: Option<String>,
+    pub most: u32,
+    pub stored: Stored,
+}
+
+/// How far the log knows history to be safely stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    pub world: WorldId,
+    pub generation: u32,
+    pub through: Tick,
+}
+
+impl Stored {
+    pub fn of(ClusterState { lineage, head, .. }: &ClusterState) -> Stored {
+        Stored { world: lineage.world, generation: lineage.generation, through: head.stored() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPage {
+    pub id: u64,
+    pub outcome: FeedOutcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedOutcome {
+    /// As JSON.
+    Page(Bytes),
+    /// History lacks what follows the cursor, up to `next`.
+    Gap {
+        why: String,
+        next: String,
+    },
+    /// No archive would answer otherwise.
+    Refused(String),
+    Failed(String),
 }

@@ -77,6 +77,33 @@ pub struct Course {
     pub commit: u64,
 }
 
+impl Course {
+    /// Whether the two have committed different entries, or one would win an election and undo what the other has committed.
+    pub fn contradicts(&self, other: &Course) -> bool {
+        let (better, worse) = if self.last > other.last { (self, other) } else { (other, self) };
+        self.differs_at(worse.commit.min(better.last.index), other) || self.has_committed_otherwise(other)
+    }
+
+    fn has_committed_otherwise(&self, other: &Course) -> bool {
+        self.differs_at(self.commit.min(other.commit), other)
+    }
+
+    /// Whether this log shows that the two are of one course after all. The better of them then has a tail that can never
+    /// be committed, and the other has yet to get the later entry with which its own were.
+    pub fn reconciles(&self, one: &Course, other: &Course) -> bool {
+        !one.has_committed_otherwise(other)
+            && [one, other].iter().all(|it| self.last > it.last && !self.contradicts(it))
+    }
+
+    fn differs_at(&self, index: u64, other: &Course) -> bool {
+        self.term_at(index).zip(other.term_at(index)).is_some_and(|(one, other)| one != other)
+    }
+
+    fn term_at(&self, index: u64) -> Option<u64> {
+        self.terms.iter().rfind(|first| first.index <= index).map(|first| first.term)
+    }
+}
+
 /// What a replica that has started needs to know of a witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RecoveryReport {
@@ -110,6 +137,8 @@ pub struct Fitness {
     pub misses: Option<ReplicaId>,
     /// Its disk has only a reserve left.
     pub is_nearly_full: bool,
+    /// It leads a shard, and is sent more than it can decide.
+    pub is_overloaded: bool,
 }
 
 /// A part of the sender's log: its snapshot, or else the entries that follow `previous`.
@@ -178,6 +207,12 @@ pub struct Marks {
     pub saved: LogEnd,
     /// A reply waits until a mark of this entry is on the receiver's disk, and it has said so.
     pub awaited: LogEnd,
+}
+
+/// A replica's shell to its peers' shells: where the parts are that have been moved, as the cluster's file would say it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Moved {
+    pub json: Vec<u8>,
 }
 
 /// A control replica's shell to every other replica's: the stamp on its disk has this many of the lineage's starts.

@@ -33,7 +33,7 @@ pub struct Scene {
     pub delta: Delta,
 }
 
-/// A gate to a node that steps `lot`: send a [`Scene`] that stands alone. The gate lacks a scene's base, or the
+/// A gate to a node that steps `lot`: send me a [`Scene`]. The gate lacks a scene's base, or the
 /// final scene of a tick that has been announced. So an understudy shows what a dead or slow owner does not.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ResendScene {
@@ -41,6 +41,8 @@ pub struct ResendScene {
     /// In the provisional lane, the latest is sent.
     pub tick: Tick,
     pub lane: Lane,
+    /// The gate has the final scene of the tick before, so this one need not stand alone.
+    pub has_base: bool,
 }
 
 /// A gate to a node that steps `lot`: the exact final state of these bodies, if they were in that lot.

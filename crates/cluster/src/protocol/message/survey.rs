@@ -1,7 +1,7 @@
 //! What the leading director is told of where bodies and islands are.
 
 use bytemuck::{Pod, Zeroable};
-use quayside_world::{BodyId, Place, Tick};
+use quayside_world::{BodyId, Place, Straggler, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::LotId;
@@ -16,9 +16,12 @@ pub struct Survey {
     pub origin: Place,
     pub step: u16,
     /// By id: the bodies that the lot moved through this tick, which is before its joins and leaves.
+    #[serde(with = "crate::protocol::packed::compressed")]
     pub sightings: Packed<Sighting>,
     /// The other lot reports each of these too.
+    #[serde(with = "crate::protocol::packed::compressed")]
     pub contacts: Packed<Contact>,
+    pub stragglers: Vec<Straggler>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]

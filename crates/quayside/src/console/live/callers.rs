@@ -2,7 +2,6 @@
 
 use anyhow::ensure;
 use quayside_server::Operator;
-use quayside_server::api::replies::Me;
 use quayside_server::api::{self, ApiClient};
 use quayside_server::http::Method;
 use subtle::ConstantTimeEq;
@@ -21,23 +20,26 @@ pub fn forward(operator: &Operator, request: &Request) -> anyhow::Result<Reply> 
     };
     if request.method != Method::GET {
         // So that no stranger's body is passed on, nor a request that has lain here until its caller gave up.
-        api.call::<Me>("GET", "me", "")?;
+        api.forward("GET", "me", None, &[])?;
         ensure!(request.is_wanted(), "the caller has hung up");
     }
     let path = format!("{}?{}", &request.path[api::PREFIX.len()..], request.query);
-    let body = api.as_of(request.made()).forward(
+    let (status, body) = api.as_of(request.made()).forward(
         request.method.as_str(),
         &path,
         request.idempotency_key().as_deref(),
         &request.body,
     )?;
-    Ok(Reply::content(
-        if request.path.ends_with(".yaml") { "application/yaml" } else { "application/json" },
-        body,
-    ))
+    Ok(Reply {
+        status,
+        ..Reply::content(
+            if request.path.ends_with(".yaml") { "application/yaml" } else { "application/json" },
+            body,
+        )
+    })
 }
 
 /// It asks the log each time, so that a steward who has been dismissed sees nothing more.
 pub fn check_steward(operator: &Operator, token: &str) -> anyhow::Result<()> {
-    ApiClient::with_token(&operator.config, token)?.call::<Me>("GET", "me", "").map(drop)
+    ApiClient::with_token(&operator.config, token)?.forward("GET", "me", None, &[]).map(drop)
 }

@@ -98,21 +98,24 @@ impl Live {
         let operator = self.operator();
         let as_made = Operator { api: operator.api.as_of(request.made()), ..Operator::clone(&operator) };
         let part = |name: String| name.parse().map_err(Misuse);
+        let mut words = None;
         match serde_json::from_slice(&request.body).map_err(|error| misuse!("that is no call: {error}"))? {
             Call::Drain(name) => operator.drain(part(name)?)?,
             Call::Restart(name) => operator.restart(part(name)?)?,
             Call::Kill(name) => {
                 let kills = self.kills.as_ref().context(misuse!("only the demo's console can kill"))?;
-                kills.try_send(part(name)?)?;
+                let victim = part(name)?;
+                operator.config.post(victim)?;
+                kills.try_send(victim)?;
             }
-            Call::Closed(closed) => as_made.set_doors(closed)?,
+            Call::Closed(closed) => words = Some(as_made.set_doors(closed)?),
             // A new block undoes nothing, however late it comes.
             Call::Rebuild(change @ Rebuild::Add { .. }) => operator.rebuild(&change)?,
             Call::Rebuild(change) => as_made.rebuild(&change)?,
         }
         // The page asks at once, to show what it has done.
         lock(&self.watch).asked = Pace::default();
-        Ok(Reply::json(&()))
+        Ok(Reply::json(&words))
     }
 }
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 use quayside_wire::{Seat, Stamped, Time, Up};
 use quayside_world::{BodyId, Bounds, Intent, Place, TICKS_PER_SECOND, Tick};
 
-use super::{Player, uptime};
+use super::{Due, Player, uptime};
 use crate::bots::abuse;
-use crate::bots::bot_thread::ThreadState;
+use crate::bots::group::GroupState;
 use crate::bots::link::EmulatedLink;
 use crate::bots::switchboard::Switchboard;
 use crate::bots::watch::{Lead, Witness};
@@ -32,14 +32,14 @@ impl Player {
         now: Time,
         moment: Time,
         board: &mut Switchboard,
-        thread_state: &mut ThreadState,
+        group_state: &mut GroupState,
     ) {
-        let start = thread_state.performance.start;
+        let start = group_state.performance.start;
         if self.behaviour.is_cued(moment.since(start)) {
-            self.take_cues(now, moment, board, thread_state);
+            self.take_cues(now, moment, board, group_state);
         }
         if self.session.is_spectator() {
-            return self.look_about(thread_state);
+            return self.look_about(group_state);
         }
         // A player whose gate has failed does not know that yet, or goes on playing all the same.
         let is_playing = self.has_a_gate() || self.is_owed_ticks();
@@ -50,43 +50,41 @@ impl Player {
 
         // It hears the beat by its own clock.
         let believed = Time(moment.0.saturating_add_signed(self.clock_error_micros));
-        let intent = self.behaviour.decide(believed.since(start), || witness.place(now));
+        let intent =
+            self.behaviour.decide(believed.since(start), || Some((witness.place(now)?, witness.elevation())));
         if self.writes_own_inputs || !self.behaviour.directions().abuses.is_empty() {
-            self.misbehave(now, intent, board, thread_state);
+            self.misbehave(now, intent, board, group_state);
         } else if let Some(intent) = intent {
-            self.act(now, intent, thread_state);
+            if let Some(word) = self.behaviour.take_word() {
+                self.act(now, Intent::saying(word), group_state);
+            }
+            self.act(now, intent, group_state);
         }
-        self.sample(now, thread_state);
+        self.sample(now, group_state);
     }
 
     /// Every few seconds a spectator's camera cuts to another place in their crowd's area.
-    fn look_about(&mut self, thread_state: &ThreadState) {
+    fn look_about(&mut self, group_state: &GroupState) {
         if self.rng.u64(..CUTS_EVERY_TICKS) == 0 {
-            let Bounds { min, max } = thread_state.performance.scenario.crowds[self.crowd].spawn;
+            let Bounds { min, max } = group_state.performance.scenario.crowds[self.crowd].spawn;
             self.session
                 .set_camera(Some(Place { x: self.rng.i32(min.x..=max.x), y: self.rng.i32(min.y..=max.y) }));
         }
     }
 
-    fn take_cues(
-        &mut self,
-        now: Time,
-        moment: Time,
-        board: &mut Switchboard,
-        thread_state: &mut ThreadState,
-    ) {
-        let performance = thread_state.performance;
+    fn take_cues(&mut self, now: Time, moment: Time, board: &mut Switchboard, group_state: &mut GroupState) {
+        let performance = group_state.performance;
         let place = self.witness.as_mut().and_then(|witness| witness.place(now));
         for deed in self.behaviour.take_cues(&performance.scenario, moment.since(performance.start), place) {
             match deed {
                 Deed::Line(Line::Reconnect { after }) => self.drop_out(now, after, board),
-                Deed::Line(Line::Vanish) => return self.vanish(now, board, &mut thread_state.watch),
+                Deed::Line(Line::Vanish) => return self.vanish(now, board, &mut group_state.watch),
                 Deed::Line(Line::Leave { rejoin_after }) => self.leave(now, rejoin_after),
                 Deed::Line(Line::Abuse(abuse)) => self.turn_hostile(abuse),
                 _ => {}
             }
         }
-        self.follow_directions(now, board, thread_state);
+        self.follow_directions(now, board, group_state);
     }
 
     /// Makes the link what the cues that hold say it is.
@@ -94,7 +92,7 @@ impl Player {
         &mut self,
         now: Time,
         board: &mut Switchboard,
-        thread_state: &mut ThreadState,
+        group_state: &mut GroupState,
     ) {
         let delay = self.link.up.delay();
         self.link.direct(self.behaviour.directions());
@@ -105,7 +103,14 @@ impl Player {
             self.held.get_or_insert_default();
         } else if let Some(held) = self.held.take() {
             self.attendance.end_stall(now, self.link.longest_round_trip());
-            held.iter().for_each(|(due, bytes)| self.handle((now, now), due, bytes, board, thread_state));
+            for (due, bytes) in held.iter() {
+                let due = match due {
+                    Due::DownAtMoment(connection_seat, _) => Due::DownAtMoment(connection_seat, now),
+                    other => other,
+                };
+                self.handle((now, now), due, bytes, board, group_state);
+                board.flush_own_lines();
+            }
         }
     }
 
@@ -113,8 +118,8 @@ impl Player {
         self.session.is_seated() || self.old_call.is_some()
     }
 
-    fn act(&mut self, now: Time, intent: Intent, thread_state: &mut ThreadState) {
-        let (has_a_gate, watch) = (self.has_a_gate(), &mut thread_state.watch);
+    fn act(&mut self, now: Time, intent: Intent, group_state: &mut GroupState) {
+        let (has_a_gate, watch) = (self.has_a_gate(), &mut group_state.watch);
         let (Ok(acted), Some(witness)) = (self.session.act(uptime(now), intent), &mut self.witness) else {
             return;
         };
@@ -134,24 +139,24 @@ impl Player {
             );
         }
         if witness.input_tracker.honest && self.attendance.joined_on_an_even_line {
-            let error = thread_state.performance.scenario.crowds[self.crowd].clock_error;
+            let error = group_state.performance.scenario.crowds[self.crowd].clock_error;
             watch.stamp(now, acted.input.tick, self.crowd, error, was_far || !band.is_near());
         }
     }
 
     /// Now and then, notes who it is shown, and asks for the exact state of its own body or of any.
-    fn sample(&mut self, now: Time, thread_state: &ThreadState) {
-        if self.rng.f32() >= thread_state.sampling {
+    fn sample(&mut self, now: Time, group_state: &GroupState) {
+        if self.rng.f32() >= group_state.sampling {
             return;
         }
         let Some(witness) = self.witness.as_mut().filter(|witness| witness.input_tracker.honest) else {
             return;
         };
-        witness.start_view_sample(now, &thread_state.watch);
+        witness.start_view_sample(now, &group_state.watch);
 
         let Some(last_final) = witness.last_final().filter(|_| self.question.is_none()) else { return };
         let tick = last_final - (self.rng.u64(..quayside_wire::KEPT_TICKS * 3 / 4) >> self.rng.u32(..7));
-        let anyone = BodyId(self.rng.u32(1..=thread_state.performance.scenario.players()));
+        let anyone = BodyId(self.rng.u32(1..=group_state.performance.scenario.players()));
         let body = if self.rng.bool() { witness.body() } else { anyone };
         let question = Exact { asked: now, tick, body, outcome: Outcome::NotAwaited, state: None };
         self.question = self.session.ask_exact(tick, body).then(|| Box::new(question));
@@ -162,7 +167,7 @@ impl Player {
         now: Time,
         intent: Option<Intent>,
         board: &mut Switchboard,
-        thread_state: &mut ThreadState,
+        group_state: &mut GroupState,
     ) {
         let abuses = self.behaviour.directions().abuses.clone();
         self.writes_own_inputs |= abuse::writes_own_inputs(&abuses);
@@ -176,16 +181,16 @@ impl Player {
             for nth in 0..count {
                 let stamp = abuse::stamp(&abuses, present, &mut self.rng);
                 let at = Time(now.0 + nth * 1_000_000 / TICKS_PER_SECOND / count);
-                self.send_own_input(at, stamp, intent.unwrap_or(self.behaviour.held_intent()), thread_state);
+                self.send_own_input(at, stamp, intent.unwrap_or(self.behaviour.held_intent()), group_state);
             }
         } else if let Some(intent) = intent {
-            self.act(now, intent, thread_state);
+            self.act(now, intent, group_state);
         }
         for abuse in abuses {
             let Some(input_tracker) = self.witness.as_ref().map(|witness| &witness.input_tracker) else {
                 return;
             };
-            let (rng, packet) = (&mut self.rng, &mut thread_state.packet);
+            let (rng, packet) = (&mut self.rng, &mut group_state.packet);
             packet.clear();
             match abuse {
                 Abuse::Garbage => abuse::garbage(rng, packet),
@@ -198,38 +203,32 @@ impl Player {
                 }
                 Abuse::Deaf => self.go_deaf(board),
                 Abuse::Pry => abuse::pry(present, rng, packet),
-                Abuse::Rehello => self.burst_and_say_hello(now, input_tracker.body(), present, thread_state),
+                Abuse::Rehello => self.burst_and_say_hello(now, input_tracker.body(), present, group_state),
                 Abuse::Flood | Abuse::Future | Abuse::Stale => {}
                 // These abuses are made by the `raid` thread.
                 Abuse::Pester | Abuse::Hoard | Abuse::Knock | Abuse::Idle => {}
             }
-            self.send_packet(now, self.call, thread_state);
+            self.send_packet(now, self.call, group_state);
         }
     }
 
-    fn burst_and_say_hello(
-        &mut self,
-        now: Time,
-        body: BodyId,
-        present: Tick,
-        thread_state: &mut ThreadState,
-    ) {
+    fn burst_and_say_hello(&mut self, now: Time, body: BodyId, present: Tick, group_state: &mut GroupState) {
         for nth in 0..abuse::PACKETS_IN_A_BURST {
-            abuse::scatter(body, present, nth, &mut self.rng, &mut thread_state.packet);
-            self.send_packet(now, self.call, thread_state);
-            thread_state.packet.clear();
+            abuse::scatter(body, present, nth, &mut self.rng, &mut group_state.packet);
+            self.send_packet(now, self.call, group_state);
+            group_state.packet.clear();
         }
         self.session.connected(uptime(now));
         self.session.opened(uptime(now));
     }
 
-    fn send_own_input(&mut self, at: Time, tick: Tick, intent: Intent, thread_state: &mut ThreadState) {
+    fn send_own_input(&mut self, at: Time, tick: Tick, intent: Intent, group_state: &mut GroupState) {
         let Some(Witness { input_tracker, .. }) = &mut self.witness else { return };
         let input = Stamped { number: input_tracker.next_number(), tick, intent };
-        input_tracker.made(at, input, Band::of(self.link.up.delay()), Lead::None, &mut thread_state.watch);
-        thread_state.packet.clear();
-        Up::encode_inputs(Seat(0), input_tracker.body(), [input].into_iter(), &mut thread_state.packet);
-        self.send_packet(at, self.call, thread_state);
+        input_tracker.made(at, input, Band::of(self.link.up.delay()), Lead::None, &mut group_state.watch);
+        group_state.packet.clear();
+        Up::encode_inputs(Seat(0), input_tracker.body(), [input].into_iter(), &mut group_state.packet);
+        self.send_packet(at, self.call, group_state);
     }
 }
 

@@ -9,7 +9,7 @@ use quayside_world::BodyId;
 use super::dialling::SERVED_WITHIN;
 use super::{Player, uptime};
 use crate::bots::Performance;
-use crate::bots::bot_thread::ThreadState;
+use crate::bots::group::GroupState;
 use crate::bots::role::Role;
 use crate::bots::switchboard::Switchboard;
 use crate::bots::watch::{Watch, Witness};
@@ -42,7 +42,7 @@ pub struct Attendance {
     pub away_until: Time,
     pub asked_to_join: Time,
     /// When it asked to leave, and when it wants to be back.
-    leaving: Option<(Time, Time)>,
+    pub leaving: Option<(Time, Time)>,
     last_body: Option<BodyId>,
     pub last_frame: Time,
     pub stall_ended: Time,
@@ -121,6 +121,7 @@ impl Player {
         calls.into_iter().flatten().for_each(|call| board.abandon(call.connection_seat));
         self.witness.iter_mut().for_each(Witness::vanish);
         self.abandon_join(now, watch);
+        self.end_wait(now, None, watch);
         watch.record().never_came.extend(self.witness.is_none().then_some(self.attendance.player));
         self.attendance.outage = None;
         self.close_life(now, false, watch);
@@ -207,6 +208,7 @@ impl Player {
         self.attendance.joined_on_an_even_line = self.link.up.delay() == self.link.down.delay();
         self.note_body_lost(now, BreachKind::BodyLost, &format!("was given body {}", welcome.body), watch);
         self.close_life(now, false, watch);
+        self.end_wait(now, Some(welcome.body), watch);
         let Attendance { asked_to_join, abuses, .. } = &self.attendance;
         let witness = self.witness.insert(Witness::new(welcome, *asked_to_join, now, abuses, watch));
         witness.budget_kbit = self.attendance.budget_kbit;
@@ -230,14 +232,15 @@ impl Player {
         now: Time,
         event: Event,
         board: &mut Switchboard,
-        thread_state: &mut ThreadState,
+        group_state: &mut GroupState,
     ) {
-        let watch = &mut thread_state.watch;
+        let watch = &mut group_state.watch;
         self.heed_ban(now, watch);
         match event {
             Event::Joined(_) | Event::Resumed => self.attendance.tries = 0,
             Event::TurnedAway { reason: why, .. } => {
                 self.note_body_lost(now, BreachKind::ThrownOut, &format!("was turned away: {why:?}"), watch);
+                self.end_wait(now, None, watch);
                 watch.record().refused_joins.push(RefusedJoin {
                     player: self.attendance.player,
                     asked: self.attendance.asked_to_join,
@@ -262,15 +265,15 @@ impl Player {
                 if reason == Reason::Banned {
                     let ticket =
                         Ticket::new(self.attendance.player, Area::Anywhere, now + Duration::from_secs(3600));
-                    self.session.renew_ticket(&thread_state.performance.issuer.issue(&ticket));
+                    self.session.renew_ticket(&group_state.performance.issuer.issue(&ticket));
                 }
-                self.go_outside(if now < thread_state.end { now + REJOIN_AFTER } else { Time::NEVER }, board);
+                self.go_outside(if now < group_state.end { now + REJOIN_AFTER } else { Time::NEVER }, board);
             }
             _ => {}
         }
     }
 
-    fn go_outside(&mut self, until: Time, board: &mut Switchboard) {
+    pub(super) fn go_outside(&mut self, until: Time, board: &mut Switchboard) {
         self.hang_up(board);
         let back = self.attendance.leaving.take().map_or(until, |(_, back)| back.max(until));
         (self.attendance.outside, self.attendance.away_until, self.attendance.tries) = (true, back, 0);

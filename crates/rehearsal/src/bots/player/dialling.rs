@@ -8,7 +8,7 @@ use quayside_wire::{TICK, Time, Up};
 
 use super::attendance::Attendance;
 use super::{Due, Player, uptime};
-use crate::bots::bot_thread::ThreadState;
+use crate::bots::group::GroupState;
 use crate::bots::switchboard::{ConnectionSeat, Switchboard};
 use crate::bots::watch::{Watch, Witness};
 use crate::record::Outage;
@@ -57,7 +57,7 @@ impl Player {
         &mut self,
         now: Time,
         board: &mut Switchboard,
-        thread_state: &mut ThreadState,
+        group_state: &mut GroupState,
     ) -> io::Result<()> {
         // A stalled or deaf player would hear no better from another gate.
         let is_deaf = self.attendance.deaf && self.behaviour.directions().abuses.contains(&Abuse::Deaf);
@@ -67,13 +67,13 @@ impl Player {
         if std::mem::take(&mut self.attendance.outside) {
             self.session.join(uptime(now));
             self.session.connected(uptime(now));
-            thread_state.watch.behind_script(now.since(self.attendance.away_until + TICK));
+            group_state.watch.behind_script(now.since(self.attendance.away_until + TICK));
             self.attendance.asked_to_join = now;
-            let call = self.dial(now, self.attendance.first_gate, board, thread_state)?;
+            let call = self.dial(now, self.attendance.first_gate, board, group_state)?;
             self.greet_on(now, Some(call));
         }
         while let Some(connection_action) = self.session.connection_action(uptime(now)) {
-            self.run_connection_action(now, connection_action, board, thread_state)?;
+            self.run_connection_action(now, connection_action, board, group_state)?;
         }
         Ok(())
     }
@@ -83,13 +83,13 @@ impl Player {
         now: Time,
         connection_action: ConnectionAction,
         board: &mut Switchboard,
-        thread_state: &mut ThreadState,
+        group_state: &mut GroupState,
     ) -> io::Result<()> {
-        let gates = thread_state.performance.gates.len();
+        let gates = group_state.performance.gates.len();
         let next = match connection_action {
             ConnectionAction::DialStandby => {
                 let gate = match self.session.partner_address() {
-                    Some(address) => thread_state.performance.gate_at(address),
+                    Some(address) => group_state.performance.gate_at(address),
                     None => Some(self.other_gate(gates)),
                 };
                 hang_up(&mut self.standby, board);
@@ -97,16 +97,20 @@ impl Player {
                     self.session.standby_disconnected();
                     return Ok(());
                 };
-                self.standby = Some(self.dial(now, gate, board, thread_state)?);
+                self.standby = Some(self.dial(now, gate, board, group_state)?);
                 return Ok(());
             }
             ConnectionAction::DropStandby => {
                 hang_up(&mut self.standby, board);
                 return Ok(());
             }
+            ConnectionAction::HangUp => {
+                self.hang_up(board);
+                return Ok(());
+            }
             ConnectionAction::RetireStandby | ConnectionAction::DropOld => {
                 let retired = self.standby.take_if(|_| connection_action == ConnectionAction::RetireStandby);
-                self.replace_old_call(now, retired, thread_state);
+                self.replace_old_call(now, retired, group_state);
                 return Ok(());
             }
             ConnectionAction::Dial => {
@@ -114,7 +118,7 @@ impl Player {
                 // Half come back through another gate, which has to give the same answers.
                 let stays = scripted && self.attendance.tries == 0 && self.rng.bool();
                 let gate = if stays { self.attendance.gate } else { self.other_gate(gates) };
-                Some(self.dial(now, gate, board, thread_state)?)
+                Some(self.dial(now, gate, board, group_state)?)
             }
             ConnectionAction::Switch | ConnectionAction::Move => self.standby.take(),
         };
@@ -154,11 +158,11 @@ impl Player {
         now: Time,
         gate: usize,
         board: &mut Switchboard,
-        thread_state: &mut ThreadState,
+        group_state: &mut GroupState,
     ) -> io::Result<Call> {
         let (connection_seat, is_up) = board.connect(now, self.index, gate, self.attendance.sits_alone)?;
         if is_up {
-            self.shake_hands(now, connection_seat, thread_state);
+            self.shake_hands(now, connection_seat, group_state);
         }
         Ok(Call { connection_seat, attempt: 0, is_open: false })
     }
@@ -173,15 +177,10 @@ impl Player {
     }
 
     /// The connection has opened at the socket. The link is above that, so the player now pays its share.
-    pub fn shake_hands(
-        &mut self,
-        now: Time,
-        connection_seat: ConnectionSeat,
-        thread_state: &mut ThreadState,
-    ) {
+    pub fn shake_hands(&mut self, now: Time, connection_seat: ConnectionSeat, group_state: &mut GroupState) {
         let takes =
-            self.link.handshake(thread_state.performance.handshake_round_trips(connection_seat.gate.into()));
-        thread_state.schedule(now + takes, self.index, Due::Opened(connection_seat), &[]);
+            self.link.handshake(group_state.performance.handshake_round_trips(connection_seat.gate.into()));
+        group_state.schedule(now + takes, self.index, Due::Opened(connection_seat), &[]);
     }
 
     pub(super) fn notice_opening(&mut self, now: Time, connection_seat: ConnectionSeat) {
@@ -224,6 +223,7 @@ impl Player {
             self.witness.iter_mut().for_each(|witness| witness.input_tracker.lose_answers());
             self.hang_up(board);
             self.attendance.away_until = until;
+            self.queueing.iter_mut().for_each(|queueing| queueing.cut_until = until + TICK);
         }
     }
 
@@ -250,10 +250,10 @@ impl Player {
         }
     }
 
-    fn replace_old_call(&mut self, now: Time, next: Option<Call>, thread_state: &mut ThreadState) {
+    fn replace_old_call(&mut self, now: Time, next: Option<Call>, group_state: &mut GroupState) {
         if let Some(old) = std::mem::replace(&mut self.old_call, next) {
             // The old gate is given up only after all that is on its way there.
-            thread_state.schedule(
+            group_state.schedule(
                 now + self.link.up.longest(),
                 self.index,
                 Due::HangUp(old.connection_seat),

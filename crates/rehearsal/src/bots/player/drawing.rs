@@ -6,7 +6,7 @@ use quayside_wire::{Time, Watch};
 use quayside_world::Tick;
 
 use super::{Player, uptime};
-use crate::bots::bot_thread::ThreadState;
+use crate::bots::group::GroupState;
 use crate::record::{DecodedSlice, Drawing, DrawnFigure};
 
 const OWED_AFTER: Duration = Duration::from_secs(15);
@@ -34,14 +34,14 @@ impl Default for CrowdDrawer {
 
 impl Player {
     /// Once a tick.
-    pub(super) fn draw(&mut self, now: Time, thread_state: &ThreadState) {
+    pub(super) fn draw(&mut self, now: Time, group_state: &GroupState) {
         let is_steady = self.is_owed_ticks() && self.session.has_entered();
         let Some(crowd_drawer) = &mut self.crowd_drawer else { return };
         crowd_drawer.steady_since = if is_steady { crowd_drawer.steady_since.min(now) } else { Time::NEVER };
         if now < crowd_drawer.next || !is_steady {
             return;
         }
-        let scenario = &thread_state.performance.scenario;
+        let scenario = &group_state.performance.scenario;
         let gap = scenario
             .duration
             .mul_f64(f64::from(crate::bots::role::decoders(scenario)) / DRAWINGS)
@@ -50,7 +50,7 @@ impl Player {
         let has_all = scenario.crowds[self.crowd].budget_kbit == *Watch::BUDGETS_KBIT.end();
         let is_owed = has_all && now >= crowd_drawer.steady_since + OWED_AFTER;
         let drawing = self.drawing(now, is_owed);
-        thread_state.watch.record().drawings.extend(drawing);
+        group_state.watch.record().drawings.extend(drawing);
     }
 
     fn drawing(&mut self, now: Time, is_owed: bool) -> Option<Drawing> {

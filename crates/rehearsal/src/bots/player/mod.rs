@@ -2,8 +2,10 @@
 
 mod acting;
 mod attendance;
+pub mod census;
 mod dialling;
 mod drawing;
+mod queueing;
 mod traffic;
 
 use std::io;
@@ -15,18 +17,20 @@ use quayside_wire::{Area, SessionId, Ticket, Time};
 use quayside_world::{PlayerRole, TICKS_PER_SECOND};
 
 use super::behaviour::Behaviour;
-use super::bot_thread::ThreadState;
+use super::group::{GroupState, OVERRUN_AT_MOST};
 use super::link::EmulatedLink;
 use super::prefetch::{prefetch, prefetch_after, prefetch_line};
 use super::role::Role;
 use super::switchboard::{ConnectionSeat, Switchboard};
 use super::watch::{Attention, Watch, Witness};
 use super::wheel::Slot;
-use crate::record::{Exact, mix};
+use crate::record::{BotKind, Exact, MOST_BEHIND, mix};
 pub use acting::sampling;
 use attendance::Attendance;
+use census::Ledger;
 use dialling::Call;
 use drawing::CrowdDrawer;
+use queueing::Queueing;
 
 const TOO_FAR_BEHIND_TO_DIAL: Duration = Duration::from_millis(10);
 
@@ -36,15 +40,27 @@ pub enum Due {
     /// Its session has something to do before its next moment.
     Wake,
     /// A packet has come through its link, to the socket or to the player.
-    Up(ConnectionSeat),
+    Up(ConnectionSeat, Company),
     Down(ConnectionSeat),
-    /// The same, just before the player's moment, which is soon enough to say anything in reply.
-    DownAtMoment(ConnectionSeat),
+    /// The same, since this time. It waits until the player next does anything, which is at their moment at the latest.
+    DownAtMoment(ConnectionSeat, Time),
+    /// In the place of one that has been heard before the moment.
+    Nothing,
     /// So has the news that the connection has ended, at the gate's end or at its own.
     Closed(ConnectionSeat),
     /// The handshake is over.
     Opened(ConnectionSeat),
     HangUp(ConnectionSeat),
+}
+
+/// Which other packets that are due in the same millisecond a packet goes onto the socket with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Company {
+    Alone,
+    /// Those of its shared connection, as one packet.
+    Line,
+    /// Those of other connections, in one system call.
+    Batch,
 }
 
 #[derive(Debug)]
@@ -71,20 +87,27 @@ pub struct Player {
     /// Unless the scenario has no performers, friends or calls.
     attention: Option<Box<Attention>>,
     attendance: Attendance,
+    /// If it is willing to wait.
+    queueing: Option<Box<Queueing>>,
     /// It has numbered inputs behind its session's back, and has to go on so while it has this body.
     writes_own_inputs: bool,
     question: Option<Box<Exact>>,
     /// If it decodes the whole crowd.
     crowd_drawer: Option<Box<CrowdDrawer>>,
+    census_due: Time,
+    ledger: Box<Ledger>,
     rng: Rng,
 }
 
 impl Player {
-    pub fn new(index: u32, role: &Role, thread_state: &ThreadState) -> Player {
-        let performance = thread_state.performance;
-        let expires = thread_state.end + Duration::from_secs(3600);
-        let area = Area::Rect(performance.scenario.crowds[role.crowd].spawn);
+    pub fn new(index: u32, role: &Role, group_state: &GroupState) -> Player {
+        let performance = group_state.performance;
+        let expires = group_state.end + Duration::from_secs(3600);
+        let crowd = &performance.scenario.crowds[role.crowd];
+        let area = crowd.spawn_zone.clone().map_or(Area::Rect(crowd.spawn), Area::Zone);
+        let crowd = &performance.scenario.crowds[role.crowd];
         let ticket = Ticket {
+            priority: crowd.priority,
             profile: role.profile(&performance.scenario),
             ..Ticket::new(role.player, area, expires)
         };
@@ -92,6 +115,9 @@ impl Player {
         let id = SessionId(mix(role.seed ^ performance.start.0));
         let mut session = Session::new(&performance.issuer.issue(&ticket), id);
         session.set_clock_error(role.clock_error_micros);
+        if crowd.queues {
+            session.wait_in_queue();
+        }
         let friends = role.friends(&performance.scenario);
         if !friends.is_empty() {
             session.follow(&friends);
@@ -123,9 +149,13 @@ impl Player {
             attention: (looks || !performance.scenario.calls.is_empty())
                 .then(|| Attention::new(looks).into()),
             attendance: Attendance::new(performance, role),
+            queueing: crowd.queues.then(|| Queueing::new(crowd.priority).into()),
             writes_own_inputs: false,
             question: None,
             crowd_drawer: role.decodes.then(Box::default),
+            // Players take turns.
+            census_due: performance.start + Duration::from_micros(mix(role.seed) % 1_000_000),
+            ledger: Box::default(),
             rng: Rng::with_seed(mix(!role.seed)),
         }
     }
@@ -137,60 +167,90 @@ impl Player {
         due: Due,
         bytes: &[u8],
         board: &mut Switchboard,
-        thread_state: &mut ThreadState,
+        group_state: &mut GroupState,
     ) {
+        if matches!(due, Due::Wake | Due::Down(_)) && group_state.kind == BotKind::Lean {
+            self.hear_what_waits((now, due_at), board, group_state);
+        }
         match (due, &mut self.held) {
             _ if self.attendance.has_vanished => return,
+            (Due::Nothing, _) => return,
             (Due::Wake, _) => self.wake_at = Time::NEVER,
             (_, Some(held)) => held.push(due, bytes),
-            (Due::Up(connection_seat), None) => {
-                return self.put_on_socket(now, connection_seat, bytes, board, thread_state);
+            (Due::Up(connection_seat, _), None) => {
+                return self.put_on_socket(now, connection_seat, bytes, board, group_state);
             }
             (Due::Down(connection_seat), None) => {
-                self.hear((now, due_at), connection_seat, bytes, board, thread_state)
+                self.hear((now, due_at), connection_seat, bytes, board, group_state)
             }
-            (Due::DownAtMoment(connection_seat), None) => {
-                return self.hear((now, now), connection_seat, bytes, board, thread_state);
+            (Due::DownAtMoment(connection_seat, arrived), None) => {
+                return self.hear((now, now.min(arrived)), connection_seat, bytes, board, group_state);
             }
             (Due::Closed(connection_seat), None) => self.notice_loss(connection_seat),
             (Due::Opened(connection_seat), None) => self.notice_opening(now, connection_seat),
             (Due::HangUp(connection_seat), None) => board.hang_up(connection_seat, bytes),
         }
-        self.transmit(now, thread_state);
+        self.transmit(now, group_state);
     }
 
-    /// Its turn in a tick, which was due at `moment`.
+    /// Between two moments. A session that had not been given its answers would repeat their inputs.
+    fn hear_what_waits(
+        &mut self,
+        (now, due_at): (Time, Time),
+        board: &mut Switchboard,
+        group_state: &mut GroupState,
+    ) {
+        let waiting = group_state.take_arrived(self.index, due_at, self.first_moment_after(due_at));
+        waiting.iter().for_each(|(due, bytes)| self.handle((now, due_at), due, bytes, board, group_state));
+        group_state.spare = waiting;
+    }
+
+    /// Its turn in a tick, which was due at `moment`. It has heard all that came through its link before `heard_until`.
     pub fn tick(
         &mut self,
-        now: Time,
+        (now, heard_until): (Time, Time),
         moment: Time,
         board: &mut Switchboard,
-        thread_state: &mut ThreadState,
+        group_state: &mut GroupState,
     ) -> io::Result<()> {
-        self.heed_ban(now, &thread_state.watch);
+        self.heed_ban(now, &group_state.watch);
         let attends = self.attention.is_some() && self.is_attending();
-        self.attention.iter_mut().for_each(|attention| attention.tick(now, attends, &mut thread_state.watch));
+        self.attention.iter_mut().for_each(|attention| attention.tick(now, attends, &mut group_state.watch));
         if self.attendance.has_vanished {
             return Ok(());
         }
-        if moment < thread_state.end {
-            thread_state.watch.behind_script(now.since(moment));
-            self.follow_script(now, moment, board, thread_state);
-            self.draw(now, thread_state);
+        if moment < group_state.end {
+            group_state.watch.behind_script(now.since(moment));
+        }
+        if moment < group_state.end && now < group_state.end + OVERRUN_AT_MOST {
+            self.follow_script(now, moment, board, group_state);
+            self.draw(now, group_state);
+            self.take_census(now, board, group_state);
         } else if self.behaviour.end_script() {
-            self.follow_directions(now, board, thread_state);
+            self.follow_directions(now, board, group_state);
             self.stop_coming_and_going(now);
         }
+        self.keep_waiting(now, board, group_state);
         let is_owed_ticks = self.is_owed_ticks();
         if let Some(witness) = &mut self.witness {
-            witness.tick(now, is_owed_ticks, &mut thread_state.watch);
+            witness.tick(now, is_owed_ticks, &mut group_state.watch);
+        }
+        if group_state.kind == BotKind::Lean && !self.attendance.outside && self.sleep_on(now, group_state) {
+            return Ok(());
         }
         // A thread that is behind has not heard its gates, and dialling others would put it further behind.
-        if now.since(moment) < TOO_FAR_BEHIND_TO_DIAL {
-            self.attend(now, board, thread_state)?;
+        // But a script that has voided the run may never catch up, and its players would stay at a failed gate for good.
+        let played_until = if now.since(moment) > MOST_BEHIND { heard_until } else { moment };
+        if now.since(played_until) < TOO_FAR_BEHIND_TO_DIAL {
+            self.attend(now, board, group_state)?;
         }
-        self.transmit(now, thread_state);
+        self.transmit(now, group_state);
         Ok(())
+    }
+
+    /// A packet that it had put onto the socket may have left only then.
+    pub fn note_left_by(&mut self, time: Time) {
+        self.witness.iter_mut().for_each(|witness| witness.note_left_by(time));
     }
 
     /// Whether it is owed the performers and the cues.
@@ -223,6 +283,8 @@ impl Player {
             .for_each(prefetch_line);
         prefetch_line(&self.attendance.outage);
         prefetch_line(&self.held);
+        prefetch_line(&self.attention);
+        prefetch_line(&self.crowd_drawer);
     }
 
     pub fn prefetch_for_traffic(&self) {
@@ -232,7 +294,10 @@ impl Player {
     /// The same for a packet to the socket.
     pub fn prefetch_for_transmitting(&self) {
         prefetch(&self.witness);
+        prefetch(&self.standby);
+        prefetch(&self.old_call);
         prefetch_line(&self.held);
+        prefetch_line(&self.attendance.has_vanished);
     }
 
     pub fn prefetch_for_sending(&self) {
@@ -251,6 +316,7 @@ impl Player {
     pub fn bow_out(mut self, now: Time, watch: &mut Watch) {
         self.attention.iter_mut().for_each(|attention| attention.close(now, watch));
         self.abandon_join(now, watch);
+        self.end_wait(now, None, watch);
         self.close_life(now, false, watch);
     }
 }

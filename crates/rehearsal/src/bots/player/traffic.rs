@@ -1,5 +1,7 @@
 //! The way of a packet between a player's session and the socket.
 
+use std::time::Duration;
+
 use quayside_client::transport::Transport;
 use quayside_client::{Event, Session};
 use quayside_wire::{
@@ -8,11 +10,15 @@ use quayside_wire::{
 use quayside_world::{BodyId, InputNumber, StateSum};
 
 use super::dialling::{Call, is_on};
-use super::{Due, Player, uptime};
-use crate::bots::bot_thread::ThreadState;
+use super::{Company, Due, Player, uptime};
+use crate::bots::group::GroupState;
 use crate::bots::switchboard::{ConnectionSeat, Switchboard};
 use crate::bots::watch::Watch;
-use crate::record::{Announced, BreachKind, Outcome};
+use crate::record::{Announced, BotKind, BreachKind, Outcome};
+
+/// From so far, inputs may arrive just as their window closes. The tenth of a millisecond that a batch takes to leave would
+/// then have some refused that were counted as in time.
+const NEAR_THE_WINDOWS_EDGE: Duration = Duration::from_millis(200);
 
 /// What a packet costs on the wire beyond its messages, on a connection of the player's own.
 fn overhead_bytes(transport: Transport) -> usize {
@@ -31,35 +37,49 @@ fn write_empty_copy(frame: Frame, seat: Seat, out: &mut Vec<u8>) {
 
 impl Player {
     /// Puts what the session has to say on the link, and sees that it is woken for the next.
-    pub(super) fn transmit(&mut self, now: Time, thread_state: &mut ThreadState) {
-        thread_state.packet.clear();
+    pub(super) fn transmit(&mut self, now: Time, group_state: &mut GroupState) {
+        group_state.packet.clear();
         let writers = [Session::transmit, Session::transmit_to_standby, Session::transmit_to_old_gate];
         // A hello waits for the handshake. A standby's question is lost, or the session would stay due.
         let calls = [self.call.filter(|call| call.is_open), self.standby, self.old_call];
         for (call, write) in calls.into_iter().zip(writers).filter_map(|(call, write)| Some((call?, write))) {
-            while write(&mut self.session, uptime(now), call.connection_seat.seat, &mut thread_state.packet) {
-                self.send_packet(now, Some(call), thread_state);
-                thread_state.packet.clear();
+            while write(&mut self.session, uptime(now), call.connection_seat.seat, &mut group_state.packet) {
+                self.send_packet(now, Some(call), group_state);
+                group_state.packet.clear();
             }
         }
+        self.sleep_on(now, group_state);
+    }
+
+    /// Says whether the session has nothing to do yet, and then sees that it is woken when it has.
+    pub(super) fn sleep_on(&mut self, now: Time, group_state: &mut GroupState) -> bool {
         // The wheel rounds down, and a session that is woken early does nothing.
         let wake =
             Time(u64::try_from(self.session.next_wake().as_micros()).unwrap_or(u64::MAX).saturating_add(999));
-        if now.0 + 999 < wake.0 && wake < self.wake_at.min(self.first_moment_after(now)) {
+        let is_idle = now.0 + 999 < wake.0;
+        if is_idle && wake < self.wake_at.min(self.first_moment_after(now)) {
             self.wake_at = wake;
-            thread_state.schedule(wake, self.index, Due::Wake, &[]);
+            group_state.schedule(wake, self.index, Due::Wake, &[]);
         }
+        is_idle
     }
 
     /// Takes the packet that has been built in the thread's buffer.
-    pub(super) fn send_packet(&mut self, now: Time, call: Option<Call>, thread_state: &mut ThreadState) {
+    pub(super) fn send_packet(&mut self, now: Time, call: Option<Call>, group_state: &mut GroupState) {
         if let Some(Call { connection_seat, .. }) =
-            call.filter(|call| call.is_open && !thread_state.packet.is_empty())
+            call.filter(|call| call.is_open && !group_state.packet.is_empty())
         {
             let possible = self.link.up.delay()..=self.link.up.longest();
             let times =
                 self.link.up.carry().map(|delay| connection_seat.timetable.departure(now, delay, &possible));
-            thread_state.carry(times, self.index, Due::Up(connection_seat));
+            let company = match () {
+                () if connection_seat.timetable.is_shared() => Company::Line,
+                () if group_state.kind == BotKind::Control || !self.attendance.is_honest() => Company::Alone,
+                () if self.link.up.longest() >= NEAR_THE_WINDOWS_EDGE => Company::Alone,
+                () => Company::Batch,
+            };
+            times.for_each(|at| group_state.carry(at, self.index, Due::Up(connection_seat, company)));
+            group_state.packet.clear();
         }
     }
 
@@ -69,7 +89,7 @@ impl Player {
         connection_seat: ConnectionSeat,
         packet: &[u8],
         board: &mut Switchboard,
-        ThreadState { watch, performance, .. }: &mut ThreadState,
+        GroupState { watch, performance, .. }: &mut GroupState,
     ) {
         let has_gone = board.send(connection_seat, packet);
         if has_gone && performance.is_on_a_fleet() && watch.transits.wants_a_ping(now, connection_seat.gate) {
@@ -81,7 +101,7 @@ impl Player {
             }
         }
         let is_held_up = !has_gone && self.is_owed_ticks();
-        let Some(witness) = &mut self.witness else { return };
+        let Some(witness) = &mut self.witness else { return self.note_knock(now, connection_seat) };
         if has_gone {
             witness.spoke(now);
         }
@@ -102,62 +122,68 @@ impl Player {
 
     /// A packet has come off the socket. The witness reads it now, and the player when its link lets it.
     /// Of a frame the session needs only that it came and of which ticks, so an empty one goes in its place. So it does for
-    /// the whole crowd, unless this player decodes that.
+    /// the whole crowd, unless this player decodes that. The control's session gets the packet as it is.
     pub fn receive_from_socket(
         &mut self,
         (now, arrived): (Time, Time),
         connection_seat: ConnectionSeat,
         packet: &[u8],
-        thread_state: &mut ThreadState,
+        group_state: &mut GroupState,
     ) {
-        thread_state.watch.packet_arrived = arrived;
+        group_state.watch.packet_arrived = arrived;
         let delays = self.link.down.carry();
         let first_copy = delays.clone().min().filter(|_| self.held.is_none());
         let known_from = first_copy.map_or(Time::NEVER, |delay| now + delay);
         let mut can_wait = true;
-        thread_state.packet.clear();
+        group_state.packet.clear();
         for envelope in envelopes(packet).flatten() {
             if let Some(frame) = Down::frame(envelope) {
-                write_empty_copy(frame, connection_seat.seat, &mut thread_state.packet);
-                self.note_frame(now, connection_seat, &thread_state.watch);
-                self.note_served(arrived, &thread_state.watch);
+                write_empty_copy(frame, connection_seat.seat, &mut group_state.packet);
+                self.note_frame(now, connection_seat, &group_state.watch);
+                self.note_served(arrived, &group_state.watch);
                 self.attention.iter_mut().for_each(|attention| attention.frame(frame));
                 if let Some(witness) = &mut self.witness {
-                    witness.frame(now, connection_seat.gate, frame, known_from, &mut thread_state.watch);
+                    witness.frame(now, connection_seat.gate, frame, known_from, &mut group_state.watch);
                 }
                 continue;
             }
             if let Some(crowd) = Down::crowd(envelope) {
                 let crowd = if self.crowd_drawer.is_some() { crowd } else { crowd.emptied() };
-                Down::Crowd(crowd).encode(connection_seat.seat, &mut thread_state.packet);
+                Down::Crowd(crowd).encode(connection_seat.seat, &mut group_state.packet);
                 continue;
             }
             let read = match Down::answers(envelope) {
-                Some((body, answers)) => self.witness_answers(now, body, answers, &mut thread_state.watch),
+                Some((body, answers)) => self.witness_answers(now, body, answers, &mut group_state.watch),
                 None => Down::decode(envelope).map(|message| {
                     can_wait &= message.is_none();
                     if let Some(Down::Pong(pong)) = &message {
-                        thread_state.watch.transits.note_pong(arrived, connection_seat, pong);
+                        group_state.watch.transits.note_pong(arrived, connection_seat, pong);
                     }
-                    message.into_iter().for_each(|it| self.witness_message(now, it, &mut thread_state.watch));
+                    message.into_iter().for_each(|it| self.witness_message(now, it, &mut group_state.watch));
                 }),
             };
             match read {
-                Ok(()) => thread_state.packet.extend_from_slice(envelope.bytes),
-                Err(error) => thread_state.watch.breach(BreachKind::Unreadable, now, || error.to_string()),
+                Ok(()) => group_state.packet.extend_from_slice(envelope.bytes),
+                Err(error) => group_state.watch.breach(BreachKind::Unreadable, now, || error.to_string()),
             }
         }
         if let Some(witness) = &mut self.witness {
             let transport = connection_seat.connection.transport();
             let bytes = packet.len() + packet.len().div_ceil(MAX_DATAGRAM) * overhead_bytes(transport);
-            witness.add_bytes(arrived, transport == Transport::WebSocket, bytes, &mut thread_state.watch);
+            witness.add_bytes(arrived, transport == Transport::WebSocket, bytes, &mut group_state.watch);
+        }
+        if group_state.kind == BotKind::Control {
+            can_wait = false;
+            group_state.packet.clear();
+            group_state.packet.extend_from_slice(packet);
         }
         // Frames and answers change nothing until the player next acts, and then it is in the cache anyway.
-        if can_wait {
-            let moments = delays.map(|delay| self.first_moment_after(now + delay));
-            thread_state.carry(moments, self.index, Due::DownAtMoment(connection_seat));
-        } else {
-            thread_state.carry(delays.map(|delay| arrived + delay), self.index, Due::Down(connection_seat));
+        for through in delays.map(|delay| arrived + delay) {
+            let (at, due) = match can_wait {
+                true => (self.first_moment_after(through), Due::DownAtMoment(connection_seat, through)),
+                false => (through, Due::Down(connection_seat)),
+            };
+            group_state.carry(at, self.index, due);
         }
     }
 
@@ -195,7 +221,7 @@ impl Player {
         connection_seat: ConnectionSeat,
         packet: &[u8],
         board: &mut Switchboard,
-        thread_state: &mut ThreadState,
+        group_state: &mut GroupState,
     ) {
         let mut news = Vec::new();
         let tell = |event| match event {
@@ -212,28 +238,31 @@ impl Player {
             () if is_on(self.call, connection_seat) => self.session.receive(uptime(arrived), packet, tell),
             () => return,
         };
-        read.expect("only what could be read was passed on");
+        assert!(
+            read.is_ok() || group_state.kind == BotKind::Control,
+            "only what could be read was passed on"
+        );
         for event in news {
             match event {
                 Event::Exact { tick, body, finding } => {
                     // The session goes on asking a question that the bot gave up when it left.
                     if self.question.as_ref().is_some_and(|it| (it.tick, it.body) == (tick, body)) {
-                        self.close_question(Some(finding), &thread_state.watch);
+                        self.close_question(Some(finding), &group_state.watch);
                     }
                 }
                 Event::Cue(cue) => {
                     if let Some(schedule) = self.session.schedule().filter(|_| &*cue.says.topic == "jump") {
                         self.behaviour
-                            .jump_at(schedule.start_of(cue.says.tick).since(thread_state.performance.start));
+                            .jump_at(schedule.start_of(cue.says.tick).since(group_state.performance.start));
                     }
-                    self.attention.iter_mut().for_each(|it| it.hear(arrived, &cue, &mut thread_state.watch))
+                    self.attention.iter_mut().for_each(|it| it.hear(arrived, &cue, &mut group_state.watch))
                 }
                 Event::Following(friends) => {
                     self.attention
                         .iter_mut()
                         .for_each(|it| it.follow(now, friends.iter().filter_map(|friend| friend.1)));
                 }
-                event => self.on_news(now, event, board, thread_state),
+                event => self.on_news(now, event, board, group_state),
             }
         }
     }
@@ -253,7 +282,7 @@ impl Player {
     }
 
     /// The connection has ended at the socket. The player learns that after all that came before it.
-    pub fn lose(&mut self, now: Time, connection_seat: ConnectionSeat, thread_state: &mut ThreadState) {
-        thread_state.schedule(now + self.link.down.longest(), self.index, Due::Closed(connection_seat), &[]);
+    pub fn lose(&mut self, now: Time, connection_seat: ConnectionSeat, group_state: &mut GroupState) {
+        group_state.schedule(now + self.link.down.longest(), self.index, Due::Closed(connection_seat), &[]);
     }
 }

@@ -7,7 +7,7 @@ use quayside_wire::{Answer, INPUT_WINDOW, MAX_LEAD_TICKS, Refusal, Stamped, TICK
 use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 use roaring::RoaringBitmap;
 
-use super::{Watch, millis_between};
+use super::{Mean, Watch, millis_between};
 use crate::bots::prefetch::{prefetch_after, prefetch_line};
 use crate::record::{Band, BreachKind, InputCounts, Second, SentInput, Tally};
 
@@ -132,6 +132,7 @@ pub struct InputTracker {
     last_seen: Tick,
     /// The lowest numbers that were sent since the last tidying, and before it.
     lowest_sent: [Option<u32>; 2],
+    pub ack_extra_ms: Mean,
     pub accepted: Tally,
     pub unsettled: RoaringBitmap,
 }
@@ -149,6 +150,7 @@ impl InputTracker {
             shown: last_input.0,
             last_seen: Tick::OPENING,
             lowest_sent: [None; 2],
+            ack_extra_ms: Mean::default(),
             accepted: Tally::default(),
             unsettled: RoaringBitmap::new(),
         }
@@ -298,7 +300,8 @@ impl InputTracker {
             // A copy is not answered while the player's own gate serves. If it came first, the link had lost or
             // delayed the original, and that is part of the player's own round trip.
             let link_ms = if entry.own_gate_after == NOT_YET { 0 } else { entry.own_gate_after };
-            watch.samplers.ack_extra_ms.record(millis_between(entry.at, now) - f64::from(link_ms));
+            let extra_ms = millis_between(entry.at, now) - f64::from(link_ms);
+            watch.samplers.ack_extra_ms.record(self.ack_extra_ms.note(extra_ms));
         }
         watch.count(&entry, self.honest, self.gate);
     }

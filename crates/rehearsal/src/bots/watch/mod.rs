@@ -1,15 +1,18 @@
 //! Watches all that crosses the sockets, and writes the record. It takes nothing on the word of the client
 //! library: it reads the same bytes as the gates do.
 //!
-//! A process has one [`RecordWriter`], each thread a [`Watch`] that reports to it once a second, and each body
+//! A process has one [`RecordWriter`], each group a [`Watch`] that reports to it once a second, and each body
 //! a [`Witness`].
 
 mod attention;
 mod finals;
 mod input_tracker;
 mod marks;
+mod mean;
+mod own_ticks;
 mod receipts;
 mod sight;
+mod speech;
 #[cfg(test)]
 mod tests;
 mod traffic;
@@ -30,6 +33,7 @@ use crate::record::{
 pub use attention::Attention;
 use finals::{Finals, OpenTicks};
 pub use input_tracker::Lead;
+pub use mean::Mean;
 use transit::Transits;
 pub use witness::Witness;
 
@@ -62,6 +66,7 @@ struct Samplers {
     budget_percent: Sampler,
     grid_gap_ms: Sampler,
     behind_script_ms: Sampler,
+    read_delay_ms: Sampler,
 }
 
 #[derive(Debug)]
@@ -78,11 +83,13 @@ pub struct Watch {
     samplers: Samplers,
     counts: Second,
     inputs_by_slice: BTreeMap<usize, ([InputCounts; Band::COUNT], u64)>,
+    /// Those owed, and those seen.
+    own_ticks_by_slice: BTreeMap<usize, (u64, u64)>,
     accepted: BTreeMap<Tick, Tally>,
     deliveries: BTreeMap<Tick, Delivery>,
     /// When the kernel got the packet that is being read.
     pub packet_arrived: Time,
-    /// When the thread last began a read that left nothing waiting.
+    /// When a read had last begun, before that packet, that left nothing waiting.
     pub all_read_at: Time,
     pub transits: Transits,
     inputs: Vec<SentInput>,
@@ -106,6 +113,7 @@ impl Watch {
             samplers: Samplers::default(),
             counts: Second::default(),
             inputs_by_slice: BTreeMap::new(),
+            own_ticks_by_slice: BTreeMap::new(),
             accepted: BTreeMap::new(),
             deliveries: BTreeMap::new(),
             packet_arrived: Time::default(),
@@ -127,6 +135,10 @@ impl Watch {
 
     pub fn behind_script(&mut self, by: Duration) {
         self.samplers.behind_script_ms.record(millis(by));
+    }
+
+    pub fn read_delay(&mut self, delay: Duration) {
+        self.samplers.read_delay_ms.record(millis(delay));
     }
 
     pub fn hear_terms(&mut self, terms: Terms) {
@@ -183,6 +195,11 @@ impl Watch {
         self.inputs_by_slice.entry(slice).or_default()
     }
 
+    fn own_ticks_at(&mut self, time: Time) -> &mut (u64, u64) {
+        let slice = self.slice_at(time);
+        self.own_ticks_by_slice.entry(slice).or_default()
+    }
+
     pub fn advance(&mut self, now: Time) {
         if self.slice_at(now) > self.slice {
             self.report();
@@ -204,12 +221,16 @@ impl Watch {
             budget_percent: samplers.budget_percent.take(),
             grid_gap_ms: samplers.grid_gap_ms.take(),
             behind_script_ms: samplers.behind_script_ms.take(),
+            read_delay_ms: samplers.read_delay_ms.take(),
             ..std::mem::take(&mut self.counts)
         };
         let mut record = self.record_writer.record();
         record.add_figures(self.slice, &second);
         for (index, (inputs, accepted_late)) in std::mem::take(&mut self.inputs_by_slice) {
             record.add_figures(index, &Second { inputs, accepted_late, ..Second::default() });
+        }
+        for (index, (player_ticks, own_provisional)) in std::mem::take(&mut self.own_ticks_by_slice) {
+            record.add_figures(index, &Second { player_ticks, own_provisional, ..Second::default() });
         }
         for (tick, tally) in std::mem::take(&mut self.accepted) {
             *record.accepted.entry(tick).or_default() += tally;

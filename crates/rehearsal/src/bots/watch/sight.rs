@@ -22,6 +22,8 @@ struct Sighting {
 #[derive(Debug, Default)]
 pub struct Sight {
     newest: Tick,
+    /// As in a view.
+    pub rises: u16,
     /// The latest place that the player is sure to know.
     known: Option<(Tick, Place)>,
     ring: Box<[Sighting; TICKS as usize]>,

@@ -34,6 +34,7 @@ fn watched_with_stride(strangers_stride: u32, play: impl FnOnce(&mut [(Witness, 
             since: Tick(90),
             last_input: InputNumber(0),
             terms: Terms { version: 1, schedule: SCHEDULE, venue: 0 },
+            cluster: 1,
         };
         (Witness::new(&welcome, at(0), at(0), &[], &mut watch), watch)
     });
@@ -324,4 +325,17 @@ fn an_input_for_a_far_tick_does_not_make_later_ones_seem_slow_to_show() {
         show(one, 85, Tier::Own { last_input: near }, &[view(1, 1000)]);
     });
     assert_eq!(record.total(|_, _| true).input_shows_ms.max(), Some(25.0));
+}
+
+#[test]
+fn a_bot_that_reads_its_frames_late_has_seen_no_more_ticks_in_any_second_than_it_was_owed() {
+    let record = watched(|[one, _]| {
+        let own = Tier::Own { last_input: InputNumber(0) };
+        show(one, 0, own, &[view(1, 0)]);
+        one.1.advance(at(3090));
+        (130..175).for_each(|tick| show_from(one, (3090, 0), Tick(tick), own, &[view(1, 0)]));
+        one.0.tick(at(3090), true, &mut one.1);
+    });
+    let counts = [1, 2].map(|nth| (record.seconds[nth].own_provisional, record.seconds[nth].player_ticks));
+    assert_eq!(counts, [(30, 30), (15, 30)]);
 }

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
+use crate::bots::prefetch::prefetch_after;
+
 const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +49,10 @@ impl Traffic {
             self.reported = arrived;
         }
         (arrived >= self.reported + 2 * SECOND).then(|| self.report(arrived - SECOND)).flatten()
+    }
+
+    pub fn prefetch(&self) {
+        self.packets.last().into_iter().for_each(prefetch_after);
     }
 
     /// What has not been reported yet.

@@ -18,9 +18,11 @@ fn show(lost: usize, body: Option<BodyId>) -> Show {
         id: CallId(number),
         tick: Tick(91),
         by: "operator".into(),
-        action: Action::Ban { player: PlayerId(number), reason: String::new() },
+        action: Action::Ban { player: PlayerId(number), reason: String::new(), message: String::new() },
         body,
+        name: String::new(),
         cue: None,
+        login: None,
         refused: None,
     };
     let calls = (1..=players.into()).map(ban).skip(lost);

@@ -8,7 +8,7 @@ use super::show::{Show, time};
 use crate::record::Silence;
 
 fn silence(from: Time, until_s: f64, by_own_line: bool) -> Vec<Silence> {
-    vec![Silence { from, until: time(until_s), by_own_line }]
+    vec![Silence { from, until: time(until_s), doubt: Default::default(), by_own_line }]
 }
 
 #[test]
@@ -68,6 +68,20 @@ fn an_intent_that_outlasts_its_player_by_2_s_is_caught() {
 }
 
 #[test]
+fn those_2_s_run_from_when_the_last_packet_can_have_left() {
+    for (left_at_s, breaches) in [(4.2, 0), (3.8, 1)] {
+        let mut show = Show::with_log(|log| {
+            let inputs = log[6 * 30..].iter_mut().flat_map(|entry| &mut entry.inputs);
+            inputs.filter(|input| input.body == BodyId(7)).for_each(|input| input.intent.pace = 0);
+        });
+        let mut silences = silence(time(3.0), 9.0, false);
+        silences[0].doubt[0] = time(left_at_s).since(time(3.0));
+        show.evidence.record.lives[7].silences = silences;
+        assert_eq!(show.check().violations.count(6), breaches);
+    }
+}
+
+#[test]
 fn an_intent_that_is_ended_while_its_player_is_heard_is_caught() {
     let lapse = Input { body: BodyId(7), number: InputNumber(0), intent: Intent::default() };
     for (silent_from_s, breaches) in [(3.1, 0), (4.5, 1)] {
@@ -85,5 +99,16 @@ fn a_gate_that_is_held_up_for_as_long_as_a_silence_breaks_p4_and_has_heard_nobod
         show.send(Tick(AT as u64 - 30), 1, held_up_ms);
         let violations = show.check().violations;
         assert_eq!([violations.count(4), violations.count(6)], [1, breaches]);
+    }
+}
+
+#[test]
+fn nor_has_one_that_is_held_up_after_the_script() {
+    let lapse = Input { body: BodyId(7), number: InputNumber(0), intent: Intent::default() };
+    for (held_up_ms, breaches) in [(320, 1), (1300, 1), (1500, 0)] {
+        let mut show = Show::with_log(|log| log[14 * 30].inputs.push(lapse));
+        show.send(Tick(13 * 30), 1, held_up_ms);
+        let violations = show.check().violations;
+        assert_eq!([violations.count(4), violations.count(6)], [0, breaches]);
     }
 }

@@ -56,6 +56,29 @@ fn a_tick_is_late_if_one_player_is_sent_it_after_500_ms_or_never() {
 }
 
 #[test]
+fn a_tick_that_a_bot_read_late_fails_the_run_and_is_counted_apart_by_its_receive_stamp() {
+    for (waited_ms, by_stamp) in [(30, 0), (10, 1)] {
+        let mut show = Show::flawless();
+        show.send(Tick(151), 0, 520);
+        let delivery = show.evidence.record.deliveries.get_mut(&Tick(151)).unwrap();
+        delivery.last_arrival = delivery.last_arrival - Duration::from_millis(waited_ms);
+        assert_breaks(&show, &[4]);
+        let ticks = show.check().ticks;
+        assert_eq!((ticks.late, ticks.late_by_receive_stamp), (1, by_stamp));
+    }
+}
+
+#[test]
+fn the_verdicts_line_says_how_many_late_ticks_were_excused() {
+    let mut show = Show::flawless();
+    show.strike(Harm::Kill, &[SIMS[0]], 5.0, 9.0);
+    show.hold_up(&GATES, 5.31, 5.42);
+    let report = show.check();
+    assert!(report.to_string().contains("PASS. 1 of 360 ticks late, 1 of them excused."), "{report}");
+    assert_eq!(report.ticks.late_by_receive_stamp, 1);
+}
+
+#[test]
 fn a_late_tick_is_put_down_to_the_stage_and_process_that_held_it_up() {
     let mut show = Show::flawless();
     show.hold_up(&[SIMS[1], DIRECTOR, GATES[0], GATES[1]], 5.0, 5.2);
@@ -190,4 +213,21 @@ fn a_run_is_void_if_a_fault_never_struck_or_the_bots_fell_behind_but_a_wrong_ans
     assert_eq!(show.check().verdict, Verdict::Void);
     show.evidence.record.exact[200].state = None;
     assert_eq!(show.check().verdict, Verdict::Fail);
+}
+
+#[test]
+fn a_fleet_says_on_which_machine_the_bots_fell_behind() {
+    let (mut show, folder) = (Show::flawless(), tempfile::tempdir().unwrap());
+    let prompt = crate::record::Record { of: 2, ..show.evidence.record.clone() };
+    let mut frozen =
+        crate::record::Record { parts: vec![1], of: 2, start: prompt.start, ..Default::default() };
+    frozen.second_mut(3).behind_script_ms = Samples::from_iter([2000.0]);
+    for record in [prompt, frozen] {
+        record.save(folder.path()).unwrap();
+    }
+    show.evidence.record = crate::record::Record::load_all(folder.path()).unwrap();
+    show.evidence.manifest.hosts.push(crate::manifest::Host { machine: Some(0), ..Default::default() });
+    let report = show.check();
+    assert_eq!(report.verdict, Verdict::Void);
+    assert!(report.reasons[0].ends_with("at 3 s, on machine 1 (with gate-1)"), "{:?}", report.reasons);
 }

@@ -6,6 +6,7 @@ use quayside_world::Tick;
 
 use super::assert_breaks;
 use super::show::{DIRECTOR, GATES, SIMS, Show, replica, time};
+use crate::manifest::Stop;
 use crate::record::{Outage, Samples, Second, Stamps};
 use crate::report::Verdict;
 use crate::scenario::Harm;
@@ -186,4 +187,37 @@ fn a_promise_whose_danger_never_arose_is_not_shown_as_kept() {
     assert!(show.check().to_string().contains("not exercised: P1, P2, P3, P4, P7, P9, P10, P11"));
     show.strike(Harm::Kill, &[replica(0)], 5.0, 6.0);
     assert_eq!(exercised(&show), [1, 2, 5, 6, 7, 8, 10]);
+}
+
+fn stopped_from_5_to_6_s(mut show: Show) -> Show {
+    show.evidence.manifest.stops.push(Stop {
+        span: time(5.0)..time(6.0),
+        what: String::new(),
+        given_up: None,
+    });
+    show
+}
+
+#[test]
+fn a_stop_waives_deadlines_while_it_lasts_and_nothing_else() {
+    for (at_s, is_waived) in [(4.8, false), (5.0, true), (5.9, true), (6.0, false), (7.5, false)] {
+        for miss in [SLOW_ANSWERS, OLD_FINAL, OLD_PROVISIONAL, REFUSED] {
+            assert_eq!(passes(&stopped_from_5_to_6_s(missing(at_s, miss))), is_waived, "at {at_s} s");
+        }
+    }
+    let far_off = missing(5.5, |it| it.correction_cm = Samples::from_iter([90.0]));
+    assert!(!passes(&stopped_from_5_to_6_s(far_off)));
+}
+
+#[test]
+fn a_stop_excuses_no_catching_up() {
+    for (final_s, back_s, is_kept) in [(6.0, 7.9, true), (6.0, 8.1, false), (6.1, 7.0, false)] {
+        let mut show = stopped_from_5_to_6_s(Show::flawless());
+        show.hold_up(&GATES, 5.0, final_s);
+        let (player, from, playing_again) = (PlayerId(1), time(5.2), Some(time(back_s)));
+        let outage =
+            Outage { player, scripted: true, from, playing_again, was_long: false, on_a_bad_line: false };
+        show.evidence.record.outages.push(outage);
+        assert_eq!(passes(&show), is_kept, "final at {final_s} s, and back at {back_s} s");
+    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use proptest::prelude::*;
-use quayside_cluster::archive::TickLog;
+use quayside_archive::TickLog;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::history::{Head, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::ids::LotId;
@@ -93,6 +93,26 @@ fn a_flipped_bit_or_a_lost_tail_is_never_read_as_another_history() {
             let mut flipped = bytes.clone();
             flipped[at] ^= 1 << bit;
             assert!(decode(&flipped).ok().is_none_or(|read| read == segment));
+        }
+    }
+}
+
+#[test]
+fn a_newer_format_is_refused_as_such_and_only_a_damaged_mark_is_rot() {
+    let (folder, header) = (tempfile::tempdir().unwrap(), Header::new(&lineage(1), "tomorrow"));
+    let (newer, _) = StoredFile::in_format(200, Kind::Segment, Tick(60), &header, b"whatever it holds");
+    fs::create_dir(folder.path().join("segments")).unwrap();
+    fs::write(folder.path().join(&newer.name), &newer.bytes).unwrap();
+    let read = History::in_folder(folder.path()).unwrap().read(Kind::Segment, Tick(60), Unpacked::segment);
+    let refusal = unless_lost(read).unwrap_err().to_string();
+    assert!(refusal.contains("format 200, which is newer") && refusal.contains("tomorrow"), "{refusal}");
+
+    let segment = Segment::of(&noisy_pages(3, 10, 4));
+    for format in [quayside_formats::Format::Fifth, quayside_formats::Format::CURRENT] {
+        let sound = StoredFile::segment_as(format, &header, Head::default(), &segment).0.bytes;
+        assert_eq!(decode(&sound).unwrap(), segment);
+        for mark in (0..=u8::MAX).filter(|&mark| mark != sound[3] && mark != 1) {
+            assert!(decode(&[&sound[..3], &[mark], &sound[4..]].concat()).is_err_and(|it| it.is_rot()));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The real storage of the log, of checkpoints and of history, on disks that fail.
 
-mod faulty;
+pub mod faulty;
 mod mounted;
 mod workloads;
 

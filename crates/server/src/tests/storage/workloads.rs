@@ -4,11 +4,11 @@ use std::io;
 use std::path::Path;
 
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
-use quayside_cluster::log::{Disk, DurableState, HardState, MemoryDisk, Write};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::LogEnd;
+use quayside_log::{Disk, DurableState, HardState, MemoryDisk, Write};
 use quayside_world::{Body, BodyId, Place, Tick, Venue};
 
 use crate::archive::{Checkpoints, FolderStore};

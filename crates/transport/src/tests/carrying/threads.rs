@@ -34,7 +34,9 @@ impl Nat {
 }
 
 fn hubs(identity: &Identity) -> (Vec<End>, SocketAddr) {
-    let ports = Port::bind(([127, 0, 0, 1], 0).into(), 3).unwrap();
+    // A port is let go before it is shared. Another test may take it then, or hold it in a child that it has just forked.
+    let bind = || Port::bind(&[[127, 0, 0, 1].into()], 0, 3);
+    let ports = bind().or_else(|_| bind()).unwrap();
     let address = ports[0].address().unwrap();
     let hub = |port| End::new(Hub::listening_on(port, identity, Box::new(|_| None)).unwrap());
     (ports.into_iter().map(hub).collect(), address)
@@ -47,19 +49,26 @@ fn connections_spread_over_threads_and_stay_with_theirs_when_the_players_address
     let (mut threads, gate) = hubs(&identity);
     let mut nat = Nat { inner: socket(), outer: socket(), player: None, gate };
     let mut players = End::new(Hub::dialling(&Trust::Pinned(vec![identity.hash()])).unwrap());
-    let mut lines = Vec::new();
-    for _ in 0..EACH {
-        lines.push(
-            players.hub.dial(&nat.inner.local_addr().unwrap().into(), Transport::WebTransport).unwrap(),
-        );
-        lines.push(players.hub.dial(&gate.into(), Transport::WebSocket).unwrap());
-    }
+    let ways = [(nat.inner.local_addr().unwrap(), Transport::WebTransport), (gate, Transport::WebSocket)];
+    let dial = |hub: &mut Hub, nth: usize| hub.dial(&ways[nth % 2].0.into(), ways[nth % 2].1).unwrap();
+    let dialled = Instant::now();
+    let mut lines = Vec::from_iter((0..2 * EACH).map(|nth| dial(&mut players.hub, nth)));
     for round in 0..4u8 {
         let (started, mut heard) = (Instant::now(), std::collections::BTreeSet::new());
         while heard.len() < lines.len() {
             assert!(started.elapsed() < Duration::from_secs(40), "{} heard in round {round}", heard.len());
             (0..).zip(&lines).for_each(|(nth, &line)| players.hub.send(line, &[round, nth]));
             players.turn();
+            // A gate refuses a handshake that has waited for 3 s, as one may on a busy computer.
+            for (nth, line) in lines.iter_mut().enumerate() {
+                if let Some(why) = players.reason_for(*line) {
+                    assert!(
+                        round == 0 && !heard.contains(&(nth as u8)) && dialled.elapsed().as_secs() >= 3,
+                        "{why}"
+                    );
+                    *line = dial(&mut players.hub, nth);
+                }
+            }
             nat.turn();
             for thread in &mut threads {
                 thread.turn();
@@ -76,7 +85,53 @@ fn connections_spread_over_threads_and_stay_with_theirs_when_the_players_address
 }
 
 #[test]
+fn a_few_websockets_are_dealt_evenly() {
+    let identity = Identity::self_signed();
+    let (mut threads, gate) = hubs(&identity);
+    let mut players = End::new(Hub::dialling(&Trust::Pinned(vec![identity.hash()])).unwrap());
+    let started = Instant::now();
+    for dialled in 1..=12 {
+        players.hub.dial(&gate.into(), Transport::WebSocket).unwrap();
+        while threads.iter().map(|thread| thread.opened.len()).sum::<usize>() < dialled {
+            assert!(started.elapsed() < Duration::from_secs(40));
+            players.turn();
+            for thread in &mut threads {
+                thread.turn();
+                thread.opened.iter().for_each(|&id| thread.hub.admit(id, 1));
+            }
+        }
+        let counts = Vec::from_iter(threads.iter().map(|thread| thread.opened.len()));
+        assert!(counts.iter().all(|count| [dialled / 3, dialled.div_ceil(3)].contains(count)), "{counts:?}");
+    }
+}
+
+#[test]
+fn packets_that_are_sent_in_bulk_each_reach_their_own_thread() {
+    const LINES: u8 = 60;
+    let identity = Identity::self_signed();
+    let (mut threads, gate) = hubs(&identity);
+    let mut players = End::new(Hub::dialling(&Trust::Pinned(vec![identity.hash()])).unwrap());
+    players.hub.use_own_data_path(true);
+    players.hub.acknowledge_in_bulk(vec![(gate, 3.try_into().unwrap())]);
+    let dial = |_| players.hub.dial(&gate.into(), Transport::WebTransport).unwrap();
+    let (lines, started) = (Vec::from_iter((0..LINES).map(dial)), Instant::now());
+    let mut turn = |players: &mut End| {
+        assert!(started.elapsed() < Duration::from_secs(40));
+        players.turn();
+        threads.iter_mut().for_each(End::turn);
+        threads.iter_mut().for_each(|thread| thread.opened.iter().for_each(|&id| thread.hub.admit(id, 1)));
+        threads.iter().map(|thread| thread.messages.len()).sum::<usize>()
+    };
+    while players.hub.connections_on_own_data_path() < lines.len() {
+        turn(&mut players);
+    }
+    // Each is sent once, so none may go astray.
+    (0..).zip(&lines).for_each(|(nth, &line)| players.hub.send(line, &[nth]));
+    while turn(&mut players) < lines.len() {}
+}
+
+#[test]
 fn a_second_gate_cannot_share_the_first_ones_port() {
     let (_threads, address) = hubs(&Identity::self_signed());
-    assert!(Port::bind(address, 3).is_err());
+    assert!(Port::bind(&[address.ip()], address.port(), 3).is_err());
 }

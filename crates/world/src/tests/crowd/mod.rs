@@ -45,7 +45,8 @@ fn pressed() -> Scene {
 }
 
 fn hall(size: Point, walls: &[[f64; 4]]) -> Scene {
-    let blocks = walls.iter().map(|&rect| Block { rect: Bounds::from_metres(rect), height: units(2.0) });
+    let blocks =
+        walls.iter().map(|&rect| Block { rect: Bounds::from_metres(rect), height: units(2.0), underside: 0 });
     Scene::new(Venue::hall(place(size), blocks.collect()), seed())
 }
 

@@ -4,7 +4,7 @@ attribute vec4 place; // x, y, z, facing
 vec4 motion, manner, build;
 #else
 attribute vec4 motion; // stride, gait, recline, shove
-attribute vec4 manner; // seed, gesture, raise, and 1 during an emote
+attribute vec4 manner; // seed, gesture, raise, and 1 during an emote, or minus a badge
 attribute vec4 build; // the radius and height of the capsule that the venue steps, and the floor under it
 #endif
 
@@ -13,6 +13,9 @@ const vec3 SHIRTS[10] = vec3[](
   vec3(0.25, 0.1, 0.4), vec3(0.04, 0.25, 0.17), vec3(0.2), vec3(0.55, 0.16, 0.35), vec3(0.1, 0.35, 0.5));
 const vec3 HAIRS[5] = vec3[](
   vec3(0.012), vec3(0.03, 0.015, 0.008), vec3(0.09, 0.04, 0.015), vec3(0.42, 0.27, 0.08), vec3(0.22, 0.05, 0.015));
+
+// The glow sticks of the demo's two teams, and of its champions.
+const vec3 BADGES[3] = vec3[](vec3(1.0, 0.03, 0.3), vec3(0.02, 0.35, 1.0), vec3(1.0, 0.6, 0.02));
 
 // One of this person's traits, from 0 to 1.
 float trait(float nth) {
@@ -39,6 +42,7 @@ float leadingSide() {
 // Wristbands light up in waves that run out from the stage. During an emote one is white, so that it shows from afar.
 vec3 wristband() {
   float wave = sin(distance(place.xy, stageAt.xy) * 0.25 - beat * PI * 0.5);
+  if (manner.w < -0.5) return BADGES[int(-0.5 - manner.w) % 3] * (5.0 + 5.0 * wave * wave);
   return mix(mix(cool, warm, step(0.0, wave)) * (1.5 + 3.5 * wave * wave), vec3(8), manner.w);
 }
 

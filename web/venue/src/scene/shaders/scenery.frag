@@ -2,7 +2,7 @@
 uniform vec3 albedo;
 uniform sampler2D map;
 uniform bool hasMap;
-varying vec3 vAt;
+varying vec3 vAt, vTint;
 varying vec2 vUv;
 
 void main() {
@@ -13,5 +13,7 @@ void main() {
   vec3 light = sky + (warm + cool) * (0.1 + 0.04 * pulse) * reach * facing + 0.4 * spotlight(vAt);
   // From above no riser shows, so each height has a shade of its own.
   light *= 1.2 + 0.3 * sin(vAt.z * 5.6);
-  gl_FragColor = vec4(fogged(albedo * (hasMap ? texture2D(map, vUv).rgb : vec3(1)) * light, vAt), 1);
+  vec3 paint = albedo * vTint * (hasMap ? texture2D(map, vUv).rgb : vec3(1));
+  // Even a black wall must show.
+  gl_FragColor = vec4(fogged(max(paint, 0.03) * light, vAt), 1);
 }

@@ -8,11 +8,12 @@ varying float vPixel; // in metres
 
 // Works out what is kept of a nearer person.
 void unpack() {
-  float surfs = mod(speck.y, 2.0), emote = mod(floor(speck.y / 16.0), 16.0), emotes = min(emote, 1.0);
+  float surfs = mod(speck.y, 2.0), emote = mod(floor(speck.y / 16.0), 16.0);
+  float badge = max(emote - 8.0, 0.0), emotes = min(emote, 1.0) - min(badge, 1.0);
   float spell = beat / 16.0 + speck.x * 7.0, whim = chance(floor(spell) + floor(speck.x * 9973.0));
   float habit = smoothstep(0.0, 0.03, liveliness - whim) * smoothstep(0.0, 0.03, 0.5 - abs(fract(spell) - 0.5));
   motion = vec4(0, 0, surfs, 0);
-  manner = vec4(speck.x, 1.0 + mod(mix(floor(whim * 4096.0), emote - 1.0, emotes), 5.0), max(habit, emotes), emotes);
+  manner = vec4(speck.x, 1.0 + mod(mix(floor(whim * 4096.0), emote - 1.0, emotes), 5.0), max(habit, emotes), emotes - badge);
   build = vec4(0.173, 1.73, place.z - 1.6 * surfs, 0);
   build.y += 0.2 * (trait(10.0) - 0.5);
 }

@@ -5,8 +5,8 @@ use serde_json::{Value, json};
 
 use super::{hex, wide};
 use crate::{
-    Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdWriter, Down, Fragment, Held, Knows, Level, Passage,
-    Record, Seat, Size, Slice, View, envelopes,
+    Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdWriter, Down, Fragment, Held, Level, Passage, Record,
+    Seat, Size, Slice, View, envelopes,
 };
 
 const FIRST: u64 = 9_000;
@@ -75,12 +75,7 @@ pub fn vectors() -> Value {
         assert_eq!(Slice::decode(tick, key, None).unwrap().checksum(), slice.checksum());
         let mut packet = Vec::new();
         let disc = pieces.fine.disc([9_600, 3_200], 4);
-        assert!(CrowdWriter::new(Seat(0), 0, 0, tick, 1_000, &mut packet).fine(
-            tick,
-            &pieces.fine,
-            disc,
-            crate::Knows::ALL
-        ));
+        assert!(CrowdWriter::new(Seat(0), 0, 0, tick, 1_000, &mut packet).fine(tick, &pieces.fine, disc));
         let fine = Down::crowd(envelopes(&packet).next().unwrap().unwrap())
             .unwrap()
             .fragments()
@@ -99,11 +94,10 @@ pub fn vectors() -> Value {
                 "moves": it.moves, "corner": corner,
             })
         });
-        let noted = pieces.bytes_for(Code::Key, Knows::ALL);
-        let notes = Slice::decode(tick, noted, None).unwrap().notes;
+        let notes = Slice::decode(tick, key, None).unwrap().notes;
         let sizes = Vec::from_iter((0..slice.members.len()).map(|nth| notes.size_of(nth).eighths()));
         let vector = json!({
-            "notes_hex": hex(&noted[..noted.len() - key.len()]), "sizes": sizes,
+            "sizes": sizes,
             "newcomers": passages(&notes.newcomers), "leavers": passages(&notes.leavers),
             "tick": wide(tick.0), "key_hex": hex(key), "delta_hex": hex(delta), "fine_hex": hex(fine),
             "side": slice.level.0, "members": members.collect::<Value>(), "fines": fines,
@@ -119,10 +113,8 @@ fn a_piece_with_any_bit_changed_or_cut_short_is_refused_or_means_the_same() {
     let (mut held, mut refused) = (None, 0);
     let views = |slice: Slice| (Vec::from_iter(slice.members.iter().map(|member| member.view)), slice.notes);
     for coded in showings() {
-        let (tick, [key, delta]) = (
-            coded.tick(),
-            [Code::Key, Code::Usual].map(|code| coded.district(0).bytes_for(code, Knows::ALL)),
-        );
+        let (tick, [key, delta]) =
+            (coded.tick(), [Code::Key, Code::Usual].map(|code| coded.district(0).bytes(code)));
         let truth = Slice::decode(tick, if delta.is_empty() { key } else { delta }, held.as_ref()).unwrap();
         for piece in [key, delta] {
             let flipped = |bit: usize| {

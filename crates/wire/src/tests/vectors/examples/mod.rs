@@ -5,9 +5,9 @@ pub mod show;
 use quayside_world::{BodyId, Digest, InputNumber, Intent, Stance, Tick};
 
 use crate::{
-    Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, Holdings, Partner, PartnerState, PlayerId,
-    Pong, Purpose, Reason, Receipt, Refusal, Schedule, Seat, SessionId, Stamped, Terms, Tier, Time, Turnaway,
-    TurnedAway, Up, VERSION, VenuePart, View, Watch, Welcome,
+    Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, Holdings, PartName, Partner, PartnerState,
+    PlayerId, Pong, Purpose, Reason, Receipt, Refusal, Roles, Schedule, Seat, SessionId, Stamped, Terms,
+    Tier, Time, Turnaway, TurnedAway, Up, VERSION, VenuePart, VenueRoot, View, Watch, Welcome,
 };
 
 type Examples = Vec<(&'static str, Vec<u8>)>;
@@ -39,7 +39,6 @@ pub fn up() -> Examples {
         attempt: 2,
         budget_kbit: 150,
         wants_crowd: false,
-        knows: crate::Knows::NOTHING,
         camera: None,
         receipt: None,
         holdings: None,
@@ -53,7 +52,6 @@ pub fn up() -> Examples {
             "the whole crowd is wanted, and some has come",
             Up::Watch(Watch {
                 wants_crowd: true,
-                knows: crate::Knows::ALL,
                 camera: Some([12_800, 3_000]),
                 receipt: Some(Receipt { serial: 300, waited_ms: 12, heard: !4 }),
                 holdings: Some(Holdings::of(TICK, [TICK - 1, TICK - 35].into_iter())),
@@ -61,20 +59,26 @@ pub fn up() -> Examples {
             }),
         ),
         one("hello, to join", hello(1, Purpose::Join)),
+        one("hello, to queue", hello(1, Purpose::Queue)),
         one("hello, to resume", hello(2, Purpose::Resume { last_input: InputNumber(40) })),
         one("hello, to a partner", hello(2, Purpose::Partner { gate: 17 })),
         one("ping", Up::Ping { echo: u64::MAX - 1 }),
         one("a walk, then a jump with an emote", Up::Inputs { body: BODY, inputs }),
         one("leave", Up::Leave { body: BODY }),
         one("ask for exact state", Up::AskExact { tick: TICK, body: BODY }),
-        one("ask for the venue", Up::AskVenue { offset: 1024 }),
+        one("ask for the venue", Up::AskVenue { name: PartName(0x8123_4567_89ab_cdef) }),
         one("bye", Up::Bye { attempt: 2 }),
         one("stand by", Up::StandBy { ticket: "header.claims.signature" }),
         one("missed", Up::Missed(crate::Missed::of(TICK, 1 << 63 | 6))),
         one("missed long ago", Up::Missed(crate::Missed { newest: TICK, lacks: [6, 0, 1, 1 << 63] })),
-        one("hush", Up::Hush { attempt: 2 }),
-        one("cover", Up::Cover { attempt: 2, gate: 7 }),
-        one("partnered", Up::Partnered { serial: 3, state: PartnerState::Ready }),
+        one(
+            "roles",
+            Up::Roles(Roles { attempt: 2, serial: 3, partner: PartnerState::Ready, ..Roles::default() }),
+        ),
+        one(
+            "roles in a move",
+            Up::Roles(Roles { attempt: 3, covers_for: Some(7), has_former: true, ..Roles::default() }),
+        ),
         ("two seats in one packet", shared),
     ]
     .into_iter()
@@ -110,6 +114,7 @@ pub fn down() -> Examples {
                 since: Tick(120),
                 last_input,
                 terms: TERMS,
+                cluster: 0x7e57_ed01_2345_6789,
             }),
         ),
         one(
@@ -120,6 +125,13 @@ pub fn down() -> Examples {
         one(
             "answers of every kind",
             Down::Answers(BODY, answers.map(|(n, answer)| (InputNumber(n), answer)).into()),
+        ),
+        one(
+            "queued",
+            Down::Queued {
+                attempt: 1,
+                standing: crate::Standing { place: 120_000, wait_s: 3600, again_ms: 240_000 },
+            },
         ),
         one("backlogged", Down::Backlogged { for_ms: 1000 }),
         one("slow down", Down::SlowDown { retry_ms: 100 }),
@@ -148,7 +160,16 @@ pub fn down() -> Examples {
         one("try again", exact(Finding::TryAgain)),
         one(
             "part of a venue",
-            Down::VenuePart(VenuePart { tag: 1, total: 1027, offset: 1024, bytes: b"pit" }),
+            Down::VenuePart(VenuePart { name: PartName(0x8123_4567_89ab_cdef), bytes: b"pit" }),
+        ),
+        one(
+            "the root of a venue of two parts",
+            Down::VenueRoot(VenueRoot {
+                version: 3,
+                tag: 1,
+                depth: 1,
+                bytes: [0x8123_4567_89ab_cdef, 7].map(u64::to_le_bytes).as_flattened(),
+            }),
         ),
         one("move", Down::Move { address: "gate-2.example.com:4433" }),
         one(

@@ -17,7 +17,7 @@ fn song() -> CueDraft {
     CueDraft { tick: TICK, lasts: 5400, elapsed: 30, topic: "song".into(), data: r#"{"bpm":128}"#.into() }
 }
 
-pub fn up() -> [(&'static str, Up<'static>); 4] {
+pub fn up() -> [(&'static str, Up<'static>); 5] {
     [
         ("cues heard", Up::Cue(CueUp::Heard(CueNumber(12)))),
         (
@@ -26,10 +26,11 @@ pub fn up() -> [(&'static str, Up<'static>); 4] {
         ),
         ("ask who bodies are", Up::Who(WhoUp::Ask(vec![BODY, BodyId(70_000)]))),
         ("follow friends", Up::Who(WhoUp::Follow(vec![FRIEND, PlayerId(0)]))),
+        ("ask for an id's number", Up::Who(WhoUp::AskNumber("auth0|zoë".parse().unwrap()))),
     ]
 }
 
-pub fn down() -> [(&'static str, Down<'static>); 6] {
+pub fn down() -> [(&'static str, Down<'static>); 8] {
     let jump = CueDraft { tick: TICK + 60, topic: "jump".into(), ..CueDraft::default() };
     let cues = vec![
         Cue { number: CueNumber(10), by: None, says: song() },
@@ -47,6 +48,11 @@ pub fn down() -> [(&'static str, Down<'static>); 6] {
         ("a cue refused", Down::Cue(CueDown::Verdict { key: KEY, verdict: Err(CueRefusal::TooLate) })),
         ("people", Down::Who(WhoDown::People(people))),
         ("following", Down::Who(WhoDown::Following(vec![(FRIEND, Some(BODY)), (PlayerId(0), None)]))),
+        ("an id's number", Down::Who(WhoDown::Number("auth0|zoë".parse().unwrap(), FRIEND))),
+        (
+            "a board",
+            Down::Board(crate::Board { tick: TICK, module: 0xc0ffee << 32, bytes: [2, 0, 0, 7].into() }),
+        ),
     ]
 }
 
@@ -88,6 +94,7 @@ pub fn cue_down(message: CueDown) -> Value {
 pub fn who_up(message: WhoUp) -> Value {
     match message {
         WhoUp::Ask(bodies) => json!({ "kind": "AskWho", "bodies": bodies }),
+        WhoUp::AskNumber(id) => json!({ "kind": "AskNumber", "id": id }),
         WhoUp::Follow(players) => {
             json!({ "kind": "Follow", "players": Value::from_iter(players.iter().map(|it| wide(it.0))) })
         }
@@ -99,12 +106,13 @@ pub fn who_down(message: WhoDown) -> Value {
         WhoDown::People(people) => {
             let one = |(body, person)| match person {
                 None => json!({ "body": body }),
-                Some(Person { player, profile: Profile { role, name, look } }) => json!({
+                Some(Person { player, profile: Profile { role, name, look, .. } }) => json!({
                     "body": body, "person": { "role": role, "player": wide(player.0), "name": name, "look": look },
                 }),
             };
             json!({ "kind": "People", "people": Value::from_iter(people.into_iter().map(one)) })
         }
+        WhoDown::Number(id, player) => json!({ "kind": "Number", "player": wide(player.0), "id": id }),
         WhoDown::Following(friends) => {
             let one = |(player, body): (PlayerId, Option<BodyId>)| json!({ "player": wide(player.0), "body": body.unwrap_or_default() });
             json!({ "kind": "Following", "friends": Value::from_iter(friends.into_iter().map(one)) })

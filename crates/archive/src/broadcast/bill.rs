@@ -1,0 +1,73 @@
+//! What a broadcast tells apart from the bodies: who is playing, what, and when.
+
+use std::collections::BTreeMap;
+
+use quayside_cluster::protocol::cue_sheet::Posted;
+use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_wire::{Cue, Numbering, Profile, Schedule};
+use quayside_world::{BodyId, PlayerRole, Tick};
+
+#[derive(Clone, Debug, Default)]
+pub struct Bill {
+    /// No fan's profile is ever kept here, so none can get into a file.
+    performers: BTreeMap<BodyId, Profile>,
+    /// By number, each with the tick in which it runs out or is replaced.
+    cues: Vec<(Cue, Tick)>,
+    pub schedule: Option<Schedule>,
+    pub numbering: Option<Numbering>,
+    /// The operator has switched the broadcast off.
+    pub is_off_air: bool,
+}
+
+impl Bill {
+    pub fn new(
+        mut profiles: BTreeMap<BodyId, Profile>,
+        cues: &[Posted],
+        numbering: Option<Numbering>,
+    ) -> Bill {
+        profiles.retain(|_, profile| profile.role == PlayerRole::Performer);
+        let cues = cues.iter().map(|posted| (posted.cue.clone(), posted.ends)).collect();
+        Bill { performers: profiles, cues, schedule: None, numbering, is_off_air: false }
+    }
+
+    pub fn follow(&mut self, tick_events: &TickEvents) {
+        let performers = tick_events.profiles.iter().filter(|(_, it)| it.role == PlayerRole::Performer);
+        self.performers.extend(performers.cloned());
+        tick_events.leaves.iter().for_each(|(body, _)| _ = self.performers.remove(body));
+        tick_events.cues.iter().for_each(|cue| self.post(cue));
+        self.schedule = tick_events.schedule.or(self.schedule);
+        self.numbering = self.numbering.or(tick_events.numbering);
+        self.is_off_air = tick_events.off_air.unwrap_or(self.is_off_air);
+    }
+
+    fn post(&mut self, cue: &Cue) {
+        let mut ends = cue.says.until();
+        for (other, other_ends) in
+            self.cues.iter_mut().filter(|(other, _)| other.says.topic == cue.says.topic)
+        {
+            match other.says.tick <= cue.says.tick {
+                true => *other_ends = cue.says.tick.min(*other_ends),
+                false => ends = ends.min(other.says.tick),
+            }
+        }
+        self.cues.push((cue.clone(), ends));
+    }
+
+    pub(super) fn performer(&self, body: BodyId) -> Option<&Profile> {
+        self.performers.get(&body)
+    }
+
+    /// Whether a cue on this topic holds in any of these ticks.
+    pub(super) fn holds(&self, topic: &str, first: Tick, last: Tick) -> bool {
+        let mut spans = self.cues.iter().filter(|(cue, _)| &*cue.says.topic == topic);
+        spans.any(|(cue, ends)| cue.says.tick <= last && cue.says.tick.max(first) < *ends)
+    }
+
+    pub(super) fn forget_cues_before(&mut self, tick: Tick) {
+        self.cues.retain(|&(_, ends)| ends >= tick);
+    }
+
+    pub(super) fn cues(&self) -> impl Iterator<Item = &Cue> {
+        self.cues.iter().map(|(cue, _)| cue)
+    }
+}

@@ -1,0 +1,245 @@
+//! Keeps the archives' copies of the history alike, in a cluster that has no store which they all reach.
+//!
+//! Each archive tells the others which files it has, and fetches those that it lacks, newest first. That one rule spreads
+//! a new segment, fills an empty disk and replaces a file that has rotted.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_cluster::protocol::address::ArchiveId;
+use quayside_cluster::protocol::catalogue::{Catalogue, FileId, FileKind};
+use quayside_cluster::protocol::control::ClusterState;
+use quayside_cluster::protocol::history::Head;
+use quayside_cluster::protocol::lineage::Lineage;
+use quayside_cluster::protocol::message::{FetchHistory, HistoryFiles, OfferHistory};
+use quayside_cluster::{Address, Event, Layout, Message, Outbox};
+use quayside_wire::Time;
+use quayside_world::{TICKS_PER_SECOND, Tick};
+
+use crate::Job;
+use crate::history_writer::TRACK_EVERY;
+
+/// How often an archive with no news looks at its copy and tells the others. A fetch is given up after as long.
+const ROUND: Duration = Duration::from_secs(2);
+/// An archive that has said nothing for this long may have lost its disk.
+const OFFER_HOLDS: Duration = ROUND.saturating_mul(3);
+/// In one fetch.
+const MOST_FILES: usize = 64;
+/// A copy is said to lack only files that are this old. Younger ones are on their way.
+const OVERDUE_TICKS: u64 = 10 * TICKS_PER_SECOND;
+
+/// Work on this archive's copy.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Tend {
+    pub lineage: Lineage,
+    /// Where the log says that history ends.
+    pub head: Head,
+    /// To be stored.
+    pub received: HistoryFiles,
+    /// To be read, for another archive.
+    pub wanted: Vec<FileId>,
+    /// Also look for holes and rot.
+    pub surveys: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Tended {
+    /// Empty if the copy cannot be read, or is not this cluster's.
+    pub catalogue: Arc<Catalogue>,
+    /// Why it takes no files.
+    pub trouble: Option<String>,
+    pub hole: Option<String>,
+    /// Some of those that were wanted.
+    pub read: HistoryFiles,
+}
+
+pub(crate) struct Copies {
+    layout: Layout,
+    id: ArchiveId,
+    /// None until the disk has been read.
+    own: Option<Tended>,
+    /// Each with the time at which it came.
+    offers: BTreeMap<Address, (Arc<Catalogue>, Time)>,
+    /// Worked out from those two when either changes.
+    lacking: Catalogue,
+    /// When it first found a file to fetch.
+    first_lacked: Option<Time>,
+    /// Who was last asked for files, and when the next may be.
+    asked: Option<Address>,
+    fetch_at: Time,
+    received: HistoryFiles,
+    /// The other archives' fetches, oldest first, and one for each.
+    fetches: Vec<(Address, Vec<FileId>)>,
+    worker: Worker,
+    next_round: Time,
+    /// What it has last reported.
+    told: [Event; 2],
+    next_wake: Time,
+}
+
+enum Worker {
+    Idle,
+    /// There is no time to track it at while a job is out.
+    Tending {
+        for_peer: Option<Address>,
+        stores: bool,
+        track_at: Option<Time>,
+    },
+}
+
+impl Copies {
+    pub fn new(layout: Layout, id: ArchiveId) -> Copies {
+        Copies {
+            layout,
+            id,
+            own: None,
+            offers: BTreeMap::new(),
+            lacking: Catalogue::default(),
+            first_lacked: None,
+            asked: None,
+            fetch_at: Time::default(),
+            received: HistoryFiles::default(),
+            fetches: Vec::new(),
+            worker: Worker::Idle,
+            next_round: Time::default(),
+            told: [Event::CopyLacks { files: 0, why: None }, Event::StoreHasHole(None)],
+            next_wake: Time::NEVER,
+        }
+    }
+
+    /// Whether a majority of the archives have the segment that is named for this tick. Only then may the log drop it.
+    pub fn most_have(&self, tick: Tick) -> bool {
+        let all = self.offers.values().map(|(it, _)| it).chain(self.own.iter().map(|it| &it.catalogue));
+        let holders = all.filter(|it| tick <= it.cut || it.has(FileId { tick, kind: FileKind::Segment }));
+        2 * holders.count() > self.layout.archives.into()
+    }
+
+    /// This archive has added to its copy from the log.
+    pub fn has_grown(&mut self, now: Time) {
+        self.next_round = now;
+    }
+
+    pub fn hear(&mut self, now: Time, from: Address, message: Message) {
+        match message {
+            Message::OfferHistory(offer) => {
+                self.offers.insert(from, (offer.catalogue, now));
+                self.compare();
+            }
+            Message::FetchHistory(FetchHistory { mut files }) => {
+                files.truncate(MOST_FILES);
+                self.fetches.retain(|&(asker, _)| asker != from);
+                self.fetches.push((from, files));
+            }
+            // A late answer is as good as any. An empty one is waited out, so that nobody is asked in a loop.
+            Message::HistoryFiles(files) if self.received.0.is_empty() => self.received = files,
+            _ => {}
+        }
+    }
+
+    pub fn tracked(&mut self, now: Time, tended: Option<Tended>, out: &mut Outbox<Job>) {
+        let Worker::Tending { for_peer, stores, ref mut track_at } = self.worker else {
+            panic!("the copy was not being tended")
+        };
+        let Some(mut tended) = tended else {
+            *track_at = Some(now + TRACK_EVERY);
+            return;
+        };
+        self.worker = Worker::Idle;
+        if let Some(peer) = for_peer {
+            out.send(peer, std::mem::take(&mut tended.read));
+        }
+        if stores && tended.trouble.is_none() {
+            self.fetch_at = now;
+        }
+        for peer in self.layout.archives().filter(|&peer| peer != Address::Archive(self.id)) {
+            out.send(peer, OfferHistory { catalogue: tended.catalogue.clone() });
+        }
+        self.own = Some(tended);
+        self.compare();
+    }
+
+    pub fn wake(&mut self, now: Time, cluster_state: &ClusterState, out: &mut Outbox<Job>) {
+        if self.offers.extract_if(.., |_, (_, came)| now >= *came + OFFER_HOLDS).count() > 0 {
+            self.compare();
+        }
+        let overdue = self.lacking.count_through(cluster_state.kept.tick - OVERDUE_TICKS);
+        self.report(overdue, out);
+        self.next_wake = self.tend(now, cluster_state, overdue == 0, out).min(self.fetch(now, out));
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.next_wake
+    }
+
+    fn compare(&mut self) {
+        if let Some(own) = &self.own {
+            self.lacking = own.catalogue.lacking(&Vec::from_iter(self.offers.values().map(|(it, _)| &**it)));
+        }
+    }
+
+    /// A gap is called a hole only if no other copy can fill it.
+    fn report(&mut self, overdue: u64, out: &mut Outbox<Job>) {
+        let Some(Tended { trouble, hole, .. }) = &self.own else { return };
+        let lacks = Event::CopyLacks { files: overdue, why: trouble.clone().filter(|_| overdue > 0) };
+        let hole = Event::StoreHasHole(hole.clone().filter(|_| overdue == 0));
+        for (told, event) in self.told.iter_mut().zip([lacks, hole]).filter(|(told, it)| *told != it) {
+            told.clone_from(&event);
+            out.note(event);
+        }
+    }
+
+    /// Tells when to come back, as `fetch` does.
+    fn tend(&mut self, now: Time, state: &ClusterState, is_level: bool, out: &mut Outbox<Job>) -> Time {
+        if let Worker::Tending { track_at, .. } = &mut self.worker {
+            if track_at.take_if(|at| now >= *at).is_some() {
+                out.begin(Job::TrackTending);
+            }
+            return track_at.unwrap_or(Time::NEVER);
+        }
+        let (is_due, stores) = (now >= self.next_round, !self.received.0.is_empty());
+        if is_due {
+            self.next_round = now + ROUND;
+        } else if !stores && self.fetches.is_empty() {
+            return self.next_round;
+        }
+        let (for_peer, wanted) = (!self.fetches.is_empty()).then(|| self.fetches.remove(0)).unzip();
+        out.begin(Job::Tend(Box::new(Tend {
+            lineage: state.lineage,
+            head: state.head,
+            received: std::mem::take(&mut self.received),
+            wanted: wanted.unwrap_or_default(),
+            surveys: is_due && is_level && self.own.is_some(),
+        })));
+        self.worker = Worker::Tending { for_peer, stores, track_at: None };
+        Time::NEVER
+    }
+
+    /// Takes turns among the archives that have something to give.
+    fn fetch(&mut self, now: Time, out: &mut Outbox<Job>) -> Time {
+        let is_storing =
+            !self.received.0.is_empty() || matches!(self.worker, Worker::Tending { stores: true, .. });
+        let lacks_any = self.lacking.count_through(Tick(u64::MAX)) > 0;
+        if is_storing || !lacks_any {
+            return Time::NEVER;
+        }
+        // A cut cannot be undone, and an archive that has yet to be heard may have what came before it.
+        let takes_a_cut = self.own.as_ref().is_some_and(|it| it.catalogue.cut < self.lacking.cut);
+        let all_are_heard = self.offers.len() + 1 >= self.layout.archives.into();
+        let waits_until = *self.first_lacked.get_or_insert(now) + OFFER_HOLDS;
+        if takes_a_cut && !all_are_heard && now < waits_until {
+            return waits_until;
+        }
+        if now >= self.fetch_at {
+            let its_share = |its| self.lacking.clone().among(its).newest(MOST_FILES);
+            let givers = self.offers.iter().map(|(&peer, (its, _))| (peer, its_share(its)));
+            let givers = givers.filter(|(_, files)| !files.is_empty());
+            if let Some((peer, files)) = givers.min_by_key(|&(peer, _)| (Some(peer) <= self.asked, peer)) {
+                out.send(peer, FetchHistory { files });
+                self.asked = Some(peer);
+            }
+            self.fetch_at = now + ROUND;
+        }
+        self.fetch_at
+    }
+}

@@ -1,0 +1,340 @@
+//! Copies the log to the object store, a segment at a time.
+//!
+//! Any archive can write any segment, so nobody is elected. An archive starts to write when the cluster state's
+//! `archived` stops advancing, and stops when another archive gets ahead of it. The log keeps whatever is not
+//! archived, so while the store is away the log grows, and the archive does not.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_cluster::control_client::ControlClient;
+use quayside_cluster::protocol::address::{ArchiveId, Group, ShardId};
+use quayside_cluster::protocol::control::{ClusterState, Proposal};
+use quayside_cluster::protocol::history::{Head, SEGMENT_TICKS};
+use quayside_cluster::protocol::message::{Inputs, PullInputs, Whose};
+use quayside_cluster::protocol::packed::Packed;
+use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_cluster::source::Source;
+use quayside_cluster::{Address, Event, Layout, Outbox};
+use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
+use quayside_world::{Input, Tick};
+
+use super::copies::Copies;
+use super::history_checkpoint::HistoryCheckpoint;
+use super::{Job, Shipping, TickLog, Upload};
+
+/// The fewest ticks that one pull asks for. An archive that is behind asks for all that it lacks, or slow answers
+/// would leave it ever further behind. The log keeps each answer short, so that lanes do not wait.
+const PULL_TICKS: u64 = 3;
+const PULL_PATIENCE: Duration = Duration::from_millis(250);
+/// Each archive stays this far behind the one before it, so that if two are writing, one is soon overtaken and stops.
+const RANK_GAP: Duration = Duration::from_millis(500);
+/// An upload takes all the segments that are due, up to this many, so that a slow store is caught up with.
+pub const MOST_SEGMENTS: u64 = 16;
+pub(crate) const TRACK_EVERY: Duration = Duration::from_millis(20);
+const SHIP_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A store that has neither taken nor refused an upload in this long is reported.
+const AWAY_AFTER: Duration = Duration::from_secs(10);
+pub(crate) const PROPOSE_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+pub(super) struct HistoryWriter {
+    layout: Layout,
+    id: ArchiveId,
+    /// What the cluster state says, and since when.
+    archived: Option<(Tick, Time)>,
+    /// Every tick up to here is in the store. It can be ahead of the cluster state.
+    shipped: (Tick, Head),
+    /// The segments that this archive has stored beyond the cluster state's `archived`.
+    unlogged: Vec<Tick>,
+    /// The tick of the kept checkpoint. All ticks up to it are known to be sealed.
+    kept: Tick,
+    /// Why the store was last refused, if it was.
+    refusal: Option<String>,
+    is_away: bool,
+    hole: Option<String>,
+    propose_at: Time,
+    state: WriterState,
+    /// By shard.
+    sources: Vec<Source>,
+    pub history_checkpoint: HistoryCheckpoint,
+    next_wake: Time,
+}
+
+#[derive(Debug)]
+enum WriterState {
+    Standby,
+    Gathering(PendingUpload),
+    /// `next` is the job to begin and its time. There is none while the worker has one.
+    Shipping {
+        upload: Arc<Upload>,
+        since: Time,
+        next: Option<(Time, Job)>,
+    },
+}
+
+impl HistoryWriter {
+    pub fn new(layout: Layout, id: ArchiveId) -> HistoryWriter {
+        HistoryWriter {
+            layout,
+            id,
+            archived: None,
+            shipped: Default::default(),
+            unlogged: Vec::new(),
+            kept: Tick::OPENING,
+            refusal: None,
+            is_away: false,
+            hole: None,
+            propose_at: Time::default(),
+            state: WriterState::Standby,
+            sources: vec![Source::new(layout, id.index()); layout.shards.into()],
+            history_checkpoint: HistoryCheckpoint::default(),
+            next_wake: Time::NEVER,
+        }
+    }
+
+    pub fn hear(&mut self, now: Time, from: Address, inputs: Inputs) {
+        let Address::Log(Group::Shard(shard), replica) = from else { return };
+        if let (WriterState::Gathering(gathering), Some(source)) =
+            (&mut self.state, self.sources.get_mut(shard.index()))
+        {
+            source.answered(now, replica, inputs.leader);
+            gathering.hear(shard.index(), inputs);
+        }
+    }
+
+    pub fn tracked(&mut self, now: Time, shipping: Shipping, out: &mut Outbox<Job>) {
+        let WriterState::Shipping { upload, next, .. } = &mut self.state else {
+            panic!("no upload was on its way")
+        };
+        match shipping {
+            Shipping::UnderWay => *next = Some((now + TRACK_EVERY, Job::Track)),
+            Shipping::Failed => *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(upload.clone()))),
+            Shipping::Refused(why) => {
+                *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(upload.clone())));
+                self.note_refusal(Some(why), out);
+            }
+            Shipping::Arrived { head, segments, hole } => {
+                self.unlogged.extend(segments);
+                let last = upload.last();
+                self.reach(last, head, hole, out);
+                self.propose_at = now;
+                self.state = self.gather();
+            }
+        }
+    }
+
+    pub fn wake(
+        &mut self,
+        now: Time,
+        cluster_state: &ClusterState,
+        control: &mut ControlClient,
+        copies: Option<&Copies>,
+        out: &mut Outbox<Job>,
+    ) {
+        self.next_wake = Time::NEVER;
+        self.kept = cluster_state.kept.tick;
+        self.reach(cluster_state.archived, cluster_state.head, None, out);
+        self.update_state(now, cluster_state.archived);
+        if let WriterState::Gathering(gathering) = &mut self.state {
+            gathering.copy_tick_events(control);
+            let behind = FINAL_WITHIN + RANK_GAP * self.id.0.into();
+            self.next_wake = gathering.pull(now, &self.sources, cluster_state.schedule, behind, out);
+            // After a restart one upload must cover all that the log has not heard of, as a prune may cut there.
+            let is_in_reach = gathering.last() <= cluster_state.archived + MOST_SEGMENTS * SEGMENT_TICKS;
+            if is_in_reach && let Some(tick_logs) = gathering.take_if_complete() {
+                let (after, history_checkpoint) = (gathering.after, self.history_checkpoint.take());
+                let (lineage, receipt) = (cluster_state.lineage, control.receipt());
+                let upload = Arc::new(Upload { lineage, after, tick_logs, history_checkpoint, receipt });
+                self.state = WriterState::Shipping {
+                    next: Some((now, Job::Ship(upload.clone()))),
+                    upload,
+                    since: now,
+                };
+            }
+        }
+        if let WriterState::Shipping { next, .. } = &mut self.state {
+            if let Some((_, mut job)) = next.take_if(|(at, _)| now >= *at) {
+                if let Job::Ship(upload) = &mut job
+                    && upload.lineage != cluster_state.lineage
+                {
+                    Arc::make_mut(upload).lineage = cluster_state.lineage;
+                }
+                out.begin(job);
+            }
+            self.next_wake = next.as_ref().map_or(Time::NEVER, |(at, _)| *at);
+        }
+        self.note_absence(now, out);
+        if !matches!(self.state, WriterState::Standby) {
+            self.next_wake = self.next_wake.min(self.history_checkpoint.ask(now, self.layout, out));
+        }
+        control.keep_from(match &self.state {
+            WriterState::Gathering(gathering) => gathering.next_tick_events(),
+            _ => None,
+        });
+        self.unlogged.retain(|&segment| segment > cluster_state.archived);
+        let is_safe = copies.is_none_or(|it| self.unlogged.iter().all(|&segment| it.most_have(segment)));
+        if self.shipped.0 > cluster_state.archived && is_safe {
+            if now >= self.propose_at {
+                control.propose(Proposal::Archived(self.shipped.0, self.shipped.1), out);
+                self.propose_at = now + PROPOSE_EVERY;
+            }
+            self.next_wake = self.next_wake.min(self.propose_at);
+        }
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.next_wake
+    }
+
+    /// Notes that the store has every tick up to `tick`. Only the archive that wrote the latest segment reports a
+    /// hole.
+    fn reach(&mut self, tick: Tick, head: Head, hole: Option<String>, out: &mut Outbox<Job>) {
+        if tick > self.shipped.0 {
+            self.shipped = (tick, head);
+            self.note_refusal(None, out);
+            if std::mem::replace(&mut self.hole, hole) != self.hole {
+                out.note(Event::StoreHasHole(self.hole.clone()));
+            }
+        }
+    }
+
+    fn note_refusal(&mut self, refusal: Option<String>, out: &mut Outbox<Job>) {
+        if self.refusal != refusal {
+            self.refusal.clone_from(&refusal);
+            out.note(Event::StoreRefused(refusal));
+        }
+    }
+
+    /// An upload that another archive has overtaken holds nothing up.
+    fn note_absence(&mut self, now: Time, out: &mut Outbox<Job>) {
+        let is_away = self.refusal.is_none()
+            && matches!(&self.state, WriterState::Shipping { upload, since, .. }
+                if upload.last() > self.shipped.0 && now >= *since + AWAY_AFTER);
+        if std::mem::replace(&mut self.is_away, is_away) != is_away {
+            out.note(Event::StoreIsAway(is_away));
+        }
+    }
+
+    fn update_state(&mut self, now: Time, archived: Tick) {
+        let first_look = self.archived.is_none();
+        let since = self.archived.filter(|&(known, _)| known == archived).map_or(now, |(_, since)| since);
+        self.archived = Some((archived, since));
+        let stalled_at = since + TICK * SEGMENT_TICKS as u32 * (2 + u32::from(self.id.0));
+        match &self.state {
+            WriterState::Standby if now >= stalled_at || (first_look && self.id.0 == 0) => {
+                self.state = self.gather()
+            }
+            WriterState::Standby => self.next_wake = stalled_at,
+            WriterState::Gathering(gathering) if gathering.first <= archived => {
+                self.state = WriterState::Standby
+            }
+            // An upload that is with the store has to be waited for. One that has failed can be dropped.
+            WriterState::Shipping { upload, next: Some((_, Job::Ship(_))), .. }
+                if upload.tick_logs[0].tick_events.tick <= archived =>
+            {
+                self.state = WriterState::Standby;
+            }
+            _ => {}
+        }
+    }
+
+    fn gather(&self) -> WriterState {
+        let (first, after) = (self.shipped.0.next(), self.shipped.1);
+        let segments = (self.kept.since(self.shipped.0) / SEGMENT_TICKS).clamp(1, MOST_SEGMENTS);
+        let ticks = PendingUpload::of(first, segments * SEGMENT_TICKS, self.layout.shards.into());
+        WriterState::Gathering(PendingUpload { after, ..ticks })
+    }
+}
+
+/// An upload that is still being read from the log.
+#[derive(Debug)]
+pub(super) struct PendingUpload {
+    pub first: Tick,
+    after: Head,
+    tick_events: Vec<Arc<TickEvents>>,
+    inputs: Vec<Vec<Packed<Input>>>,
+    /// By shard.
+    pulls: Vec<Pull>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Pull {
+    from: Tick,
+    tries: u32,
+    overdue: Option<Time>,
+}
+
+impl PendingUpload {
+    pub fn of(first: Tick, ticks: u64, shards: usize) -> PendingUpload {
+        PendingUpload {
+            first,
+            after: Head::default(),
+            tick_events: Vec::new(),
+            inputs: vec![Vec::new(); ticks as usize],
+            pulls: vec![Pull { from: first, tries: 0, overdue: None }; shards],
+        }
+    }
+
+    fn last(&self) -> Tick {
+        self.first + self.inputs.len() as u64 - 1
+    }
+
+    fn next_tick_events(&self) -> Option<Tick> {
+        Some(self.first + self.tick_events.len() as u64).filter(|&tick| tick <= self.last())
+    }
+
+    pub fn copy_tick_events(&mut self, control: &ControlClient) {
+        while let Some(tick_events) = self.next_tick_events().and_then(|tick| control.tick_events(tick)) {
+            self.tick_events.push(tick_events.clone());
+        }
+    }
+
+    /// Asks each shard for ticks that started at least `behind` ago, and tells when to come back.
+    pub fn pull(
+        &mut self,
+        now: Time,
+        sources: &[Source],
+        schedule: Schedule,
+        behind: Duration,
+        out: &mut Outbox<Job>,
+    ) -> Time {
+        let (last, mut next_wake) = (self.last(), Time::NEVER);
+        for (shard, pull) in (0..).map(ShardId).zip(&mut self.pulls).filter(|(_, pull)| pull.from <= last) {
+            let least = last.min(pull.from + (PULL_TICKS - 1));
+            let mut due = pull.overdue.unwrap_or(schedule.start_of(least) + behind);
+            if now >= due {
+                pull.tries = if pull.overdue.is_some() { pull.tries + 1 } else { 0 };
+                let replica = sources[shard.index()].replica(pull.tries);
+                let through = schedule.tick_at(now - behind).clamp(least, last);
+                let bodies = Whose::Sealed { through, only: None };
+                let request = PullInputs { tag: pull.from.0, from: pull.from, bodies };
+                out.send(Address::Log(Group::Shard(shard), replica), request);
+                due = now + PULL_PATIENCE;
+                pull.overdue = Some(due);
+            }
+            next_wake = next_wake.min(due);
+        }
+        next_wake
+    }
+
+    pub fn hear(&mut self, shard: usize, answer: Inputs) {
+        let last = self.last();
+        let Some(pull) = self.pulls.get_mut(shard).filter(|pull| pull.from.0 == answer.tag) else { return };
+        let covered = pull.from..=answer.sealed.min(last);
+        if covered.is_empty() {
+            return;
+        }
+        for (tick, inputs) in answer.inputs.into_iter().filter(|(tick, _)| covered.contains(tick)) {
+            self.inputs[tick.since(self.first) as usize].push(inputs);
+        }
+        (pull.from, pull.overdue) = (covered.end().next(), None);
+    }
+
+    pub fn take_if_complete(&mut self) -> Option<Vec<TickLog>> {
+        let complete =
+            self.next_tick_events().is_none() && self.pulls.iter().all(|pull| pull.from > self.last());
+        let tick_log = |(tick_events, inputs)| TickLog { tick_events, inputs };
+        complete.then(|| self.tick_events.drain(..).zip(self.inputs.drain(..)).map(tick_log).collect())
+    }
+}

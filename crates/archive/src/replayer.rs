@@ -1,0 +1,105 @@
+//! Steps a world on from a checkpoint through its log, and follows which lot each body is in.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::packed::Packed;
+use quayside_cluster::protocol::show::Takings;
+use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_rules::{Acted, Ruling, WholeShow};
+use quayside_world::{Body, BodyId, Events, Input, Rules, World};
+
+use super::FullCheckpoint;
+
+pub struct Replayer {
+    world: World,
+    show: WholeShow,
+    /// What each lot reports of the show's rules in the last tick.
+    takings: BTreeMap<LotId, Arc<(u64, Takings)>>,
+    lots: BTreeMap<BodyId, LotId>,
+    /// The first half of the next tick is done.
+    has_moved: bool,
+}
+
+impl Replayer {
+    pub fn new(FullCheckpoint { checkpoint, lots }: &FullCheckpoint) -> Replayer {
+        let bodies = || lots.iter().flat_map(|(lot, bodies)| bodies.iter().map(move |body| (*body, *lot)));
+        let (venue, crowd) = (checkpoint.venue.clone(), bodies().map(|(body, _)| body).collect());
+        Replayer {
+            world: World::restore(checkpoint.tick, checkpoint.digest, venue, crowd),
+            lots: bodies().map(|(body, lot)| (body.id, lot)).collect(),
+            show: WholeShow::new(checkpoint.show.clone()),
+            takings: BTreeMap::new(),
+            has_moved: false,
+        }
+    }
+
+    /// To step ticks that earlier rules made.
+    pub fn under(self, rules: Rules) -> Replayer {
+        Replayer { world: self.world.under(rules), ..self }
+    }
+
+    pub fn world(&self) -> &World {
+        &self.world
+    }
+
+    /// The show's own rules, with the events of the last tick.
+    pub fn show(&self) -> &WholeShow {
+        &self.show
+    }
+
+    pub(crate) fn takings_of(&self, lot: LotId) -> Option<Arc<(u64, Takings)>> {
+        self.takings.get(&lot).cloned()
+    }
+
+    /// Does the half of the next tick that needs nothing from the log, unless that is done. The bodies are then of no tick.
+    pub fn move_crowd(&mut self) {
+        if !std::mem::replace(&mut self.has_moved, true) {
+            _ = self.world.advance();
+        }
+    }
+
+    /// `tick_events` are the next tick's, and `inputs` are sorted.
+    pub fn step(&mut self, tick_events: &TickEvents, inputs: &[Input]) {
+        assert_eq!(tick_events.tick, self.world.tick().next(), "ticks are replayed in order");
+        for handoff in &tick_events.handoffs {
+            self.lots.extend(handoff.bodies.iter().map(|&body| (body, handoff.taker)));
+        }
+        self.lots.extend(tick_events.joins.iter().map(|join| (join.body, join.lot)));
+        let joins = tick_events.joined();
+        let leaves = Vec::from_iter(tick_events.leaves.iter().map(|&(body, _)| body));
+        leaves.iter().for_each(|body| _ = self.lots.remove(body));
+        self.move_crowd();
+        self.has_moved = false;
+        let events = Events {
+            joins: &joins,
+            leaves: &leaves,
+            relocations: &tick_events.relocated(),
+            venue: tick_events.venue.as_ref(),
+            inputs,
+        };
+        self.takings.clear();
+        let lot_by_lot = |ruling: &Ruling, bodies: &mut [Body]| {
+            let (mut lots, mut all) = (BTreeMap::<LotId, (Vec<usize>, Vec<Body>)>::new(), Acted::default());
+            for ((at, body), lot) in bodies.iter().enumerate().zip(self.lots.values()) {
+                lots.entry(*lot).or_default().extend([(at, *body)]);
+            }
+            for (lot, (places, mut theirs)) in lots {
+                let acted = ruling.act(tick_events.tick, &mut theirs, inputs);
+                places.into_iter().zip(theirs).for_each(|(at, body)| bodies[at] = body);
+                all.add(&acted);
+                self.takings.extend(ruling.report(acted.takings).map(|report| (lot, report)));
+            }
+            all
+        };
+        self.show.act_by(self.world.resume(), events, tick_events, lot_by_lot);
+    }
+
+    /// Those that have any bodies.
+    pub fn lots(&self) -> Vec<(LotId, Packed<Body>)> {
+        let mut lots = BTreeMap::<LotId, Vec<Body>>::new();
+        self.world.bodies().iter().for_each(|body| lots.entry(self.lots[&body.id]).or_default().push(*body));
+        lots.into_iter().map(|(lot, bodies)| (lot, bodies.into())).collect()
+    }
+}

@@ -1,0 +1,592 @@
+//! Three archives against a scripted log, disks and store.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use quayside_cluster::protocol::address::{DirectorId, Group, NodeId, ReplicaId};
+use quayside_cluster::protocol::airing::Tuning;
+use quayside_cluster::protocol::control::{ClusterState, Proposal};
+use quayside_cluster::protocol::history::SEGMENT_TICKS;
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::{
+    CheckpointPart, CheckpointSynced, ControlUpdate, FetchCheckpointPart, Inputs, Register, SyncCheckpoint,
+    Whose,
+};
+use quayside_wire::Schedule;
+use quayside_world::{Body, BodyId, InputNumber, Intent, MemberHash, Place, StateSum, Venue};
+
+use super::*;
+use quayside_cluster::protocol::catalogue::{Catalogue, FileId, FileKind};
+use quayside_cluster::protocol::message::HistoryFiles;
+
+const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 3 };
+fn arrived() -> Shipping {
+    Shipping::Arrived { head: Head::default(), segments: Vec::new(), hole: None }
+}
+const DIRECTOR: Address = Address::Director(DirectorId(0));
+const NODE: Address = Address::Sim(NodeId(0));
+
+#[derive(Default)]
+struct Machine {
+    archive: Option<Archive>,
+    disk: BTreeMap<Tick, FullCheckpoint>,
+    full: bool,
+    upload: Option<Arc<Upload>>,
+    pulls: usize,
+    says_store_is_away: bool,
+    /// Its own copy of the history, if it keeps one.
+    copy: Option<Catalogue>,
+    says_it_lacks: u64,
+    /// What it computes the generation's first checkpoint to be.
+    derives: Option<FullCheckpoint>,
+}
+
+struct Rig {
+    now: Time,
+    cluster_state: ClusterState,
+    machines: [Machine; 3],
+    mail: VecDeque<(Address, usize, Message)>,
+    /// What the archives have said to directors and nodes.
+    heard: Vec<(usize, Message)>,
+    store: BTreeMap<Tick, TickLog>,
+    /// What the store does with an upload.
+    shipping: Shipping,
+    /// What the store's history comes to.
+    rebuilt: Option<FullCheckpoint>,
+    sent: usize,
+    /// The shards answer only in every so many milliseconds.
+    shard_pause: u64,
+    held: Vec<(Address, usize, Message)>,
+}
+
+fn input(tick: Tick, shard: u8) -> Input {
+    Input { body: BodyId(shard.into()), number: InputNumber(tick.0 as u32), intent: Intent::default() }
+}
+
+fn bodies(tick: u64, lot: u16) -> Packed<Body> {
+    vec![Body::arrive(BodyId(lot.into()), Place { x: tick as i32, y: 0 })].into()
+}
+
+fn checkpoint(tick: u64) -> Arc<Checkpoint> {
+    let lot = |lot: u16| (LotId(lot), MemberHash::of([BodyId(lot.into())]), StateSum::of(&bodies(tick, lot)));
+    Arc::new(Checkpoint {
+        tick: Tick(tick),
+        lots: vec![lot(0), lot(1)],
+        ..Checkpoint::opening(Venue::plaza())
+    })
+}
+
+fn segment(tick: Tick) -> FileId {
+    FileId { tick, kind: FileKind::Segment }
+}
+
+fn segments(ticks: impl Iterator<Item = Tick>) -> impl Iterator<Item = FileId> {
+    ticks.filter(|tick| tick.0.is_multiple_of(SEGMENT_TICKS)).map(segment)
+}
+
+impl Rig {
+    fn with_a_copy_on_each_machine() -> Rig {
+        let mut rig = Rig::new();
+        (0..3).for_each(|at| rig.start_with_an_empty_copy(at));
+        rig
+    }
+
+    fn start_with_an_empty_copy(&mut self, at: usize) {
+        self.machines[at].copy = Some(Catalogue::default());
+        self.start(at);
+    }
+
+    fn holders(&self, file: FileId) -> usize {
+        self.machines.iter().flat_map(|it| &it.copy).filter(|it| it.has(file)).count()
+    }
+
+    fn assert_every_copy_is_whole(&self) {
+        self.assert_history_is_whole_and_fresh();
+        let settled = Tick(1).through(self.cluster_state.archived - 2 * SEGMENT_TICKS);
+        assert_eq!(segments(settled).find(|&it| self.holders(it) < 3), None);
+    }
+
+    fn new() -> Rig {
+        let cluster_state = ClusterState {
+            lineage: Default::default(),
+            head: Default::default(),
+            version: 1,
+            rules: 1,
+            schedule: Schedule { tick: Tick::OPENING, starts: Time(0) },
+            venue: Venue::plaza().into(),
+            assignment: Default::default(),
+            director: DirectorId(0),
+            kept: Checkpoint::opening(Venue::plaza()).into(),
+            kept_hashes: Default::default(),
+            archived: Tick::OPENING,
+            overloaded: false,
+            closed: false,
+            airing: Default::default(),
+            admission: Default::default(),
+        };
+        let (machines, mail, heard, store) = Default::default();
+        let mut rig = Rig {
+            now: Time(0),
+            cluster_state,
+            machines,
+            mail,
+            heard,
+            store,
+            shipping: arrived(),
+            rebuilt: None,
+            sent: 0,
+            shard_pause: 1,
+            held: Vec::new(),
+        };
+        (0..3).for_each(|at| rig.start(at));
+        rig
+    }
+
+    fn start(&mut self, at: usize) {
+        let new = if self.machines[at].copy.is_some() { Archive::with_own_copy } else { Archive::new };
+        self.machines[at].archive = Some(new(LAYOUT, ArchiveId(at as u8), Default::default()));
+    }
+
+    fn offer(&mut self, at: usize, tick: u64) {
+        for lot in 0..2 {
+            let checkpoint_part =
+                CheckpointPart { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
+            self.mail.push_back((NODE, at, checkpoint_part.into()));
+        }
+        self.mail.push_back((
+            DIRECTOR,
+            at,
+            SyncCheckpoint { checkpoint: checkpoint(tick), hashes: Default::default(), receipt: None }.into(),
+        ));
+    }
+
+    fn log_kept(&mut self, tick: u64) {
+        self.cluster_state.kept = checkpoint(tick);
+        self.cluster_state.version += 1;
+    }
+
+    fn has_stored(&self, at: usize, tick: u64) -> bool {
+        self.heard.contains(&(at, CheckpointSynced { tick: Tick(tick) }.into()))
+    }
+
+    fn gives_back(&mut self, at: usize, tick: u64) -> bool {
+        self.mail.push_back((NODE, at, FetchCheckpointPart { tick: Tick(tick), lot: LotId(1) }.into()));
+        self.run(5);
+        let checkpoint_part = CheckpointPart { tick: Tick(tick), lot: LotId(1), bodies: bodies(tick, 1) };
+        self.heard.contains(&(at, checkpoint_part.into()))
+    }
+
+    fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.now = self.now + Duration::from_millis(1);
+            if (self.now.0 / 1000).is_multiple_of(self.shard_pause) {
+                self.mail.extend(self.held.drain(..));
+            }
+            let mail = std::mem::take(&mut self.mail);
+            (0..3).for_each(|at| self.turn(at, mail.iter().filter(|(_, to, _)| *to == at)));
+        }
+    }
+
+    fn turn<'a>(&mut self, at: usize, mail: impl Iterator<Item = &'a (Address, usize, Message)>) {
+        let Some(mut archive) = self.machines[at].archive.take() else { return };
+        let mut out = Outbox::default();
+        let letters =
+            mail.map(|(from, _, message)| archive.handle(self.now, *from, message.clone(), &mut out));
+        if letters.count() > 0 || self.now >= archive.next_wake() {
+            archive.wake(self.now, &mut out);
+        }
+        while !out.jobs.is_empty() {
+            let done = self.work(at, out.jobs.remove(0));
+            archive.finish(self.now, done, &mut out);
+            archive.wake(self.now, &mut out);
+        }
+        assert!(archive.next_wake() > self.now, "an archive would spin");
+        for event in out.events {
+            if let quayside_cluster::Event::StoreIsAway(is_away) = event {
+                self.machines[at].says_store_is_away = is_away;
+            } else if let quayside_cluster::Event::CopyLacks { files, .. } = event {
+                self.machines[at].says_it_lacks = files;
+            }
+        }
+        out.messages.into_iter().for_each(|(to, message)| self.deliver(at, to, message));
+        self.machines[at].archive = Some(archive);
+    }
+
+    fn work(&mut self, at: usize, job: Job) -> Done {
+        let machine = &mut self.machines[at];
+        match job {
+            Job::Save(full_checkpoint, _) => {
+                let tick = full_checkpoint.checkpoint.tick;
+                machine.disk.extend((!machine.full).then_some((tick, full_checkpoint)));
+                Done::Saved { tick, synced: !machine.full }
+            }
+            Job::Load(_) if machine.derives.is_some() => Done::Derived(machine.derives.clone().unwrap()),
+            Job::Load(tick) => Done::Loaded(tick, machine.disk.get(&tick).cloned()),
+            Job::Rebuild(checkpoint) => Done::Loaded(checkpoint.tick, self.rebuilt.clone()),
+            Job::DiscardBefore(tick) => {
+                machine.disk = machine.disk.split_off(&tick);
+                Done::Discarded
+            }
+            Job::Ship(upload) => {
+                machine.upload = Some(upload);
+                Done::Shipping(Shipping::UnderWay)
+            }
+            Job::SeekHistory => Done::HistorySought(Some(!self.store.is_empty())),
+            Job::SaveMark(mark) => Done::MarkSaved(Some(mark)),
+            Job::SeekReceipts => unreachable!("nobody asks"),
+            Job::Tend(tend) => {
+                let copy = machine.copy.as_mut().unwrap();
+                copy.extend(tend.received.0.iter().map(|it| it.0).filter(|_| !machine.full));
+                let read =
+                    tend.wanted.iter().filter(|&&it| copy.has(it)).take(5).map(|&it| (it, Bytes::new()));
+                let (read, trouble) = (HistoryFiles(read.collect()), machine.full.then(|| "full".into()));
+                Done::Tending(Some(Tended { catalogue: copy.clone().into(), trouble, hole: None, read }))
+            }
+            Job::TrackTending => unreachable!("it is done at once"),
+            Job::Track if machine.full && machine.copy.is_some() => Done::Shipping(Shipping::Failed),
+            Job::Track => {
+                let tick_logs = &machine.upload.as_ref().unwrap().tick_logs;
+                if self.shipping == arrived() {
+                    self.store.extend(
+                        tick_logs.iter().map(|tick_log| (tick_log.tick_events.tick, tick_log.clone())),
+                    );
+                }
+                let Some(copy) = &mut machine.copy else { return Done::Shipping(self.shipping.clone()) };
+                let ends =
+                    tick_logs.chunks(SEGMENT_TICKS as usize).map(|it| it.last().unwrap().tick_events.tick);
+                copy.extend(ends.clone().map(segment));
+                Done::Shipping(Shipping::Arrived {
+                    head: Head::default(),
+                    segments: ends.collect(),
+                    hole: None,
+                })
+            }
+        }
+    }
+
+    /// The log loses every eleventh request, and answers every other one twice.
+    fn deliver(&mut self, at: usize, to: Address, message: Message) {
+        let sealed = self.cluster_state.schedule.tick_at(self.now) - 10;
+        self.sent += 1;
+        let answer: Message = match (to, message) {
+            (_, Message::OfferHistory(_) | Message::FetchHistory(_) | Message::HistoryFiles(_))
+                if self.sent.is_multiple_of(11) =>
+            {
+                return;
+            }
+            (Address::Archive(peer), message) => {
+                return self.mail.push_back((Address::Archive(ArchiveId(at as u8)), peer.index(), message));
+            }
+            (Address::Log(..), _) if self.sent.is_multiple_of(11) => return,
+            (_, Message::Proposal(Proposal::Archived(tick, _))) => {
+                assert!(
+                    Tick(1).through(tick).all(|tick| self.store.contains_key(&tick)),
+                    "history has a hole"
+                );
+                if self.machines[at].copy.is_some() {
+                    let new = self.cluster_state.archived.next().through(tick);
+                    assert!(
+                        segments(new).all(|it| self.holders(it) >= 2),
+                        "the log drops what only one disk has"
+                    );
+                }
+                self.cluster_state.archived = self.cluster_state.archived.max(tick);
+                return self.cluster_state.version += 1;
+            }
+            (Address::Log(_, ReplicaId(0)), Message::AskRegister(_)) => return,
+            (_, Message::AskRegister(ask)) => Register { tick: ask.tick, bytes: "who".into() }.into(),
+            (_, Message::PullControl(pull)) => {
+                let ticks = pull.from.into_iter().flat_map(|from| from.through(sealed).take(20));
+                let tick_events =
+                    ticks.map(|tick| Arc::new(TickEvents { tick, ..TickEvents::default() })).collect();
+                ControlUpdate {
+                    terrain: Some(Default::default()),
+                    version: self.cluster_state.version,
+                    cues: None,
+                    cluster_state: Some(self.cluster_state.clone().into()),
+                    tick_events,
+                    sealed,
+                    ..ControlUpdate::default()
+                }
+                .into()
+            }
+            (Address::Log(Group::Shard(shard), _), Message::PullInputs(pull)) => {
+                let Whose::Sealed { through, .. } = pull.bodies else { panic!("an archive wants all") };
+                let sealed = sealed.min(through).min(pull.from + self.sent as u64 % 30);
+                let inputs = pull.from.through(sealed).map(|tick| (tick, vec![input(tick, shard.0)].into()));
+                self.machines[at].pulls += 1;
+                Inputs {
+                    tag: pull.tag,
+                    index: Default::default(),
+                    sealed,
+                    inputs: inputs.collect(),
+                    leader: None,
+                }
+                .into()
+            }
+            (_, message) => return self.heard.push((at, message)),
+        };
+        let twice = [(to, at, answer.clone()), (to, at, answer)];
+        match to {
+            Address::Log(Group::Shard(_), _) => self.held.extend(twice),
+            _ => self.mail.extend(twice),
+        }
+    }
+
+    fn assert_history_is_whole_and_fresh(&self) {
+        assert!(
+            self.cluster_state.archived + 3 * SEGMENT_TICKS >= self.cluster_state.schedule.tick_at(self.now)
+        );
+        for (&tick, tick_log) in &self.store {
+            let mut inputs = Vec::from_iter(tick_log.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
+            inputs.sort();
+            assert_eq!(inputs, [input(tick, 0), input(tick, 1)]);
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_is_stored_only_once_every_lot_matches_and_is_synced() {
+    let mut rig = Rig::new();
+    // An archive keeps nothing until it has heard the cluster state, which has the terrain.
+    rig.run(5);
+    let wrong = CheckpointPart { tick: Tick(30), lot: LotId(1), bodies: bodies(31, 1) };
+    rig.mail.push_back((NODE, 0, wrong.into()));
+    rig.offer(0, 30);
+    rig.run(500);
+    assert!(!rig.has_stored(0, 30), "a wrong checkpoint part was stored");
+
+    rig.machines[0].full = true;
+    rig.offer(0, 30);
+    rig.run(500);
+    assert!(!rig.has_stored(0, 30), "a full disk stored it");
+
+    rig.machines[0].full = false;
+    rig.run(600);
+    assert!(rig.has_stored(0, 30) && rig.gives_back(0, 30));
+}
+
+#[test]
+fn a_stored_checkpoint_outlives_a_restart_and_any_number_of_later_ones() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new();
+        for tick in (1..=3 * checkpoint_store::MOST_SLOTS as u64).map(|n| n * 30) {
+            rig.offer(0, tick);
+            rig.run(10);
+        }
+        assert!(!rig.gives_back(0, 60), "memory is not bounded");
+        if restarts {
+            rig.start(0);
+        }
+        rig.log_kept(60);
+        rig.run(320);
+        assert!(rig.gives_back(0, 60));
+        assert_eq!(rig.machines[0].disk.keys().next(), Some(&Tick(60)));
+    }
+}
+
+#[test]
+fn an_archive_with_an_empty_disk_fetches_the_kept_checkpoint_from_a_peer() {
+    let mut rig = Rig::new();
+    rig.offer(2, 30);
+    rig.machines[1].archive = None;
+    rig.log_kept(30);
+    rig.run(500);
+    assert!(rig.machines[0].disk.contains_key(&Tick(30)) && rig.gives_back(0, 30));
+}
+
+#[test]
+fn the_kept_checkpoint_is_rebuilt_from_the_store_when_nobody_has_it_and_only_a_true_one_is_given_out() {
+    let mut rig = Rig::new();
+    let rebuilt = |tick| FullCheckpoint {
+        checkpoint: checkpoint(30),
+        lots: (0..2).map(|lot| (LotId(lot), bodies(tick, lot))).collect(),
+    };
+    rig.log_kept(30);
+    for (as_of, is_given) in [(31, false), (30, true)] {
+        rig.rebuilt = Some(rebuilt(as_of));
+        rig.run(1000);
+        assert_eq!((rig.gives_back(0, 30), rig.has_stored(0, 30)), (is_given, is_given));
+    }
+}
+
+#[test]
+fn history_keeps_up_with_a_store_that_takes_ten_seconds_over_each_upload() {
+    let mut rig = Rig::new();
+    for _ in 0..20 {
+        rig.shipping = Shipping::UnderWay;
+        rig.run(10_000);
+        rig.log_kept(rig.cluster_state.schedule.tick_at(rig.now).0 / 30 * 30 - 30);
+        rig.shipping = arrived();
+        rig.run(25);
+    }
+    let behind = rig.cluster_state.schedule.tick_at(rig.now).since(rig.cluster_state.archived);
+    assert!(behind < 35 * 30, "history is {behind} ticks behind");
+}
+
+#[test]
+fn one_archive_writes_the_history_and_another_takes_over_when_it_dies() {
+    let mut rig = Rig::new();
+    rig.run(20_000);
+    rig.assert_history_is_whole_and_fresh();
+    assert_eq!(rig.machines[1].pulls + rig.machines[2].pulls, 0);
+
+    rig.machines[0].archive = None;
+    rig.run(20_000);
+    rig.assert_history_is_whole_and_fresh();
+}
+
+#[test]
+fn history_keeps_up_with_shards_that_are_slow_to_answer() {
+    let mut rig = Rig::new();
+    rig.shard_pause = 200;
+    rig.run(60_000);
+    rig.assert_history_is_whole_and_fresh();
+}
+
+#[test]
+fn a_store_that_is_away_delays_no_checkpoint_and_loses_no_history() {
+    for away in [Shipping::UnderWay, Shipping::Failed] {
+        let mut rig = Rig::new();
+        rig.shipping = away;
+        rig.run(30_000);
+        rig.offer(0, 900);
+        rig.run(2);
+        assert!(rig.has_stored(0, 900) && rig.cluster_state.archived == Tick::OPENING);
+
+        rig.shipping = arrived();
+        rig.run(60_000);
+        rig.assert_history_is_whole_and_fresh();
+        let before = rig.machines.each_ref().map(|machine| machine.pulls);
+        rig.run(4_000);
+        let on_duty = rig.machines.iter().zip(before).filter(|(machine, before)| machine.pulls > *before);
+        assert_eq!(on_duty.count(), 1);
+    }
+}
+
+#[test]
+fn a_store_that_fails_or_hangs_is_reported_until_it_takes_history_again() {
+    for away in [Shipping::UnderWay, Shipping::Failed] {
+        let mut rig = Rig::new();
+        let mut is_reported_after = |shipping, ms| {
+            rig.shipping = shipping;
+            rig.run(ms);
+            rig.machines.iter().any(|machine| machine.says_store_is_away)
+        };
+        assert!(!is_reported_after(arrived(), 15_000) && !is_reported_after(away.clone(), 5_000));
+        assert!(is_reported_after(away, 10_000));
+        assert!(!is_reported_after(arrived(), 2_000));
+    }
+}
+
+#[test]
+fn later_checkpoints_do_not_crowd_out_the_one_that_a_replay_has_reached() {
+    let mut rig = Rig::new();
+    for tick in (20..20 + checkpoint_store::MOST_SLOTS as u64).chain([1]).map(|n| n * 30) {
+        rig.offer(0, tick);
+        rig.run(10);
+    }
+    assert!(rig.has_stored(0, 30));
+}
+
+#[test]
+fn a_checkpoint_that_leaves_memory_while_it_is_being_synced_is_read_back() {
+    let (mut checkpoint_store, mut out, now) =
+        (CheckpointStore::new(LAYOUT, ArchiveId(0)), Outbox::default(), Time(0));
+    let checkpoint_part =
+        |tick, lot| CheckpointPart { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
+    (0..2).for_each(|lot| checkpoint_store.put_part(checkpoint_part(30, lot)));
+    checkpoint_store.sync(
+        now,
+        DIRECTOR,
+        SyncCheckpoint { checkpoint: checkpoint(30), hashes: Default::default(), receipt: None },
+        &mut out,
+    );
+    checkpoint_store.wake(now, None, None, &mut out);
+    assert!(matches!(out.jobs.pop(), Some(Job::Save(..))));
+
+    (2..2 + checkpoint_store::MOST_SLOTS as u64)
+        .for_each(|later| checkpoint_store.put_part(checkpoint_part(30 * later, 0)));
+    checkpoint_store.sync(
+        now,
+        DIRECTOR,
+        SyncCheckpoint { checkpoint: checkpoint(30), hashes: Default::default(), receipt: None },
+        &mut out,
+    );
+    checkpoint_store.saved(now, Tick(30), true, &mut out);
+    checkpoint_store.wake(now, None, None, &mut out);
+    assert_eq!(out.jobs, [Job::Load(Tick(30))]);
+}
+
+#[test]
+fn a_checkpoint_goes_to_history_with_its_register_though_a_control_replica_is_silent() {
+    let mut rig = Rig::new();
+    rig.run(10_500);
+    rig.offer(0, 300);
+    let shipped = (0..50).find_map(|_| {
+        rig.run(100);
+        rig.machines[0].upload.as_ref()?.history_checkpoint.clone()
+    });
+    let (full_checkpoint, register) = shipped.unwrap();
+    assert_eq!((full_checkpoint.checkpoint, register), (checkpoint(300), "who".into()));
+}
+
+#[test]
+fn history_outlives_the_loss_of_each_archives_disk_in_turn() {
+    let mut rig = Rig::with_a_copy_on_each_machine();
+    for at in 0..3 {
+        rig.run(10_000);
+        rig.machines[at] = Machine::default();
+        rig.run(20_000);
+        rig.assert_history_is_whole_and_fresh();
+        rig.start_with_an_empty_copy(at);
+        rig.run(20_000);
+        rig.assert_every_copy_is_whole();
+    }
+}
+
+#[test]
+fn the_log_keeps_what_only_one_disk_has_taken_and_the_others_say_that_they_are_behind() {
+    let mut rig = Rig::with_a_copy_on_each_machine();
+    (rig.machines[1].full, rig.machines[2].full) = (true, true);
+    rig.run(60_000);
+    rig.log_kept(900);
+    rig.run(500);
+    assert_eq!(rig.cluster_state.archived, Tick::OPENING);
+    assert_eq!(rig.machines.each_ref().map(|it| it.says_it_lacks), [0, 10, 10]);
+
+    (rig.machines[1].full, rig.machines[2].full) = (false, false);
+    rig.run(30_000);
+    rig.assert_every_copy_is_whole();
+    assert_eq!(rig.machines.each_ref().map(|it| it.says_it_lacks), [0; 3]);
+}
+
+#[test]
+fn a_generations_first_bodies_are_given_out_only_once_two_archives_have_computed_them() {
+    // The tick whose bodies each machine comes to. With 0 it has lost its folder.
+    for (results, opens) in
+        [([30, 31, 31], false), ([30, 0, 0], false), ([30, 31, 30], true), ([0, 30, 30], true)]
+    {
+        let mut rig = Rig::new();
+        for (machine, result) in rig.machines.iter_mut().zip(results).filter(|it| it.1 > 0) {
+            let lots = (0..2).map(|lot| (LotId(lot), bodies(result, lot))).collect();
+            machine.derives = Some(FullCheckpoint { checkpoint: checkpoint(30), lots });
+        }
+        rig.log_kept(30);
+        rig.run(2000);
+        assert_eq!([0, 1, 2].map(|at| rig.gives_back(at, 30)), [opens; 3], "{results:?}");
+    }
+}
+
+#[test]
+fn an_archive_helps_to_keep_no_checkpoint_until_the_log_has_its_word_on_the_broadcast() {
+    let (mut rig, id) = (Rig::new(), ArchiveId(0));
+    for channel in [Some(Channel::of("live")), None] {
+        rig.cluster_state.airing.tune(id, Tuning { channel, after: 0, archives: 3 }, Tick(0));
+        rig.cluster_state.version += 1;
+        rig.run(500);
+        rig.offer(0, 30);
+        rig.run(500);
+        assert_eq!(rig.has_stored(0, 30), channel.is_none());
+    }
+}

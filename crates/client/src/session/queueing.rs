@@ -1,0 +1,69 @@
+//! Waiting in the venue's queue. The venue keeps the place, so a session only has to say hello when it has been told to.
+
+use std::time::Duration;
+
+use quayside_wire::{HANG_UP_FROM, Standing};
+
+use super::watch::WORD_WITHIN;
+use super::{ASK_AGAIN_AFTER, Event, Line, Session};
+
+/// Where a player stands in the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct QueuePlace {
+    /// The next to get in has place 1.
+    pub place: u32,
+    /// A guess, by how fast the queue has lately moved. None if it has not.
+    pub wait: Option<Duration>,
+}
+
+#[derive(Debug, Default)]
+pub struct Queueing {
+    pub is_wanted: bool,
+    /// What the present gate last said.
+    pub is_called: Option<bool>,
+    pub must_hang_up: bool,
+    /// No gate is dialled before this.
+    pub away_until: Duration,
+    pub place: Option<QueuePlace>,
+}
+
+impl Session {
+    /// Has the player wait their turn where they would be turned away for want of room. [`Event::Queued`] tells how that stands.
+    pub fn wait_in_queue(&mut self) {
+        self.queueing.is_wanted = true;
+    }
+
+    /// The latest that the player was told, until they are in or have been turned away.
+    pub fn queue_place(&self) -> Option<QueuePlace> {
+        self.queueing.place
+    }
+
+    pub(super) fn on_queued<'a>(
+        &mut self,
+        now: Duration,
+        standing: Standing,
+        tell: &mut impl FnMut(Event<'a>),
+    ) {
+        let (round_trip, again) = (self.round_trip(), now + standing.again());
+        let was_called = self.queueing.is_called.replace(standing.is_called());
+        self.watch.on_answer(now);
+        if standing.again() >= HANG_UP_FROM {
+            (self.line, self.queueing.must_hang_up, self.queueing.away_until) = (Line::None, true, again);
+        } else if was_called == Some(true) && !standing.is_called() {
+            // A new attempt has no partner.
+            self.greet(now, now + round_trip + WORD_WITHIN);
+            self.opened(now);
+        } else if let Line::Greeting { hello_due, .. } = &mut self.line {
+            if was_called == Some(false) || !standing.is_called() {
+                (*hello_due, self.ping_due) = (again, again);
+            }
+            // One hello may be lost.
+            self.watch.on_held(again + round_trip + ASK_AGAIN_AFTER);
+        }
+        let wait = (standing.wait_s > 0).then(|| Duration::from_secs(standing.wait_s.into()));
+        let place = QueuePlace { place: standing.place, wait };
+        if place.place > 0 && self.queueing.place.replace(place) != Some(place) {
+            tell(Event::Queued(place));
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Who is who. A gate asks the control group only what its players ask it, and remembers the answers.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use quayside_cluster::protocol::address::{Group, ReplicaId};
+use quayside_cluster::protocol::message::{AskPeople, People};
+use quayside_cluster::{Address, Layout};
+use quayside_wire::{Down, MAX_FRIENDS, MAX_LOOKUPS, Numbering, Person, PlayerId, Time, WhoDown, WhoUp};
+use quayside_world::BodyId;
+use rustc_hash::FxHashMap;
+
+use crate::Out;
+use crate::outgoing::Outgoing;
+use crate::players::{Player, Players};
+
+const ASK_EVERY: Duration = Duration::from_millis(25);
+/// A question is put to the control group once. If there is no reply within this, its player asks again.
+const REPLY_WITHIN: Duration = Duration::from_millis(100);
+/// Whose a body is never changes, but a friend may come and go.
+const BODY_BELIEVED_FOR: Duration = Duration::from_secs(1);
+/// Beyond this, those who came first are forgotten.
+const MOST_PEOPLE: usize = 1 << 17;
+const MOST_QUEUED: usize = 1024;
+
+#[derive(Debug, Default)]
+pub struct Directory {
+    pub numbering: Option<Numbering>,
+    people: BTreeMap<BodyId, Option<Person>>,
+    /// Each with when it was heard.
+    bodies: FxHashMap<PlayerId, (Option<BodyId>, Time)>,
+    /// Questions that need the control group, in turn, each with its asker.
+    queued: VecDeque<(BodyId, WhoUp)>,
+    /// Those that have been put to it, each with when it is given up.
+    asked: Vec<(BodyId, WhoUp, Time)>,
+    /// Friends whom joiners want to arrive beside.
+    sought: BTreeSet<PlayerId>,
+    replica: ReplicaId,
+    next_ask: Time,
+    next_sweep: Time,
+}
+
+impl Directory {
+    pub fn hear_player(&mut self, now: Time, question: WhoUp, player: &mut Player, outgoing: &mut Outgoing) {
+        if player.meter.questions.take(now)
+            && let Some(rest) = self.serve(now, question, player, outgoing)
+            && self.queued.len() < MOST_QUEUED
+        {
+            self.queued.push_back((player.body, rest));
+        }
+    }
+
+    pub fn hear_control(&mut self, now: Time, reply: People, players: &mut Players, outgoing: &mut Outgoing) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + BODY_BELIEVED_FOR;
+            self.bodies.retain(|_, (_, heard)| now < *heard + BODY_BELIEVED_FOR);
+        }
+        self.people.extend(reply.people);
+        self.bodies.extend(reply.bodies.into_iter().map(|(player, body)| (player, (body, now))));
+        for (asker, question, until) in std::mem::take(&mut self.asked) {
+            let rest =
+                players.get(asker).and_then(|mut player| self.serve(now, question, &mut player, outgoing));
+            self.asked.extend(rest.filter(|_| now < until).map(|rest| (asker, rest, until)));
+        }
+        while self.people.len() > MOST_PEOPLE {
+            self.people.pop_first();
+        }
+    }
+
+    /// None while the control group is being asked.
+    pub fn seek(&mut self, now: Time, player: PlayerId) -> Option<Option<BodyId>> {
+        let known = self.body_of(now, player);
+        if known.is_none() && self.sought.len() < AskPeople::MOST / 2 {
+            self.sought.insert(player);
+        }
+        known
+    }
+
+    fn body_of(&self, now: Time, player: PlayerId) -> Option<Option<BodyId>> {
+        self.bodies.get(&player).filter(|(_, heard)| now < *heard + BODY_BELIEVED_FOR).map(|&(body, _)| body)
+    }
+
+    /// Answers as much as is known, and returns the rest.
+    fn serve(
+        &self,
+        now: Time,
+        question: WhoUp,
+        player: &mut Player,
+        outgoing: &mut Outgoing,
+    ) -> Option<WhoUp> {
+        match question {
+            WhoUp::Ask(mut bodies) => {
+                let known = bodies.extract_if(.., |body| self.people.contains_key(body));
+                let people = Vec::from_iter(known.map(|body| (body, self.people[&body].clone())));
+                if !people.is_empty() {
+                    player.reply(now, Down::Who(WhoDown::People(people)), outgoing);
+                }
+                (!bodies.is_empty()).then_some(WhoUp::Ask(bodies))
+            }
+            WhoUp::AskNumber(id) => {
+                let number = self.numbering?.number_of(&id);
+                player.reply(now, Down::Who(WhoDown::Number(id, number)), outgoing);
+                None
+            }
+            WhoUp::Follow(friends) => {
+                let body_of =
+                    |friend| player.friends.body_in_view(friend).map(Some).or(self.body_of(now, friend));
+                let following =
+                    Option::<Vec<_>>::from_iter(friends.iter().map(|&it| Some((it, body_of(it)?))));
+                let Some(following) = following else { return Some(WhoUp::Follow(friends)) };
+                player.friends.follow(&following);
+                player.reply(now, Down::Who(WhoDown::Following(following)), outgoing);
+                None
+            }
+        }
+    }
+
+    /// The replicas take turns, so none has all the work and a dead one costs a moment.
+    pub fn wake(&mut self, now: Time, layout: Layout, out: &mut Out) {
+        if now < self.next_wake() {
+            return;
+        }
+        (self.next_ask, self.replica) = (now + ASK_EVERY, layout.replica_after(self.replica));
+        self.asked.retain(|&(.., until)| now < until);
+        let (mut bodies, mut players) = (BTreeSet::new(), std::mem::take(&mut self.sought));
+        while (bodies.len() + MAX_LOOKUPS).max(players.len() + MAX_FRIENDS) <= AskPeople::MOST
+            && let Some((asker, question)) = self.queued.pop_front()
+        {
+            match &question {
+                WhoUp::Ask(asked) => bodies.extend(asked),
+                WhoUp::Follow(friends) => players.extend(friends),
+                WhoUp::AskNumber(_) => {}
+            }
+            self.asked.push((asker, question, now + REPLY_WITHIN));
+        }
+        let ask = AskPeople { bodies: bodies.into_iter().collect(), players: players.into_iter().collect() };
+        out.send(Address::Log(Group::Control, self.replica), ask);
+    }
+
+    pub fn next_wake(&self) -> Time {
+        if self.queued.is_empty() && self.sought.is_empty() { Time::NEVER } else { self.next_ask }
+    }
+}

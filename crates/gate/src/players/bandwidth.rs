@@ -1,0 +1,477 @@
+//! The bytes that one gate may send one player: a token bucket, which is spent in strict order of priority.
+//!
+//! No second holds more than a bucket's rate and depth. A player's budget is for all gates together, so it is split:
+//!
+//! | Bucket | Depth | Fills, while the backup may be sending | And while it has promised not to |
+//! |---|---|---|---|
+//! | The *primary's*, the player's own gate | [`DEPTH`] | With what the backup's share leaves | With the whole rate |
+//! | The *backup's*, any other | [`BACKUP_DEPTH`] | With its share | With a [`TRICKLE`] |
+//!
+//! Replies and final ticks may empty a bucket. Answers, cues and look-ups leave what the next final ticks need. What the player
+//! can do without takes only what would otherwise overflow. See `journal/one-bucket.md`.
+
+use std::time::Duration;
+
+use quayside_wire::{TICK, Time, Watch};
+
+/// What the primary's bucket holds on the lowest budget, and on the highest: a full packet and a reply. Other budgets lie on
+/// the line between, as each byte of depth costs one of rate.
+const DEPTH: [usize; 2] = [1_000, 1_500];
+/// The same for the backup's: a few final ticks, and the longest cue.
+const BACKUP_DEPTH: [usize; 2] = [550, 700];
+/// A packet with the longest cue, and answers.
+const A_CUE: usize = 800;
+/// Rates are in bytes a second. This is for a backup's welcome and pongs.
+const TRICKLE: usize = 150;
+/// What a backup needs for a frame of final state and performers in each tick.
+const FOR_EVERY_TICK: usize = 10_500;
+/// Where that would leave the primary short, it saves ticks up, and needs this for them and for cues. But it has no more than
+/// this much of the rate, in hundredths.
+const FOR_SAVED_TICKS: usize = 5_900;
+const BACKUP_SHARE: usize = 45;
+/// One that stands in with the whole crowd has so many bytes for each tick. It begins only once the primary has left more than that unused.
+const STANDING_IN: usize = 1_025;
+/// Under the ceiling, what a player with a partner can do without leaves so many bytes of each second unused. That is what a backup can have sent
+/// before the primary hears of it, or 23 ms of packets that their path has bunched.
+const HEADROOM: usize = 800;
+/// Two packets, which keep what comes in during a stall of 110 ms.
+const FOR_STALLS: usize = 2_400;
+/// No line is taken to be thinner than this, which the nearest need.
+const THINNEST: usize = 9_000;
+/// Under this, frames come in every second tick. Packets' headers would leave room for little else.
+const NARROW: usize = 17_000;
+/// A pong, in a packet of its own.
+const A_REPLY: usize = 150;
+/// The layer of finer places stops at this much of the rate, in hundredths. So a player who has the whole crowd stays
+/// under their budget even if their path holds packets up for 100 ms, and delivers them together.
+const DETAIL_SHARE: i64 = 95;
+/// Tokens are millionths of a byte, so that a rate times microseconds is exact.
+const BYTE: i64 = 1_000_000;
+const SECOND: Duration = Duration::from_secs(1);
+
+pub fn bytes_a_second(budget_kbit: u16) -> usize {
+    usize::from(budget_kbit.clamp(*Watch::BUDGETS_KBIT.start(), *Watch::BUDGETS_KBIT.end())) * 125
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Share {
+    Primary,
+    Backup,
+}
+
+/// What the other gate may be sending, or this one if it is the backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    /// There is no other. On a low budget the primary then borrows a backup's depth and trickle, and pays a second's back when that ends.
+    Nothing,
+    FinalTicks,
+    /// The same, while the primary's thread often stalls. It gives [`FOR_STALLS`] of its rate for as much depth, and pays that once more when it stops.
+    AmidStalls,
+    /// The backup stands in.
+    WholeCrowd,
+    /// The player is changing gate or partner, so there may be two primaries, or two backups.
+    Move,
+}
+
+#[derive(Debug)]
+pub struct BandwidthBudget {
+    /// What may be sent, and no more. The other two never exceed it.
+    tokens: i64,
+    /// The same at the rate that the line carries, less what the path has held up. And at the rate for finer places.
+    spare: i64,
+    detail: i64,
+    filled: Time,
+    /// It fills at the first rate until then, and at the second after.
+    lease: Time,
+    rates: [u16; 2],
+    depth: u16,
+    share: Share,
+    sharing: Sharing,
+    budget: u16,
+    line: u16,
+    /// What has been spent since this was last taken.
+    tally: u16,
+    /// What the last frame took, which the next is taken to need.
+    frame: u16,
+    /// When the next final ticks must leave.
+    finals_due: Time,
+}
+
+const _: () = assert!(size_of::<BandwidthBudget>() <= 64, "every frame reads it");
+
+impl BandwidthBudget {
+    pub fn new(now: Time, share: Share) -> BandwidthBudget {
+        let tokens = DEPTH[1] as i64 * BYTE;
+        let mut traffic = BandwidthBudget {
+            tokens,
+            spare: tokens,
+            detail: tokens,
+            filled: now,
+            lease: now,
+            rates: [0; 2],
+            depth: 0,
+            share,
+            sharing: Sharing::FinalTicks,
+            budget: 0,
+            line: 0,
+            tally: 0,
+            frame: 0,
+            finals_due: Time::NEVER,
+        };
+        traffic.set_limits(u16::MAX, None);
+        traffic
+    }
+
+    /// No second passes the player's budget. What their `line` carries only limits what they can do without.
+    pub fn set_limits(&mut self, budget_kbit: u16, line: Option<usize>) {
+        self.budget = bytes_a_second(budget_kbit) as u16;
+        self.line = line.map_or(u16::MAX, |line| line.clamp(THINNEST, u16::MAX.into()) as u16);
+        self.work_out_rates();
+    }
+
+    /// A primary is alone `until` then, and a backup may send until then.
+    #[inline]
+    pub fn grant(&mut self, now: Time, share: Share, until: Time, sharing: Sharing) {
+        // A primary that was alone has only now heard what its backup did meanwhile.
+        if share == Share::Backup || self.share == Share::Backup || self.is_shared() {
+            self.fill(now);
+        }
+        self.lease = until;
+        if (share, sharing) != (self.share, self.sharing) {
+            self.tokens -= self.borrowed() as i64 * BYTE;
+            self.spare -= self.for_stalls() as i64 * BYTE;
+            (self.share, self.sharing) = (share, sharing);
+            self.work_out_rates();
+        }
+        self.fill(now);
+    }
+
+    /// The player has come from a gate that is still the primary for a tick.
+    pub fn take_over(&mut self, now: Time) {
+        self.grant(now, Share::Primary, now, Sharing::Move);
+        self.filled = now + TICK;
+    }
+
+    pub fn leave_room_for_a_move(&mut self, now: Time) {
+        self.make_up_for(now, self.depths()[1]);
+        self.tokens -= self.depths()[1] as i64 * BYTE;
+    }
+
+    pub fn note_frame(&mut self, bytes: usize) {
+        self.frame = bytes.min(self.depths()[1]) as u16;
+    }
+
+    pub fn expect_finals(&mut self, due: Time) {
+        self.finals_due = due;
+    }
+
+    /// Whether the player has asked for no lower budget.
+    pub fn is_full(&self) -> bool {
+        usize::from(self.budget) == bytes_a_second(u16::MAX)
+    }
+
+    #[inline]
+    pub fn is_amid_stalls(&self) -> bool {
+        self.sharing == Sharing::AmidStalls
+    }
+
+    pub fn budget(&self) -> usize {
+        self.budget.into()
+    }
+
+    /// Whether it is a primary's, and a backup may be sending.
+    #[inline]
+    pub fn is_shared(&self) -> bool {
+        self.share == Share::Primary && self.filled >= self.lease
+    }
+
+    /// Whether the line, or the budget, has no room for a frame in every tick.
+    #[inline]
+    pub fn is_narrow(&self) -> bool {
+        self.pace() < NARROW
+    }
+
+    /// Whether the budget has none.
+    #[inline]
+    pub fn is_short(&self) -> bool {
+        self.rate() < NARROW
+    }
+
+    /// Whether the primary's would be, if a backup sent a frame in every tick too.
+    pub fn may_be_short(&self) -> bool {
+        self.whole_rate() < NARROW + FOR_EVERY_TICK
+    }
+
+    /// Whether no wait would make more room.
+    pub fn is_brimming(&self) -> bool {
+        bytes(self.tokens) >= self.depth()
+    }
+
+    fn depth(&self) -> usize {
+        self.depth.into()
+    }
+
+    /// How many bytes may go on answers, greetings and final ticks, and on the nearest that go with those.
+    #[inline]
+    pub fn room(&mut self, now: Time) -> usize {
+        self.fill(now);
+        bytes(self.tokens)
+    }
+
+    /// On final ticks that would be late if they waited any longer. They may borrow what a backup can save up, as it
+    /// hardly ever spends that too in the same second.
+    pub fn room_at_last_call(&mut self, now: Time) -> usize {
+        self.fill(now);
+        bytes(self.tokens + self.depths()[1] as i64 * BYTE)
+    }
+
+    /// On cues and look-ups. A backup's bucket may be too small to hold a long cue beside a frame, so a full one keeps nothing back.
+    pub fn room_beside_finals(&mut self, now: Time) -> usize {
+        let room = self.room(now);
+        if now >= self.finals_due {
+            0
+        } else if self.share == Share::Backup && self.is_brimming() {
+            room
+        } else {
+            room.saturating_sub(self.lacks_at(now, self.finals_due))
+        }
+    }
+
+    /// What a cue must leave for the frame that follows it. That gives way on a narrow line, or if no wait would make room for both.
+    pub fn kept_from_cues(&self, now: Time) -> usize {
+        if self.is_narrow() { 0 } else { self.lacks_at(now, now).min(self.depth().saturating_sub(A_CUE)) }
+    }
+
+    /// How much must be left now, for a frame to fit `then`.
+    pub fn lacks_at(&self, now: Time, then: Time) -> usize {
+        usize::from(self.frame).saturating_sub(in_span(self.rate(), then.since(now)))
+    }
+
+    /// On the next 200, and on final ticks that are in no hurry.
+    #[inline]
+    pub fn spare(&mut self, now: Time) -> usize {
+        self.fill(now);
+        bytes(self.spare).saturating_sub(A_REPLY)
+    }
+
+    /// On filling a packet: what would overflow before the next frame, which comes after about so long.
+    #[inline]
+    pub fn left_over(&mut self, now: Time, next_frame: Duration) -> usize {
+        let coming = in_span(self.pace(), next_frame) * 9 / 8;
+        self.spare(now).saturating_sub(self.depth().saturating_sub(coming + A_REPLY))
+    }
+
+    /// Of that, on the layer of finer places.
+    pub fn left_for_detail(&self) -> usize {
+        bytes(self.detail)
+    }
+
+    /// When there will be room for so many bytes, if nothing else is sent.
+    pub fn affords_at(&mut self, now: Time, bytes: usize) -> Time {
+        let lacking = bytes.saturating_sub(self.room(now));
+        now + Duration::from_micros((lacking * BYTE as usize).div_ceil(self.rate()) as u64)
+    }
+
+    #[inline]
+    pub fn spend(&mut self, now: Time, bytes: usize) {
+        self.tally = self.tally.saturating_add(bytes as u16);
+        self.make_up_for(now, bytes);
+        self.tokens -= bytes as i64 * BYTE;
+    }
+
+    /// So many bytes were held up, and arrive together with what is sent now. What the player can do without makes room for them.
+    #[inline]
+    pub fn make_up_for(&mut self, now: Time, bytes: usize) {
+        self.fill(now);
+        let most_owed = self.pace() as i64 * BYTE;
+        self.spare = (self.spare - bytes as i64 * BYTE).max(-most_owed);
+        self.detail = (self.detail - bytes as i64 * BYTE).max(-(DEPTH[1] as i64) * BYTE).min(self.spare);
+    }
+
+    /// The same for all that was sent in so long, less what the ceiling has to spare.
+    pub fn make_up_for_a_delay(&mut self, now: Time, delay: Duration) {
+        let to_spare = if self.is_shared() { 0 } else { self.headroom() };
+        self.make_up_for(now, in_span(self.pace(), delay).saturating_sub(to_spare));
+    }
+
+    /// What was spent at `spent` did not leave until `now`.
+    pub fn postpone(&mut self, spent: Time, now: Time) {
+        if self.filled >= spent {
+            self.filled = self.filled.max(now);
+        }
+    }
+
+    pub fn take_tally(&mut self) -> usize {
+        std::mem::take(&mut self.tally).into()
+    }
+
+    /// The primary's and the backup's.
+    fn depths(&self) -> [usize; 2] {
+        let (lowest, highest) = (bytes_a_second(0), bytes_a_second(u16::MAX));
+        let above = self.budget() - lowest;
+        [DEPTH, BACKUP_DEPTH].map(|[least, most]| least + (most - least) * above / (highest - lowest))
+    }
+
+    fn whole_rate(&self) -> usize {
+        self.budget() - self.depths().iter().sum::<usize>() - TRICKLE
+    }
+
+    fn borrowed(&self) -> usize {
+        if self.sharing == Sharing::Nothing && self.may_be_short() { self.depths()[1] + TRICKLE } else { 0 }
+    }
+
+    #[inline]
+    fn for_stalls(&self) -> usize {
+        if self.is_amid_stalls() { FOR_STALLS } else { 0 }
+    }
+
+    fn backup_rate(&self) -> usize {
+        match self.may_be_short() {
+            true if self.sharing == Sharing::Move => {
+                FOR_EVERY_TICK.min(self.whole_rate() * BACKUP_SHARE / 100)
+            }
+            true => FOR_SAVED_TICKS.min(self.whole_rate() * BACKUP_SHARE / 100),
+            false => FOR_EVERY_TICK,
+        }
+    }
+
+    fn work_out_rates(&mut self) {
+        let (backup, backup_depth) = match self.sharing == Sharing::WholeCrowd && self.is_full() {
+            true => (STANDING_IN * quayside_world::TICKS_PER_SECOND as usize, STANDING_IN + A_REPLY),
+            false => (self.backup_rate(), self.depths()[1]),
+        };
+        let (rates, depth) = match self.share {
+            Share::Primary => {
+                ([self.whole_rate() + self.borrowed(), self.whole_rate() - backup], self.depths()[0])
+            }
+            Share::Backup => ([backup, TRICKLE], backup_depth),
+        };
+        (self.rates, self.depth) = (rates.map(|rate| (rate - self.for_stalls()) as u16), depth as u16);
+        self.add(0, 0);
+    }
+
+    #[inline]
+    fn rate(&self) -> usize {
+        self.rates[usize::from(self.filled >= self.lease)].into()
+    }
+
+    #[inline]
+    fn pace(&self) -> usize {
+        self.rate().min(self.widest())
+    }
+
+    /// The most that what the player can do without may fill the rate to.
+    #[inline]
+    fn widest(&self) -> usize {
+        usize::from(self.line).min(usize::from(self.rates[0]) - self.headroom())
+    }
+
+    #[inline]
+    fn headroom(&self) -> usize {
+        if self.is_full() && self.share == Share::Primary && self.lease != Time::NEVER { HEADROOM } else { 0 }
+    }
+
+    #[inline]
+    fn fill(&mut self, now: Time) {
+        if now > self.filled {
+            let leased = self.lease.clamp(self.filled, now);
+            // Ten seconds fill any bucket, and no product overflows.
+            let [first, second] =
+                [leased.0 - self.filled.0, now.0 - leased.0].map(|it| it.min(10_000_000) as i64);
+            let gained = i64::from(self.rates[0]) * first + i64::from(self.rates[1]) * second;
+            self.filled = now;
+            self.add(gained, gained.min(self.widest() as i64 * (first + second)));
+        }
+    }
+
+    #[inline]
+    fn add(&mut self, tokens: i64, spare: i64) {
+        self.tokens = (self.tokens + tokens).min((self.depth() + self.for_stalls()) as i64 * BYTE);
+        self.spare = (self.spare + spare).min(self.tokens);
+        self.detail = (self.detail + (tokens * DETAIL_SHARE / 100).min(spare)).min(self.spare);
+    }
+}
+
+#[inline]
+fn bytes(tokens: i64) -> usize {
+    (tokens.max(0) / BYTE) as usize
+}
+
+#[inline]
+fn in_span(rate: usize, span: Duration) -> usize {
+    rate * span.min(SECOND).as_micros() as usize / BYTE as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fullest_second(sent: &[(Time, usize)]) -> usize {
+        let second_from = |&(from, _): &(Time, usize)| -> usize {
+            sent.iter().filter(|(at, _)| (from.0..=from.0 + 1_000_000).contains(&at.0)).map(|it| it.1).sum()
+        };
+        sent.iter().map(second_from).max().unwrap()
+    }
+
+    /// Both gates send all that they may, at uneven moments. Now and then the primary stands still before its packet leaves.
+    #[test]
+    fn no_second_passes_the_budget_whenever_the_backup_steps_in() {
+        for (seed, kbit) in (0..30).zip([100, 140, 300].into_iter().cycle()) {
+            let (mut random, mut sent, mut now) = (fastrand::Rng::with_seed(seed), Vec::new(), Time(0));
+            let mut gates = [Share::Primary, Share::Backup].map(|share| BandwidthBudget::new(now, share));
+            gates.iter_mut().for_each(|gate| gate.set_limits(kbit, None));
+            let mut is_covering = false;
+            for _ in 0..1_000 {
+                is_covering ^= random.u8(..40) == 0;
+                let leases = if is_covering { [now, Time::NEVER] } else { [Time::NEVER, now] };
+                gates[0].fill(now);
+                gates[0].grant(now, Share::Primary, leases[0], Sharing::FinalTicks);
+                gates[1].grant(now, Share::Backup, leases[1], Sharing::FinalTicks);
+                let rooms = gates.each_mut().map(|gate| gate.room(now) * usize::from(random.u8(..5) > 0));
+                gates.iter_mut().zip(rooms).for_each(|(gate, bytes)| gate.spend(now, bytes));
+                let left = if random.u8(..100) == 0 { now + SECOND / 3 } else { now };
+                gates[0].postpone(now, left);
+                sent.extend([(left, rooms[0]), (now, rooms[1])]);
+                now = left + Duration::from_micros(random.u64(..20_000));
+            }
+            let (most, budget) = (fullest_second(&sent), bytes_a_second(kbit));
+            assert!((budget * 85 / 100..=budget).contains(&most), "seed {seed}: {most} of {budget}");
+        }
+    }
+
+    #[test]
+    fn two_gates_that_send_all_that_they_may_fill_the_budget_to_the_byte() {
+        for (kbit, is_covering) in [100, 140, 300].into_iter().flat_map(|kbit| [(kbit, false), (kbit, true)])
+        {
+            let leases = if is_covering { [Time(0), Time::NEVER] } else { [Time::NEVER, Time(0)] };
+            let mut sent = Vec::new();
+            for (share, lease) in [Share::Primary, Share::Backup].into_iter().zip(leases) {
+                let mut gate = BandwidthBudget::new(Time(0), share);
+                gate.set_limits(kbit, None);
+                for now in (0..3_000).step_by(5).map(|ms| Time(ms * 1_000)) {
+                    gate.grant(now, share, lease, Sharing::FinalTicks);
+                    let room = gate.room(now);
+                    gate.spend(now, room);
+                    sent.push((now, room));
+                }
+            }
+            assert_eq!(fullest_second(&sent), bytes_a_second(kbit) - if is_covering { TRICKLE } else { 0 });
+        }
+    }
+
+    #[test]
+    fn what_a_path_delivers_in_a_bunch_counts_from_then() {
+        let (mut traffic, mut arrived) = (BandwidthBudget::new(Time(0), Share::Primary), 0);
+        let stall = Time(2_000_000)..Time(2_300_000);
+        for now in (0..3_300).step_by(20).map(|ms| Time(ms * 1_000)) {
+            traffic.grant(now, Share::Primary, Time::NEVER, Sharing::FinalTicks);
+            if now == stall.end {
+                traffic.make_up_for_a_delay(now, stall.end.since(stall.start));
+            }
+            let bytes = traffic.spare(now);
+            traffic.spend(now, bytes);
+            arrived += if now >= stall.start { bytes } else { 0 };
+        }
+        assert!((34_000..=bytes_a_second(300)).contains(&arrived), "{arrived}");
+    }
+}

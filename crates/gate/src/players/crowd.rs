@@ -1,0 +1,432 @@
+//! The whole crowd, for one player. It encodes nothing: it chooses which shared bytes fill the rest of each packet.
+//!
+//! The order is: what was lost, deltas, a key or a leap for a slice that the player lacks, and the fine layer around them. A newcomer
+//! is sent no deltas for the slices that they lack, and that is what pays for their keys.
+
+use std::collections::VecDeque;
+
+use quayside_wire::{
+    Code, CrowdWriter, Disc, FarView, Fragment, Held, Holdings, PieceKind, Receipt, SLICES, STEPS_PER_METRE,
+};
+use quayside_world::Tick;
+
+use crate::prefetch::prefetch;
+use crate::view::PieceRing;
+
+const ALL: u32 = (1 << SLICES) - 1;
+/// Slices are taken on while their deltas would use less than this share of the room.
+const FULLEST: f32 = 0.97;
+/// A slice is given up when its delta has waited this many ticks, or the second
+/// number if there is no room to catch up in.
+const LONGEST_WAIT: u64 = 75;
+const LONGEST_HOPELESS_WAIT: u64 = 20;
+/// The room is averaged over so many frames. Until half of them have been sent, it says nothing against any slice.
+const ROOM_OVER_FRAMES: u8 = 90;
+/// After a change of budget the old average is wrong, and so many frames have to do.
+const ROOM_AGAIN_OVER_FRAMES: u8 = 8;
+/// Another district costs a key for each slice, so its centre must be this many steps nearer.
+const DISTRICT_MARGIN: u64 = 6 * STEPS_PER_METRE as u64;
+/// A player with no room to spare gives up a slice of their old district this often. That pays for the new one's keys.
+const LEAVE_DISTRICT_EVERY: u64 = 2 * SLICES;
+/// For this many ticks after the end of a key, the player is not expected to say that they hold it.
+const KEY_GRACE: u64 = 3 * SLICES;
+/// A message is taken for lost once the player has one that is this much later.
+const OVERTAKEN_BY: u16 = 2;
+/// A player who is this many messages behind has no time to ask twice. What they have lost is sent at once, and once more
+/// so many messages later, which outlasts a burst of loss.
+const FAR_IN_MESSAGES: u16 = 7;
+const SECOND_COPY_AFTER: u16 = 4;
+/// A delta that has waited this many ticks leaves a far player no time to ask for it again.
+const LATE_AFTER: u64 = 6;
+/// About two seconds' worth. Older ones are taken to have arrived, and if they have not, the player's holdings will say so.
+const MOST_IN_FLIGHT: usize = 128;
+
+#[derive(Clone, Copy, Debug)]
+struct Span {
+    tick: Tick,
+    district: u8,
+    code: Code,
+    from: u16,
+    to: u16,
+    /// Of the message that it went in.
+    serial: u16,
+}
+
+/// The last showing of a slice that the player has been sent, or holds.
+#[derive(Clone, Copy, Debug)]
+struct Shown {
+    held: Held,
+    /// None if any district may go on from it: it was of the whole crowd, or another gate sent it.
+    district: Option<u8>,
+}
+
+#[derive(Debug, Default)]
+#[repr(C)]
+pub struct CrowdSender {
+    /// By slice: whether the player is sent its deltas.
+    follows: u32,
+    /// Where the player looks from.
+    at: Option<[u32; 2]>,
+    /// The first tick whose delta has not been considered.
+    cursor: Tick,
+    delta: Option<Span>,
+    key: Option<Span>,
+    /// The slices that have lately been sent a key, and when the last one ended.
+    keyed: (u32, Tick),
+    /// From when another slice may be given up for being of the wrong district.
+    next_leaving: Tick,
+    repairs: VecDeque<Span>,
+    /// Each with the serial of the message that it is due in.
+    second_copies: VecDeque<Span>,
+    /// Deltas that were so late that there is no time to repair them. They go a second time, if nothing else needs the room.
+    spares: VecDeque<Span>,
+    in_flight: VecDeque<Span>,
+    /// This gate is only the player's partner, and so gets no receipts.
+    pub is_standing_in: bool,
+    /// What it has sent as that, each with the newest tick then. Only the player's holdings tell whether they came.
+    unconfirmed: VecDeque<(Tick, Span)>,
+    /// In bytes a tick.
+    mean_room: f32,
+    frames: u8,
+    has_changed_budget: bool,
+    /// It has been sending keys, and has not run out of those that there is room for.
+    is_joining: bool,
+    next_fine: Tick,
+    fine_radius: u8,
+    /// Last, as a frame reads only one or two.
+    shown: [Option<Shown>; SLICES as usize],
+}
+
+impl CrowdSender {
+    pub const BY_SLICE_BYTES: usize = size_of::<[Option<Shown>; SLICES as usize]>();
+
+    #[inline]
+    pub fn prefetch_oldest(&self) {
+        let (oldest, _) = self.in_flight.as_slices();
+        prefetch(&oldest[..oldest.len().min(16)]);
+    }
+
+    #[inline]
+    pub fn prefetch_queue(&self) {
+        self.in_flight.back().into_iter().for_each(prefetch);
+        for tick in [self.cursor, self.next_fine, self.cursor - 3] {
+            prefetch(&self.shown[FarView::slice_of_tick(tick)]);
+        }
+    }
+
+    /// A player who comes from another gate goes on from what they hold.
+    pub fn new(holdings: Option<Holdings>, pieces: &PieceRing) -> CrowdSender {
+        let mut sender =
+            CrowdSender { cursor: pieces.newest().next(), fine_radius: 2, ..CrowdSender::default() };
+        for tick in holdings
+            .into_iter()
+            .flat_map(Holdings::ticks)
+            .filter(|tick| *tick + SLICES + LONGEST_WAIT > pieces.newest())
+        {
+            sender.follow(Shown { held: Held::in_full(tick), district: None });
+            sender.cursor = sender.cursor.min(tick + SLICES);
+        }
+        sender
+    }
+
+    pub fn hear_holdings(&mut self, holdings: Holdings, pieces: &PieceRing) {
+        let mut held = 0;
+        for tick in holdings.ticks() {
+            let slice = FarView::slice_of_tick(tick);
+            held |= 1 << slice;
+            // What the gate before had sent may arrive after this one has begun.
+            if self.shown_tick(tick) < Some(tick) {
+                self.shown[slice] = Some(Shown { held: Held::in_full(tick), district: None });
+            }
+        }
+        let is_overtaken = |(sent, _): &mut (Tick, _)| *sent + u64::from(OVERTAKEN_BY) < holdings.newest;
+        while let Some((_, span)) = self.unconfirmed.pop_front_if(is_overtaken) {
+            let has_come = holdings.ticks().any(|it| it >= span.tick && it.since(span.tick) % SLICES == 0);
+            self.repairs.extend((!has_come && self.repairs.len() < MOST_IN_FLIGHT).then_some(span));
+        }
+        if pieces.newest() > self.keyed.1 + KEY_GRACE && self.key.is_none() {
+            self.keyed.0 = 0;
+        }
+        let sound = held | self.keyed.0;
+        self.follows &= sound;
+        if sound != ALL {
+            (0..SLICES as usize)
+                .filter(|slice| sound >> slice & 1 == 0)
+                .for_each(|slice| self.shown[slice] = None);
+        }
+    }
+
+    /// `next_serial` is that of the next message.
+    pub fn hear_receipt(&mut self, receipt: Receipt, next_serial: u16) {
+        // Until they have every slice, keys are the better use of the room.
+        let is_far = next_serial.wrapping_sub(receipt.serial) > FAR_IN_MESSAGES && !self.is_joining;
+        let age = |span: &Span| receipt.serial.wrapping_sub(span.serial) as i16;
+        while let Some(span) = self.in_flight.pop_front_if(|span| age(span) >= OVERTAKEN_BY as i16) {
+            let is_lost = receipt.heard.checked_shr(age(&span) as u32).is_some_and(|heard| heard & 1 == 0);
+            if is_lost && self.repairs.len() + self.second_copies.len() < MOST_IN_FLIGHT {
+                self.repairs.push_back(span);
+                let second = Span { serial: next_serial.wrapping_add(SECOND_COPY_AFTER), ..span };
+                self.second_copies.extend((is_far && span.code != Code::Key).then_some(second));
+            }
+        }
+    }
+
+    /// Notes that a frame has left this many bytes for each of the ticks that it covers.
+    pub fn note_room(&mut self, bytes_a_tick: usize) {
+        self.frames = self.frames.saturating_add(1).min(ROOM_OVER_FRAMES);
+        self.mean_room += (bytes_a_tick as f32 - self.mean_room) / f32::from(self.frames);
+    }
+
+    /// Whether some deltas have waited for so long that their slices will soon be given up.
+    pub fn is_about_to_give_up(&self, pieces: &PieceRing) -> bool {
+        self.follows != 0 && pieces.newest().since(self.cursor) > 2 * SLICES
+    }
+
+    pub fn note_new_budget(&mut self) {
+        (self.frames, self.has_changed_budget) = (0, true);
+    }
+
+    /// Fills the message with this `serial`. Returns whether nothing is left to send, but for the fine layer.
+    pub fn fill(
+        &mut self,
+        pieces: &PieceRing,
+        at: Option<[u32; 2]>,
+        serial: u16,
+        writer: &mut CrowdWriter,
+    ) -> bool {
+        self.at = at.or(self.at);
+        self.shed(pieces);
+        self.spares.retain(|span| pieces.newest().since(span.tick) <= LONGEST_WAIT);
+        while let Some(span) =
+            self.second_copies.pop_front_if(|span| serial.wrapping_sub(span.serial) as i16 >= 0)
+        {
+            self.repairs.push_back(span);
+        }
+        while let Some(span) = self.repairs.pop_front() {
+            if let Some(rest) = self.write(span, pieces, serial, writer) {
+                self.repairs.push_front(rest);
+                return false;
+            }
+        }
+        while let Some(span) = self.delta.take().or_else(|| self.next_delta(pieces, serial)) {
+            self.delta = self.write(span, pieces, serial, writer);
+            if self.delta.is_some() {
+                return false;
+            }
+        }
+        while let Some(span) = self.key.take().or_else(|| self.next_key(pieces)) {
+            (self.key, self.keyed.1) = (self.write(span, pieces, serial, writer), pieces.newest());
+            if self.key.is_some() {
+                self.is_joining = self.follows != ALL;
+                return false;
+            }
+        }
+        self.is_joining = false;
+        let is_due = |span: &mut Span| serial.wrapping_sub(span.serial) as i16 >= 0;
+        while let Some(span) = self.spares.pop_front_if(is_due) {
+            if let Some(rest) = self.write(span, pieces, serial, writer) {
+                self.spares.push_front(rest);
+                return false;
+            }
+        }
+        true
+    }
+
+    fn follow(&mut self, shown: Shown) {
+        let slice = FarView::slice_of_tick(shown.held.tick);
+        (self.follows, self.shown[slice]) = (self.follows | 1 << slice, Some(shown));
+    }
+
+    /// Of the slice that this tick shows.
+    fn shown_tick(&self, tick: Tick) -> Option<Tick> {
+        self.shown[FarView::slice_of_tick(tick)].map(|shown| shown.held.tick)
+    }
+
+    fn give_up(&mut self, tick: Tick) {
+        self.follows &= !(1 << FarView::slice_of_tick(tick));
+    }
+
+    /// The share of the room that the deltas of so many slices take.
+    fn load(&self, slices: u32, pieces: &PieceRing) -> f32 {
+        pieces.mean_delta() * slices as f32 / SLICES as f32 / self.mean_room.max(1.0)
+    }
+
+    /// A line that is too thin gets fewer slices, not later ones.
+    fn shed(&mut self, pieces: &PieceRing) {
+        self.cursor = self.cursor.max(pieces.newest() - (LONGEST_WAIT + SLICES));
+        let enough = if self.has_changed_budget { ROOM_AGAIN_OVER_FRAMES } else { ROOM_OVER_FRAMES / 2 };
+        loop {
+            let is_hopeless = || self.frames >= enough && self.load(self.follows.count_ones(), pieces) > 1.0;
+            match pieces.newest().since(self.cursor) {
+                waited if waited > LONGEST_WAIT || (waited > LONGEST_HOPELESS_WAIT && is_hopeless()) => {
+                    if self.shown_tick(self.cursor) < Some(self.cursor) {
+                        self.give_up(self.cursor);
+                    }
+                    self.cursor = self.cursor.next();
+                }
+                _ => return,
+            }
+        }
+    }
+
+    fn next_delta(&mut self, pieces: &PieceRing, serial: u16) -> Option<Span> {
+        while self.cursor <= pieces.newest() {
+            let tick = self.cursor;
+            self.cursor = tick.next();
+            if self.follows >> FarView::slice_of_tick(tick) & 1 == 0 || self.shown_tick(tick) >= Some(tick) {
+                continue;
+            }
+            // Only a player who has been sent everything can afford to change district at once.
+            let is_up_to_date = tick == pieces.newest() && self.follows == ALL && self.key.is_none();
+            let may_change_district = is_up_to_date || tick >= self.next_leaving;
+            let Some((span, shown)) = self.plan(tick, may_change_district, pieces) else { continue };
+            // One who is behind and short of room skips to the newest showing, if that is shorter than going through each.
+            let has_room_twice = self.load(2 * SLICES as u32, pieces) < FULLEST;
+            let periods = pieces.newest().since(tick) / SLICES;
+            let leap = (periods > 0 && !has_room_twice)
+                .then(|| self.plan(tick + periods * SLICES, false, pieces))
+                .flatten();
+            let is_shorter = |(leap, _): &(Span, _)| u64::from(leap.to) < (periods + 1) * u64::from(span.to);
+            let (span, shown) = leap.filter(is_shorter).unwrap_or((span, shown));
+            if span.code == Code::Key && !is_up_to_date {
+                self.give_up(tick);
+                self.next_leaving = tick + LEAVE_DISTRICT_EVERY;
+                continue;
+            }
+            self.follow(shown);
+            let is_late = pieces.newest().since(span.tick) >= LATE_AFTER && !self.is_standing_in;
+            let copies = if has_room_twice { &mut self.second_copies } else { &mut self.spares };
+            if is_late && copies.len() < MOST_IN_FLIGHT {
+                copies.push_back(Span { serial: serial.wrapping_add(1), ..span });
+            }
+            return Some(span);
+        }
+        None
+    }
+
+    /// Takes on a slice. One that was given up lately needs only a leap, and comes first.
+    fn next_key(&mut self, pieces: &PieceRing) -> Option<Span> {
+        if self.follows == ALL || self.load(self.follows.count_ones() + 1, pieces) > FULLEST {
+            return None;
+        }
+        let newest_first = (pieces.newest() - (SLICES - 1)).through(pieces.newest()).rev();
+        let lacking = newest_first.filter(|&tick| {
+            let is_followed = self.follows >> FarView::slice_of_tick(tick) & 1 == 1;
+            !is_followed && self.shown_tick(tick) < Some(tick) && pieces.get(tick).is_some()
+        });
+        let tick = lacking.min_by_key(|&tick| self.shown_tick(tick).is_none())?;
+        let (span, shown) = self.plan(tick, true, pieces)?;
+        self.follow(shown);
+        self.keyed.0 |= 1 << FarView::slice_of_tick(tick);
+        Some(span)
+    }
+
+    /// The piece that would bring the player to a showing.
+    #[inline]
+    fn plan(&self, tick: Tick, may_change_district: bool, pieces: &PieceRing) -> Option<(Span, Shown)> {
+        let (coded, shown) = (pieces.get(tick)?, self.shown[FarView::slice_of_tick(tick)]);
+        let present = shown.and_then(|shown| shown.district);
+        let district = match (self.at, present) {
+            (Some(at), _) if may_change_district || present.is_none() => {
+                coded.district_for(at, present, DISTRICT_MARGIN)
+            }
+            _ => present.unwrap_or(0),
+        };
+        let (made, base) =
+            (coded.district(district), shown.filter(|_| present.is_none_or(|it| it == district)));
+        let (code, held) = made.code_from(base.map(|shown| shown.held));
+        let to = made.bytes(code).len() as u16;
+        let span = Span { tick, district, code, from: 0, to, serial: 0 };
+        Some((span, Shown { held, district: (!coded.is_whole()).then_some(district) }))
+    }
+
+    /// Returns what of it did not fit.
+    fn write(
+        &mut self,
+        span: Span,
+        pieces: &PieceRing,
+        serial: u16,
+        writer: &mut CrowdWriter,
+    ) -> Option<Span> {
+        let Span { tick, district, code, from, .. } = span;
+        let Some(coded) = pieces.get(tick) else {
+            self.give_up(tick);
+            self.shown[FarView::slice_of_tick(tick)] = None;
+            return None;
+        };
+        let piece = coded.district(district).bytes(code);
+        let kind = if code == Code::Key { PieceKind::Key } else { PieceKind::Delta };
+        let to = span.to.min(from.saturating_add(writer.room() as u16));
+        if to > from {
+            let (bytes, is_last) = (&piece[from.into()..to.into()], usize::from(to) == piece.len());
+            writer.fragment(Fragment { tick, kind, offset: from, is_last, bytes });
+            let sent = Span { to, serial, ..span };
+            if self.is_standing_in {
+                self.unconfirmed.drain(..self.unconfirmed.len().saturating_sub(MOST_IN_FLIGHT - 1));
+                self.unconfirmed.push_back((pieces.newest(), sent));
+            } else {
+                self.in_flight.drain(..self.in_flight.len().saturating_sub(MOST_IN_FLIGHT - 1));
+                self.in_flight.push_back(sent);
+            }
+        }
+        (to < span.to).then_some(Span { from: to, ..span })
+    }
+
+    /// Sends the widest disc that fits, of the next tick that has had none.
+    pub fn add_fine(&mut self, pieces: &PieceRing, writer: &mut CrowdWriter) {
+        self.next_fine = self.next_fine.max(pieces.newest() - 3);
+        let shown = |tick: Tick| {
+            let shown = self.shown[FarView::slice_of_tick(tick)].filter(|shown| shown.held.tick == tick)?;
+            let coded = pieces.get(tick)?;
+            Some((tick, &coded.district(shown.district.or(coded.is_whole().then_some(0))?).fine))
+        };
+        let Some((at, (tick, fine))) = self.at.zip(self.next_fine.through(pieces.newest()).find_map(shown))
+        else {
+            return;
+        };
+        if let Some(radius) =
+            writer.widest_fine(tick, fine, fine.disc(at, Disc::WIDEST.min(self.fine_radius + 1)))
+        {
+            (self.fine_radius, self.next_fine) = (radius, tick.next());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::{CrowdEncoder, CrowdLimits, Record, Seat, View};
+    use quayside_world::BodyId;
+
+    use super::*;
+
+    #[test]
+    fn a_player_who_has_room_for_only_some_slices_changes_district_too() {
+        let everyone = |tick: Tick| {
+            let mut random = fastrand::Rng::with_seed(1);
+            let view = |body| {
+                let walked = (tick.0 / 15 * random.u64(..400) % 300) as u32;
+                let [x, y] = [0; 2].map(|_| random.u32(..20_000) + walked);
+                Record::new(View { body: BodyId(body), x, y, z: 0, facing: 0, pose: 0 })
+            };
+            Vec::from_iter((1..6_000).map(view))
+        };
+        let mut encoder = CrowdEncoder::within(CrowdLimits { members: 100, ..CrowdLimits::default() });
+        let (mut pieces, room) = (PieceRing::default(), 60);
+        let mut sender = CrowdSender::new(None, &pieces);
+        let mut ticks = (1..).map(Tick);
+        for at in [[1_000; 2], [19_000; 2]] {
+            for tick in ticks.by_ref().take(60 * SLICES as usize) {
+                encoder.encode(tick, everyone(tick).iter()).into_iter().for_each(|it| pieces.add(it.into()));
+                let mut packet = Vec::new();
+                let mut writer = CrowdWriter::new(Seat(0), 0, 0, pieces.newest(), room, &mut packet);
+                sender.note_room(writer.room());
+                sender.fill(&pieces, Some(at), 0, &mut writer);
+            }
+            let nearest = pieces.get(pieces.newest()).unwrap().district_for(at, None, 0);
+            let followed = (0..).zip(sender.shown).filter(|(slice, _)| sender.follows >> slice & 1 == 1);
+            let districts = Vec::from_iter(followed.map(|(_, shown)| shown.unwrap().district));
+            assert!((5..25).contains(&districts.len()), "{districts:?}");
+            assert!(districts.iter().all(|&it| it == Some(nearest)), "{districts:?} at {at:?}");
+        }
+    }
+}

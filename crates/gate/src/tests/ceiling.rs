@@ -1,0 +1,258 @@
+//! The ceiling on a player's traffic, and lower budgets, while their gate and its partner both send to them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use fastrand::Rng;
+use quayside_cluster::protocol::address::{DirectorId, GateId};
+use quayside_cluster::protocol::message::Partners;
+use quayside_cluster::{Address, Message};
+use quayside_wire::{Missed, PartnerState, Purpose, Seat, SessionId, Time, Up, VERSION, Watch};
+use quayside_world::Tick;
+
+use super::audience::{OVERHEAD, most_kbit};
+use super::crowd::Crowd;
+use super::frames::assert_consecutive;
+use super::inputs::input;
+use super::rig::{Rig, SCHEDULE, ms, roles, ticket};
+use crate::{Carrier, ConnectionId};
+
+/// Of players 1, 2 and so on.
+const BUDGETS_KBIT: [u16; 4] = [300, 190, 140, 100];
+
+/// The players' own gate, and their partner.
+struct Pair {
+    gates: [Rig; 2],
+    /// Heartbeats from each of them are lost until then.
+    unheard_until: [Time; 2],
+    is_seated: bool,
+    inputs: u32,
+    /// With each input, players ask both gates for every final tick that is kept.
+    is_greedy: bool,
+}
+
+impl Pair {
+    /// The players say that they hold none of the whole crowd, so that keys fill every packet.
+    fn new() -> Pair {
+        let crowd = Crowd::scattered(1, 1, &[(6_000, [2.0, 2.0, 35.0, 30.0])]);
+        let gates = [0, 1].map(|id| Rig::of_gate(GateId(id), crowd.clone(), 2));
+        let mut pair =
+            Pair { gates, unheard_until: Default::default(), is_seated: false, inputs: 0, is_greedy: false };
+        for (rig, other) in pair.gates.iter_mut().zip([1, 0]) {
+            rig.tell(
+                Address::Director(DirectorId(0)),
+                Partners { gates: vec![GateId(other)], too_near: Vec::new() }.into(),
+            );
+        }
+        pair.run(ms(500));
+        for (rig, purpose) in pair.gates.iter_mut().zip([Purpose::Join, Purpose::Partner { gate: 0 }]) {
+            for player in players() {
+                let (session, ticket) = (SessionId(0), &ticket(player));
+                rig.gate.frontends[0].opened(rig.now, ConnectionId(player.into()), Carrier::Datagrams);
+                rig.say(
+                    player,
+                    Seat(0),
+                    Up::Hello { version: VERSION, attempt: 1, session, purpose, ticket },
+                );
+            }
+        }
+        pair.run(ms(300));
+        for player in players() {
+            pair.gates[0].say(player, Seat(0), roles(1, 1, PartnerState::Ready));
+        }
+        pair.is_seated = true;
+        pair.run(ms(2_200));
+        pair.gates.iter_mut().for_each(|rig| rig.packets.clear());
+        pair
+    }
+
+    fn now(&self) -> Time {
+        self.gates[0].now
+    }
+
+    fn run(&mut self, span: Duration) {
+        let end = self.now() + span;
+        while self.now() < end {
+            let next = Time((self.now().0 + 1).next_multiple_of(1_000));
+            for (own, other) in [(0, 1), (1, 0)] {
+                let rig = &mut self.gates[own];
+                rig.run(next.since(rig.now));
+                let mut said: Vec<Message> = std::mem::take(&mut rig.to_gates);
+                said.retain(|_| next >= self.unheard_until[own]);
+                said.into_iter().for_each(|it| self.gates[other].tell(Address::Gate(GateId(own as u16)), it));
+            }
+            if self.is_seated && next.0.is_multiple_of(100_000) {
+                self.watch();
+            }
+            if self.is_seated && next.0.is_multiple_of(33_000) {
+                self.act();
+            }
+        }
+    }
+
+    /// Every input is copied to the partner, as it is while answers are overdue.
+    fn act(&mut self) {
+        self.inputs += 1;
+        for rig in &mut self.gates {
+            players().for_each(|player| rig.say(player, Seat(0), input(player, self.inputs, rig.tick())));
+            let all = Missed { newest: rig.tick() - 12, lacks: [u64::MAX; 4] };
+            players().filter(|_| self.is_greedy).for_each(|player| rig.say(player, Seat(0), Up::Missed(all)));
+        }
+    }
+
+    fn watch(&mut self) {
+        for (player, budget_kbit) in players().zip(BUDGETS_KBIT) {
+            let (camera, receipt, holdings) = Default::default();
+            let watch = Watch { attempt: 1, budget_kbit, wants_crowd: false, camera, receipt, holdings };
+            self.gates[1].say(player, Seat(0), Up::Watch(watch));
+            self.gates[0].say(player, Seat(0), Up::Watch(watch));
+            self.gates[0].say(player, Seat(0), Up::Watch(Watch { wants_crowd: true, ..watch }));
+        }
+    }
+
+    /// Nobody has passed their budget, though both gates have sent and packets were full.
+    fn assert_budgets_held(&self, what: &str) {
+        for (player, budget) in players().zip(BUDGETS_KBIT.map(usize::from)) {
+            let packets =
+                self.gates.iter().flat_map(|rig| &rig.packets).filter(|it| it.1.0 == u64::from(player));
+            let mut packets = Vec::from_iter(packets.map(|(at, _, packet)| (*at, packet.len() + OVERHEAD)));
+            packets.sort();
+            let most = most_kbit(&packets, ms(1000));
+            assert!((budget * 85 / 100..=budget).contains(&most), "{what}: {most} kbit of {budget}");
+            assert!(self.finals(1, player).len() > 10, "{what}: the partner hardly sent");
+        }
+    }
+
+    fn finals(&self, gate: usize, player: u32) -> BTreeSet<Tick> {
+        self.gates[gate].scenes(player).filter(|it| it.1.is_final()).map(|it| it.1.tick).collect()
+    }
+}
+
+fn players() -> std::ops::RangeInclusive<u32> {
+    1..=BUDGETS_KBIT.len() as u32
+}
+
+/// As on a busy machine: the threads that serve players are not run for a while, again and again.
+#[test]
+fn no_budget_is_passed_while_both_gates_are_starved_by_turns() {
+    for seed in 0..2 {
+        let (mut pair, mut random) = (Pair::new(), Rng::with_seed(seed));
+        for _ in 0..12 {
+            let own = random.u64(90..300);
+            pair.gates[0].starved_until = pair.now() + ms(own);
+            pair.run(ms(random.u64(..own)));
+            pair.gates[1].starved_until = pair.now() + ms(random.u64(..350));
+            pair.run(ms(random.u64(300..1_400)));
+        }
+        pair.assert_budgets_held(&format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn no_budget_is_passed_while_a_partner_wrongly_steps_in_for_a_gate_that_sends_full_packets() {
+    for unheard in [[true, false], [true, true]] {
+        let (mut pair, mut random) = (Pair::new(), Rng::with_seed(1));
+        for span in [70, 110, 150, 600, 90, 90, 90, 90] {
+            pair.run(ms(if span == 90 { random.u64(150..250) } else { random.u64(1_100..1_200) }));
+            pair.unheard_until = unheard.map(|is| if is { pair.now() + ms(span) } else { Time::default() });
+            pair.run(ms(span));
+        }
+        pair.run(ms(1_100));
+        pair.assert_budgets_held(&format!("{unheard:?}"));
+        for player in players() {
+            assert_consecutive(&Vec::from_iter(&pair.finals(0, player) | &pair.finals(1, player)), 200);
+        }
+    }
+}
+
+#[test]
+fn asking_for_every_old_tick_passes_no_budget_and_holds_up_no_fresh_tick() {
+    let (mut pair, mut random) = (Pair::new(), Rng::with_seed(2));
+    let first = pair.gates[0].tick();
+    pair.is_greedy = true;
+    for nth in 0..8 {
+        let until = pair.now() + ms(random.u64(90..400));
+        *if nth % 2 == 0 { &mut pair.gates[0].starved_until } else { &mut pair.unheard_until[0] } = until;
+        pair.run(ms(random.u64(500..1_500)));
+    }
+    pair.assert_budgets_held("greedy");
+    for player in players() {
+        let scenes =
+            Vec::from_iter(pair.gates.iter().flat_map(|rig| rig.scenes(player)).filter(|it| it.1.is_final()));
+        for tick in first.through(pair.gates[0].tick() - 15) {
+            let sent = scenes
+                .iter()
+                .filter(|it| it.1.tick == tick)
+                .map(|it| it.0.since(SCHEDULE.start_of(tick)))
+                .min();
+            assert!(sent.is_some_and(|age| age <= ms(500)), "player {player}, tick {tick}: {sent:?}");
+        }
+    }
+}
+
+/// Of the final ticks that the first player has been sent, by whichever gate was first.
+fn oldest_final(pair: &Pair) -> Duration {
+    let scenes = Vec::from_iter(pair.gates.iter().flat_map(|rig| rig.scenes(1)).filter(|it| it.1.is_final()));
+    let ticks = &pair.finals(0, 1) | &pair.finals(1, 1);
+    assert_consecutive(&Vec::from_iter(ticks.clone()), 30);
+    let first_sent = |tick| scenes.iter().filter(|it| it.1.tick == tick).map(|it| it.0).min().unwrap();
+    ticks.into_iter().map(|tick| first_sent(tick).since(SCHEDULE.start_of(tick))).max().unwrap()
+}
+
+#[test]
+fn a_stalled_thread_is_covered_within_400_ms_though_its_backend_runs() {
+    let mut pair = Pair::new();
+    for stall_ms in [70, 95, 120, 300] {
+        pair.gates[0].starved_until = pair.now() + ms(stall_ms);
+        pair.run(ms(610));
+    }
+    assert!((ms(370)..ms(400)).contains(&oldest_final(&pair)), "{:?}", oldest_final(&pair));
+}
+
+#[test]
+fn a_thread_that_wakes_does_not_rely_on_a_partner_that_has_only_undertaken_to_cover() {
+    let mut pair = Pair::new();
+    for stall_ms in [100, 120, 140] {
+        pair.gates[0].starved_until = pair.now() + ms(stall_ms);
+        pair.gates[1].starved_until = pair.now() + ms(300);
+        pair.run(ms(810));
+    }
+    assert!((ms(420)..ms(500)).contains(&oldest_final(&pair)), "{:?}", oldest_final(&pair));
+}
+
+/// The player's own gate leaves those ticks out, on a low budget.
+#[test]
+fn a_partners_thread_that_has_slept_through_two_stalls_covers_both() {
+    let mut pair = Pair::new();
+    pair.run(ms(500));
+    pair.gates[1].starved_until = pair.now() + ms(330);
+    for _ in 0..2 {
+        pair.gates[0].starved_until = pair.now() + ms(110);
+        pair.run(ms(200));
+    }
+    pair.run(ms(1_000));
+    assert_consecutive(&Vec::from_iter(&pair.finals(0, 2) | &pair.finals(1, 2)), 50);
+}
+
+#[test]
+fn a_thread_that_loses_half_its_time_makes_up_for_it_and_passes_no_ceiling_as_that_begins_and_ends() {
+    let (mut pair, mut random, mut stormy_bytes) = (Pair::new(), Rng::with_seed(4), 0);
+    let sent = |pair: &Pair| {
+        let packets = pair.gates.iter().flat_map(|rig| &rig.packets).filter(|it| it.1.0 == 1);
+        Vec::from_iter(packets.map(|(at, _, packet)| (*at, packet.len() + OVERHEAD)))
+    };
+    for _ in 0..2 {
+        let storm = pair.now()..pair.now() + ms(4_000);
+        while pair.now() < storm.end {
+            let stall = random.u64(5..100);
+            pair.gates[0].starved_until = pair.now() + ms(stall);
+            pair.run(ms(stall + random.u64(5..100)));
+        }
+        pair.run(ms(6_000));
+        stormy_bytes += sent(&pair).iter().filter(|it| storm.contains(&it.0)).map(|it| it.1).sum::<usize>();
+    }
+    let mut packets = sent(&pair);
+    packets.sort();
+    assert!(most_kbit(&packets, ms(1_000)) <= 300, "{}", most_kbit(&packets, ms(1_000)));
+    assert!(stormy_bytes / 1_000 >= 200, "{} kbit/s", stormy_bytes / 1_000);
+}

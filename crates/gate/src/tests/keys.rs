@@ -1,0 +1,208 @@
+//! A rotation of the ticket key holds at every gate, whatever has happened to that gate (P11).
+
+use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::event::Event;
+use quayside_cluster::{Address, Message};
+use quayside_wire::{
+    Area, Down, Numbering, PlayerId, Purpose, Reason, Seat, SessionId, Ticket, TicketIssuer, TicketKey, Time,
+    Up, VERSION,
+};
+use quayside_world::InputNumber;
+
+use super::rig::{Rig, hello, ms};
+use super::small_venue;
+use crate::{Carrier, ConnectionId};
+
+const OLD: u8 = 7;
+const NEW: u8 = 9;
+
+/// The player resumes on the connection of their own number, and stands by on the next.
+fn come(rig: &mut Rig, player: u32, key: u8) {
+    let ticket = Ticket::new(PlayerId(player.into()), Area::Anywhere, Time::NEVER);
+    let ticket = &TicketIssuer::from_secret([key; 32]).issue(&ticket);
+    let purpose = Purpose::Resume { last_input: InputNumber(0) };
+    let hello = Up::Hello { version: VERSION, attempt: 1, session: SessionId(0), purpose, ticket };
+    for (connection, message) in [(player, hello), (player + 1, Up::StandBy { ticket })] {
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(connection.into()), Carrier::Datagrams);
+        rig.say(connection, Seat(0), message);
+    }
+}
+
+fn is_let_in(rig: &Rig, player: u32) -> [bool; 2] {
+    [player, player + 1].map(|it| rig.heard(it).any(|(_, it)| matches!(it, Down::Welcome(_) | Down::Ready)))
+}
+
+fn cut_off_and_rotate(rig: &mut Rig) {
+    rig.lose = Box::new(|from, _| matches!(from, Address::Log(Group::Control, _)));
+    let key = TicketKey::from_pem(&TicketIssuer::from_secret([NEW; 32]).checker().to_pem()).unwrap();
+    rig.cluster_state.admission.ticket_keys = vec![key];
+    rig.cluster_state.version += 1;
+}
+
+/// The lease comes back before the cluster state does.
+#[test]
+fn a_gate_that_missed_a_rotation_refuses_the_old_key_and_takes_the_new() {
+    let mut rig = small_venue();
+    cut_off_and_rotate(&mut rig);
+    rig.run(ms(1000));
+    come(&mut rig, 2, OLD);
+    come(&mut rig, 4, NEW);
+    rig.run(ms(500));
+    rig.lose = Box::new(|_, message| matches!(message, Message::ControlUpdate(_)));
+    rig.run(ms(500));
+    assert_eq!([2, 4].map(|player| is_let_in(&rig, player)), [[false; 2], [true; 2]]);
+    rig.closes.sort_by_key(|&(connection, _)| connection);
+    assert_eq!(rig.closes, [2, 3].map(|connection| (ConnectionId(connection), Reason::BadTicket)));
+}
+
+#[test]
+fn a_gate_does_not_refuse_a_new_key_while_its_lease_runs_out() {
+    let mut rig = small_venue();
+    cut_off_and_rotate(&mut rig);
+    come(&mut rig, 4, NEW);
+    rig.run(ms(500));
+    rig.lose = Box::new(|_, _| false);
+    rig.run(ms(500));
+    assert_eq!((is_let_in(&rig, 4), &rig.closes[..]), ([true; 2], &[][..]));
+}
+
+/// The hello is checked under the last of the lease, and repeated for seconds. When the gate is back, the log's
+/// answer to it comes before the new keys, or after them.
+#[test]
+fn a_resume_that_waits_for_the_log_through_a_rotation_is_judged_by_the_new_keys() {
+    for keys_come_first in [true, false] {
+        let mut rig = small_venue();
+        cut_off_and_rotate(&mut rig);
+        come(&mut rig, 2, OLD);
+        for _ in 0..10 {
+            rig.run(ms(300));
+            rig.hello(2, Seat(0), 1, 2);
+        }
+        rig.lose = Box::new(move |_, message| matches!(message, Message::SessionReply(_)) == keys_come_first);
+        rig.run(ms(300));
+        rig.lose = Box::new(|_, _| false);
+        rig.run(ms(500));
+        assert!(!is_let_in(&rig, 2)[0], "keys come first: {keys_come_first}");
+        assert!(rig.closes.contains(&(ConnectionId(2), Reason::BadTicket)));
+    }
+}
+
+#[test]
+fn a_player_whom_the_log_admits_while_the_gate_has_no_lease_is_welcomed_as_soon_as_it_has_one() {
+    let mut rig = small_venue();
+    rig.lose = Box::new(|from, _| matches!(from, Address::Log(Group::Control, _)));
+    come(&mut rig, 2, OLD);
+    rig.run(ms(1000));
+    rig.lose = Box::new(|_, message| matches!(message, Message::LogPosition(_)));
+    rig.run(ms(300));
+    assert!(!is_let_in(&rig, 2)[0]);
+    rig.lose = Box::new(|_, _| false);
+    rig.run(ms(80));
+    assert!(is_let_in(&rig, 2)[0]);
+}
+
+/// W17. The seat was taken with a good ticket.
+#[test]
+fn a_partner_becomes_the_players_gate_only_for_a_ticket_that_is_still_good() {
+    let issue = |key, expires| {
+        TicketIssuer::from_secret([key; 32]).issue(&Ticket::new(PlayerId(2), Area::Anywhere, expires))
+    };
+    let good = issue(OLD, Time::NEVER);
+    let resume = Purpose::Resume { last_input: InputNumber(0) };
+    for (ticket, rotates, is_good) in [
+        (&*good, false, true),
+        (&issue(NEW, Time::NEVER), true, true),
+        (&good, true, false),
+        (&issue(OLD, Time(1)), false, false),
+        ("garbage", false, false),
+    ] {
+        let mut rig = small_venue();
+        let hello = |attempt, purpose, ticket| Up::Hello {
+            version: VERSION,
+            attempt,
+            session: SessionId(0),
+            purpose,
+            ticket,
+        };
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+        rig.say(2, Seat(0), hello(1, Purpose::Partner { gate: 1 }, &good));
+        rig.run(ms(300));
+        assert!(is_let_in(&rig, 2)[0]);
+        if rotates {
+            cut_off_and_rotate(&mut rig);
+            rig.lose = Box::new(|_, _| false);
+        }
+        rig.run(ms(1000));
+        rig.packets.clear();
+        rig.say(2, Seat(0), hello(2, resume, ticket));
+        rig.run(ms(500));
+        assert_eq!(is_let_in(&rig, 2)[0], is_good, "{ticket}");
+        assert_eq!(rig.closes.contains(&(ConnectionId(2), Reason::BadTicket)), !is_good, "{ticket}");
+    }
+}
+
+/// S7. The hello comes while the partner is cut off, and the keys are then changed, or stay.
+#[test]
+fn a_partner_that_missed_a_rotation_welcomes_nobody_on_the_old_key() {
+    let ticket = Ticket::new(PlayerId(2), Area::Anywhere, Time::NEVER);
+    let issuer = TicketIssuer::from_secret([OLD; 32]);
+    let ticket = &issuer.issue(&ticket);
+    for is_dropped in [true, false] {
+        let mut rig = small_venue();
+        let hello = |attempt, purpose| Up::Hello {
+            version: VERSION,
+            attempt,
+            session: SessionId(0),
+            purpose,
+            ticket,
+        };
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+        rig.say(2, Seat(0), hello(1, Purpose::Partner { gate: 1 }));
+        rig.run(ms(300));
+        assert!(is_let_in(&rig, 2)[0]);
+        cut_off_and_rotate(&mut rig);
+        rig.cluster_state.admission.ticket_keys.extend((!is_dropped).then(|| issuer.checker().key_in_file()));
+        rig.run(ms(1000));
+        rig.packets.clear();
+        rig.say(2, Seat(0), hello(2, Purpose::Resume { last_input: InputNumber(0) }));
+        rig.run(ms(300));
+        rig.lose = Box::new(|_, _| false);
+        rig.run(ms(500));
+        assert_eq!(is_let_in(&rig, 2)[0], !is_dropped);
+        assert_eq!(rig.closes.contains(&(ConnectionId(2), Reason::BadTicket)), is_dropped);
+    }
+}
+
+#[test]
+fn refused_tickets_are_counted_and_the_log_gets_one_reason_a_second() {
+    let mut rig = small_venue();
+    let expired =
+        TicketIssuer::from_secret([OLD; 32]).issue(&Ticket::new(PlayerId(2), Area::Anywhere, Time(0)));
+    rig.run(ms(300));
+    for connection in 100..300 {
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(connection.into()), Carrier::Datagrams);
+        rig.say(connection, Seat(0), hello(VERSION, 1, &expired));
+    }
+    rig.run(ms(2000));
+    let counts = Vec::from_iter(rig.events.iter().filter_map(|event| match event {
+        Event::RefusedTickets { count, why } if why.contains("`exp`") => Some(*count),
+        _ => None,
+    }));
+    assert!(counts.len() <= 2 && counts.iter().sum::<u32>() == 200, "{counts:?}");
+}
+
+#[test]
+fn an_id_that_comes_before_the_worlds_numbering_is_not_refused_and_gets_in_afterwards() {
+    let (mut rig, mut ticket) = (small_venue(), Ticket::new(PlayerId(0), Area::Anywhere, Time::NEVER));
+    ticket.profile.login = "auth0|abc".parse().ok();
+    let ticket = &TicketIssuer::from_secret([OLD; 32]).issue(&ticket);
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(100), Carrier::Datagrams);
+    for numbering in [None, Some(Numbering::new(b"secret", []))] {
+        rig.cluster_state.admission.numbering = numbering;
+        rig.cluster_state.version += 1;
+        rig.run(ms(300));
+        rig.say(100, Seat(0), Up::StandBy { ticket });
+        rig.run(ms(200));
+        assert_eq!((is_let_in(&rig, 100)[0], rig.closes.len()), (numbering.is_some(), 0));
+    }
+}

@@ -1,0 +1,189 @@
+//! The latest provisional scene of each lot, and when to index them as one moment.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_cluster::protocol::address::NodeId;
+use quayside_cluster::protocol::ids::{AssignmentId, LotId};
+use quayside_cluster::protocol::packed::Packed;
+use quayside_wire::{FAR_EVERY, MAX_PERFORMERS, Record, Schedule, Time};
+use quayside_world::{BodyId, Tick};
+
+use super::index::{Layout, SpatialIndex};
+use super::merged::{MergedScene, Sieve};
+use super::pool::Pool;
+
+/// A tick is shown once every lot has sent it, and at the latest this long after it starts. The players of a lot that is
+/// later still skip that tick.
+pub const SHOWN_BY: Duration = Duration::from_millis(50);
+/// But a lot that has been silent for this long is not waited for.
+const AWAITED_FOR: Duration = Duration::from_millis(120);
+/// After this long its bodies are taken out of the view, rather than shown standing still.
+const SHOWN_FOR: Duration = Duration::from_secs(2);
+/// A scene that comes late is still shown to the players whose frames have not gone yet. For each tick that is
+/// done once at most, between these two delays.
+const REDRAW: std::ops::Range<Duration> = Duration::from_millis(8)..Duration::from_millis(20);
+/// So that a record's age fits its byte.
+const MOST_TICKS_BEHIND: u64 = 200;
+
+/// The whole crowd, as it is best known in one tick.
+#[derive(Debug, Default)]
+pub struct ProvisionalView {
+    /// Counts the views, from 1.
+    pub serial: u64,
+    /// The tick whose frames it is meant for.
+    pub round: Tick,
+    /// The newest lot's. Each record's age counts back from it.
+    pub tick: Tick,
+    pub everyone: MergedScene,
+    /// The share of the crowd whose turn it is to be shown to those who are far from it.
+    pub in_turn: SpatialIndex,
+    /// Those whom everyone is shown, by id.
+    pub performers: Vec<Record>,
+}
+
+/// Who sent a scene, and of what.
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    pub node: NodeId,
+    pub assignment: AssignmentId,
+    pub tick: Tick,
+}
+
+#[derive(Debug)]
+struct HeldScene {
+    origin: Origin,
+    heard: Time,
+    records: Packed<Record>,
+    /// The one before, from the same node.
+    earlier: Option<(Tick, Packed<Record>)>,
+}
+
+impl HeldScene {
+    /// A quick lot's next scene may come while a slow lot's is still awaited. Nobody must skip a tick for that.
+    fn for_round(&self, round: Tick) -> (Tick, &Packed<Record>) {
+        let earlier = self.earlier.as_ref().filter(|_| self.origin.tick > round);
+        earlier.map_or((self.origin.tick, &self.records), |(tick, records)| (*tick, records))
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct ProvisionalScenes {
+    lots: BTreeMap<LotId, HeldScene>,
+    /// The tick of each lot's scene in the last view.
+    drawn: BTreeMap<LotId, Tick>,
+    /// The last tick to have been shown, or to have had nothing to show.
+    round: Tick,
+    /// When that was, until it has been drawn a second time.
+    may_redraw: Option<Time>,
+    serial: u64,
+    turn: usize,
+    sieve: Sieve,
+    scratch: Vec<Record>,
+    pool: Pool<ProvisionalView>,
+}
+
+impl ProvisionalScenes {
+    /// `known` is the latest assignment that the gate has heard of.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        lot: LotId,
+        origin: Origin,
+        records: Packed<Record>,
+        known: AssignmentId,
+    ) {
+        let overtaken = |held: &HeldScene| {
+            if held.origin.node == origin.node {
+                held.origin.tick > origin.tick && now < held.heard + AWAITED_FOR
+            } else {
+                held.origin.assignment > origin.assignment.max(known)
+            }
+        };
+        if !self.lots.get(&lot).is_some_and(overtaken) {
+            let before = self.lots.remove(&lot).filter(|held| held.origin.node == origin.node);
+            let earlier = before.and_then(|held| match held.origin.tick < origin.tick {
+                true => Some((held.origin.tick, held.records)),
+                false => held.earlier,
+            });
+            self.lots.insert(lot, HeldScene { origin, heard: now, records, earlier });
+        }
+    }
+
+    /// A new view, if one is due. They come in every `stride`th tick at most.
+    pub fn index(
+        &mut self,
+        now: Time,
+        schedule: Schedule,
+        stride: u64,
+        layout: Layout,
+    ) -> Option<Arc<ProvisionalView>> {
+        let present = schedule.tick_at(now);
+        // The schedule has restarted if the present is before the last round.
+        self.round = self.round.min(present);
+        let next = (self.round + stride).max(schedule.tick_at(now - SHOWN_BY));
+        if next <= present && (now >= schedule.start_of(next) + SHOWN_BY || self.has_reached(now, next)) {
+            (self.round, self.may_redraw) = (next, Some(now));
+            self.turn = (self.turn + usize::from(self.has_news())) % FAR_EVERY;
+        } else {
+            self.may_redraw.take_if(|drawn| now.since(*drawn) >= REDRAW.end);
+            let has_news = self.has_news();
+            self.may_redraw.take_if(|drawn| has_news && now.since(*drawn) >= REDRAW.start)?;
+        }
+        self.has_news().then(|| self.draw(now, layout))
+    }
+
+    pub fn next_wake(&self, schedule: Schedule, stride: u64) -> Time {
+        let redraw = self.may_redraw.filter(|_| self.has_news()).map(|drawn| drawn + REDRAW.start);
+        redraw.unwrap_or(Time::NEVER).min(schedule.start_of(self.round + stride) + SHOWN_BY)
+    }
+
+    /// Whether every lot that is keeping up, and has anyone in it, has shown `tick`.
+    fn has_reached(&self, now: Time, tick: Tick) -> bool {
+        let awaited =
+            self.lots.values().filter(|held| now < held.heard + AWAITED_FOR && !held.records.is_empty());
+        awaited.map(|held| held.origin.tick).min().is_some_and(|slowest| slowest >= tick)
+    }
+
+    /// Whether there is a scene for this round that is not in the last view.
+    fn has_news(&self) -> bool {
+        self.lots.iter().any(|(lot, held)| self.drawn.get(lot) != Some(&held.for_round(self.round).0))
+    }
+
+    fn draw(&mut self, now: Time, layout: Layout) -> Arc<ProvisionalView> {
+        self.lots.retain(|_, held| now < held.heard + SHOWN_FOR);
+        self.drawn = self.lots.iter().map(|(&lot, held)| (lot, held.for_round(self.round).0)).collect();
+        let tick = self.drawn.values().copied().max().unwrap_or_default();
+        let scenes = self.lots.values().map(|held| held.for_round(self.round));
+        let scenes = scenes.map(|(of, records)| (tick.since(of), records.clone()));
+        let scenes = scenes.filter(|&(behind, _)| behind <= MOST_TICKS_BEHIND).collect();
+        self.serial += 1;
+        self.pool.fill(|view| {
+            (view.serial, view.round, view.tick) = (self.serial, self.round, tick);
+            view.everyone.draw_sifted(scenes, &mut self.sieve, layout);
+
+            // Every record is written, and the count advances only for those that are kept. A branch here would often
+            // be mispredicted.
+            let mut count = 0;
+            self.scratch.resize(self.sieve.records().len(), Record::default());
+            for record in self.sieve.records() {
+                self.scratch[count] = *record;
+                count += usize::from(turn_of(record.body()) == self.turn);
+            }
+            view.in_turn
+                .draw(self.scratch[..count].iter(), Layout { row_steps: layout.row_steps * 2, ..layout });
+
+            view.performers.clear();
+            view.performers.extend(self.sieve.records().iter().filter(|record| record.is_performer()));
+            view.performers.sort_unstable_by_key(Record::body);
+            view.performers.truncate(MAX_PERFORMERS);
+        })
+    }
+}
+
+/// A frame says their numbers in fewer bits for this.
+#[inline]
+fn turn_of(body: BodyId) -> usize {
+    body.0 as usize % FAR_EVERY
+}

@@ -1,0 +1,20 @@
+//! Who leads, and when that changes. Nothing here can make the log wrong: it only chooses when to call the methods of
+//! [`RaftNode`](super::safety::RaftNode), and delays or drops messages as a network might.
+
+mod callers;
+mod election;
+mod eviction;
+mod hearing;
+mod hold_off;
+mod lag;
+mod leading;
+mod recent_elections;
+mod round_trips;
+mod transfer;
+
+pub use callers::Callers;
+pub use election::Election;
+pub use hold_off::HoldOff;
+pub use lag::LagMeter;
+pub use round_trips::RoundTrips;
+pub use transfer::LeaderTerm;

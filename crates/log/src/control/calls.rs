@@ -1,0 +1,247 @@
+//! What operators' and stewards' calls do to the control group's state, and how they are answered.
+
+use quayside_cluster::protocol::calls::{
+    Action, CALLS_REMEMBERED, Call, CallError, CallRecord, Caller, Found, MOST_FOUND, MOST_LISTED, Query,
+    Reply, Request, Sanction, Search,
+};
+use quayside_wire::{Area, PlayerId};
+use quayside_world::{BodyId, Ground, Lattice, Zone};
+
+use super::session_manager::bounds;
+use super::state::{ControlEntry, ControlState, Departure};
+
+/// In one answer.
+const MOST_CALLS: usize = 1000;
+/// For a move, on the thread that seals. An entry full of moves to where nobody can stand must not make a tick late.
+const MOST_PLACES_TRIED: u32 = 1024;
+
+/// How many of the latest calls are searched for a name. A seal waits for that search.
+const NAMES_RECALLED: usize = 256;
+
+impl ControlState {
+    /// None for a call that has yet to be logged.
+    pub fn reply_to(&self, call: &Call) -> Option<Result<Reply, CallError>> {
+        self.reply_with(call, |query, by| self.look_up(query, by))
+    }
+
+    /// Whether [`ControlState::reply_to`] would give one. It looks nothing up.
+    pub fn has_reply_to(&self, call: &Call) -> bool {
+        self.reply_with(call, |_, _| Reply::Players(Vec::new())).is_some()
+    }
+
+    fn reply_with(
+        &self,
+        call: &Call,
+        look_up: impl Fn(&Query, &str) -> Reply,
+    ) -> Option<Result<Reply, CallError>> {
+        let reply = || {
+            let by = self.name_for(call)?;
+            let answer = |record: Option<&CallRecord>| match &call.request {
+                Request::Ask(query) => Some(look_up(query, by)),
+                Request::Act(_) => record.cloned().map(Reply::Done),
+            };
+            let Some(action) = call.request.to_log() else { return Ok(answer(None)) };
+            action.validate()?;
+            match self.staff.record_of(call.id) {
+                Some(first) if first.by != by || !action.is_recorded_as(&first.action) => {
+                    Err(CallError::IdTaken)
+                }
+                Some(first) => first.refused.map_or_else(|| Ok(answer(Some(first))), Err),
+                None => Ok(None),
+            }
+        };
+        reply().transpose()
+    }
+
+    /// An action keeps its answer though its steward has been dismissed since. A director gives its id to nobody else.
+    pub fn name_for(&self, call: &Call) -> Result<&str, CallError> {
+        let first = || self.staff.record_of(call.id).filter(|_| matches!(call.request, Request::Act(_)));
+        self.staff.name_of(call.caller).or_else(|unknown| first().map(|it| it.by.as_str()).ok_or(unknown))
+    }
+
+    /// An earlier call of the same entry may have been this one, or have dismissed its caller.
+    pub(super) fn apply_call(&mut self, call: &Call, entry: &ControlEntry) {
+        let (false, Some(action)) = (self.has_reply_to(call), call.request.to_log()) else { return };
+        let mut record = CallRecord {
+            id: call.id,
+            tick: self.sealed.next(),
+            by: self.staff.name_of(call.caller).expect("strangers have had their reply").into(),
+            action: action.abridged(),
+            body: action.player().and_then(|player| self.staying_body_of(player)),
+            name: entry.names.get(&call.id).cloned().unwrap_or_default(),
+            cue: None,
+            login: call.login.clone(),
+            refused: None,
+        };
+        record.refused = match call.caller == Caller::Operator || action.is_open_to_stewards() {
+            true => call.refused.or_else(|| self.act(&action, &mut record, entry).err()),
+            false => Some(CallError::NotAllowed),
+        };
+        self.pending.calls.push(record.clone());
+        self.staff.record(record);
+        call.made.inspect(|&made| self.staff.note_made(call.id, made));
+    }
+
+    /// Of a player who is being put out. One who has no body goes by the name under which they were last put out.
+    /// The leader logs it, since an older format's entries must give the very records that their history has.
+    pub(super) fn name_to_record(&self, call: &Call) -> Option<String> {
+        let Request::Act(Action::Remove { player, .. } | Action::Ban { player, .. }) = call.request else {
+            return None;
+        };
+        if let Some(body) = self.bodies.get(&player) {
+            return self.profiles.get(body).map(|profile| profile.name.to_string());
+        }
+        let mut earlier =
+            self.bans.banned.get(&player).into_iter().chain(self.staff.latest().take(NAMES_RECALLED));
+        earlier.find(|it| !it.name.is_empty() && it.action.player() == Some(player)).map(|it| it.name.clone())
+    }
+
+    fn act(
+        &mut self,
+        action: &Action,
+        record: &mut CallRecord,
+        entry: &ControlEntry,
+    ) -> Result<(), CallError> {
+        match *action {
+            Action::Remove { player, .. } => {
+                record.body.into_iter().for_each(|body| self.begin_leaving(body, Departure::Removed));
+                self.stop_watching(player, Departure::Removed);
+                self.sanction(player, Sanction::Removed(record.tick), record);
+            }
+            Action::Ban { player, .. } if !self.bans.has_room_for(player) => return Err(CallError::ListFull),
+            Action::Ban { player, .. } => {
+                record.body.into_iter().for_each(|body| self.begin_leaving(body, Departure::Banned));
+                self.stop_watching(player, Departure::Banned);
+                self.sanction(player, Sanction::Banned(record.tick), record);
+            }
+            Action::Unban { player } => self.sanction(player, Sanction::Unbanned, record),
+            Action::Move { ref to, .. } => {
+                let (body, venue) =
+                    (record.body.ok_or(CallError::NotInside)?, self.open_cluster_state().venue.clone());
+                let role = self.role_of(body);
+                let bars = |zone: &Zone| !entry.precedes_format_6 && !zone.admits.contains(&role);
+                if matches!(to, Area::Zone(name) if venue.zones.get(name).is_some_and(bars)) {
+                    return Err(CallError::NotAdmitted);
+                }
+                let is_within = |zone: &Zone| {
+                    bounds(to, &venue)
+                        .is_some_and(|it| zone.rect.contains(it.rect.min) && zone.rect.contains(it.rect.max))
+                };
+                let otherwise = || match venue.zones.values().any(|zone| bars(zone) && is_within(zone)) {
+                    true => CallError::NotAdmitted,
+                    false => CallError::NoGround,
+                };
+                let ground = self.ground.get_or_insert_with(|| Ground::new(&venue).into()).clone();
+                // Each starts somewhere else in the lattice, so that those who are sent to one zone do not pile up.
+                let lattice = bounds(to, &venue).map(|area| Lattice::on(ground, area, role));
+                let place = lattice.and_then(|lattice| {
+                    let place = lattice.deal_within(MOST_PLACES_TRIED, &mut body.0.into())?;
+                    Some((place, lattice.elevation(place)?))
+                });
+                self.pending.relocations.insert(body, place.ok_or_else(otherwise)?);
+            }
+            Action::TicketKeys(ref keys) => {
+                self.revise(|cluster_state| cluster_state.admission.ticket_keys.clone_from(keys))
+            }
+            Action::Appoint { ref name, token } => self.staff.appoint(name, token)?,
+            Action::Dismiss { ref name } => {
+                self.staff.stewards.remove(name).ok_or(CallError::NoSuchSteward)?;
+            }
+            Action::Doors { closed } => self.revise(|cluster_state| cluster_state.closed = closed),
+            Action::QueueRate(rate) => self.waitlist.rate = rate,
+            Action::Venue(ref venue) => {
+                let old = self.open_cluster_state().venue.without_terrain();
+                if (venue.size, &venue.terrain) != (old.size, &old.terrain) || !venue.is_valid() {
+                    return Err(CallError::BadVenue);
+                } else if *venue != old {
+                    (self.pending.rebuilt, self.ground) = (true, None);
+                    self.revise(|cluster_state| {
+                        cluster_state.venue = venue.on(&cluster_state.venue.terrain).into()
+                    });
+                }
+            }
+            Action::Cue(ref draft) => {
+                let number = self.cues.give(self.sealed, None, draft)?;
+                record.cue = self.cues.sheet().posted().last().map(|posted| (number, posted.cue.says.tick));
+            }
+            Action::Rules(ref module) => {
+                // An unload forgets the memos, so no load takes its place.
+                self.pending.modules.retain(|earlier| earlier.is_none() && !module.is_none());
+                self.pending.modules.push(module.clone());
+            }
+            Action::Set(ref command) => self.cues.command(self.sealed, command)?,
+            Action::KeyInFile(_) | Action::Abridged { .. } => return Err(CallError::NotAllowed),
+            Action::Find(_) | Action::Note(_) => {}
+        }
+        Ok(())
+    }
+
+    fn sanction(&mut self, player: PlayerId, sanction: Sanction, record: &CallRecord) {
+        self.bans.impose(player, sanction, record);
+        let count = self.bans.count();
+        self.revise(|cluster_state| cluster_state.admission.sanctions = count);
+    }
+
+    fn staying_body_of(&self, player: PlayerId) -> Option<BodyId> {
+        self.bodies.get(&player).copied().filter(|body| !self.leaving.contains(body))
+    }
+
+    fn look_up(&self, query: &Query, caller: &str) -> Reply {
+        match query {
+            Query::Me => Reply::Me(caller.into()),
+            Query::Find(search) => Reply::Players(self.find(search)),
+            Query::Bans { from } => Reply::Calls(
+                self.bans.banned.range(from..).take(MOST_CALLS).map(|(_, it)| it.clone()).collect(),
+            ),
+            Query::Calls => Reply::Calls(self.staff.latest().take(MOST_CALLS).cloned().collect()),
+            Query::AllCalls => Reply::Calls(self.staff.latest().take(CALLS_REMEMBERED).cloned().collect()),
+            Query::TicketKeys => Reply::TicketKeys(self.open_cluster_state().admission.ticket_keys.clone()),
+            Query::Cues => Reply::Cues(self.sealed, self.cues.sheet().clone()),
+            Query::Venue => Reply::Venue(self.open_cluster_state().venue.without_terrain()),
+            Query::Doors => Reply::Doors(self.obstacles()),
+            // Only the leader knows them.
+            Query::Queue => Reply::Queue(Default::default()),
+            Query::Stewards => Reply::Stewards(self.staff.stewards.keys().cloned().collect()),
+        }
+    }
+
+    fn find(&self, search: &Search) -> Vec<Found> {
+        let found = |body| {
+            let member = self.members.get(&body).filter(|_| !self.leaving.contains(&body))?;
+            let name = self.profiles.get(&body).map(|it| it.name.to_string()).unwrap_or_default();
+            let login = self.profiles.get(&body).and_then(|it| it.login.clone());
+            Some(Found { player: member.session.player, login, body, name, since: member.since })
+        };
+        let bodies = match search {
+            Search::Body(body) => vec![*body],
+            Search::Player(player) => Vec::from_iter(self.bodies.get(player).copied()),
+            Search::Name(name) => self.named_like(name),
+            Search::From(from) => {
+                return self
+                    .bodies
+                    .range(from..)
+                    .map(|it| *it.1)
+                    .filter_map(found)
+                    .take(MOST_LISTED)
+                    .collect();
+            }
+        };
+        bodies.into_iter().filter_map(found).take(MOST_FOUND).collect()
+    }
+
+    /// The shortest names first, so that nobody can hide behind many who have longer ones.
+    fn named_like(&self, part: &str) -> Vec<BodyId> {
+        let fold = |name: &str, folded: &mut String| {
+            folded.clear();
+            folded.extend(name.chars().flat_map(char::to_lowercase));
+        };
+        let (mut wanted, mut name, mut matches) = (String::new(), String::new(), Vec::new());
+        fold(part, &mut wanted);
+        for (&body, profile) in &self.profiles {
+            fold(&profile.name, &mut name);
+            matches.extend(name.contains(&wanted).then_some((name.len(), body)));
+        }
+        matches.sort_unstable();
+        matches.into_iter().map(|(_, body)| body).collect()
+    }
+}

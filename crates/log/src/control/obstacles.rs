@@ -1,0 +1,52 @@
+//! What keeps newcomers out, for an operator who asks. The log holds some of it, and the rest only the leader knows.
+
+use std::time::Duration;
+
+use quayside_cluster::Message;
+use quayside_cluster::protocol::calls::Obstacle;
+use quayside_wire::Time;
+
+use super::directory::is_current;
+use super::state::ControlState;
+
+/// A gate asks for sanctions ten times in this long.
+const LATELY: Duration = Duration::from_secs(1);
+
+impl ControlState {
+    pub(super) fn obstacles(&self) -> Vec<Obstacle> {
+        let logged = self.open_cluster_state();
+        those_that_hold([(Obstacle::Closed, logged.closed), (Obstacle::Overloaded, logged.overloaded)])
+    }
+}
+
+/// When the leader last heard any gate, and one that called itself overloaded.
+#[derive(Debug, Default)]
+pub struct DoorWatch {
+    gate: Time,
+    overloaded_gate: Time,
+}
+
+impl DoorWatch {
+    pub fn overhear(&mut self, now: Time, message: &Message) {
+        match message {
+            Message::PullSanctions(_) => self.gate = now,
+            Message::SessionRequest(request) if request.crowded => self.overloaded_gate = now,
+            _ => {}
+        }
+    }
+
+    pub fn obstacles(&self, now: Time, state: &ControlState, capacity: u32) -> Vec<Obstacle> {
+        let has_lots = state.cluster_state.as_ref().is_some_and(|it| !it.assignment.by_lot.is_empty());
+        those_that_hold([
+            (Obstacle::Full, state.members.len() - state.leaving.len() >= capacity as usize),
+            (Obstacle::OverloadedGate, now < self.overloaded_gate + LATELY),
+            (Obstacle::Queue, state.waitlist.waiting().len() > 0),
+            (Obstacle::NoGate, now >= self.gate + LATELY),
+            (Obstacle::Waiting, !has_lots || !is_current(state, now)),
+        ])
+    }
+}
+
+fn those_that_hold<const N: usize>(all: [(Obstacle, bool); N]) -> Vec<Obstacle> {
+    all.into_iter().filter_map(|(obstacle, holds)| holds.then_some(obstacle)).collect()
+}

@@ -1,0 +1,104 @@
+//! The queue as it is logged. Every replica has the same.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use quayside_wire::{PlayerId, Time};
+use serde::{Deserialize, Serialize};
+
+use super::order::Order;
+
+/// The lower of two goes in first: by priority, and then by when they came.
+pub type Turn = (Reverse<u8>, Time, PlayerId);
+
+/// One player's place in the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct QueueEntry {
+    pub priority: u8,
+    /// When their first hello reached a gate.
+    pub came: Time,
+    /// Otherwise there has been room for them since they came, which is kept while they find their partner.
+    pub has_waited: bool,
+    pub whereabouts: Whereabouts,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Whereabouts {
+    Connected,
+    /// They were told to hang up until then.
+    DueBack(Time),
+    /// They are passed over, and count in nobody's place. If they come back in time, they have their turn again.
+    MissedAt(Time),
+}
+
+impl QueueEntry {
+    pub fn turn(&self, player: PlayerId) -> Turn {
+        (Reverse(self.priority), self.came, player)
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Waitlist {
+    entries: BTreeMap<PlayerId, QueueEntry>,
+    /// The most newcomers in a second, if the operator has said.
+    pub rate: Option<u32>,
+    /// Those who are not missed: the ones who have waited, and the others.
+    #[serde(skip)]
+    waiting: Order<Turn>,
+    #[serde(skip)]
+    arriving: Order<Turn>,
+}
+
+impl Waitlist {
+    /// Call it once this has been decoded.
+    pub fn index(&mut self) {
+        let mut all = Vec::from_iter(self.entries.iter().map(|(&player, &it)| (it.turn(player), it)));
+        all.sort_unstable_by_key(|&(turn, _)| turn);
+        for (turn, entry) in all {
+            self.order_of(entry).into_iter().for_each(|order| order.insert(turn));
+        }
+    }
+
+    pub fn set(&mut self, player: PlayerId, entry: Option<QueueEntry>) {
+        let old = match entry {
+            Some(entry) => self.entries.insert(player, entry),
+            None => self.entries.remove(&player),
+        };
+        if let Some(old) = old {
+            self.order_of(old).into_iter().for_each(|order| order.remove(old.turn(player)));
+        }
+        if let Some(new) = entry {
+            self.order_of(new).into_iter().for_each(|order| order.insert(new.turn(player)));
+        }
+    }
+
+    pub fn get(&self, player: PlayerId) -> Option<QueueEntry> {
+        self.entries.get(&player).copied()
+    }
+
+    /// By player, with those who are missed.
+    pub fn entries_from(&self, first: PlayerId) -> impl Iterator<Item = (PlayerId, QueueEntry)> {
+        self.entries.range(first..).map(|(&player, &entry)| (player, entry))
+    }
+
+    /// With those who are missed.
+    pub fn entry_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn waiting(&self) -> &Order<Turn> {
+        &self.waiting
+    }
+
+    pub fn ahead_of(&self, turn: Turn) -> usize {
+        self.waiting.count_before(turn) + self.arriving.count_before(turn)
+    }
+
+    fn order_of(&mut self, entry: QueueEntry) -> Option<&mut Order<Turn>> {
+        match entry.whereabouts {
+            Whereabouts::MissedAt(_) => None,
+            _ if entry.has_waited => Some(&mut self.waiting),
+            _ => Some(&mut self.arriving),
+        }
+    }
+}

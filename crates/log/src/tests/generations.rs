@@ -1,0 +1,172 @@
+//! What a restart keeps, the next generation keeps too.
+
+use quayside_cluster::cues::{CueBook, Programme};
+use quayside_cluster::protocol::calls::{Action, Call, TokenHash};
+use quayside_cluster::protocol::ids::SessionKey;
+use quayside_cluster::protocol::message::SessionEnd;
+use quayside_wire::{Answer, Area, Cue, CueDraft, SessionId, TicketKey};
+use quayside_world::{Body, BodyId, Digest, InputNumber, Place, Tick};
+
+use super::*;
+use crate::control::{ControlEntry, ControlState};
+use crate::{Disk, Genesis, Legacy, Remains, Residents};
+
+const OPENING: Tick = Tick(600);
+
+/// Two shards, after a takeover, a removal, a ban and most other calls.
+fn eventful_show() -> Rig {
+    let mut rig = Rig::new(1, 2, 3, u32::MAX).with_players(6);
+    for player in [0, 1, 2].map(PlayerId) {
+        let body = rig.witness.admitted(player.0).body;
+        // A body stays until its last input has been applied.
+        let ahead = rig.witness.cluster_state().schedule.tick_at(rig.now) + 25;
+        rig.witness.submit(body, InputNumber(500), ahead);
+        rig.witness.sessions.remove(&player);
+        rig.witness.players.insert(player, if player.0 == 0 { Player::Joining } else { Player::Away(body) });
+    }
+    let (player, reason) = (PlayerId, String::new);
+    let actions = [
+        Action::Remove { player: player(1), reason: reason() },
+        Action::Ban { player: player(2), reason: reason(), message: String::new() },
+        Action::Ban { player: player(9), reason: reason(), message: String::new() },
+        Action::Unban { player: player(9) },
+        Action::Move { player: player(3), to: Area::Zone("east".into()) },
+        Action::Move { player: player(9), to: Area::Anywhere },
+        Action::Appoint { name: "ada".into(), token: TokenHash([1; 32]) },
+        Action::Appoint { name: "eve".into(), token: TokenHash([2; 32]) },
+        Action::Dismiss { name: "eve".into() },
+        Action::TicketKeys(vec![TicketKey::from_pem(&issuer().checker().to_pem()).unwrap()]),
+        Action::Cue(CueDraft { tick: Tick(5000), topic: "encore".into(), ..CueDraft::default() }),
+        Action::Doors { closed: true },
+    ];
+    for (id, action) in (1..).zip(actions) {
+        rig.witness.call(Call::by_operator(id, action));
+        rig.run_for(ms(100));
+    }
+    rig.witness.chatter = 0.0;
+    rig.run_for(seconds(1));
+    rig
+}
+
+fn read(disks: impl Iterator<Item = (Group, MemoryDisk)>) -> Remains {
+    let mut remains = Remains::default();
+    for (group, mut disk) in disks {
+        let snapshot = disk.durable_state().unwrap().snapshot;
+        remains.read(group, snapshot.as_ref(), &Vec::from_iter(disk.entries().cloned())).unwrap();
+    }
+    remains
+}
+
+fn groups(layout: Layout) -> impl Iterator<Item = Group> {
+    [Group::Control].into_iter().chain(layout.shards().map(Group::Shard))
+}
+
+pub(super) fn stop(rig: &Rig) -> Remains {
+    read(groups(rig.layout).map(|group| (group, rig.nodes[&rig.leader(group).unwrap()].disk.clone())))
+}
+
+/// What the logs of the next generation hold as it opens, with three shards.
+fn open_next(residents: Residents, legacy: Legacy) -> Remains {
+    let bodies = residents.players.keys().map(|&body| Body::arrive(body, Place::default())).collect();
+    let full_checkpoint = Genesis::full_checkpoint(OPENING, Digest(1), Venue::plaza(), vec![bodies]);
+    let genesis =
+        Genesis { lineage: Default::default(), full_checkpoint, link: Default::default(), residents, legacy };
+    let layout = Layout { shards: 3, replicas: 3, directors: 1, archives: 1 };
+    read(groups(layout).map(|group| {
+        let mut disk = MemoryDisk::default();
+        disk.write(&genesis.first_write(layout, group, Default::default())).unwrap();
+        (group, disk)
+    }))
+}
+
+/// With the cues that the next generation would have, in place of the programme.
+fn comparable(residents: &Residents) -> (Residents, Vec<Cue>) {
+    let book = CueBook::opening(OPENING + 300, residents.programme.clone());
+    let cues = book.sheet().posted().iter().map(|posted| posted.cue.clone()).collect();
+    (Residents { programme: Programme::default(), ..residents.clone() }, cues)
+}
+
+#[test]
+fn an_upgrade_keeps_every_session_call_and_answer_also_with_other_shards() {
+    let rig = eventful_show();
+    let (old, Remains { residents, legacy, .. }) = (stop(&rig), stop(&rig));
+    let new = open_next(residents, legacy);
+
+    let kept = |remains: &Remains| {
+        let ControlState { members, past, spectators, staff, bans, profiles, last_body, .. } =
+            remains.legacy.control.as_ref().unwrap();
+        let members = Vec::from_iter(members.iter().map(|(body, it)| (body, it.session, it.epoch, it.since)));
+        // Without its count of seals, which goes on.
+        let staff =
+            (&staff.stewards, Vec::from_iter(staff.latest().map(|call| (call, staff.record_of(call.id)))));
+        format!("{members:?} {past:?} {spectators:?} {staff:?} {bans:?} {profiles:?} {last_body:?}")
+    };
+    assert_eq!(kept(&new), kept(&old));
+    assert!(kept(&old).contains("Epoch(1)") && kept(&old).contains("Replaced"), "nobody took a body over");
+    assert_eq!(comparable(&new.residents).0, comparable(&old.residents).0);
+    assert_eq!(new.residents.calls.len(), 12);
+
+    let [before, after] = [&old, &new].map(|it| it.legacy.control.as_ref().unwrap());
+    assert!(after.open_cluster_state().version > before.open_cluster_state().version);
+    let [was, is] = [before, after].map(|state| state.cues.sheet().posted()[0].cue.clone());
+    assert_eq!((is.number, is.says.tick.since(OPENING)), (was.number, was.says.tick.since(before.sealed)));
+
+    let answered = rig.witness.sendings.iter().filter_map(|(&key, it)| Some((key, it.answer?.1)));
+    let answered = Vec::from_iter(answered);
+    assert!(answered.iter().any(|(_, answer)| matches!(answer, Answer::Refused(_))) && answered.len() > 50);
+    for ((body, number), answer) in answered {
+        assert_eq!(new.legacy.answered.answer(body, number), Some(answer), "{body} #{}", number.0);
+    }
+    assert_eq!(format!("{:?}", new.legacy.answered.fences), format!("{:?}", old.legacy.answered.fences));
+}
+
+#[test]
+fn a_history_that_ends_in_any_tick_has_the_residents_that_the_control_group_had() {
+    let rig = eventful_show();
+    let (mut state, mut followed) = (ControlState::default(), Residents::default());
+    let mut saw_a_leaver = false;
+    for control_entry in rig.nodes[&rig.leader(Group::Control).unwrap()].disk.entries().map(ControlEntry::of)
+    {
+        let mut tick_events = control_entry.tick_events.iter();
+        state.apply_noting_seals(&control_entry, |state| {
+            followed.follow(tick_events.next().unwrap());
+            assert_eq!(comparable(&followed), comparable(&state.residents()), "in tick {}", state.sealed);
+            saw_a_leaver |= !state.leaving.is_empty();
+        });
+    }
+    assert!(saw_a_leaver);
+}
+
+#[test]
+fn a_restore_keeps_the_residents_raises_the_version_and_lets_a_lost_session_ask_for_its_answers() {
+    let rig = eventful_show();
+    let old = stop(&rig);
+    let (mut legacy, body) = (Legacy::default(), rig.witness.admitted(3).body);
+    for (&tick, inputs) in &old.inputs {
+        inputs.iter().for_each(|&input| legacy.answered.accept(tick, input));
+    }
+    legacy.answered.doubt_through(body, InputNumber(1000));
+    let new = open_next(old.residents.clone(), legacy);
+    assert_eq!(comparable(&new.residents).0, comparable(&old.residents).0);
+
+    let [before, after] = [&old, &new].map(|it| it.legacy.control.as_ref().unwrap());
+    assert!(after.open_cluster_state().version > before.open_cluster_state().version);
+    let end =
+        |state: &ControlState| state.end_of_unknown(SessionKey { player: PlayerId(3), id: SessionId(77) });
+    assert_eq!([before, after].map(end), [SessionEnd::Unknown, SessionEnd::Lost(body)]);
+    for (&(_, number), sending) in
+        rig.witness.sendings.range((body, InputNumber(0))..(BodyId(body.0 + 1), InputNumber(0)))
+    {
+        let accepted = sending.last_answer.filter(|it| matches!(it, Answer::Accepted(_)));
+        assert_eq!(new.legacy.answered.answer(body, number), accepted.or(Some(Answer::TooOldToTell)));
+    }
+}
+
+#[test]
+fn an_upgrade_keeps_a_spectators_session() {
+    let mut rig = Rig::new(1, 2, 3, u32::MAX).with_players(1);
+    let session = SessionKey { player: PlayerId(70), id: SessionId(1) };
+    assert_eq!(rig.watch(session), None);
+    let Remains { residents, legacy, .. } = stop(&rig);
+    assert!(open_next(residents, legacy).legacy.control.unwrap().spectators.has(session));
+}

@@ -1,0 +1,167 @@
+//! What placement promises, on crowds that are stepped for real.
+
+mod shows;
+mod trial;
+
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::{Contact, Sighting, Survey};
+use quayside_world::scenes::{Scene, quantile};
+use quayside_world::{BodyId, Place};
+use trial::{Figures, Trial};
+
+use crate::{PlanInput, Planner, Sizing};
+
+/// The named show once everyone has joined, and its cues. The shows were made to be hard for lots of 1,500.
+fn opened(name: &str) -> (Trial, impl FnMut(&mut Scene)) {
+    opened_with(Sizing { usual_lot: 1_500 }, name)
+}
+
+fn opened_with(sizing: Sizing, name: &str) -> (Trial, impl FnMut(&mut Scene)) {
+    let show = shows::all().into_iter().find(|show| show.name == name).expect("there is such a show");
+    let (mut trial, mut cues) = (Trial::new(show.scene(5), show.nodes), show.cues(5));
+    trial.sizing = sizing;
+    trial.run(shows::JOINING_S + 2, &mut cues);
+    (trial, cues)
+}
+
+fn played(name: &str, seconds: u64) -> Figures {
+    let (mut trial, cues) = opened(name);
+    trial.run(seconds, cues)
+}
+
+fn peopled(trial: &Trial) -> usize {
+    trial.lots.iter().collect::<std::collections::BTreeSet<_>>().len()
+}
+
+#[test]
+fn islands_stay_whole_through_churn_for_far_fewer_handoffs_than_merges() {
+    let figures = played("churn", 12);
+    assert!(
+        figures.per_second(figures.merges) > 500.0 && figures.wholeness.by_heir.counted / figures.ticks > 500
+    );
+    assert!(figures.wholeness.by_heir.share() >= Some(0.95), "{:?}", figures.wholeness);
+    assert!(figures.handoffs * 2 < figures.merges as usize, "{} handoffs", figures.handoffs);
+    assert!(quantile(figures.imbalances, 0.5) < 1.35);
+}
+
+#[test]
+fn a_giant_island_is_cut_into_compact_pieces_of_about_one_size() {
+    let (mut trial, mut cues) = opened("crush");
+    trial.run(6, &mut cues);
+    let figures = trial.run(2, cues);
+    assert_eq!(figures.wholeness.most_pieces, 8);
+    assert!(quantile(figures.imbalances, 1.0) < 1.5);
+    assert!(quantile(figures.halos, 1.0) < 2.5);
+}
+
+#[test]
+fn lots_of_the_usual_size_keep_islands_whole_and_share_a_giant_one_evenly() {
+    for name in ["churn", "gig", "brink", "standing", "crush"] {
+        let (mut trial, mut cues) = opened_with(Sizing::default(), name);
+        let wholeness = trial.run(6, &mut cues).wholeness.by_contact;
+        assert!(wholeness.share().is_none_or(|share| share >= 0.95), "{name}: {wholeness:?}");
+        if name == "crush" {
+            let figures = trial.run(2, cues);
+            assert_eq!(figures.wholeness.most_pieces, 4);
+            assert!(quantile(figures.imbalances, 1.0) < 1.5);
+        }
+    }
+}
+
+#[test]
+fn a_thick_crowd_whose_islands_flicker_is_not_passed_to_and_fro() {
+    let (mut trial, cues) = opened("standing");
+    let figures = trial.run(4, cues);
+    assert!(figures.per_second(figures.merges) > 1_000.0);
+    assert!(figures.per_second(figures.handoffs as u64) < 2_500.0, "{} handoffs", figures.handoffs);
+}
+
+/// An open bug: see `journal/what-a-sim-node-costs.md`.
+#[test]
+#[should_panic(expected = "handoffs")]
+fn nor_is_it_between_lots_of_the_usual_size() {
+    let (mut trial, cues) = opened_with(Sizing::default(), "standing");
+    let figures = trial.run(4, cues);
+    assert!(figures.per_second(figures.handoffs as u64) < 2_500.0, "{} handoffs", figures.handoffs);
+}
+
+#[test]
+fn lots_that_have_lost_their_nodes_are_emptied_and_filled_again() {
+    let (mut trial, mut cues) = opened("pier");
+    for nodes in [3, 1, 16] {
+        trial.nodes = nodes;
+        trial.run(1, &mut cues);
+        assert_eq!(peopled(&trial), nodes.min(8));
+        assert!(trial.lots.iter().all(|lot| lot.index() < nodes));
+    }
+}
+
+#[test]
+fn so_are_lots_of_the_usual_size_over_several_plans() {
+    let (mut trial, mut cues) = opened_with(Sizing::default(), "pier");
+    for nodes in [3, 1, 16] {
+        trial.nodes = nodes;
+        let figures = trial.run(1, &mut cues);
+        assert!(nodes < 16 || (figures.handoffs > 4_400 && figures.most_handoffs < 4_100), "{figures:?}");
+        assert_eq!(peopled(&trial), nodes.min(4));
+        assert!(trial.lots.iter().all(|lot| lot.index() < nodes));
+    }
+}
+
+#[test]
+fn a_director_that_takes_over_moves_only_part_of_the_crowd() {
+    let (mut trial, cues) = opened("pier");
+    trial.planner = Planner::default();
+    assert!(trial.run(1, cues).handoffs < trial.lots.len() / 3);
+}
+
+/// A cut island that fits its budget for one tick in twenty counts for more than all the small ones together.
+#[test]
+fn a_pit_whose_size_flickers_about_the_budget_is_whole_whenever_it_fits() {
+    let wholeness = played("brink", 36).wholeness.by_contact;
+    assert!(wholeness.share() >= Some(0.95), "{wholeness:?}");
+}
+
+/// What is left of bug 94. The guard is waived for the 2 s that a fault may take, and no longer.
+#[test]
+#[should_panic(expected = "islands were left split")]
+fn islands_are_whole_as_soon_as_a_fault_is_over() {
+    let (mut trial, mut cues) = opened("gig");
+    let whole = trial.run(5, &mut cues).wholeness.by_contact.share();
+    assert!(whole >= Some(0.95), "{whole:?} with no fault");
+    trial.is_held_up = true;
+    trial.run(2, &mut cues);
+    trial.is_held_up = false;
+    let whole = trial.run(1, cues).wholeness.by_contact.share();
+    assert!(whole >= Some(0.95), "islands were left split: {whole:?}");
+}
+
+#[test]
+fn islands_are_whole_two_seconds_after_a_fault_that_holds_up_plans_for_one() {
+    let (mut trial, mut cues) = opened("gig");
+    let whole = trial.run(5, &mut cues).wholeness.by_contact.share();
+    assert!(whole >= Some(0.95), "{whole:?} with no fault");
+    trial.is_held_up = true;
+    trial.run(1, &mut cues);
+    trial.is_held_up = false;
+    trial.run(1, &mut cues);
+    let whole = trial.run(1, cues).wholeness.by_contact.share();
+    assert!(whole >= Some(0.95), "islands were left split: {whole:?}");
+}
+
+#[test]
+fn a_survey_that_makes_no_sense_does_not_stop_the_planner() {
+    let sighting =
+        |id| Sighting { body: BodyId(id), steps: [u16::MAX; 2], island: id, velocity: [i16::MIN; 2] };
+    let survey = Survey {
+        lot: LotId(999),
+        origin: Place { x: i32::MAX - 9, y: i32::MIN },
+        step: u16::MAX,
+        sightings: [1, 1, 77].map(sighting).into_iter().collect(),
+        contacts: vec![Contact { ours: 50, theirs: BodyId(3) }].into(),
+        ..Survey::default()
+    };
+    let plan = Planner::default().plan(PlanInput { surveys: vec![survey], lots: 2, ..PlanInput::default() });
+    assert!(plan.handoffs.iter().all(|handoff| handoff.taker.index() < 2));
+    assert_eq!(Planner::default().plan(PlanInput::default()).handoffs, []);
+}

@@ -1,0 +1,157 @@
+use std::io::{self, IsTerminal, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use quayside_cluster::protocol::address::MachineId;
+use quayside_server::Config;
+use quayside_server::change::{Conductor, LONGEST_STOP_S, Step, Wish, check_here};
+
+/// Changes a running cluster, so that it is as its file says, and runs this program.
+///
+/// It says what differs, stages that on every machine, and checks it there. Gates and sim nodes then come and go
+/// with no stop. Other shards or replicas, a new authority or a new program take a switch: ticks stand still for
+/// a moment, players reconnect by themselves, and no accepted input is lost. If a step before the switch fails, or
+/// this command is killed, the old cluster goes on.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  quayside change --config show/cluster.toml --shards 4 --replicas 5
+  ./new/quayside change --config show/cluster.toml")]
+pub struct Options {
+    /// The cluster's configuration file, beside all of its keys. You may have edited it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// An edited copy, which takes the file's place if the change succeeds
+    #[arg(long, value_name = "FILE")]
+    to: Option<PathBuf>,
+    /// How many shards the log is to have [default: as the file says]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    shards: Option<u8>,
+    /// How many replicas each group is to have [default: as the file says]
+    #[arg(long, value_name = "N", value_parser = replicas())]
+    replicas: Option<u8>,
+    // Gains an end to every certificate that may have been stolen. Off, because every copy of the old keys then stops
+    // working too. Turn it on if the authority's key or a supervisor's has leaked. See journal/shutting-out-a-key.md.
+    /// Give the cluster a new authority, and every part a new certificate. No old one works after that
+    #[arg(long)]
+    new_authority: bool,
+    // Gains a change to a program with another players' protocol. Off, because nobody with an old client can come back.
+    // Turn it on once new clients have been given out. See journal/changing-a-running-cluster.md.
+    /// Go on though this program has another protocol for players, so that all need new clients
+    #[arg(long)]
+    new_clients: bool,
+    /// Go back if the switch has not been decided after ticks have stood still for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = LONGEST_STOP_S, value_parser = clap::value_parser!(u64).range(1..=60))]
+    longest_stop_s: u64,
+    /// Stage and check everything, and then go back, with no stop
+    #[arg(long)]
+    dry_run: bool,
+    /// Do not ask first. It asks only at a terminal
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn replicas() -> impl TypedValueParser<Value = u8> {
+    PossibleValuesParser::new(["3", "5"]).try_map(|number| number.parse::<u8>())
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Options {
+            config,
+            to,
+            shards,
+            replicas,
+            new_authority,
+            new_clients,
+            longest_stop_s,
+            dry_run,
+            yes,
+        } = self;
+        let (program, build) = (std::env::current_exe()?, crate::BUILD.into());
+        let longest_stop = Duration::from_secs(longest_stop_s);
+        quayside_server::process::allow_many_sockets();
+        let conductor = Conductor::survey(Wish {
+            config,
+            to,
+            shards,
+            replicas,
+            new_authority,
+            new_clients,
+            program,
+            build,
+            longest_stop,
+        })?;
+        if conductor.differences().is_empty() {
+            say("The cluster is as its file says, and runs this program.");
+            return Ok(ExitCode::SUCCESS);
+        }
+        say(&format!("To change:\n  {}", conductor.differences().join("\n  ")));
+        say(match conductor.switches() {
+            true => {
+                "That takes a switch: ticks stand still for a moment, and players reconnect by themselves."
+            }
+            false => "That takes no stop.",
+        });
+        if !(yes || dry_run || is_confirmed()?) {
+            say("Nothing has been changed.");
+            return Ok(ExitCode::FAILURE);
+        }
+        let began = Instant::now();
+        let mut tell = |step| say(&format!("{:7.2} s  {}", began.elapsed().as_secs_f64(), describe(step)));
+        say(&match conductor.conduct(dry_run, &mut tell)? {
+            _ if dry_run => "Every machine has passed its check. Nothing has been changed.".into(),
+            Some(stop) => format!("Changed. Ticks stood still for {:.2} s.", stop.as_secs_f64()),
+            None => "Changed, with no stop.".into(),
+        });
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// A terminal that has gone is no reason to stop half way.
+fn say(line: &str) {
+    _ = writeln!(io::stdout(), "{line}");
+}
+
+fn is_confirmed() -> io::Result<bool> {
+    if !io::stdin().is_terminal() {
+        return Ok(true);
+    }
+    eprint!("Go on? [y/N] ");
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
+}
+
+fn describe(step: Step) -> String {
+    match step {
+        Step::Staging => "Staging the file, keys and program on every machine",
+        Step::Checking => "Checking them there",
+        Step::Copying => "Copying the log, while the show goes on",
+        Step::Halting => "Halting the log",
+        Step::Computing => "Computing the next generation",
+        Step::Sending => "Sending the new disks",
+        Step::Syncing => "Syncing what is staged",
+        Step::Voting => "Voting",
+        Step::Switching => "Decided: every machine puts the new files in place",
+        Step::Starting => "Waiting for the new parts",
+        Step::Restarting(part) => return format!("Restarting {part}"),
+        Step::GoingBack => "Going back",
+    }
+    .into()
+}
+
+/// What a supervisor asks of the program that it is to switch to. Its arguments must stay as they are.
+#[derive(clap::Args)]
+pub struct CheckStaged {
+    staged: PathBuf,
+    running: PathBuf,
+    machine: Option<u16>,
+}
+
+impl CheckStaged {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let (staged, running) = (Config::load(&self.staged)?, Config::load(&self.running)?);
+        check_here(&staged, &running, self.machine.map(MachineId)).map(|()| ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,128 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::ensure;
+use quayside_cluster::Address;
+use quayside_cluster::protocol::address::MachineId;
+use quayside_server::config::{Spare, address};
+use quayside_server::repair::{Answers, catch_up};
+use quayside_server::{Config, bundles, keys, misuse};
+
+/// Gives all of a dead machine's parts to another, and writes into the file what spares have taken over.
+///
+/// No other machine needs the new file, or a restart. The old machine is refused if it comes back.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  quayside repair --config show/cluster.toml --machine 2 --host d.internal
+  quayside repair --config show/cluster.toml")]
+pub struct Options {
+    /// The configuration file that `init` wrote
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The machine that is gone
+    #[arg(long, value_name = "NUMBER", requires = "host")]
+    machine: Option<u16>,
+    /// The name or address of the one that takes its place
+    #[arg(long, value_name = "HOST", requires = "machine", value_parser = address::read_host)]
+    host: Option<String>,
+    /// Its failure zone [default: the old machine's]
+    #[arg(long, value_name = "ZONE", requires = "machine")]
+    zone: Option<String>,
+    /// Its parts take ports from this one up [default: the old machine's lowest]
+    #[arg(long, value_name = "PORT", requires = "machine")]
+    first_port: Option<u16>,
+    // Gains a venue that goes on after a power cut which one machine did not survive. Off, because the cluster cannot check
+    // it, and acknowledged inputs may be lost if it is untrue. Turn it on when you know what has been done to every other
+    // disk. See journal/repair-with-nobody-there.md.
+    /// For a group that is waiting, as after a power cut: the old machine will stay off, and no other's disk has been emptied or put back from a backup
+    #[arg(long, requires = "machine")]
+    no_disk_is_old: bool,
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let mut config = Config::load(&self.config)?;
+        bundles::check_holds_only_copies(&config)?;
+        keys::operator_token(&config)?;
+        let (filed, answers) = (config.parts.clone(), catch_up(&mut config)?);
+        let replace = |(old, host): (u16, &String)| self.replace(&mut config, MachineId(old), host, &answers);
+        let new = self.machine.zip(self.host.as_ref()).map(replace).transpose()?;
+        // If it is killed after this, `repair` with no machine writes the rest.
+        config.save()?;
+        keys::make_missing(&config)?;
+        bundles::write_all(&config)?;
+        for (part, post) in config.parts.iter().filter(|&(part, post)| filed[part] != *post) {
+            println!("{part} is now on machine {}, at {}.", post.machine.0, post.inner);
+        }
+        match new {
+            None => println!(
+                "{} has all moves that {} running parts know of.",
+                self.config.display(),
+                answers.len()
+            ),
+            Some(MachineId(new)) => {
+                println!("Copy {}/{new} to that machine, and there:", bundles::folder(&config).display());
+                println!("  quayside run --config {new}/cluster.toml --data DIR --machine {new}");
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn replace(
+        &self,
+        config: &mut Config,
+        old: MachineId,
+        host: &str,
+        answers: &Answers,
+    ) -> anyhow::Result<MachineId> {
+        let parts = Vec::from_iter(config.parts_on(old));
+        ensure!(
+            !parts.is_empty(),
+            misuse!("no part is on machine {}; `quayside status` says where they are", old.0)
+        );
+        parts.iter().try_for_each(|&part| self.check_group_of(part, config, answers))?;
+        let ports = parts.iter().filter_map(|part| Some(address::split(&config.parts[part].inner)?.1));
+        let first_port = self.first_port.or(ports.min()).expect("a part has a port");
+        // Two numbers for one host would pass for two machines.
+        let posts =
+            config.parts.values().filter(|it| address::split(&it.inner).is_some_and(|it| it.0 == host));
+        let spares =
+            config.spares.iter().filter(|spare| spare.host == host).map(|it| (it.machine, it.zone.clone()));
+        let known = spares.chain(posts.map(|it| (it.machine, it.zone.clone()))).next();
+        let unused = config.machines_and_idle_ones().last().map_or(0, |last| last.0.saturating_add(1));
+        let zone = self.zone.clone().or_else(|| config.parts[&parts[0]].zone.clone());
+        let idle = config.supervisors.iter().find(|it| address::split(it.1).is_some_and(|it| it.0 == host));
+        let (machine, zone) = known.unwrap_or((idle.map_or(MachineId(unused), |it| *it.0), zone));
+        if !config.is_on_one_computer() && old != machine && config.supervisors.remove(&old).is_some() {
+            config.supervisors.entry(machine).or_insert(address::join(host, first_port.saturating_sub(1)));
+        }
+        let new = Spare { machine, zone, host: host.into(), first_port };
+        for part in parts {
+            config.move_to(part, &new)?;
+            config.parts.entry(part).and_modify(|post| post.is_pending &= !self.no_disk_is_old);
+        }
+        config.spares.retain(|spare| spare.machine != old || old == machine);
+        Ok(machine)
+    }
+
+    fn check_group_of(&self, part: Address, config: &Config, answers: &Answers) -> anyhow::Result<()> {
+        let Address::Log(group, _) = part else { return Ok(()) };
+        let others =
+            || config.layout.replicas_of(group).filter(|&it| it != part).filter_map(|it| answers.get(&it));
+        let is_majority = |count: usize| 2 * count > config.layout.replicas.into();
+        ensure!(
+            is_majority(others().count()),
+            misuse!(
+                "too few of {part}'s group answer to rebuild it from; start the others with their disks, or see `quayside restore`"
+            )
+        );
+        ensure!(
+            self.no_disk_is_old || is_majority(others().filter(|it| it.is_ready).count()),
+            misuse!(
+                "{part}'s group cannot show that it lacks nothing without it. Start its machine if you can. If it is gone for good, and no \
+                 other's disk has been emptied or put back from a backup, add --no-disk-is-old"
+            )
+        );
+        Ok(())
+    }
+}

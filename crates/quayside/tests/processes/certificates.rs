@@ -1,0 +1,127 @@
+//! What an admission tells a player about the gates, the hook that renews their certificate, and replacing a part's.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+
+use quayside_server::Config;
+use quayside_server::config::Size;
+use quayside_server::http::{self, Reply, Request, Route};
+use quayside_server::keys::Editions;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::generations::succeed;
+use crate::show::Show;
+use crate::{PROGRAM, quayside, wait_until};
+
+fn init() -> TempDir {
+    let top = tempfile::tempdir().unwrap();
+    let made = quayside(top.path(), "init --hosts fd00::1,[fd00::2],fd00::3 --store /shared --out show");
+    assert!(made.status.success(), "{made:?}");
+    top
+}
+
+fn admission(top: &TempDir, days: u32) -> Value {
+    let line = format!("ticket --config show/cluster.toml --admission --valid-s {}", days * 86_400);
+    serde_json::from_slice(&quayside(top.path(), &line).stdout).unwrap()
+}
+
+#[test]
+fn an_admission_has_addresses_that_fit_a_url_and_a_certificate_for_every_day_of_its_ticket() {
+    let top = init();
+    let (file, given) = (top.path().join("show/cluster.toml"), admission(&top, 365));
+    assert_eq!(given["certificates"].as_array().unwrap().len(), 37);
+    assert!(given["gates"][0].as_str().unwrap().starts_with("[fd00::1]:"), "{given}");
+
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("[fd00::1]", "fd00::1")).unwrap();
+    assert_eq!(admission(&top, 1)["gates"], given["gates"]);
+}
+
+struct Ready;
+
+impl Route for Ready {
+    fn answer(&self, request: &Request) -> Option<Reply> {
+        (request.path == "/readyz").then(|| Reply::text(200, "yes"))
+    }
+}
+
+#[test]
+fn the_hook_installs_a_real_certificate_however_the_file_is_written_and_it_is_not_pinned() {
+    let (top, monitor) = (init(), TcpListener::bind("[::1]:0").unwrap());
+    let mut config =
+        Config { keys: "other keys".into(), ..Config::load(&top.path().join("show/cluster.toml")).unwrap() };
+    fs::rename(config.beside("keys"), config.keys_folder()).unwrap();
+    config.parts.values_mut().for_each(|post| post.monitor = Some(monitor.local_addr().unwrap().to_string()));
+    config.save().unwrap();
+    let typed = fs::read_to_string(&config.path).unwrap().replace("monitor = ", "\n  monitor=");
+    fs::write(&config.path, format!("\u{feff}{}", typed.replace('\n', "  # a remark\r\n"))).unwrap();
+    http::serve(monitor, None, None, Ready).unwrap();
+
+    let ([key, authority], params) =
+        ([(); 2].map(|()| rcgen::KeyPair::generate().unwrap()), Default::default());
+    let issuer = rcgen::Issuer::from_params(&params, authority);
+    fs::write(top.path().join("fullchain.pem"), params.signed_by(&key, &issuer).unwrap().pem()).unwrap();
+    fs::write(top.path().join("privkey.pem"), key.serialize_pem()).unwrap();
+    let hook = |gate| {
+        let path =
+            format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), std::env::var("PATH").unwrap());
+        let mut hook = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/install-certificate"));
+        hook.current_dir(&top).env("PATH", path).env("RENEWED_LINEAGE", ".").env("QUAYSIDE_RESTART", "true");
+        hook.args(["show/cluster.toml", "gate-0", gate]).output().unwrap().status.code()
+    };
+    assert_eq!(hook("gate-77"), Some(2));
+    assert_ne!(admission(&top, 1)["certificates"], json!([]));
+    assert_eq!(hook("gate-1"), Some(0));
+    assert_eq!(admission(&top, 1)["certificates"], json!([]));
+}
+
+#[test]
+fn a_parts_old_certificate_is_shut_out_in_mid_show_and_its_new_one_is_let_in() {
+    let size = Size { nodes: 4, gates: 2, gate_threads: Some(1), shards: 1, machines: 4 };
+    let (mut show, config) = Show::without_a_crowd(size, &[]);
+    (0..10).for_each(|_| show.admit());
+    show.play_on();
+    let (home, [node, director]) =
+        (show.launcher.home.0.clone(), ["sim-3", "director-1"].map(|it| it.parse().unwrap()));
+    let refusals = |show: &Show| show.log_of(director).matches("an old certificate of sim-3").count();
+    succeed(&home, "keys --config cluster.toml --replace sim-3");
+    wait_until("every part has heard", || {
+        config.parts.keys().all(|&part| part == node || show.status(part).editions.get("sim-3") == Some(&2))
+    });
+    wait_until("it is hung up on, and refused when it calls again", || refusals(&show) > 1);
+    wait_until("it has no lane", || {
+        show.operator()
+            .cluster_state()
+            .is_ok_and(|it| it.assignment.lots().all(|(_, lot)| lot.nodes().all(|it| it.0 != 3)))
+    });
+    wait_until("operators refuse it", || {
+        show.operator().status(node).is_err_and(|it| it.to_string().contains("shut out"))
+    });
+    show.play_on();
+
+    show.drain(node);
+    show.start(node);
+    show.close();
+}
+
+#[test]
+fn what_is_shut_out_reaches_the_bundles_and_outlasts_a_remade_file() {
+    let (top, gate) = (init(), "gate-0".parse().unwrap());
+    let edition = || Editions::read(&top.path().join("show/machines/2/keys")).unwrap().of(gate);
+    assert_eq!(
+        quayside(top.path(), "keys --config show/cluster.toml --replace gate-0,gate-77").status.code(),
+        Some(2)
+    );
+    for (lost, options, expected) in [
+        ("gate-0.pem", " --replace gate-0", 2),
+        ("gate-0.pem", "", 2),
+        ("authority.pem", "", 2),
+        ("authority.pem", " --replace gate-0", 3),
+    ] {
+        fs::remove_file(top.path().join("show/keys").join(lost)).unwrap();
+        succeed(top.path(), &format!("keys --config show/cluster.toml{options}"));
+        assert_eq!(edition(), expected);
+    }
+}

@@ -1,0 +1,204 @@
+//! A cluster as `init` lays it out: each machine has an address, a bundle, a disk and a `run --machine` of its own. A crowd plays
+//! throughout, and notes every answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use quayside_cluster::protocol::address::MachineId;
+use quayside_server::launcher::{Child, Home};
+use quayside_server::membership::Stamp;
+use quayside_server::{Config, Operator, process};
+use quayside_wire::PlayerId;
+use tempfile::TempDir;
+
+use crate::generations::succeed;
+use crate::show::{Player, assert_history_holds};
+use crate::{PROGRAM, Turn, processes_in, take_turn, wait_until};
+
+const CROWD: u64 = 40;
+
+/// Whether a change went back only because something was silent for 2 s, as anything may be on a busy computer.
+pub fn was_too_slow(said: &str) -> bool {
+    let silences = [
+        "it does not answer",
+        "connection timed out",
+        "it has given the change up",
+        "most voters had given it up",
+        "it has started again or ended the change",
+        "hangs on its disk",
+    ];
+    said.contains("nothing has been changed") && silences.iter().any(|it| said.contains(it))
+}
+
+pub struct Deployment {
+    pub machines: BTreeMap<u16, Child>,
+    players: Vec<Player>,
+    over: Arc<AtomicBool>,
+    pub top: TempDir,
+    _turn: Turn,
+}
+
+impl Deployment {
+    /// The last machine takes no program from the operator.
+    pub fn open(machines: u16, more_options: &str) -> Deployment {
+        let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+        let network = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
+        let hosts = Vec::from_iter((1..=machines).map(|it| format!("{network}.{it}"))).join(",");
+        let sizes = format!("--nodes {machines} --gates 2 --gate-threads 1 --players 100 --first-port 24400");
+        succeed(top.path(), format!("init --hosts {hosts} {sizes} --out show {more_options}").trim());
+        let (running, players, over) = Default::default();
+        let mut it = Deployment { machines: running, players, over, top, _turn };
+        (0..machines).for_each(|machine| it.start(machine));
+        wait_until("ticks are final", || {
+            it.config().gates().all(|(gate, _)| it.operator().status(gate).is_ok_and(|it| it.tick.is_some()))
+        });
+        it.players =
+            (0..CROWD).map(|player| Player::start(it.config(), PlayerId(player), it.over.clone())).collect();
+        it.play_on();
+        it
+    }
+
+    pub fn path(&self, path: &str) -> PathBuf {
+        self.top.path().join(path)
+    }
+
+    pub fn config(&self) -> Config {
+        Config::load(&self.path("show/cluster.toml")).unwrap()
+    }
+
+    pub fn operator(&self) -> Operator {
+        Operator::new(self.config()).unwrap()
+    }
+
+    pub fn home(&self, machine: u16) -> Home {
+        Home(self.path(&format!("machine-{machine}/data")))
+    }
+
+    pub fn file_of(&self, machine: u16) -> PathBuf {
+        self.path(&format!("machine-{machine}/etc/cluster.toml"))
+    }
+
+    /// With the command line that it first had, as after a boot.
+    pub fn start(&mut self, machine: u16) {
+        let (file, log) = (self.file_of(machine), self.path(&format!("machine-{machine}/log")));
+        if !file.exists() {
+            fs::create_dir(log.parent().unwrap()).unwrap();
+            fs::rename(self.path(&format!("show/machines/{machine}")), file.parent().unwrap()).unwrap();
+        }
+        let mut command = process::child(Path::new(PROGRAM));
+        command
+            .args(["run", "--machine", &machine.to_string(), "--config"])
+            .arg(file)
+            .arg("--data")
+            .arg(self.home(machine).0);
+        command.args(
+            (usize::from(machine) + 1 < self.config().supervisors.len()).then_some("--accept-programs"),
+        );
+        self.machines.insert(machine, Child::spawn(&mut command, &log).unwrap());
+    }
+
+    pub fn kill(&mut self, machine: u16) {
+        drop(self.machines.remove(&machine));
+        wait_until("its parts have ended", || processes_in(&self.home(machine).0) == 0);
+        // One that is killed in a sync keeps its files and ports until the disk has answered.
+        wait_until("they have let go", || self.home(machine).check_no_part_runs().is_ok());
+    }
+
+    pub fn command(&self, program: &Path, options: &str) -> Command {
+        let mut command = process::child(program);
+        let line = format!("change --config show/cluster.toml --longest-stop-s 60 {options}");
+        command.current_dir(self.top.path()).args(line.split_whitespace());
+        command
+    }
+
+    /// It tries again only if the computer [was too slow](was_too_slow).
+    pub fn try_change(&self, program: &Path, options: &str) -> (Option<i32>, String) {
+        let (mut code, mut said) = Default::default();
+        wait_until("the computer is quick enough", || {
+            self.await_supervisors();
+            let Output { status, stdout, stderr } = self.command(program, options).output().unwrap();
+            (code, said) = (status.code(), String::from_utf8_lossy(&[stdout, stderr].concat()).into_owned());
+            println!("{said}");
+            let is_void = code == Some(1) && was_too_slow(&said);
+            is_void.then(|| self.settle()).is_none()
+        });
+        (code, said)
+    }
+
+    pub fn change(&self, program: &Path, options: &str) -> String {
+        let (code, said) = self.try_change(program, options);
+        assert_eq!(code, Some(0), "{said}");
+        self.play_on();
+        said
+    }
+
+    /// Two machines are enough to play, so the third may be ending a change, or starting. It listens before it starts its parts.
+    pub fn await_supervisors(&self) {
+        for &machine in self.machines.keys() {
+            wait_until("a machine has started its parts", || {
+                let parts =
+                    Config::load(&self.file_of(machine)).unwrap().parts_on(MachineId(machine)).count();
+                !self.home(machine).changes().join("staged").exists()
+                    && processes_in(&self.home(machine).0) > parts
+            });
+        }
+    }
+
+    /// A program that is this one, but for its SHA-256.
+    pub fn another_program(&self) -> PathBuf {
+        let path = self.path("another-quayside");
+        // Written by a process of its own. A child of this one, between its fork and its exec, would keep the file busy.
+        let mut shell = Command::new("sh");
+        shell.args(["-c", r#"cp "$0" "$1" && echo >> "$1""#, PROGRAM]).arg(&path);
+        assert!(shell.status().unwrap().success());
+        path
+    }
+
+    pub fn play_on(&self) {
+        let counts = || self.players.iter().map(|player| player.accepted.load(Relaxed));
+        let counted = Vec::from_iter(counts());
+        wait_until("everyone has played on", || counts().zip(&counted).all(|(now, then)| now >= then + 10));
+    }
+
+    /// Returns once no machine has a change open. All disks must then be of one generation, which this gives.
+    pub fn settle(&self) -> u32 {
+        let homes = || self.machines.keys().map(|&machine| self.home(machine));
+        wait_until("the change has ended", || homes().all(|home| !home.changes().join("staged").exists()));
+        self.play_on();
+        let disks = homes().filter_map(|home| home.disks().read_dir().ok()).flatten().flatten();
+        let generations =
+            BTreeSet::from_iter(disks.filter_map(|it| Some(Stamp::lineage_in(&it.path())?.generation)));
+        assert_eq!(generations.len(), 1, "{generations:?}");
+        generations.into_iter().sum()
+    }
+
+    /// Each player must have kept one body, and history must hold exactly the inputs that they were told were accepted.
+    pub fn close(mut self) {
+        self.play_on();
+        self.over.store(true, Relaxed);
+        let visits = self.players.drain(..).map(|player| player.playing.join().unwrap());
+        let told = BTreeMap::from_iter(visits.map(|visit| (visit.body, visit.accepted)));
+        let (last, config) = (*told.values().flatten().max().unwrap(), self.config());
+        let archive = config.layout.archives().next().unwrap();
+        let there = Config::load(&self.file_of(config.parts[&archive].machine.0)).unwrap();
+        let history = quayside_server::archive::History::of(&there).unwrap();
+        wait_until("it is archived", || {
+            let stored = history.segments().unwrap().last().map(|it| it.0);
+            stored.is_some_and(|stored| stored > last + 90 && history.holes(stored).unwrap().is_empty())
+        });
+        assert_history_holds(&there, &told);
+    }
+}
+
+impl Drop for Deployment {
+    fn drop(&mut self) {
+        self.over.store(true, Relaxed);
+        for &machine in self.machines.keys() {
+            crate::tell_logs_on_failure(&self.home(machine), self.path(&format!("machine-{machine}/log")));
+        }
+    }
+}

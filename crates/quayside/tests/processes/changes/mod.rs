@@ -1,0 +1,305 @@
+//! One command changes a running cluster, or leaves it as it was.
+
+mod deployment;
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use quayside_cluster::Address;
+use quayside_cluster::protocol::address::MachineId;
+use quayside_server::change::{Conductor, Step, Wish};
+use quayside_server::config::Post;
+use quayside_server::launcher::Signal;
+use quayside_server::{Config, Operator};
+
+use self::deployment::{Deployment, was_too_slow};
+use crate::generations::{run, succeed};
+use crate::up::{Up, act};
+use crate::worlds::copy;
+use crate::{PROGRAM, quayside, take_turn, wait_until};
+
+fn part(name: &str) -> Address {
+    name.parse().unwrap()
+}
+
+/// Changes the authority, and the number of shards to another, with `meddle` called `before` one step.
+fn conduct(
+    cluster: &mut Deployment,
+    before: Step,
+    mut meddle: impl FnMut(&mut Deployment),
+) -> anyhow::Result<()> {
+    let config = cluster.config();
+    let wish = Wish {
+        shards: Some(config.layout.shards % 2 + 1),
+        new_authority: true,
+        program: PROGRAM.into(),
+        longest_stop: Duration::from_secs(60),
+        ..Wish::new(&config.path, "test")?
+    };
+    let mut outcome = Ok(());
+    wait_until("a change comes to that step", || {
+        cluster.await_supervisors();
+        let mut has_come = false;
+        let mut tell = |step| has_come |= (step == before).then(|| meddle(cluster)).is_some();
+        outcome = Conductor::survey(wish.clone()).and_then(|it| it.conduct(false, &mut tell)).map(drop);
+        if !has_come {
+            assert!(outcome.as_ref().is_err_and(|why| was_too_slow(&format!("{why:#}"))), "{outcome:?}");
+            cluster.settle();
+        }
+        has_come
+    });
+    outcome
+}
+
+#[test]
+fn a_show_goes_on_through_other_shards_five_replicas_a_new_authority_and_a_new_program() {
+    let (mut cluster, program) = (Deployment::open(5, ""), Path::new(PROGRAM));
+    assert!(cluster.change(program, "").contains("is as its file says"));
+    let before = cluster.config();
+    assert!(cluster.change(program, "--shards 3 --dry-run").contains("shards from 1 to 3"));
+    assert_eq!((cluster.settle(), cluster.config()), (1, before));
+
+    copy(&cluster.path("show"), &cluster.path("old"));
+    assert!(
+        cluster.change(program, "--shards 3 --replicas 5 --new-authority").contains("Ticks stood still for")
+    );
+    wait_until("the last replica is trusted", || {
+        cluster.operator().status(part("shard2-4")).is_ok_and(|it| it.ready)
+    });
+    let with_old_keys = Operator::new(Config::load(&cluster.path("old/cluster.toml")).unwrap()).unwrap();
+    assert!(with_old_keys.status(part("control-0")).is_err());
+
+    let another = cluster.another_program();
+    let (code, said) = cluster.try_change(&another, "");
+    assert!(code == Some(2) && said.contains("machine 4 may not run this program"), "{said}");
+    fs::create_dir(cluster.home(4).programs()).unwrap();
+    fs::hard_link(&another, cluster.home(4).programs().join("next")).unwrap();
+    cluster.change(&another, "--shards 2");
+    assert_eq!(cluster.settle(), 3);
+    wait_until("`status` tells of the stop", || {
+        let status = quayside(cluster.top.path(), "status --config show/cluster.toml").stdout;
+        String::from_utf8(status)
+            .unwrap()
+            .lines()
+            .any(|it| it.starts_with("STOP") && it.contains("shards from 3 to 2"))
+    });
+
+    // It boots with the old program, and must go on with the new.
+    cluster.kill(4);
+    cluster.start(4);
+    assert!(cluster.change(&another, "").contains("runs this program"));
+    cluster.close();
+}
+
+#[test]
+fn gates_and_sim_nodes_come_and_go_with_no_switch_and_a_file_that_cannot_work_changes_nothing() {
+    let (cluster, program) = (Deployment::open(3, ""), Path::new(PROGRAM));
+    let (before, cluster_name) =
+        (cluster.config(), cluster.operator().cluster_state().unwrap().lineage.cluster);
+    let mut next = Config { path: cluster.path("next.toml"), ..before.clone() };
+    let at = |port: u16| format!("{}:{port}", before.parts[&part("control-2")].host());
+    let sim = next.parts.remove(&part("sim-0")).unwrap();
+    let machine = before.parts[&part("control-2")].machine;
+    next.parts
+        .insert(part("sim-9"), Post { machine, inner: at(24490), monitor: Some(at(24491)), ..sim.clone() });
+    let gate = Post {
+        machine,
+        inner: at(24492),
+        monitor: Some(at(24493)),
+        public: Some(at(24494)),
+        ..before.parts[&part("gate-0")].clone()
+    };
+    next.parts.insert(part("gate-2"), gate);
+    next.parts.get_mut(&part("gate-1")).unwrap().threads = 2.try_into().ok();
+    next.save().unwrap();
+
+    let squatter = std::net::TcpListener::bind(at(24490)).unwrap();
+    let (code, said) = cluster.try_change(program, "--to next.toml");
+    assert!(code == Some(1) && said.contains("cannot listen on"), "{said}");
+    assert_eq!((cluster.settle(), cluster.config()), (1, before.clone()));
+    drop(squatter);
+
+    assert!(cluster.change(program, "--to next.toml").contains("Changed, with no stop"));
+    assert_eq!(Config::load(&cluster.file_of(0)).unwrap().parts, next.parts);
+    let old = Operator::new(before).unwrap();
+    wait_until("sim-0 has left", || old.status(part("sim-0")).is_err());
+    assert_eq!(cluster.operator().cluster_state().unwrap().lineage.cluster, cluster_name);
+
+    copy(&cluster.path("show"), &cluster.path("viewer"));
+    fs::copy(cluster.path("show/keys/viewer.token"), cluster.path("viewer/keys/operator.token")).unwrap();
+    let refusal = quayside(cluster.top.path(), "change --config viewer/cluster.toml --shards 2").stderr;
+    assert!(String::from_utf8(refusal).unwrap().contains("operator.token"));
+    cluster.close();
+}
+
+#[test]
+fn a_cluster_is_changed_after_a_repair_and_takes_replaced_keys() {
+    let (mut cluster, program) = (Deployment::open(3, "--store ../../store"), Path::new(PROGRAM));
+    let config = cluster.config();
+    let has_no_gate = |&it: &u16| !config.parts_on(MachineId(it)).any(|it| matches!(it, Address::Gate(_)));
+    let dead = (0..3).find(has_no_gate).unwrap();
+    let network = config.parts[&part("control-0")].host().rsplit_once('.').unwrap().0;
+    config.parts.keys().for_each(|&part| {
+        wait_until("it is ready", || cluster.operator().status(part).is_ok_and(|it| it.ready))
+    });
+    cluster.kill(dead);
+    let repair = format!("repair --config show/cluster.toml --machine {dead} --host {network}.9");
+    wait_until("the others have leaders", || quayside(cluster.top.path(), &repair).status.success());
+    cluster.start(3);
+    for part in cluster.config().parts_on(MachineId(3)) {
+        wait_until("it has been rebuilt", || cluster.operator().status(part).is_ok_and(|it| it.ready));
+    }
+    succeed(cluster.top.path(), "keys --config show/cluster.toml --replace control-0,control-1");
+    assert!(cluster.change(program, "--dry-run").contains("replaced keys"));
+    cluster.change(program, "--shards 2");
+    assert!(cluster.change(program, "").contains("is as its file says"));
+    assert_eq!(cluster.settle(), 2);
+    cluster.close();
+}
+
+const STEPS: [(Step, &str); 10] = [
+    (Step::Staging, "Staging"),
+    (Step::Checking, "Checking"),
+    (Step::Copying, "Copying"),
+    (Step::Halting, "Halting"),
+    (Step::Computing, "Computing"),
+    (Step::Sending, "Sending"),
+    (Step::Syncing, "Syncing"),
+    (Step::Voting, "Voting"),
+    (Step::Switching, "Decided"),
+    (Step::Starting, "Waiting"),
+];
+
+#[test]
+fn a_command_that_is_killed_at_any_step_leaves_one_generation_running() {
+    let (cluster, program) = (Deployment::open(3, ""), Path::new(PROGRAM));
+    let mut generation = 1;
+    for (_, word) in STEPS {
+        let shards = cluster.config().layout.shards % 2 + 1;
+        wait_until("a command comes to that step", || {
+            cluster.await_supervisors();
+            let mut command = cluster.command(program, &format!("--shards {shards} --new-authority"));
+            let mut command = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+            let mut lines = BufReader::new(command.stdout.take().unwrap()).lines();
+            let has_come = lines.any(|line| line.unwrap().contains(word));
+            let said = command.kill().and_then(|()| command.wait_with_output()).unwrap().stderr;
+            let said = String::from_utf8_lossy(&said);
+            assert!(has_come || was_too_slow(&said) && cluster.settle() == generation, "{said}");
+            has_come
+        });
+
+        let before = std::mem::replace(&mut generation, cluster.settle());
+        println!("killed at {word}: generation {generation}");
+        // That brings the operator's own file and keys up to date.
+        assert!(cluster.change(program, "").contains("is as its file says"));
+        assert_eq!(cluster.config().layout.shards == shards, generation > before);
+    }
+    cluster.close();
+}
+
+#[test]
+fn so_does_a_machine_that_is_killed_before_any_step() {
+    let mut cluster = Deployment::open(3, "--store ../../store");
+    let mut generation = 1;
+    for ((fatal, word), victim) in STEPS.into_iter().zip((0..3).cycle()) {
+        let outcome = conduct(&mut cluster, fatal, |cluster| {
+            cluster.kill(victim);
+            cluster.start(victim);
+        });
+        let before = std::mem::replace(&mut generation, cluster.settle());
+        println!("killed at {word}: generation {generation}, {outcome:?}");
+        assert_eq!(generation > before, outcome.is_ok());
+    }
+    cluster.close();
+}
+
+#[test]
+fn so_does_a_power_cut_and_the_old_one_goes_on_without_a_machine_that_hangs() {
+    let mut cluster = Deployment::open(3, "");
+    let mut generation = 1;
+    for fatal in [Step::Sending, Step::Voting, Step::Switching] {
+        let outcome = conduct(&mut cluster, fatal, |cluster| {
+            (0..3).for_each(|machine| cluster.kill(machine));
+            (0..3).for_each(|machine| cluster.start(machine));
+        });
+        let before = std::mem::replace(&mut generation, cluster.settle());
+        println!("cut at {fatal:?}: generation {generation}, {outcome:?}");
+        assert_eq!(generation > before, outcome.is_ok());
+    }
+
+    let (operator, replicas) = (cluster.operator(), cluster.config().parts.into_keys());
+    replicas.for_each(|part| wait_until("it is ready", || operator.status(part).is_ok_and(|it| it.ready)));
+    conduct(&mut cluster, Step::Sending, |cluster| cluster.machines[&1].signal(Signal::STOP)).unwrap_err();
+    cluster.play_on();
+    cluster.machines[&1].signal(Signal::CONT);
+    assert_eq!(cluster.settle(), generation);
+    cluster.close();
+}
+
+/// As systemd does to every process of a service before it ends them.
+#[test]
+fn a_halted_replica_that_is_woken_confirms_nothing() {
+    let mut cluster = Deployment::open(3, "");
+    let wake = |cluster: &mut Deployment| {
+        for machine in 0..3 {
+            let (home, parts) = (cluster.home(machine), cluster.config());
+            let stands =
+                |part| fs::read_to_string(home.log(part)).unwrap().matches("has halted this machine").count();
+            let with_disks = parts.parts_on(MachineId(machine)).filter(|part| part.has_disk());
+            let stood = Vec::from_iter(with_disks.map(|part| (part, stands(part))));
+            let is_its = |it: &fs::DirEntry| {
+                fs::read_to_string(it.path().join("cmdline"))
+                    .is_ok_and(|it| it.contains(home.0.to_str().unwrap()))
+            };
+            let ids = fs::read_dir("/proc").unwrap().flatten().filter(is_its).map(|it| it.file_name());
+            assert!(
+                Command::new("sh")
+                    .args(["-c", r#"kill -CONT "$@""#, "sh"])
+                    .args(ids)
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+            // Before the vote, that folder goes only if the change is given up. Then all is done again.
+            let is_given_up = || !home.changes().join("staged").exists();
+            for (part, before) in stood {
+                wait_until("it stands", || stands(part) > before || is_given_up());
+            }
+        }
+    };
+    wait_until("the change is made", || {
+        let Err(why) = conduct(&mut cluster, Step::Sending, wake) else { return true };
+        assert!(was_too_slow(&format!("{why:#}")), "{why:#}");
+        assert_eq!(cluster.settle(), 1);
+        false
+    });
+    cluster.close();
+}
+
+#[test]
+fn up_is_changed_in_place_and_its_folder_goes_on_so() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 3);
+    let body = run(async {
+        let (client, body) = up.join().await;
+        let before = act(&client).await;
+        let line = "change --config show/cluster.toml --shards 2 --replicas 5 --new-authority";
+        wait_until("the change is made", || {
+            wait_until("no change is open", || !top.path().join("show/change/staged").exists());
+            let output = quayside(top.path(), line);
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.success() || was_too_slow(&said), "{said}");
+            output.status.success()
+        });
+        assert!(act(&client).await > before);
+        body
+    });
+    up.stop(Signal::INT);
+    assert!(succeed(top.path(), "upgrade --data show").contains("up to date"));
+    let up = Up::start(top.path(), 3);
+    assert_eq!((up.config.layout.replicas, run(up.join()).1), (5, body));
+    up.stop(Signal::INT);
+}

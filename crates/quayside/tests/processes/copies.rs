@@ -1,0 +1,172 @@
+//! A cluster as `init` makes it without `--store`: each archive keeps a copy of the history on its own machine.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use quayside_cluster::protocol::address::MachineId;
+use quayside_server::archive::{History, Kind};
+use quayside_server::launcher::{Home, Launcher};
+use quayside_server::{Config, Operator};
+use quayside_world::Tick;
+use tempfile::TempDir;
+
+use crate::generations::succeed;
+use crate::worlds::archived;
+use crate::{PROGRAM, quayside, take_turn, wait_until};
+
+/// Each has one disk, which holds its bundle, its parts' folders and its copy.
+struct Machines {
+    running: [Option<Launcher>; 3],
+    config: Config,
+    top: TempDir,
+}
+
+impl Machines {
+    fn start() -> Machines {
+        let (top, network) = (tempfile::tempdir().unwrap(), fastrand::u16(..).to_le_bytes());
+        let hosts = [1, 2, 3].map(|host| format!("127.{}.{}.{host}", network[0] | 1, network[1])).join(",");
+        let sizes = "--nodes 3 --players 100 --gate-threads 2 --first-port 12400";
+        succeed(top.path(), &format!("init --hosts {hosts} {sizes} --out show"));
+        let config = Config::load(&top.path().join("show/cluster.toml")).unwrap();
+        let mut machines = Machines { running: Default::default(), config, top };
+        (0..3).for_each(|machine| machines.boot(machine));
+        machines.run_for(400);
+        machines
+    }
+
+    fn disk(&self, machine: usize) -> PathBuf {
+        self.top.path().join(format!("disk-{machine}"))
+    }
+
+    fn segment(&self, machine: usize, tick: u64) -> PathBuf {
+        self.disk(machine).join("history").join(Kind::Segment.name(Tick(tick)))
+    }
+
+    fn boot(&mut self, machine: usize) {
+        let home = Home(self.disk(machine));
+        if !home.0.exists() {
+            crate::worlds::copy(&self.top.path().join(format!("show/machines/{machine}")), &home.0);
+        }
+        let mut launcher = Launcher::new(Path::new(PROGRAM), Config::load(&home.config()).unwrap(), home);
+        self.config.parts_on(MachineId(machine as u16)).for_each(|part| launcher.start(part).unwrap());
+        self.running[machine] = Some(launcher);
+    }
+
+    /// Until so many more ticks are archived.
+    fn run_for(&self, ticks: u64) {
+        let through = archived(&self.config) + ticks;
+        wait_until("more is archived", || archived(&self.config) >= through);
+    }
+
+    /// Calls keep the venue from falling idle, when it would store no checkpoint to cut at.
+    fn prune_past(&self, machine: usize, segment: u64) {
+        wait_until("there is a checkpoint to cut at", || {
+            quayside(self.top.path(), "operate --config show/cluster.toml cue lights red");
+            succeed(self.top.path(), &format!("prune disk-{machine} --older-than 0s"));
+            !self.segment(machine, segment).exists()
+        });
+    }
+
+    fn status(&self) -> String {
+        String::from_utf8_lossy(&quayside(self.top.path(), "status --config show/cluster.toml").stdout).into()
+    }
+}
+
+#[test]
+fn history_replays_and_restores_from_any_machine_though_each_disk_is_lost_in_turn() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let (folder, operator) =
+        (machines.top.path().to_owned(), Operator::new(machines.config.clone()).unwrap());
+    for lost in 0..3 {
+        let ban = format!("operate --config show/cluster.toml ban {}", lost + 1);
+        wait_until("a ban is confirmed", || quayside(&folder, &ban).status.success());
+        let banned_by = operator.cluster_state().unwrap().kept.tick + 120;
+        wait_until("it is archived", || archived(&machines.config) >= banned_by);
+
+        machines.running[lost] = None;
+        fs::remove_dir_all(machines.disk(lost)).unwrap();
+        let has_all = |machine: usize| {
+            let calls = quayside(&folder, &format!("replay disk-{machine} --calls"));
+            calls.status.success()
+                && String::from_utf8_lossy(&calls.stdout).contains(&format!("ban player {}", lost + 1))
+        };
+        assert!((0..3).any(has_all), "history is lost with disk {lost}");
+
+        machines.boot(lost);
+        wait_until("every copy is whole", || (0..3).all(has_all));
+        let is_ready = |&part| operator.status(part).is_ok_and(|it| it.ready && it.copy_lacks == 0);
+        wait_until("all have caught up", || machines.config.parts.keys().all(is_ready));
+    }
+    machines.running = Default::default();
+    for machine in 0..3 {
+        succeed(&folder, &format!("replay disk-{machine}"));
+        succeed(&folder, &format!("restore --store disk-{machine} --data new-{machine}"));
+        let restored = History::in_folder(&folder.join(format!("new-{machine}/history"))).unwrap();
+        assert_eq!(restored.last_stretch().unwrap().opening.unwrap().banned.len(), 3);
+    }
+}
+
+#[test]
+fn a_copy_mends_itself_from_the_others_and_status_names_what_cannot_be_mended() {
+    let (_turn, machines) = (take_turn(), Machines::start());
+    let read = |machine, tick| fs::read(machines.segment(machine, tick)).ok();
+    wait_until("all have the first files", || {
+        (0..3).all(|it| read(it, 60).and(read(it, 120)).and(read(it, 180)).is_some())
+    });
+    fs::write(machines.segment(1, 60), "rot").unwrap();
+    fs::remove_file(machines.segment(2, 120)).unwrap();
+    wait_until("both are fetched again", || {
+        [read(0, 60), read(2, 60)].contains(&read(1, 60)) && read(2, 120).is_some()
+    });
+
+    let claim = machines.disk(2).join("history/claims/000000000099.json");
+    fs::write(&claim, "rot").unwrap();
+    wait_until("status names the copy", || machines.status().contains("at archive-2 is behind"));
+    machines.run_for(120);
+    fs::remove_file(claim).unwrap();
+    wait_until("it is level", || !machines.status().contains("is behind"));
+
+    wait_until("status names the hole", || {
+        (0..3).for_each(|machine| _ = fs::remove_file(machines.segment(machine, 180)));
+        machines.status().contains("000000000180.bin is missing")
+    });
+    for machine in 0..3 {
+        let line = format!("claim --config disk-{machine}/cluster.toml --data disk-{machine}");
+        succeed(machines.top.path(), &line);
+    }
+    wait_until("the hole is accepted", || !machines.status().contains("hole"));
+}
+
+#[test]
+fn what_is_pruned_from_one_copy_is_not_fetched_again_and_the_others_keep_it() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let folder = &machines.top.path().to_owned();
+    machines.prune_past(1, 60);
+    machines.running[0] = None;
+    fs::remove_dir_all(machines.disk(0)).unwrap();
+    machines.boot(0);
+    machines.run_for(360);
+    assert!(!machines.segment(1, 60).exists() && machines.segment(2, 60).exists());
+    assert!(["hole", "is behind"].iter().all(|problem| !machines.status().contains(problem)));
+    for machine in [0, 2] {
+        succeed(folder, &format!("prune disk-{machine} --older-than 30d"));
+        assert!(machines.segment(machine, 60).exists(), "disk {machine} has lost what is a minute old");
+    }
+    (0..3).for_each(|machine| _ = succeed(folder, &format!("replay disk-{machine}")));
+}
+
+#[test]
+fn a_copy_that_was_down_while_the_others_were_pruned_begins_where_they_do() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    machines.running[2] = None;
+    let missed = archived(&machines.config).0 + 120;
+    machines.run_for(120);
+    (0..2).for_each(|machine| machines.prune_past(machine, missed));
+    machines.boot(2);
+    wait_until("it replays from their cut", || {
+        let replay = quayside(machines.top.path(), "replay disk-2");
+        replay.status.success()
+            && String::from_utf8_lossy(&[replay.stdout, replay.stderr].concat()).contains("pruned")
+    });
+    wait_until("it is level", || ["hole", "is behind"].iter().all(|it| !machines.status().contains(it)));
+}

@@ -1,0 +1,153 @@
+//! A world of release d39c311a opens whole, in each of the three ways. `fixtures/make-world.mjs` says what is in it.
+
+use std::fs;
+use std::path::Path;
+
+use quayside_cluster::protocol::address::Group;
+use quayside_log::{Disk, Remains};
+use quayside_server::archive::{Kind, Unpacked};
+use quayside_server::files::Files;
+use quayside_server::launcher::Signal;
+use quayside_server::log::EngineDisk;
+use quayside_server::{Config, keys};
+use quayside_wire::{Answer, Reason};
+use quayside_world::{BodyId, InputNumber, TICKS_PER_SECOND, Tick};
+use tempfile::TempDir;
+
+use crate::generations::{run, succeed, unpack};
+use crate::operator::operate;
+use crate::stewards::{join, reason};
+use crate::take_turn;
+use crate::up::{Up, act};
+use crate::worlds::{contents, refusal};
+
+const WORLD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/world-d39c311a.tar.zst");
+/// The logs go on for another second.
+const LAST_STORED: Tick = Tick(4500);
+
+pub fn unpacked() -> TempDir {
+    let top = tempfile::tempdir().unwrap();
+    unpack(WORLD, top.path());
+    top
+}
+
+fn expected(folder: &Path, name: &str) -> String {
+    fs::read_to_string(folder.join("expected").join(name)).unwrap()
+}
+
+fn last(history: &Path, kind: Kind) -> Unpacked {
+    let (_, bytes) = contents(&history.join(kind.folder())).into_iter().max().unwrap();
+    Unpacked::of(&bytes).unwrap()
+}
+
+/// `theirs` is what the release itself made of the same world.
+fn assert_opens_as(theirs: &Path, ours: &Path) {
+    let seen = |history| {
+        let (opening, checkpoint) =
+            (last(history, Kind::Opening).opening().unwrap(), last(history, Kind::Checkpoint));
+        let (world, (mut residents, _)) =
+            (checkpoint.full_checkpoint().unwrap(), checkpoint.register().unwrap());
+        assert_eq!((residents.players.len(), residents.profiles.len(), residents.banned.len()), (64, 64, 3));
+        // A restore skips ticks and numbers by the time that has passed.
+        (residents.last_body, residents.programme) = Default::default();
+        (opening.after, world.lots, world.checkpoint.venue.clone(), residents)
+    };
+    assert_eq!(seen(ours), seen(theirs));
+}
+
+/// Those of the last minute, of every player who is still in.
+fn assert_keeps_answers(folder: &Path, through: Tick) {
+    let (layout, mut remains) =
+        (Config::load(&folder.join("show/cluster.toml")).unwrap().layout, Remains::default());
+    for group in layout.shards().map(Group::Shard) {
+        let replica = layout.replicas_of(group).next().unwrap();
+        let mut disk =
+            EngineDisk::open(&Files::real(), &folder.join(format!("show/parts/{replica}/log"))).unwrap();
+        let snapshot = disk.durable_state().unwrap().snapshot.unwrap();
+        remains.read(group, Some(&snapshot), &disk.read(snapshot.index + 1, usize::MAX).unwrap()).unwrap();
+    }
+    let inside = last(&folder.join("show/history"), Kind::Checkpoint).register().unwrap().0.players;
+    let mut compared = 0;
+    for line in expected(folder, "answers.jsonl").lines() {
+        let told: serde_json::Value = serde_json::from_str(line).unwrap();
+        let [body, number, tick] = ["body", "number", "tick"].map(|key| told[key].as_u64().unwrap());
+        let (body, number, tick) = (BodyId(body as u32), InputNumber(number as u32), Tick(tick));
+        if inside.contains_key(&body) && (LAST_STORED - 59 * TICKS_PER_SECOND..=through).contains(&tick) {
+            assert_eq!(remains.legacy.answered.answer(body, number), Some(Answer::Accepted(tick)), "{line}");
+            compared += 1;
+        }
+    }
+    assert!(compared > 2000, "only {compared} answers were compared");
+}
+
+fn assert_the_show_goes_on(folder: &Path) {
+    let (_turn, up) = (take_turn(), Up::start(folder, 3));
+    let ask = |call: &str| operate(&up.config, call).unwrap();
+    for list in ["bans", "stewards", "barriers", "calls"] {
+        assert_eq!(ask(list).trim(), expected(folder, &format!("{list}.txt")).trim());
+    }
+    assert!(ask("--token ../expected/ada.token find Zo").contains("Zoë"));
+    let cues = ask("cues");
+    for held in [
+        r#"item 2 of 2, "The long one""#,
+        "lights  red",
+        r#"song  {"bpm":90}"#,
+        "banner  hello",
+        "encore  yes",
+    ] {
+        assert!(cues.contains(held), "{cues}");
+    }
+    let issuer = keys::ticket_issuer(&up.config).unwrap();
+    assert_eq!(run(join(&up, &issuer, 7, "")).err().and_then(reason), Some(Reason::Banned));
+    run(async {
+        let (client, body) = up.join_as(38).await.unwrap();
+        assert_eq!(body, BodyId(45));
+        act(&client).await;
+    });
+    up.stop(Signal::INT);
+    assert!(succeed(folder, "replay show").contains(r#""mismatches":0"#));
+}
+
+#[test]
+fn a_world_of_d39c311a_replays_to_its_own_digest() {
+    let top = unpacked();
+    let said = expected(top.path(), "replay.txt");
+    let (outcome, _) = said.split_once("times_real_time").unwrap();
+    for line in ["replay show", "replay show --pieces 3"] {
+        let replayed = succeed(top.path(), line);
+        assert!(replayed.contains(outcome), "{replayed}");
+    }
+    assert!(succeed(top.path(), "replay show --calls").contains(&expected(top.path(), "replayed-calls.txt")));
+}
+
+#[test]
+fn a_world_of_d39c311a_is_upgraded_whole() {
+    let top = unpacked();
+    let (folder, ours, theirs) =
+        (top.path(), top.path().join("show/history"), top.path().join("expected/upgraded"));
+    let old = contents(&folder.join("show"));
+    assert!(refusal(folder).contains("quayside upgrade") && contents(&folder.join("show")) == old);
+
+    succeed(folder, "upgrade --data show --shards 3");
+    assert_opens_as(&theirs, &ours);
+    let exactly = |history| {
+        let file = last(history, Kind::Checkpoint);
+        (file.full_checkpoint().unwrap().checkpoint.digest, file.register().unwrap().0)
+    };
+    assert_eq!(exactly(&ours), exactly(&theirs));
+    // Had an archive stored a segment without the log's hearing of that, any other bytes would seem another course.
+    assert_eq!(last(&ours, Kind::Segment).link(), last(&theirs, Kind::Segment).link());
+    assert_keeps_answers(folder, Tick(u64::MAX));
+    assert_the_show_goes_on(folder);
+}
+
+#[test]
+fn a_world_of_d39c311a_is_restored_whole() {
+    let top = unpacked();
+    let folder = top.path();
+    fs::rename(folder.join("show"), folder.join("lost")).unwrap();
+    succeed(folder, "restore --store lost/history --data show");
+    assert_opens_as(&folder.join("expected/restored"), &folder.join("show/history"));
+    assert_keeps_answers(folder, LAST_STORED);
+    assert_the_show_goes_on(folder);
+}

@@ -1,0 +1,199 @@
+//! Machines die for good while a player plays, and their parts go to spares, or to where `quayside repair` says.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use quayside_client::Client;
+use quayside_server::launcher::{Child, Home};
+use quayside_server::{Config, gate, process};
+use tempfile::TempDir;
+
+use crate::generations::succeed;
+use crate::{PROGRAM, processes_in, quayside, take_turn, wait_until};
+
+/// Three at work, two spares, and one that is not in the file.
+struct Machines {
+    running: [Option<Child>; 7],
+    hosts: [String; 6],
+    top: TempDir,
+}
+
+impl Machines {
+    fn start() -> Machines {
+        let (top, network) = (tempfile::tempdir().unwrap(), fastrand::u16(..).to_le_bytes());
+        let hosts = [1, 2, 3, 4, 5, 6].map(|host| format!("127.{}.{}.{host}", network[0] | 1, network[1]));
+        let (working, spares, store) =
+            (hosts[..3].join(","), hosts[3..5].join(","), top.path().join("store"));
+        let sizes = "--zones a,b,c,c,c --nodes 3 --players 100 --gate-threads 2 --first-port 12400";
+        succeed(
+            top.path(),
+            &format!(
+                "init --hosts {working} --spares {spares} {sizes} --out show --store {}",
+                store.display()
+            ),
+        );
+        let mut config = Config::load(&top.path().join("show/cluster.toml")).unwrap();
+        config.repair_after_s = 3.try_into().ok();
+        config.save().unwrap();
+        succeed(top.path(), "keys --config show/cluster.toml");
+        let mut machines = Machines { running: Default::default(), hosts, top };
+        (0..3).for_each(|machine| machines.boot(machine));
+        machines.become_whole();
+        machines
+    }
+
+    fn disk(&self, machine: usize) -> PathBuf {
+        self.top.path().join(format!("disk-{machine}"))
+    }
+
+    fn boot(&mut self, machine: usize) {
+        let (disk, mut command) = (self.disk(machine), process::child(Path::new(PROGRAM)));
+        if !disk.exists() {
+            crate::worlds::copy(&self.top.path().join(format!("show/machines/{machine}")), &disk);
+        }
+        command.args(["run", "--machine", &machine.to_string(), "--data"]).arg(&disk);
+        command.arg("--config").arg(disk.join("cluster.toml"));
+        self.running[machine] = Some(Child::spawn(&mut command, &disk.join("said")).unwrap());
+    }
+
+    fn kill(&mut self, machine: usize) {
+        self.running[machine].take().unwrap().kill();
+        wait_until("its parts have ended", || processes_in(&self.disk(machine)) == 0);
+        // A process that is killed loses its command line before it lets go of its ports and files.
+        let is_free = |port| TcpListener::bind((self.hosts[machine].as_str(), port)).is_ok();
+        wait_until("they have let go", || {
+            (12400..12440).all(is_free) && Home(self.disk(machine)).check_no_part_runs().is_ok()
+        });
+    }
+
+    fn has_said(&self, machine: usize, words: &str) -> bool {
+        fs::read_to_string(self.disk(machine).join("said")).unwrap().contains(words)
+    }
+
+    fn see_move(&self, machine: usize, to: usize) {
+        for part in ["control-2", "shard0-2", "director-2", "archive-2"] {
+            let words = format!("{part} has moved to machine {to}.");
+            wait_until(&words, || self.has_said(machine, &words));
+        }
+    }
+
+    /// A busy computer may have late ticks, so the exit code of `status` would not do.
+    fn become_whole(&self) {
+        wait_until("every part is ready", || {
+            let status = quayside(self.top.path(), "status --config show/cluster.toml").stdout;
+            String::from_utf8_lossy(&status).contains("17 of 17 parts ready; tick")
+        });
+    }
+
+    /// Gives how many of the player's inputs have been accepted. They play until it is dropped.
+    fn play(&self) -> Arc<AtomicU64> {
+        let config = Config::load(&self.top.path().join("show/cluster.toml")).unwrap();
+        let ticket = String::from_utf8(
+            quayside(self.top.path(), "ticket --config show/cluster.toml --player 7").stdout,
+        )
+        .unwrap();
+        let accepted = Arc::new(AtomicU64::new(0));
+        let count = Arc::downgrade(&accepted);
+        let play = async move {
+            let (gates, trust) =
+                (Vec::from_iter(config.gates().map(|it| it.1)), gate::trust(&config).unwrap());
+            let client = loop {
+                match Client::join(&gates, &trust, ticket.trim()).await {
+                    Err(_) if count.strong_count() > 0 => {
+                        tokio::time::sleep(Duration::from_millis(200)).await
+                    }
+                    joined => break joined.unwrap(),
+                }
+            };
+            while count.strong_count() > 0 {
+                crate::up::act(&client).await;
+                count.upgrade().inspect(|count| _ = count.fetch_add(1, SeqCst));
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        std::thread::spawn(move || runtime.block_on(play));
+        accepted
+    }
+}
+
+impl Drop for Machines {
+    fn drop(&mut self) {
+        for disk in (0..self.running.len()).map(|machine| self.disk(machine)) {
+            crate::tell_logs_on_failure(&Home(disk.clone()), disk.join("said"));
+        }
+    }
+}
+
+#[test]
+fn dead_machines_are_replaced_by_spares_and_by_one_command_though_each_step_is_cut_short() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let (top, accepted) = (machines.top.path().to_owned(), machines.play());
+    let plays_on = || {
+        let before = accepted.load(SeqCst);
+        wait_until("more inputs are accepted", || accepted.load(SeqCst) > before + 5);
+    };
+    plays_on();
+
+    // The first spare dies as soon as it has taken over, and the second dies once while it catches up.
+    machines.kill(2);
+    for spare in [3, 4] {
+        machines.boot(spare);
+        machines.see_move(spare, spare);
+        wait_until("the move is known", || {
+            fs::read_to_string(machines.disk(0).join("moves.json"))
+                .is_ok_and(|it| it.contains(&machines.hosts[spare]))
+        });
+        machines.kill(spare);
+        plays_on();
+    }
+    [4, 2].into_iter().for_each(|machine| machines.boot(machine));
+    machines.see_move(2, 4);
+    let by_itself = quayside(&top, "run control-2 --config disk-2/cluster.toml --data disk-2").stderr;
+    assert!(String::from_utf8_lossy(&by_itself).contains("not needed here"));
+    machines.become_whole();
+    machines.boot(3);
+    machines.see_move(3, 4);
+    machines.kill(3);
+
+    // The ban's majority has the rebuilt replica in it.
+    machines.kill(1);
+    wait_until("a ban is confirmed", || {
+        quayside(&top, "operate --config show/cluster.toml ban 9").status.success()
+    });
+    let repair = format!("repair --config show/cluster.toml --machine 1 --host {}", machines.hosts[5]);
+    let refusal = |line: &str| String::from_utf8(quayside(&top, line).stderr).unwrap();
+    wait_until("the zone is refused", || {
+        refusal(&format!("{repair} --zone c")).contains("would have a majority")
+    });
+    assert!(refusal(&repair.replace("machine 1", "machine 0")).contains("too few"));
+    wait_until("the command succeeds", || quayside(&top, &repair).status.success());
+    machines.boot(5);
+    machines.become_whole();
+    plays_on();
+
+    // Each machine still has the file that it was first given.
+    [0, 2, 4, 5].into_iter().for_each(|machine| machines.kill(machine));
+    [1, 0, 2, 4, 5].into_iter().for_each(|machine| machines.boot(machine));
+    wait_until("the old machine gives up", || machines.has_said(1, "control-1 has moved to machine 5."));
+    machines.become_whole();
+    plays_on();
+
+    // A power cut that machine 5 does not survive. The one that it had replaced takes its place, with a new disk.
+    [0, 1, 2, 4, 5].into_iter().for_each(|machine| machines.running[machine].as_mut().unwrap().kill());
+    [0, 1, 2, 4, 5].into_iter().for_each(|machine| machines.kill(machine));
+    [0, 2, 4].into_iter().for_each(|machine| machines.boot(machine));
+    let repair = format!("repair --config show/cluster.toml --machine 5 --host {}", machines.hosts[1]);
+    wait_until("it asks for the operator's word", || refusal(&repair).contains("--no-disk-is-old"));
+    wait_until("it has that", || quayside(&top, &format!("{repair} --no-disk-is-old")).status.success());
+    machines.boot(6);
+    machines.become_whole();
+    plays_on();
+    wait_until("history replays, and has the ban", || {
+        let calls = quayside(&top, "replay store --calls");
+        calls.status.success() && String::from_utf8_lossy(&calls.stdout).contains("ban player 9")
+    });
+}

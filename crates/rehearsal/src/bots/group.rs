@@ -1,0 +1,266 @@
+//! A group: those bots that one thread plays. It turns every millisecond or two: reads what has come, does what is due, and sends.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use quayside_client::transport::ConnectionId;
+use quayside_wire::{TICK, Time};
+
+use super::inbox::Inbox;
+use super::player::{Company, Due, Player, census, moment, sampling};
+use super::prefetch::{prefetch, prefetch_ahead};
+use super::role::Role;
+use super::sockets::Sockets;
+use super::switchboard::Switchboard;
+use super::watch::{RecordWriter, Watch};
+use super::wheel::{Slot, Wheel};
+use super::workers::{Progress, Script};
+use super::{Clock, Performance};
+use crate::record::BotKind;
+
+/// After the script: long enough to see its last ticks become final.
+const LISTEN_AT_LEAST: Duration = Duration::from_secs(1);
+const LISTEN_AT_MOST: Duration = Duration::from_secs(30);
+/// What is left of a script by then is dropped, or its last inputs would have no time to be answered. The run is long void.
+pub const OVERRUN_AT_MOST: Duration = Duration::from_secs(10);
+/// A group that is behind reads its sockets again after this many milliseconds of script.
+const MOST_SCRIPT_IN_A_TURN: u64 = 8;
+/// And goes back to its script after this much reading, so that players are not taken for silent.
+const MOST_READING_IN_A_TURN: Duration = Duration::from_millis(30);
+
+/// What a group's players share, apart from their connections.
+pub struct GroupState<'a> {
+    pub performance: &'a Performance,
+    pub kind: BotKind,
+    pub end: Time,
+    /// The chance that a player takes a sample in a tick.
+    pub sampling: f32,
+    pub watch: Watch,
+    wheel: Wheel<(u32, Due)>,
+    /// For building one packet at a time.
+    pub packet: Vec<u8>,
+    /// The buffers that [`GroupState::take_arrived`] last lent.
+    pub spare: Slot<Due>,
+}
+
+impl GroupState<'_> {
+    pub fn schedule(&mut self, at: Time, player: u32, due: Due, bytes: &[u8]) {
+        self.wheel.push(at.0 / 1000, (player, due), bytes);
+    }
+
+    /// Has a copy of the packet that has been built come out of a player's link.
+    pub fn carry(&mut self, at: Time, player: u32, due: Due) {
+        self.wheel.push(at.0 / 1000, (player, due), &self.packet);
+    }
+
+    /// The packets that wait for a player's `moment`, and had come through their link `by` this time.
+    pub fn take_arrived(&mut self, player: u32, by: Time, moment: Time) -> Slot<Due> {
+        let mut arrived = std::mem::take(&mut self.spare);
+        arrived.clear();
+        self.wheel.revise(moment.0 / 1000, |(whose, due), bytes| {
+            if *whose == player && matches!(*due, Due::DownAtMoment(_, at) if at <= by) {
+                arrived.push(std::mem::replace(due, Due::Nothing), bytes);
+            }
+        });
+        arrived
+    }
+}
+
+pub struct BotGroup<'a> {
+    clock: Clock,
+    /// In the order in which they act in each tick.
+    players: Vec<Player>,
+    /// Theirs again, where they can be read without fetching a player.
+    first_moments: Vec<Time>,
+    next_turn: Turn,
+    inbox: Inbox,
+    /// The packets of a slot that go onto a socket, by their place in it.
+    outgoing: Vec<(Company, ConnectionId, usize)>,
+    /// The rest, after how many turns their player's comes.
+    incoming: Vec<(u32, u32)>,
+    turns: Vec<Turn>,
+    board: Switchboard<'a>,
+    /// For one millisecond of the wheel at a time.
+    slot: Slot<(u32, Due)>,
+    group_state: GroupState<'a>,
+}
+
+impl<'a> BotGroup<'a> {
+    pub fn new(
+        performance: &'a Performance,
+        (kind, roles): (BotKind, &[Role]),
+        record_writer: Arc<RecordWriter>,
+        clock: Clock,
+        sockets: &'a Mutex<Sockets>,
+    ) -> BotGroup<'a> {
+        let group_state = GroupState {
+            performance,
+            kind,
+            end: performance.start + performance.scenario.duration,
+            sampling: sampling(&performance.scenario),
+            watch: Watch::new(record_writer),
+            wheel: Wheel::new(clock.now().min(performance.start).0 / 1000),
+            packet: Vec::new(),
+            spare: Slot::default(),
+        };
+        let mut roles: Vec<_> = roles.iter().collect();
+        roles.sort_by_key(|role| role.phase);
+        let player = |(index, role): (u32, &Role)| Player::new(index, role, &group_state);
+        let players: Vec<_> = (0..).zip(roles).map(player).collect();
+        let first_moments = players.iter().map(|player| player.moment(0)).collect();
+        BotGroup {
+            clock,
+            players,
+            first_moments,
+            next_turn: (0, 0),
+            inbox: Inbox::default(),
+            outgoing: Vec::new(),
+            incoming: Vec::new(),
+            turns: Vec::new(),
+            board: Switchboard::new(performance, sockets),
+            slot: Slot::default(),
+            group_state,
+        }
+    }
+
+    fn is_over(&self) -> bool {
+        let after = self.clock.now().since(self.group_state.end);
+        after >= LISTEN_AT_MOST || (after >= LISTEN_AT_LEAST && self.players.iter().all(Player::is_settled))
+    }
+
+    /// Reading comes first. What waits in a socket is counted against the venue, and a script that waits against the bots.
+    fn read_all(&mut self) -> io::Result<()> {
+        let BotGroup { clock, players, board, group_state, inbox, .. } = self;
+        let until = clock.now() + MOST_READING_IN_A_TURN;
+        loop {
+            group_state.watch.advance(clock.now());
+            let has_unread = board.read(&mut inbox.news)?;
+            inbox.deliver(board, players, group_state);
+            if !has_unread || clock.now() >= until {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Says whether that was all. The links keep their time even if the script cannot: answers that waited
+    /// for it would have players repeat all their inputs, and put the thread further behind.
+    fn do_what_is_due(&mut self, slot: &mut Slot<(u32, Due)>) -> io::Result<bool> {
+        let present = self.clock.now().0 / 1000;
+        let (tick, index) = self.next_turn;
+        let last = moment(self.first_moments[index], tick).0 / 1000 + MOST_SCRIPT_IN_A_TURN;
+        while let Some(millisecond) = self.group_state.wheel.take(present, slot) {
+            slot.prefetch();
+            self.send(slot);
+            self.take_turns_through(millisecond.min(last));
+            self.play(slot, Time(millisecond * 1000 + 500))?;
+        }
+        Ok(present <= last)
+    }
+
+    /// Each player hears what is `due_at` this time just before its turn, when it is in the cache anyway.
+    fn play(&mut self, slot: &Slot<(u32, Due)>, due_at: Time) -> io::Result<()> {
+        let BotGroup { clock, players, board, group_state, turns, incoming, .. } = self;
+        let (first, all) = (turns.first().map_or(0, |&(_, index)| index), players.len());
+        let place_in_line = |index: usize| if index < first { index + all - first } else { index - first };
+        incoming.clear();
+        let heard =
+            slot.iter().enumerate().filter(|(_, ((_, due), _))| !matches!(due, Due::Up(..) | Due::Nothing));
+        incoming
+            .extend(heard.map(|(nth, ((index, _), _))| (place_in_line(index as usize) as u32, nth as u32)));
+        incoming.sort_unstable();
+
+        // A millisecond's work takes a fraction of one, so the clock is read once.
+        let now = clock.now();
+        let mut incoming =
+            incoming.iter().map(|&(place, nth)| (place as usize, slot.get(nth as usize))).peekable();
+        for (nth, &(tick, index)) in turns.iter().enumerate() {
+            prefetch_ahead::<2>(
+                nth,
+                |nth| Some(&players[turns.get(nth)?.1]),
+                prefetch,
+                Player::prefetch_for_tick,
+            );
+            let player = &mut players[index];
+            while let Some((_, ((_, due), bytes))) = incoming.next_if(|&(place, _)| place == nth) {
+                player.handle((now, now.min(due_at)), due, bytes, board, group_state);
+            }
+            player.tick((now, due_at), player.moment(tick), board, group_state)?;
+        }
+        for (_, ((index, due), bytes)) in incoming {
+            players[index as usize].handle((now, now.min(due_at)), due, bytes, board, group_state);
+        }
+        Ok(())
+    }
+
+    /// An input is timed from when it is handled, a little before its packet reaches the socket. So that the wait
+    /// counts against no input's window, a packet that travels alone has nothing else between the two.
+    fn send(&mut self, slot: &Slot<(u32, Due)>) {
+        let BotGroup { clock, players, board, group_state, outgoing, .. } = self;
+        outgoing.clear();
+        for (nth, ((_, due), _)) in slot.iter().enumerate() {
+            if let Due::Up(connection_seat, company) = due {
+                outgoing.push((company, connection_seat.connection, nth));
+            }
+        }
+        outgoing.sort_unstable();
+        let shares_a_call = |one: &(Company, ConnectionId, usize), other: &(Company, ConnectionId, usize)| {
+            one.0 == other.0 && (one.0 == Company::Batch || one.0 == Company::Line && one.1 == other.1)
+        };
+        let (mut sent, mut now) = (0, clock.now());
+        for call in outgoing.chunk_by(shares_a_call) {
+            for ((index, due), bytes) in call.iter().map(|&(.., nth)| slot.get(nth)) {
+                // Each of these takes far less time than a read of main memory, so prefetch several ahead.
+                let sender = |nth: usize| Some(&players[slot.get(outgoing.get(nth)?.2).0.0 as usize]);
+                prefetch_ahead::<6>(
+                    sent,
+                    sender,
+                    Player::prefetch_for_transmitting,
+                    Player::prefetch_for_sending,
+                );
+                players[index as usize].handle((now, now), due, bytes, board, group_state);
+                sent += 1;
+            }
+            board.flush_line(call[0].1);
+            if std::mem::replace(&mut now, clock.now()) + TICK < now {
+                let senders = call.iter().map(|&(.., nth)| slot.get(nth).0.0);
+                senders.for_each(|index| players[index as usize].note_left_by(now));
+            }
+        }
+    }
+
+    /// Takes the turns that are due by the end of this millisecond.
+    fn take_turns_through(&mut self, millisecond: u64) {
+        self.turns.clear();
+        while let (tick, index) = self.next_turn
+            && moment(self.first_moments[index], tick).0 / 1000 <= millisecond
+        {
+            self.turns.push((tick, index));
+            self.next_turn = if index + 1 < self.players.len() { (tick, index + 1) } else { (tick + 1, 0) };
+        }
+    }
+}
+
+impl Script for BotGroup<'_> {
+    fn take_turn(&mut self) -> io::Result<Progress> {
+        if self.is_over() {
+            return Ok(Progress::Over);
+        }
+        self.read_all()?;
+        let mut slot = std::mem::take(&mut self.slot);
+        let caught_up = self.do_what_is_due(&mut slot)?;
+        self.slot = slot;
+        self.board.flush();
+        Ok(if caught_up && !self.board.has_work() { Progress::CaughtUp } else { Progress::Behind })
+    }
+
+    fn finish(mut self) {
+        let now = self.clock.now();
+        census::report(&self.players, self.group_state.kind, &self.group_state.watch);
+        self.players.into_iter().for_each(|player| player.bow_out(now, &mut self.group_state.watch));
+        self.group_state.watch.record().connections += self.board.most_lines as u32;
+    }
+}
+
+/// A tick of the script, and the player whose turn it is.
+type Turn = (u64, usize);

@@ -1,0 +1,103 @@
+//! Gives what has come off the sockets to the players, who are fetched from memory several at a time.
+
+use std::ops::Range;
+
+use quayside_wire::{Down, Envelope, Time, envelopes};
+
+use super::group::GroupState;
+use super::player::Player;
+use super::prefetch::prefetch_ahead;
+use super::sockets::{Finding, News};
+use super::switchboard::{ConnectionSeat, Line, Switchboard};
+use super::watch::Watch;
+use super::wheel::Slot;
+use crate::record::BreachKind;
+
+#[derive(Default)]
+pub struct Inbox {
+    pub news: Slot<News>,
+    runs: Vec<Run>,
+}
+
+/// The messages for one player that stand together in a packet. They would have been one packet on a
+/// connection of its own, and so share one fate on its link.
+struct Run {
+    player: u32,
+    connection_seat: ConnectionSeat,
+    packet: usize,
+    bytes: Range<usize>,
+}
+
+impl Inbox {
+    pub fn deliver(&mut self, board: &mut Switchboard, players: &mut [Player], group_state: &mut GroupState) {
+        let Inbox { news, runs } = self;
+        runs.clear();
+        // A short loop, so that its misses overlap.
+        let heard = news.iter().filter(|(news, _)| news.what != Finding::LeftLate);
+        heard.for_each(|(news, _)| board.note_heard(news.read_at, news.connection));
+        for (nth, (News { connection, read_at, what }, packet)) in news.iter().enumerate() {
+            let Some(line) = board.line(connection) else { continue };
+            if let Finding::Packet { arrived, .. } = what {
+                group_state.watch.read_delay(read_at.since(arrived));
+                find_runs(read_at, line, (nth, packet), &group_state.watch, runs);
+                continue;
+            }
+            let run = |(player, connection_seat)| Run { player, connection_seat, packet: nth, bytes: 0..0 };
+            runs.extend(line.players().map(run));
+            if what == Finding::Closed {
+                board.forget(connection);
+            }
+        }
+        for (nth, run) in runs.iter().enumerate() {
+            let hearer = |nth: usize| Some(&players[runs.get(nth)?.player as usize]);
+            prefetch_ahead::<2>(nth, hearer, Player::prefetch_for_receiving, Player::prefetch_for_traffic);
+            let (News { read_at, what, .. }, packet) = news.get(run.packet);
+            let (player, on) = (&mut players[run.player as usize], run.connection_seat);
+            match what {
+                Finding::Opened => player.shake_hands(read_at, on, group_state),
+                Finding::LeftLate => player.note_left_by(read_at),
+                Finding::Closed => player.lose(read_at, on, group_state),
+                Finding::Packet { arrived, unread_since } => {
+                    group_state.watch.all_read_at = unread_since;
+                    player.receive_from_socket(
+                        (read_at, arrived),
+                        on,
+                        &packet[run.bytes.clone()],
+                        group_state,
+                    );
+                }
+            }
+        }
+    }
+}
+
+fn find_runs(now: Time, line: &Line, (packet, bytes): (usize, &[u8]), watch: &Watch, runs: &mut Vec<Run>) {
+    let mut end = 0;
+    for envelope in envelopes(bytes) {
+        let envelope = match envelope {
+            Ok(envelope) => envelope,
+            Err(error) => return watch.breach(BreachKind::Unreadable, now, || error.to_string()),
+        };
+        let start = end;
+        end += envelope.bytes.len();
+        match (line.player_at(envelope.seat), runs.last_mut()) {
+            (Some(Some((player, _))), Some(last))
+                if (last.player, last.packet, last.bytes.end) == (player, packet, start) =>
+            {
+                last.bytes.end = end
+            }
+            (Some(Some((player, connection_seat))), _) => {
+                runs.push(Run { player, connection_seat, packet, bytes: start..end })
+            }
+            (Some(None), _) => {}
+            (None, _) => note_if_admitted(now, envelope, watch),
+        }
+    }
+}
+
+/// Only a forger says hello from a seat that it was not given.
+fn note_if_admitted(now: Time, envelope: Envelope, watch: &Watch) {
+    if let Ok(Some(Down::Welcome(welcome))) = Down::decode(envelope) {
+        watch.breach(BreachKind::ForgeryAdmitted, now, || format!("{welcome:?}"));
+    }
+}

@@ -1,0 +1,168 @@
+//! The rules' part in each body's tick.
+
+use std::sync::Arc;
+
+use quayside_cluster::protocol::show::{Module, ShowState, Stage, Takings, Usage};
+use quayside_world::{Body, BodyId, Digest, Input, Memo, StateSum, TICKS_PER_SECOND, Tick};
+
+use crate::abi::{BODY_FUEL, MEAN_BODY_FUEL, Me, SUM_COUNT};
+use crate::guest::{Guest, with_guest};
+use crate::show::hash_of;
+
+/// A smaller crowd may use as much fuel as this many, so that a few players who make the rules trap cannot halt them.
+const SMALLEST_CROWD: u64 = 32;
+
+/// What the bodies of one tick go by.
+#[derive(Clone, Debug)]
+pub struct Ruling {
+    pub(crate) module: Module,
+    pub(crate) stage: Stage,
+}
+
+/// A number that a body's rules have emitted, for the studio's own servers.
+pub type ShowEvent = (BodyId, u32);
+
+#[derive(Clone, Debug, Default)]
+pub struct Acted {
+    pub takings: Takings,
+    /// By body.
+    pub events: Vec<ShowEvent>,
+    /// What the first call that trapped was given.
+    pub(crate) trapped: Option<Me>,
+}
+
+impl Ruling {
+    /// For the tick after the one that has left `show`.
+    pub fn after(show: &ShowState) -> Ruling {
+        Ruling::of(show, &show.stages[0])
+    }
+
+    pub fn of(show: &ShowState, stage: &Stage) -> Ruling {
+        let module = show.modules.iter().find(|module| module.id == stage.module);
+        Ruling { module: module.cloned().unwrap_or_default(), stage: stage.clone() }
+    }
+
+    /// A lane reports it, so that a director whose board is another raises the alarm. None if there is no module.
+    pub fn hash(&self) -> Option<u64> {
+        (!self.module.is_none()).then(|| hash_of(&self.stage))
+    }
+
+    /// For the report of a lot whose bodies have come to this.
+    pub fn report(&self, takings: Takings) -> Option<Arc<(u64, Takings)>> {
+        Some(Arc::new((self.hash()?, takings)))
+    }
+
+    /// Ends the tick of bodies that have acted on `inputs`. Both are sorted.
+    pub fn act(&self, tick: Tick, bodies: &mut [Body], inputs: &[Input]) -> Acted {
+        let pass = Pass { tick, inputs, sums: [0; SUM_COUNT], acted: Acted::default() };
+        if self.module.is_none() {
+            bodies.iter_mut().for_each(Body::forget_memo);
+            return pass.acted;
+        }
+        if self.stage.is_halted {
+            return pass.run(None, bodies);
+        }
+        with_guest(&self.module, |mut guest| {
+            guest.iter_mut().for_each(|guest| guest.lay_out(&self.stage.board));
+            pass.run(guest, bodies)
+        })
+    }
+
+    /// The same for a guess. That is made ten times as often, so it halts by itself as soon as these bodies cost too much.
+    pub fn predict(&mut self, tick: Tick, bodies: &mut [Body], inputs: &[Input]) {
+        self.stage.is_halted |= is_too_costly(self.act(tick, bodies, inputs).takings.usage);
+    }
+}
+
+/// Of the calls of `body` in one tick.
+pub fn is_too_costly(usage: Usage) -> bool {
+    usage.fuel / usage.calls.max(SMALLEST_CROWD) > MEAN_BODY_FUEL
+}
+
+struct Pass<'a> {
+    tick: Tick,
+    /// Of the bodies that are still to come.
+    inputs: &'a [Input],
+    sums: [i64; SUM_COUNT],
+    acted: Acted,
+}
+
+impl Pass<'_> {
+    fn run(mut self, mut guest: Option<&mut Guest>, bodies: &mut [Body]) -> Acted {
+        for body in bodies {
+            let word = self.take_inputs(body.id);
+            match guest.as_mut().and_then(|guest| self.call(guest, body, word)) {
+                Some(memo) => body.set_memo(memo),
+                None => body.keep_memo(),
+            }
+        }
+        self.acted.takings.sums = self.sums.into();
+        self.acted.takings.trim();
+        self.acted
+    }
+
+    /// Gives the first word among a body's inputs, or 0.
+    #[inline]
+    fn take_inputs(&mut self, body: BodyId) -> u16 {
+        let mut word = 0;
+        while let Some((input, later)) = self.inputs.split_first().filter(|(input, _)| input.body <= body) {
+            self.inputs = later;
+            if input.body == body {
+                self.acted.takings.hash = self.acted.takings.hash.wrapping_add(input.hash());
+                word = if word == 0 { input.intent.word() } else { word };
+            }
+        }
+        word
+    }
+
+    /// Gives the body's new memo. A call that traps changes nothing.
+    #[inline]
+    fn call(&mut self, guest: &mut Guest, body: &mut Body, word: u16) -> Option<Memo> {
+        self.acted.takings.usage.calls += 1;
+        let Ok(fuel) = guest.body(|me| self.describe(body, word, me)) else {
+            self.note_trap(body, word);
+            return None;
+        };
+        let (me, may_emit) = (guest.me(), self.may_emit(body));
+        let Acted { takings, events, .. } = &mut self.acted;
+        takings.usage.fuel += u64::from(fuel);
+        for &[nth, amount] in me.adds.iter().take(me.added as usize) {
+            let sum = &mut self.sums[nth as usize % SUM_COUNT];
+            *sum = sum.wrapping_add(amount.into());
+        }
+        if me.event != 0 && may_emit {
+            events.push((body.id, me.event));
+            takings.usage.events += 1;
+            let hash = Digest(body.id.0.into()).then(self.tick, StateSum(me.event.into()));
+            takings.hash = takings.hash.wrapping_add(hash.0);
+        }
+        body.kick(me.kick);
+        Some(Memo { own: me.memo, passes: me.passes as u8, badge: me.badge as u8 })
+    }
+
+    #[cold]
+    fn note_trap(&mut self, body: &Body, word: u16) {
+        self.acted.takings.usage.add(Usage { traps: 1, fuel: BODY_FUEL.into(), ..Usage::default() });
+        let mut me = bytemuck::Zeroable::zeroed();
+        self.describe(body, word, &mut me);
+        self.acted.trapped.get_or_insert(me);
+    }
+
+    #[inline]
+    fn may_emit(&self, body: &Body) -> bool {
+        self.tick.0 % TICKS_PER_SECOND == u64::from(body.id.0) % TICKS_PER_SECOND
+    }
+
+    #[inline]
+    fn describe(&self, body: &Body, word: u16, me: &mut Me) {
+        let Memo { own, passes, badge } = body.memo();
+        (me.id, me.tick) = (body.id.0, self.tick.0 as u32);
+        me.at = [body.place().x, body.place().y, body.elevation()];
+        (me.velocity, me.height) = (body.stride().map(i32::from), body.height());
+        (me.pose, me.squeeze) = (body.pose().into(), body.squeeze() as u32);
+        (me.intent, me.word) = (u32::from_le_bytes(bytemuck::cast(body.intent())), word.into());
+        me.reward = body.reward();
+        me.may_emit = self.may_emit(body).into();
+        (me.memo, me.badge, me.passes) = (own, badge.into(), passes.into());
+    }
+}

@@ -1,0 +1,150 @@
+//! The rules' part in the whole venue's tick: swapping modules, giving cues, and making the next board.
+
+use std::sync::Arc;
+
+use quayside_cluster::protocol::finality::HORIZON;
+use quayside_cluster::protocol::show::{Show, ShowState, Stage, Takings, Usage};
+use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_wire::{Cue, CueNumber};
+use quayside_world::{StateSum, TICKS_PER_SECOND};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::abi::{SHOW_FUEL, Turn};
+use crate::bodies::{Ruling, is_too_costly};
+use crate::guest::{Guest, Outcome, prepare, with_guest};
+
+/// A module takes over this long after the tick that logs it. Every part has compiled it by then.
+pub const LEAD_TICKS: u64 = 2 * TICKS_PER_SECOND;
+/// The rules are given the cues whose topics start with this.
+const TOPICS: &str = "rules.";
+/// As many as the log lets be open, and as many again that have come due in an empty venue.
+const MOST_CUES: usize = 128;
+
+/// What a tick's end came to.
+#[derive(Clone, Debug, Default)]
+pub struct Followed {
+    /// What the rules add to the sum that the tick's digest is made of.
+    pub sum: StateSum,
+    /// Of `body` and `show` together.
+    pub usage: Usage,
+    pub(crate) cue: Option<CueNumber>,
+    pub(crate) trapped: Option<ShowCall>,
+}
+
+/// All that one call of `show` is given.
+#[derive(Clone, Debug)]
+pub(crate) struct ShowCall {
+    pub ruling: Ruling,
+    pub turn: Turn,
+    sums: Vec<i64>,
+    cue: Option<Cue>,
+}
+
+impl ShowCall {
+    pub fn make(&self, guest: &mut Guest) -> Outcome {
+        guest.show(&self.ruling.stage.board, &self.sums, self.turn, self.cue.as_ref())
+    }
+}
+
+/// Takes `show` through the end of a tick, in which all bodies together have come to `takings`.
+///
+/// The rules stand still while the venue is empty, and leave its digests alone. So its ticks stay idle, and need no files.
+pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> Followed {
+    if show.is_none() && tick_events.modules.is_empty() {
+        return Followed::default();
+    }
+    let opening = || ShowState { stages: vec![Stage::default(); HORIZON as usize], ..ShowState::default() };
+    let state = Arc::make_mut(show.get_or_insert_with(|| opening().into()));
+    take_in(state, tick_events);
+
+    let (tick, mut stage) = (tick_events.tick, state.latest().clone());
+    // For a few ticks after a swap, the bodies still go by the module before.
+    stage.is_halted |= state.stages[0].since == stage.since && is_too_costly(takings.usage);
+    if let Some((_, module)) = state.coming.extract_if(.., |(due, _)| *due <= tick).next() {
+        let board = if module == Default::default() { Default::default() } else { stage.board };
+        stage = Stage { module, since: tick, has_begun: false, is_halted: false, board };
+    }
+    let bodies: u32 = tick_events.member_hashes.iter().map(|members| members.count).sum();
+    let mut followed = Followed { usage: takings.usage, ..Followed::default() };
+    if stage.module == Default::default() || stage.is_halted {
+        state.cues.retain(|cue| cue.says.tick > tick || !state.coming.is_empty());
+    } else if bodies > 0 {
+        let turn = Turn {
+            tick: tick.0 as u32,
+            bodies,
+            is_first: (!stage.has_begun).into(),
+            ..bytemuck::Zeroable::zeroed()
+        };
+        // A cue that follows a load is meant for the new module, and waits for it.
+        let cue = state.cues.extract_if(.., |cue| cue.says.tick <= tick && state.coming.is_empty()).next();
+        followed.cue = cue.as_ref().map(|cue| cue.number);
+        let call = ShowCall { ruling: Ruling::of(state, &stage), turn, sums: takings.sums.clone(), cue };
+        call_show(call, &mut stage, &mut followed);
+    }
+    if bodies > 0 {
+        let Usage { calls, traps, events, fuel } = followed.usage;
+        let counts = hash_words(&[hash_of(&stage), takings.hash, calls, traps, events, fuel]);
+        followed.sum = StateSum(xxh3_64_with_seed(bytemuck::cast_slice(&takings.sums), counts));
+    }
+
+    let gone_by = state.stages.remove(0);
+    state.stages.push(stage);
+    let ShowState { stages, coming, modules, .. } = state;
+    modules.retain(|it| {
+        stages.iter().any(|stage| stage.module == it.id) || coming.iter().any(|(_, id)| *id == it.id)
+    });
+    // Bodies forget their memos in the first tick that goes by no module.
+    if modules.is_empty() && coming.is_empty() && gone_by.module == Default::default() {
+        *show = None;
+    }
+    followed
+}
+
+fn take_in(state: &mut ShowState, tick_events: &TickEvents) {
+    for module in &tick_events.modules {
+        // One that is overtaken never runs, so that a checkpoint holds few however many are loaded.
+        state.coming.retain(|&(_, id)| id == Default::default());
+        state.coming.push((tick_events.tick + LEAD_TICKS, module.id));
+        if !module.is_none() && !state.modules.contains(module) {
+            prepare(module);
+            state.modules.push(module.clone());
+        }
+    }
+    let is_to_come = |cue: &Cue| cue.says.tick >= tick_events.tick;
+    for cue in tick_events.cues.iter().filter(|cue| cue.says.topic.starts_with(TOPICS) && is_to_come(cue)) {
+        if cue.number > state.last_cue {
+            state.last_cue = cue.number;
+            state.cues.push(cue.clone());
+        } else if let Some(moved) = state.cues.iter_mut().find(|it| it.number == cue.number) {
+            moved.says.tick = cue.says.tick;
+        }
+    }
+    state.cues.sort_by_key(|cue| cue.says.tick);
+    state.cues.drain(..state.cues.len().saturating_sub(MOST_CUES));
+}
+
+/// A call that traps leaves the board as it was.
+fn call_show(call: ShowCall, stage: &mut Stage, followed: &mut Followed) {
+    let answer = with_guest(&call.ruling.module, |guest| {
+        let guest = guest?;
+        Some((call.make(guest).ok()?, guest.board().to_vec()))
+    });
+    match answer {
+        Some((fuel, board)) => {
+            followed.usage.add(Usage { calls: 1, fuel: fuel.into(), ..Usage::default() });
+            (stage.board, stage.has_begun) = (board.into(), true);
+        }
+        None => {
+            followed.usage.add(Usage { calls: 1, traps: 1, events: 0, fuel: SHOW_FUEL.into() });
+            followed.trapped = Some(call);
+        }
+    }
+}
+
+pub(crate) fn hash_of(Stage { module, since, has_begun, is_halted, board }: &Stage) -> u64 {
+    xxh3_64_with_seed(board, hash_words(&[module.0, since.0, (*has_begun).into(), (*is_halted).into()]))
+}
+
+fn hash_words(words: &[u64]) -> u64 {
+    xxh3_64(bytemuck::cast_slice(words))
+}

@@ -1,0 +1,87 @@
+//! A show's rules beside a whole [`World`](quayside_world::World): what a replay runs, and what a cluster must agree with.
+
+use std::sync::Arc;
+
+use quayside_cluster::protocol::show::{Show, Takings, Usage};
+use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_wire::CueNumber;
+use quayside_world::{Body, Digest, Events, Moved, StateSum};
+
+use crate::bodies::{Acted, Ruling, ShowEvent};
+use crate::show::{Followed, follow};
+
+#[derive(Clone, Debug, Default)]
+pub struct WholeShow {
+    pub state: Show,
+    /// These are of the last tick.
+    pub(crate) ruling: Option<Ruling>,
+    pub(crate) acted: Acted,
+    pub(crate) followed: Followed,
+}
+
+impl WholeShow {
+    /// From a checkpoint's.
+    pub fn new(state: Show) -> WholeShow {
+        WholeShow { state, ..WholeShow::default() }
+    }
+
+    /// The second half of a tick, as [`Moved::act`], and then the rules. `events` are made of `tick_events`.
+    pub fn act(&mut self, moved: Moved, events: Events, tick_events: &TickEvents) -> Digest {
+        self.act_by(moved, events, tick_events, |ruling, bodies| {
+            ruling.act(tick_events.tick, bodies, events.inputs)
+        })
+    }
+
+    /// The same, for a caller who calls [`Ruling::act`] on the bodies in groups of its own.
+    pub fn act_by(
+        &mut self,
+        moved: Moved,
+        events: Events,
+        tick_events: &TickEvents,
+        act: impl FnOnce(&Ruling, &mut [Body]) -> Acted,
+    ) -> Digest {
+        moved.act_and(events, |bodies| -> StateSum {
+            self.ruling = self.state.as_deref().map(Ruling::after);
+            self.acted = self.ruling.as_ref().map(|ruling| act(ruling, bodies)).unwrap_or_default();
+            self.followed = follow(&mut self.state, tick_events, &self.acted.takings);
+            self.followed.sum
+        })
+    }
+
+    /// The state with which a new generation opens, so many ticks later. No cue falls due in ticks that never happen.
+    pub fn after_skipping(&self, ticks: u64) -> Show {
+        let mut state = Arc::unwrap_or_clone(self.state.clone()?);
+        state.cues.iter_mut().for_each(|cue| cue.says.tick = cue.says.tick + ticks);
+        Some(state.into())
+    }
+
+    /// The one that the rules were given in the last tick.
+    pub fn cue(&self) -> Option<CueNumber> {
+        self.followed.cue
+    }
+
+    /// Of the last tick, by body.
+    pub fn events(&self) -> &[ShowEvent] {
+        &self.acted.events
+    }
+
+    /// Of the bodies in the last tick.
+    pub fn takings(&self) -> &Takings {
+        &self.acted.takings
+    }
+
+    /// Of both functions in the last tick.
+    pub fn usage(&self) -> Usage {
+        self.followed.usage
+    }
+}
+
+impl Acted {
+    /// Adds what some other bodies came to.
+    pub fn add(&mut self, more: &Acted) {
+        self.takings.add(&more.takings);
+        self.events.extend(&more.events);
+        self.events.sort();
+        self.trapped = self.trapped.or(more.trapped);
+    }
+}

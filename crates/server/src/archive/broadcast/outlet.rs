@@ -1,0 +1,93 @@
+//! The folder or bucket that a broadcast goes to.
+
+use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
+use object_store::{Attribute, Attributes, PutMode, PutOptions};
+use quayside_archive::broadcast::Take;
+use quayside_wire::broadcast::{Clip, VenuePlan};
+
+use super::Index;
+use crate::archive::{History, HistoryError, StorePlace};
+use crate::misuse;
+
+const INDEX: &str = "index.json";
+const FOR_EVER: &str = "max-age=31536000, immutable";
+const FOR_A_MOMENT: &str = "max-age=0, s-maxage=1";
+
+pub struct Outlet {
+    store: History,
+    /// The last venue that is known to be there.
+    venue: Option<u64>,
+}
+
+impl Outlet {
+    /// How many takes to give [`Outlet::put`] at most. Their requests are out at once.
+    pub(super) const BATCH: usize = 30;
+
+    pub fn open(place: &StorePlace) -> anyhow::Result<Outlet> {
+        match History::create(place) {
+            // Its words would call this place the history.
+            Err(HistoryError::Open(_, error)) => Err(error.into()),
+            store => Ok(Outlet { store: store?, venue: None }),
+        }
+    }
+
+    pub fn index(&self) -> anyhow::Result<Option<Index>> {
+        let index = self.store.wait(self.store.get(INDEX))?.map(|bytes| serde_json::from_slice(&bytes));
+        index
+            .transpose()
+            .with_context(|| misuse!("its {INDEX} is not a broadcast's; give the broadcast an empty place"))
+    }
+
+    pub(super) fn put_index(&self, index: &Index) -> anyhow::Result<()> {
+        self.replace(INDEX, "application/json", &serde_json::to_vec(index)?)
+    }
+
+    /// For files that may change: the index, and the page.
+    pub fn replace(&self, name: &str, content_type: &'static str, bytes: &[u8]) -> anyhow::Result<()> {
+        let options = options(PutMode::Overwrite, content_type, FOR_A_MOMENT);
+        Ok(self.store.wait(self.store.put_with(name, bytes, options))?)
+    }
+
+    pub(super) fn put(&mut self, takes: &[Take]) -> anyhow::Result<()> {
+        let (mut files, mut known) = (Vec::new(), self.venue);
+        for (last, (clip, venue)) in takes.iter().filter_map(|take| Some((take.last, take.files.as_ref()?))) {
+            if known.replace(venue.hash) != Some(venue.hash) {
+                files.push((VenuePlan::file_name(venue.hash), &venue.bytes));
+            }
+            files.push((Clip::file_name(last), clip));
+        }
+        self.store.wait(try_join_all(files.iter().map(|(name, bytes)| self.create(name, bytes))))?;
+        self.venue = known;
+        Ok(())
+    }
+
+    async fn create(&self, name: &str, bytes: &[u8]) -> anyhow::Result<()> {
+        let options = options(PutMode::Create, "application/octet-stream", FOR_EVER);
+        if let Err(error) = self.store.put_with(name, bytes, options).await {
+            // Another writer was quicker, or an answer was lost.
+            let there = self.store.get(name).await?.ok_or(error)?;
+            ensure!(there == bytes, "{name} is there already, and differs from ours");
+        }
+        Ok(())
+    }
+}
+
+fn options(mode: PutMode, content_type: &'static str, caching: &'static str) -> PutOptions {
+    let attributes =
+        Attributes::from_iter([(Attribute::ContentType, content_type), (Attribute::CacheControl, caching)]);
+    PutOptions { mode, attributes, ..PutOptions::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_place_that_cannot_be_opened_is_not_called_the_history() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let said =
+            format!("{:#}", Outlet::open(&StorePlace::Folder(file.path().join("live"))).err().unwrap());
+        assert!(said.contains("os error") && !said.contains("history"), "{said}");
+    }
+}

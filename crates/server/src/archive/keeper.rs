@@ -1,0 +1,94 @@
+//! All that an archive writes to its store, one job at a time.
+
+use quayside_archive::{Shipping, Tend, Tended, Upload};
+use quayside_cluster::protocol::catalogue::FileKind;
+use quayside_world::Tick;
+
+use super::own_copy::OwnCopy;
+use super::uptimes::UptimeNotes;
+use super::{History, HistoryError, Outbox, Reach, Uploader, Uptime};
+
+const STORE_IS_AWAY: &str =
+    "history stays in the live log until the object store takes it; check `store` in the cluster's file";
+
+pub(super) struct StoreKeeper {
+    uploader: Uploader,
+    outbox: Outbox,
+    reach: Reach,
+    /// It is opened afresh after any failure.
+    reached: Option<History>,
+    uptime_notes: UptimeNotes,
+    own_copy: OwnCopy,
+}
+
+impl StoreKeeper {
+    pub fn new(uploader: Uploader, outbox: Outbox, reach: Reach) -> StoreKeeper {
+        let (uptime_notes, own_copy) = Default::default();
+        StoreKeeper { uploader, outbox, reach, reached: None, uptime_notes, own_copy }
+    }
+
+    pub fn ship(&mut self, upload: &Upload) -> Shipping {
+        self.try_to_ship(upload).unwrap_or_else(|error| {
+            self.own_copy.forget_listing();
+            if error.is_in_the_history() {
+                return Shipping::Refused(error.to_string());
+            }
+            tracing::warn!(%error, "{STORE_IS_AWAY}");
+            Shipping::Failed
+        })
+    }
+
+    pub fn tend(&mut self, tend: &Tend) -> Tended {
+        self.try_to_tend(tend).unwrap_or_else(|error| {
+            self.own_copy.forget_listing();
+            Tended { trouble: Some(error.to_string()), ..Tended::default() }
+        })
+    }
+
+    fn try_to_ship(&mut self, upload: &Upload) -> Result<Shipping, HistoryError> {
+        self.uploader.check_has_own_name(&upload.lineage)?;
+        let history = self.open(self.uploader.may_begin(upload))?;
+        self.uploader.deliver(&self.outbox, &history, &upload.lineage)?;
+        let head = self.uploader.ship(&history, upload)?;
+        self.note_uptime(&history, (upload.tick_logs[0].tick_events.tick, upload.last()));
+        if let Err(error) = history.keep_reserve(self.uploader.last_shipped_bytes()) {
+            tracing::debug!(%error, "cannot keep room for `prune`");
+        }
+        let files = self.uploader.last_shipped().to_vec();
+        let segments = files.iter().filter(|it| it.kind == FileKind::Segment).map(|it| it.tick).collect();
+        let hole = if self.uploader.keeps_a_copy() {
+            self.own_copy.note(files);
+            None
+        } else {
+            self.uploader.survey(&history)
+        };
+        self.reached = Some(history);
+        Ok(Shipping::Arrived { head, segments, hole })
+    }
+
+    fn try_to_tend(&mut self, tend: &Tend) -> Result<Tended, HistoryError> {
+        self.uploader.check_has_own_name(&tend.lineage)?;
+        let history = self.open(true)?;
+        self.uploader.deliver(&self.outbox, &history, &tend.lineage)?;
+        let (claim, has_head) = self.uploader.claim_copy(&history, &tend.lineage, tend.head)?;
+        let ended = self.own_copy.end();
+        let tended = self.own_copy.tend(&history, &claim, has_head, tend)?;
+        if let Some(newest) = tend.received.0.iter().map(|(file, _)| file.tick).max().filter(|&it| it > ended)
+        {
+            self.note_uptime(&history, (ended.next(), newest));
+        }
+        self.reached = Some(history);
+        Ok(tended)
+    }
+
+    fn open(&mut self, may_create: bool) -> Result<History, HistoryError> {
+        self.reached.take().map_or_else(|| (self.reach)(may_create), Ok)
+    }
+
+    fn note_uptime(&mut self, history: &History, ticks: (Tick, Tick)) {
+        // A bucket dates its files by a clock of its own.
+        if let Some(uptime) = Uptime::now().filter(|_| history.is_folder()) {
+            self.uptime_notes.keep(history, ticks, uptime);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! The command's part in a change: it finds out what runs, and then takes every machine through the steps.
+
+mod steps;
+mod watching;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use quayside_cluster::protocol::address::MachineId;
+
+pub use self::steps::Step;
+use super::decision::Outcome;
+use super::draft::Draft;
+use super::ledger::{ask_voters, ballot_path};
+use super::line::{Line, Signed};
+use super::orders::{Build, Change, Description, Order};
+use super::plan::{Plan, supervisor_of};
+use super::programs::sha256;
+use crate::launcher::Home;
+use crate::process::at_once;
+use crate::{Config, bundles, keys, misuse};
+
+/// For anything that holds no tick up.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Unless the operator says otherwise.
+pub const LONGEST_STOP_S: u64 = 10;
+
+/// What an operator asks for.
+#[derive(Clone)]
+pub struct Wish {
+    /// Beside all of the cluster's keys.
+    pub config: PathBuf,
+    /// The file that is to take its place, unless it has been edited where it is.
+    pub to: Option<PathBuf>,
+    pub shards: Option<u8>,
+    pub replicas: Option<u8>,
+    pub new_authority: bool,
+    /// Even if players' clients cannot talk to the new program.
+    pub new_clients: bool,
+    /// It must be of this build.
+    pub program: PathBuf,
+    pub build: String,
+    /// The machines go back if they have been halted for this long.
+    pub longest_stop: Duration,
+}
+
+impl Wish {
+    /// For a cluster that is as its file says, and runs this program.
+    pub fn new(config: &Path, build: &str) -> std::io::Result<Wish> {
+        Ok(Wish {
+            config: config.into(),
+            to: None,
+            shards: None,
+            replicas: None,
+            new_authority: false,
+            new_clients: false,
+            program: std::env::current_exe()?,
+            build: build.into(),
+            longest_stop: Duration::from_secs(LONGEST_STOP_S),
+        })
+    }
+}
+
+pub struct Conductor {
+    wish: Wish,
+    /// Of the new file.
+    text: String,
+    token: String,
+    lines: BTreeMap<MachineId, Signed>,
+    found: BTreeMap<MachineId, Description>,
+    plan: Plan,
+    change: Change,
+    _lock: File,
+}
+
+impl Conductor {
+    /// Changes nothing, except that it brings the operator's files up to date with a change whose command was killed.
+    pub fn survey(wish: Wish) -> anyhow::Result<Conductor> {
+        let _lock = lock(&Config::load(&wish.config)?)?;
+        finish_draft(&Config::load(&wish.config)?)?;
+        let (new, text) = wanted(&wish)?;
+        let (token, tls, id) = (keys::operator_token(&new)?, keys::monitor_client(&new)?, getrandom::u64()?);
+        let with_parts = Vec::from_iter(new.machines().into_iter().map(|it| supervisor_of(&new, it)));
+        if let Some(MachineId(machine)) = with_parts.iter().find(|it| !new.supervisors.contains_key(it)) {
+            return Err(misuse!(
+                "machine {machine} is not in the file's [supervisors]; see docs/changing.md"
+            )
+            .into());
+        }
+        let describe = |(&machine, address): (&MachineId, &String)| {
+            let line = Signed::open(Line::new(machine, address, &tls), &token, id);
+            match line.and_then(|line| Ok((line.ask(&Order::Describe, PATIENCE)?, line))) {
+                Ok((description, line)) => Some(Ok(((machine, line), (machine, description)))),
+                Err(error) => with_parts.contains(&machine).then_some(Err(error)),
+            }
+        };
+        let described: anyhow::Result<_> =
+            at_once(&new.supervisors, describe).into_iter().flatten().collect();
+        let (lines, found) = described
+            .context("nothing has been changed, as every machine that is to have a part must answer")?;
+
+        let build = Build::this(&wish.build, sha256(&wish.program)?);
+        let plan = Plan::new(&found, new, &build, wish.new_authority)?;
+        let change = Change {
+            id,
+            what: plan.differences.join(", "),
+            switches: plan.switches,
+            program: build.sha256.clone(),
+            voters: plan.voters().into_iter().map(|it| (it, plan.new.supervisors[&it].clone())).collect(),
+            longest_stop: wish.longest_stop,
+        };
+        let conductor = Conductor { wish, text, token, lines, found, plan, change, _lock };
+        conductor.check_programs(&build).map(|()| conductor)
+    }
+
+    /// What would change, in words.
+    pub fn differences(&self) -> &[String] {
+        &self.plan.differences
+    }
+
+    /// Whether ticks would stand still for it.
+    pub fn switches(&self) -> bool {
+        self.plan.switches
+    }
+
+    fn check_programs(&self, ours: &Build) -> anyhow::Result<()> {
+        for (&machine, found) in &self.found {
+            let (number, theirs) = (machine.0, &found.build);
+            ensure!(
+                theirs.rules <= ours.rules,
+                misuse!("machine {number} has later rules than this program, and there is no way back")
+            );
+            ensure!(
+                theirs.players_protocol == ours.players_protocol || self.wish.new_clients,
+                misuse!(
+                    "this program has another protocol for players, so all who are in would be shut out; if you mean that, add --new-clients"
+                )
+            );
+            ensure!(
+                found.programs.contains(&ours.sha256)
+                    || found.accepts_programs
+                    || self.own_home(machine).is_some(),
+                misuse!(
+                    "machine {number} may not run this program. Copy it into {} there, or start that machine with \
+                     --accept-programs. To keep the program that runs, give the command with that one",
+                    Home(found.data.clone()).programs().display()
+                )
+            );
+        }
+        Ok(())
+    }
+
+    /// A supervisor's folder, if it is the one that holds the operator's file, as with `up`.
+    fn own_home(&self, machine: MachineId) -> Option<Home> {
+        let here = Path::new(".").join(self.plan.new.beside("")).canonicalize().ok();
+        here.filter(|here| *here == self.found[&machine].data && self.plan.new.is_on_one_computer()).map(Home)
+    }
+}
+
+/// The file that is wanted, and its text. That keeps the operator's comments, unless the options have changed it.
+fn wanted(wish: &Wish) -> anyhow::Result<(Config, String)> {
+    let (mut now, source) = (Config::load(&wish.config)?, wish.to.as_ref().unwrap_or(&wish.config));
+    let written = Config { path: now.path.clone(), ..Config::load(source)? };
+    ensure!(
+        written.keys == now.keys,
+        misuse!("leave `keys` as {:?}; --new-authority makes new ones there", now.keys)
+    );
+    let mut new = written.clone();
+    crate::repair::catch_up(&mut now)?;
+    new.follow(&now.moves());
+    new.supervisors = now.supervisors.into_iter().chain(new.supervisors).collect();
+    new.lay_out_anew(wish.shards, wish.replicas)?;
+    let text = if new == written { fs::read_to_string(source)? } else { toml::to_string(&new)? };
+    Ok((new, text))
+}
+
+fn lock(config: &Config) -> anyhow::Result<File> {
+    keys::operator_token(config)?;
+    let lock = File::open(config.keys_folder())?;
+    lock.try_lock().map_err(|_| misuse!("another `change` is at work with these keys; wait for it"))?;
+    Ok(lock)
+}
+
+fn finish_draft(config: &Config) -> anyhow::Result<()> {
+    let draft = Draft::beside(&config.path);
+    let Some(change) = draft.change() else { return Ok(()) };
+    let tls = keys::client_trusting(&[config.keys_folder(), draft.keys()])?;
+    let has_no_record = |(&voter, address): (_, &String)| {
+        Line::new(voter, address, &tls)
+            .get(&ballot_path(&change), "")
+            .is_ok_and(|it: serde_json::Value| it.is_null())
+    };
+    let outcome = watching::until(PATIENCE, || {
+        ask_voters(&change, &tls).or_else(|| change.voters.iter().all(has_no_record).then_some(Outcome::Back))
+    });
+    settle_draft(
+        config,
+        outcome.with_context(|| format!("an earlier change is undecided ({}): {UNDECIDED}", change.what))?,
+    )
+}
+
+const UNDECIDED: &str = "start the machines that had the control replicas, and they will settle it";
+
+fn settle_draft(config: &Config, outcome: Outcome) -> anyhow::Result<()> {
+    let draft = Draft::beside(&config.path);
+    if outcome == Outcome::Go {
+        draft.adopt(&config.path, &config.keys_folder())?;
+        if bundles::folder(config).exists() {
+            bundles::write_all(&Config::load(&config.path)?)?;
+        }
+    }
+    Ok(draft.discard()?)
+}

@@ -1,0 +1,99 @@
+use super::*;
+use crate::config::{Ports, Post, Size};
+
+fn cluster(gates: u16, nodes: u16) -> Config {
+    let size = Size { nodes, gates, gate_threads: None, shards: 1, machines: 3 };
+    let mut config = Config::new("cluster.toml".into(), size.layout());
+    config.place(size, Ports::on_hosts(&["a", "b", "c"].map(String::from), 7000)).unwrap();
+    config
+}
+
+fn post<'a>(config: &'a mut Config, part: &str) -> &'a mut Post {
+    config.parts.get_mut(&part.parse().unwrap()).unwrap()
+}
+
+fn plan(old: &Config, outdated: &[&str], edit: impl FnOnce(&mut Config)) -> Plan {
+    let (build, mut new) = (Build::this("", String::new()), old.clone());
+    edit(&mut new);
+    let describe = |machine| Description {
+        build: build.clone(),
+        config: toml::to_string(old).unwrap(),
+        running: names(old.parts_on(machine)),
+        outdated: outdated.iter().map(ToString::to_string).collect(),
+        data: "data".into(),
+        programs: Vec::new(),
+        accepts_programs: false,
+        authority: String::new(),
+    };
+    let found = old.machines().into_iter().map(|machine| (machine, describe(machine))).collect();
+    Plan::new(&found, new, &build, false).unwrap()
+}
+
+fn names(parts: impl IntoIterator<Item = Address>) -> Vec<String> {
+    parts.into_iter().map(|part| part.to_string()).collect()
+}
+
+#[test]
+fn a_cluster_that_is_as_its_file_says_has_nothing_restarted() {
+    let plan = plan(&cluster(1, 1), &[], |_| {});
+    assert!(plan.differences.is_empty() && plan.restarts.is_empty() && !plan.switches);
+}
+
+#[test]
+fn a_setting_for_all_restarts_once_each_part_that_stays_where_it_is() {
+    let old = cluster(2, 4);
+    let plan = plan(&old, &[], |new| {
+        new.capacity = Some(9);
+        let gone = new.parts.remove(&"sim-0".parse().unwrap()).unwrap();
+        new.parts.insert("sim-9".parse().unwrap(), gone);
+        let moved = post(new, "sim-1");
+        moved.machine = MachineId((moved.machine.0 + 1) % 3);
+    });
+    assert!(!plan.switches);
+    assert_eq!(names(plan.newcomers()), ["sim-1", "sim-9"]);
+    let mut stay = names(old.parts.into_keys());
+    stay.retain(|it| it != "sim-0" && it != "sim-1");
+    assert_eq!(names(plan.restarts_in_turn().map(|it| it.0)), stay);
+}
+
+#[test]
+fn a_part_is_at_its_old_address_until_its_own_turn_is_over() {
+    let plan = plan(&cluster(2, 3), &[], |new| {
+        post(new, "gate-0").monitor = Some("new:1".into());
+        post(new, "gate-1").monitor = Some("new:2".into());
+    });
+    let at_new_addresses = |config: Config| {
+        names(config.parts.into_iter().filter(|(part, is)| *is != plan.old.parts[part]).map(|it| it.0))
+    };
+    let turns = plan.restarts_in_turn().map(|(part, it)| format!("{part} after {:?}", at_new_addresses(it)));
+    assert_eq!(Vec::from_iter(turns), ["gate-0 after []", r#"gate-1 after ["gate-0"]"#]);
+}
+
+#[test]
+fn a_restart_that_no_other_part_could_cover_takes_a_switch() {
+    let mut unmonitored = cluster(3, 3);
+    post(&mut unmonitored, "gate-2").monitor = None;
+    for (old, alone) in [(cluster(1, 3), "gate-0"), (cluster(2, 1), "sim-0"), (unmonitored, "gate-2")] {
+        let Plan { switches, differences, .. } = plan(&old, &[], |new| new.capacity = Some(9));
+        assert!(switches && differences[1].starts_with(&format!("restart {alone} with")), "{differences:?}");
+    }
+}
+
+#[test]
+fn an_only_gate_takes_no_switch_if_it_is_left_alone_or_another_comes_first() {
+    let old = cluster(1, 3);
+    assert!(!plan(&old, &[], |new| post(new, "sim-0").monitor = Some("new:1".into())).switches);
+    let with_another = plan(&old, &[], |new| {
+        let gate = Post { public: Some("new:1".into()), ..post(new, "gate-0").clone() };
+        new.parts.insert("gate-1".parse().unwrap(), gate);
+        new.capacity = Some(9);
+    });
+    assert!(!with_another.switches);
+}
+
+#[test]
+fn the_restarts_that_a_killed_command_left_are_made_by_the_next() {
+    let plan = plan(&cluster(2, 3), &["archive-2"], |_| {});
+    assert_eq!(plan.differences, ["an earlier change's settings for archive-2"]);
+    assert!(!plan.switches && names(plan.restarts) == ["archive-2"]);
+}

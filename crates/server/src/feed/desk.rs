@@ -1,0 +1,62 @@
+//! An archive's thread that answers directors' requests for the feed.
+
+use std::sync::mpsc::{self, SyncSender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use quayside_cluster::Address;
+use quayside_cluster::protocol::message::{AskFeed, FeedOutcome, FeedPage};
+use quayside_world::Tick;
+
+use super::{Feed, FeedError, MOST_EVENTS};
+use crate::Config;
+use crate::archive::{History, StorePlace};
+use crate::process::Priority;
+
+/// After this long a director asks the next archive too. A quarter of it goes to stepping, as others may be waiting.
+pub const ANSWERS_WITHIN: Duration = Duration::from_secs(1);
+const MOST_WAITING: usize = 16;
+
+#[derive(Clone)]
+pub struct Desk(SyncSender<(Address, AskFeed)>);
+
+impl Desk {
+    pub fn open(config: &Config, send: impl Fn(Address, FeedPage) + Send + 'static) -> anyhow::Result<Desk> {
+        let (desk, asked) = mpsc::sync_channel::<(Address, AskFeed)>(MOST_WAITING);
+        let place = StorePlace::of(config)?;
+        thread::Builder::new().name("feed".into()).spawn(move || {
+            Priority::Spare.assume();
+            let (mut feed, mut reached) = (Feed::default(), None);
+            for (director, ask) in asked {
+                let outcome = match reached.take().map_or_else(|| History::open(&place), Ok) {
+                    Ok(history) => answer(&mut feed, reached.insert(history), &ask),
+                    Err(_) if ask.stored.through == Tick::OPENING => {
+                        FeedOutcome::Failed("no history has been stored yet".into())
+                    }
+                    Err(error) => FeedOutcome::Failed(error.to_string()),
+                };
+                send(director, FeedPage { id: ask.id, outcome });
+            }
+        })?;
+        Ok(Desk(desk))
+    }
+
+    /// If too many wait, the director goes to another archive.
+    pub fn hear(&self, director: Address, ask: &AskFeed) {
+        let _ = self.0.try_send((director, ask.clone()));
+    }
+}
+
+fn answer(feed: &mut Feed, history: &History, ask: &AskFeed) -> FeedOutcome {
+    let after = match ask.after.as_deref().map(str::parse).transpose() {
+        Ok(after) => after,
+        Err(super::BadCursor) => return FeedOutcome::Refused(super::BadCursor.to_string()),
+    };
+    let (most, until) = (ask.most.clamp(1, MOST_EVENTS) as usize, Instant::now() + ANSWERS_WITHIN / 4);
+    match feed.page(history, Some(ask.stored), (after, most), Some(until)) {
+        Ok(page) => FeedOutcome::Page(serde_json::to_vec(&page).expect("it is plain data").into()),
+        Err(FeedError::Gap { why, next }) => FeedOutcome::Gap { why, next: next.to_string() },
+        Err(error @ FeedError::Foreign) => FeedOutcome::Refused(error.to_string()),
+        Err(error) => FeedOutcome::Failed(error.to_string()),
+    }
+}

@@ -1,0 +1,242 @@
+//! Follows a history from a cursor on. A tick's events are held back until history shows the digest that the cluster announced
+//! for it, so nothing rests on this one machine's arithmetic.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use quayside_archive::Replayer;
+use quayside_cluster::protocol::history::HISTORY_CHECKPOINT_EVERY;
+use quayside_cluster::protocol::message::Stored;
+use quayside_world::Digest;
+
+use super::events::{Chronicler, Event};
+use super::{Cursor, FeedError};
+use crate::archive::{Entry, History, HistoryError, Stretch, unless_lost};
+
+/// So that a reader who has lost a page, or a second one who is a little behind, costs no replay.
+const MOST_KEPT: usize = 100_000;
+
+pub(super) struct Follower {
+    stretches: Vec<Stretch>,
+    /// The one that the chronicler is in.
+    nth: usize,
+    /// The rest of the segment in hand.
+    ahead: std::vec::IntoIter<Entry>,
+    ledger: Ledger,
+    is_halted: bool,
+}
+
+struct Ledger {
+    chronicler: Chronicler,
+    unchecked: VecDeque<(Cursor, Digest, Vec<Event>)>,
+    /// All that lie after `from`, up to `to`.
+    events: VecDeque<Arc<Event>>,
+    from: Cursor,
+    to: Cursor,
+}
+
+impl Follower {
+    pub fn open(history: &History, after: Cursor) -> Result<Follower, FeedError> {
+        let (stretches, damage) = history.readable_stretches()?;
+        let start = Cursor::after(&stretches[0].header, stretches[0].start.0);
+        if let Some(damage) = damage.filter(|_| after < start) {
+            return Err(FeedError::Gap { why: damage.to_string(), next: start });
+        }
+        let mut nth = stretch_of(&stretches, after)?;
+        let mut latest = after.tick - u64::from(after.is_within_its_tick());
+        if latest < stretches[nth].start.0 {
+            nth -= 1;
+            latest = stretches[nth].last;
+        }
+        let first = stretches[nth].start.0;
+        let checkpoints = history.checkpoints()?.into_iter().rev().map(|(tick, _)| tick);
+        let mut starts = checkpoints.filter(|&tick| first < tick && tick <= latest).chain([first]);
+        let found = starts
+            .find_map(|tick| unless_lost(Chronicler::at(history, &stretches[..=nth], tick)).transpose());
+        let Some(chronicler) = found.transpose()? else {
+            return Err(gap(
+                history,
+                after,
+                HistoryError::Hole(format!("a checkpoint before tick {}", latest.next())),
+            ));
+        };
+        let ledger = Ledger {
+            chronicler,
+            unchecked: VecDeque::new(),
+            events: VecDeque::new(),
+            from: after,
+            to: after,
+        };
+        Ok(Follower { stretches, nth, ahead: Default::default(), ledger, is_halted: false })
+    }
+
+    fn first(&self) -> Cursor {
+        self.ledger.from
+    }
+
+    pub fn last(&self) -> Cursor {
+        self.ledger.to
+    }
+
+    pub fn knows_of(&self, generation: u32) -> bool {
+        self.stretches.iter().any(|it| it.header.generation >= generation)
+    }
+
+    /// Whether it has what follows `after`, or would have it sooner than a new one.
+    pub fn is_near(&self, after: Cursor) -> bool {
+        !self.is_halted
+            && self.first() <= after
+            && after.tick <= self.last().tick + HISTORY_CHECKPOINT_EVERY
+            && stretch_of(&self.stretches, after).is_ok()
+    }
+
+    pub fn events(&self, after: Cursor) -> impl ExactSizeIterator<Item = &Arc<Event>> {
+        self.ledger.events(after)
+    }
+
+    /// Goes on until it has `most` events after the cursor, or its time is up. Tells whether history has more.
+    pub fn fill(
+        &mut self,
+        history: &History,
+        stored: Option<Stored>,
+        (after, most): (Cursor, usize),
+        until: Option<Instant>,
+    ) -> Result<bool, HistoryError> {
+        let Follower { stretches, nth, ahead, ledger, .. } = self;
+        let live = stretches.last_mut().expect("a history has a stretch");
+        // Later files may be on their way, in any order, or be on this one disk only.
+        live.last =
+            stored.filter(|it| it.generation == live.header.generation).map_or(live.last, |it| it.through);
+        loop {
+            let (stretch, read_through) =
+                (&stretches[*nth], ledger.chronicler.world().tick() + ahead.len() as u64);
+            let mut segments = history.follow(stretch, read_through);
+            while ledger.events(after).len() < most {
+                if ahead.len() == 0 {
+                    let Some(read) = segments.next() else { break };
+                    *ahead = read?.0.entries.into_iter();
+                }
+                ahead.next().map_or(Ok(()), |entry| ledger.step(&entry))?;
+                if until.is_some_and(|until| Instant::now() >= until) {
+                    return Ok(true);
+                }
+            }
+            let is_full = ledger.events(after).len() >= most;
+            let Some(next) = stretches.get(*nth + 1).filter(|_| !is_full) else { return Ok(is_full) };
+            ledger.cross(history, next)?;
+            *nth += 1;
+        }
+    }
+
+    /// It has met a flaw, and is asked nothing more.
+    pub fn halt(&mut self) {
+        self.is_halted = true;
+    }
+
+    /// Forgets the oldest events, but none after this cursor.
+    pub fn trim(&mut self, after: Cursor) {
+        let Ledger { events, from, .. } = &mut self.ledger;
+        while events.len() > MOST_KEPT && events[0].cursor <= after {
+            *from = events.pop_front().expect("it has many").cursor;
+        }
+    }
+}
+
+impl Ledger {
+    fn events(&self, after: Cursor) -> impl ExactSizeIterator<Item = &Arc<Event>> {
+        self.events.range(self.events.partition_point(|event| event.cursor <= after)..)
+    }
+
+    fn step(&mut self, entry: &Entry) -> Result<(), HistoryError> {
+        let next = self.chronicler.world().tick().next();
+        if entry.tick_events.tick != next {
+            return Err(HistoryError::Hole(format!("tick {next}")));
+        }
+        let events = self.chronicler.step(entry);
+        self.unchecked.push_back((self.chronicler.cursor(), self.chronicler.world().digest(), events));
+        for &(tick, announced) in &entry.tick_events.announced {
+            let count = self.unchecked.partition_point(|(cursor, ..)| cursor.tick <= tick);
+            if count > 0 && self.unchecked[count - 1].1 != announced {
+                return Err(HistoryError::Fork(format!("tick {tick} does not replay as it was announced")));
+            }
+            self.release(count);
+        }
+        Ok(())
+    }
+
+    /// A generation's last digests were never logged. The next one's first goes on from them.
+    fn cross(&mut self, history: &History, next: &Stretch) -> Result<(), HistoryError> {
+        let opened = history.state(next, next.start.0)?;
+        if !opened.goes_on_from(self.chronicler.world().digest()) {
+            let generation = next.header.generation;
+            return Err(HistoryError::Fork(format!("generation {generation} was opened from another state")));
+        }
+        let events = self.chronicler.cross(next, Replayer::new(&opened).under(next.rules()?));
+        self.unchecked.push_back((self.chronicler.cursor(), opened.checkpoint.digest, events));
+        self.release(self.unchecked.len());
+        Ok(())
+    }
+
+    fn release(&mut self, ticks: usize) {
+        for (cursor, _, events) in self.unchecked.drain(..ticks) {
+            self.events.extend(events.into_iter().filter(|event| event.cursor > self.from).map(Arc::new));
+            self.to = self.to.max(cursor);
+        }
+    }
+}
+
+/// Where a reader begins who has no cursor.
+pub(super) fn start(history: &History) -> Result<Cursor, FeedError> {
+    let (stretches, damage) = history.readable_stretches()?;
+    let start = Cursor::after(&stretches[0].header, stretches[0].start.0);
+    damage.map_or(Ok(start), |damage| Err(FeedError::Gap { why: damage.to_string(), next: start }))
+}
+
+/// Which of them the cursor lies in.
+fn stretch_of(stretches: &[Stretch], after: Cursor) -> Result<usize, FeedError> {
+    let start = |it: &Stretch| Cursor::after(&it.header, it.start.0);
+    let (first, live) = (&stretches[0], &stretches[stretches.len() - 1]);
+    if after.world != live.header.world {
+        return Err(FeedError::Foreign);
+    } else if after < start(first) {
+        let why = format!("history up to tick {} is no longer kept", first.start.0);
+        return Err(FeedError::Gap { why, next: start(first) });
+    } else if after.generation > live.header.generation {
+        return Err(FeedError::Ahead);
+    }
+    let has_begun = |it: &Stretch| (it.header.generation, it.start.0) <= (after.generation, after.tick);
+    let nth = stretches.iter().rposition(has_begun).expect("the first has");
+    let end = Cursor::after(&stretches[nth].header, stretches[nth].last);
+    if nth + 1 < stretches.len() && after > end {
+        let why = format!(
+            "a restore has gone back to tick {}, so the events that you have read since are undone",
+            end.tick
+        );
+        return Err(FeedError::Gap { why, next: end });
+    }
+    Ok(nth)
+}
+
+/// History cannot be followed beyond `after`. Finds the first checkpoint from which it can be again.
+pub(super) fn gap(history: &History, after: Cursor, error: HistoryError) -> FeedError {
+    let next = || {
+        let (stretches, _) = history.readable_stretches()?;
+        for (tick, _) in history.checkpoints()?.into_iter().filter(|&(tick, _)| tick > after.tick) {
+            if let Some(stretch) = stretches.iter().rfind(|it| (it.start.0..=it.last).contains(&tick))
+                && unless_lost(history.state(stretch, tick))?.is_some()
+                && unless_lost(history.follow(stretch, tick).next().transpose())?.is_some()
+            {
+                return Ok(Some(Cursor::after(&stretch.header, tick)));
+            }
+        }
+        Ok::<_, HistoryError>(None)
+    };
+    match error.is_in_the_history().then(next) {
+        Some(Ok(Some(next))) => FeedError::Gap {
+            why: format!("{error}; the feed lacks ticks {} to {}", after.tick.next(), next.tick),
+            next,
+        },
+        _ => error.into(),
+    }
+}

@@ -1,0 +1,168 @@
+//! The feed of events for a studio's backend. It is a pure function of stored history, so any archive gives the same, at any
+//! time, and it costs nothing while nobody reads it. See `docs/events.md`, and `journal/a-feed-of-events.md`.
+
+mod cursor;
+mod desk;
+mod events;
+mod follower;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use quayside_cluster::protocol::message::Stored;
+use quayside_world::Tick;
+use serde::Serialize;
+
+pub use self::cursor::{BadCursor, Cursor};
+pub(crate) use self::desk::{ANSWERS_WITHIN, Desk};
+pub use self::events::{Event, Fact, Who};
+use self::follower::Follower;
+use crate::archive::{History, HistoryError};
+
+/// The events in one page.
+pub const MOST_EVENTS: u32 = 10_000;
+/// Readers who are near each other share one. Each holds a whole world.
+const MOST_FOLLOWERS: usize = 4;
+/// Each may hold a page.
+const MOST_WAITERS: usize = 64;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FeedError {
+    /// Only the reader can choose to go on from `next`.
+    #[error("{why}")]
+    Gap { why: String, next: Cursor },
+    #[error("this cursor is of another world; leave `after` out to begin with this one's first event")]
+    Foreign,
+    #[error("this cursor is of a later generation than history has")]
+    Ahead,
+    #[error(transparent)]
+    History(#[from] HistoryError),
+}
+
+#[derive(Debug, Serialize)]
+pub struct Page {
+    pub events: Vec<Arc<Event>>,
+    pub next: Cursor,
+    /// If not, the reader has come to the end for now.
+    pub more: bool,
+}
+
+impl Page {
+    fn at_most(mut self, most: usize) -> Page {
+        if self.events.len() > most {
+            self.events.truncate(most);
+            (self.next, self.more) = (self.events[most - 1].cursor, true);
+        }
+        self
+    }
+}
+
+/// A reader who was given nothing, though history has more.
+struct Waiter {
+    ask: (Cursor, usize),
+    /// If it was found in another reader's time. Their follower may be gone when they are back.
+    answer: Option<Result<Page, FeedError>>,
+}
+
+/// A follower may need many requests' time to get from a checkpoint to its reader. So only the reader who has waited longest
+/// may have one opened, and none is dropped for that before they have their page. Those behind lend them their time.
+#[derive(Default)]
+pub struct Feed {
+    /// The one that was used last comes first.
+    followers: VecDeque<Follower>,
+    /// Longest first.
+    waiters: Vec<Waiter>,
+}
+
+fn is_stuck(answer: &Result<Page, FeedError>, after: Cursor) -> bool {
+    answer.as_ref().is_ok_and(|page| page.more && page.next == after)
+}
+
+impl Feed {
+    /// At most `most` events, and fewer if it is still stepping at `until`. `stored` is what a running cluster says.
+    pub fn page(
+        &mut self,
+        history: &History,
+        stored: Option<Stored>,
+        (after, most): (Option<Cursor>, usize),
+        until: Option<Instant>,
+    ) -> Result<Page, FeedError> {
+        if let Some(Stored { world, generation, through }) = stored {
+            if after.is_some_and(|it| it.world != world) {
+                return Err(FeedError::Foreign);
+            } else if through == Tick::OPENING {
+                let next = after.unwrap_or(Cursor::new(world, generation, through));
+                return Ok(Page { events: Vec::new(), next, more: false });
+            }
+            // A generation runs for some seconds before its opening is stored. One opened meanwhile would never see it.
+            self.followers.retain(|it| it.knows_of(generation));
+        }
+        let after = after.map_or_else(|| follower::start(history), Ok)?;
+        let is_ready = |it: &mut Waiter| it.ask.0 == after && it.answer.is_some();
+        if let Some(answer) = self.waiters.extract_if(.., is_ready).find_map(|it| it.answer) {
+            return answer.map(|page| Page { more: true, ..page.at_most(most) });
+        }
+        let answer = loop {
+            let first = self.waiters.iter().position(|it| it.answer.is_none());
+            let Some(nth) =
+                first.filter(|&nth| self.waiters[nth].ask.0 != after && self.near(after).is_none())
+            else {
+                break self.serve(history, stored, (after, most), until);
+            };
+            let answer = self.serve(history, stored, self.waiters[nth].ask, until);
+            self.waiters[nth].answer = Some(answer).filter(|it| !is_stuck(it, self.waiters[nth].ask.0));
+            if until.is_some_and(|until| Instant::now() >= until) {
+                break Ok(Page { events: Vec::new(), next: after, more: true });
+            }
+        };
+        if !is_stuck(&answer, after) {
+            self.waiters.retain(|it| it.ask.0 != after);
+        } else if self.waiters.iter().all(|it| it.ask.0 != after) {
+            self.waiters.push(Waiter { ask: (after, most), answer: None });
+            if self.waiters.len() > MOST_WAITERS {
+                let uncollected = self.waiters.iter().position(|it| it.answer.is_some());
+                self.waiters.remove(uncollected.unwrap_or(MOST_WAITERS));
+            }
+        }
+        answer
+    }
+
+    fn near(&self, after: Cursor) -> Option<usize> {
+        self.followers.iter().position(|it| it.is_near(after))
+    }
+
+    fn serve(
+        &mut self,
+        history: &History,
+        stored: Option<Stored>,
+        (after, most): (Cursor, usize),
+        until: Option<Instant>,
+    ) -> Result<Page, FeedError> {
+        let near = self.near(after);
+        let kept = near.and_then(|nth| self.followers.remove(nth));
+        let mut follower = kept.map_or_else(|| Follower::open(history, after), Ok)?;
+        if stored.is_some_and(|it| it.world != after.world) {
+            return Err(HistoryError::Claimed("the store holds another world".into()).into());
+        }
+        follower.trim(after);
+        let more = match follower.fill(history, stored, (after, most), until) {
+            Ok(more) => more,
+            // It may know too little: of a prune, or of the file that follows idle ticks.
+            Err(_) if near.is_some() => return self.serve(history, stored, (after, most), until),
+            // What comes before the flaw is given first.
+            Err(_) if follower.last() > after => {
+                follower.halt();
+                true
+            }
+            Err(error) => return Err(follower::gap(history, after, error)),
+        };
+        let events = follower.events(after).take(most + 1).cloned().collect();
+        let page = Page { events, next: follower.last().max(after), more }.at_most(most);
+        self.followers.truncate(MOST_FOLLOWERS - 1);
+        self.followers.push_front(follower);
+        Ok(page)
+    }
+}

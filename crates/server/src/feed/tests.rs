@@ -1,0 +1,222 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use quayside_archive::Replayer;
+use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
+use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head, SEGMENT_TICKS};
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::tick_events::{Join, TickEvents};
+use quayside_log::Residents;
+use quayside_log::stored::REGISTER;
+use quayside_wire::{PlayerId, Schedule, Time};
+use quayside_world::{
+    BodyId, Bounds, Digest, Input, InputNumber, Intent, Place, RULES_VERSION, Stance, Venue, Zone,
+};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::*;
+use crate::archive::{Entry, Header, Kind, Segment, StoredFile};
+
+const LAST: Tick = Tick(1500);
+
+/// People come, walk about and go. Gives who is west of 10 m at each whole second, which is where the zone is.
+fn show(misannounced: Option<Tick>) -> (TempDir, History, BTreeMap<u64, BTreeSet<u32>>) {
+    show_through(LAST, misannounced)
+}
+
+fn show_through(last: Tick, misannounced: Option<Tick>) -> (TempDir, History, BTreeMap<u64, BTreeSet<u32>>) {
+    let folder = tempfile::tempdir().unwrap();
+    let history = History::in_folder(folder.path()).unwrap();
+    let mut venue = Venue::hall(Place::from_metres(20.0, 20.0), Vec::new());
+    venue.zones = [("west".into(), Zone::open(Bounds::from_metres([0.0, 0.0, 10.0, 20.0])))].into();
+    let header = Header { rules: RULES_VERSION, generation: 1, ..Header::default() };
+    let opening = Checkpoint::opening(venue.clone());
+    let mut replayer =
+        Replayer::new(&FullCheckpoint { checkpoint: opening.clone().into(), lots: Vec::new() });
+    let (mut head, mut residents, mut entries) = (Head::default(), Residents::default(), Vec::new());
+    let (mut random, mut digests, mut west) =
+        (fastrand::Rng::with_seed(3), vec![Digest::default()], BTreeMap::new());
+    let schedule = Schedule { tick: Tick(1), starts: Time(1_000_000) };
+    for tick in Tick(1).through(last) {
+        let mut events = TickEvents { tick, ..TickEvents::default() };
+        if tick == Tick(1) {
+            (events.venue, events.schedule) = (Some(venue.clone()), Some(schedule));
+        }
+        if tick.0 % 10 == 0 {
+            let (body, place) =
+                (BodyId(tick.0 as u32 / 10), Place::from_metres(8.0 + 4.0 * random.f64(), 10.0));
+            events.joins.push(Join { body, place, elevation: 0, lot: LotId(0), role: Default::default() });
+            events.players.push(PlayerId(u64::from(body.0) + 1000));
+        } else if tick.0 % 10 == 2 && tick.0 > 410 {
+            events.leaves.push((BodyId(tick.0 as u32 / 10 - 40), LotId(0)));
+        }
+        if tick.0 > 20 {
+            let digest =
+                if Some(tick - 20) == misannounced { digests[0] } else { digests[tick.0 as usize - 20] };
+            events.announced.push((tick - 20, digest));
+        }
+        let turning = replayer.world().bodies().iter().filter(|it| u64::from(it.id.0) % 45 == tick.0 % 45);
+        let inputs = Vec::from_iter(turning.map(|body| Input {
+            body: body.id,
+            number: InputNumber(tick.0 as u32),
+            intent: Intent::new(Stance::Walk, random.u8(..), 200),
+        }));
+        replayer.step(&events, &inputs);
+        residents.follow(&events);
+        digests.push(replayer.world().digest());
+        entries.push(Entry { tick_events: events.into(), inputs });
+        let in_the_west =
+            replayer.world().bodies().iter().filter(|it| quayside_world::metres(it.place().x) <= 10.0);
+        west.extend((tick.0 % 30 == 0).then(|| (tick.0, in_the_west.map(|it| it.id.0).collect())));
+        if tick.0 % SEGMENT_TICKS == 0 {
+            let file;
+            (file, head) =
+                StoredFile::segment(&header, head, &Segment { entries: std::mem::take(&mut entries) });
+            history.put(&[file]).unwrap();
+        }
+        if tick.0 % HISTORY_CHECKPOINT_EVERY == 0 {
+            let checkpoint = Checkpoint { tick, digest: replayer.world().digest(), ..opening.clone() }.into();
+            // As a real one does, it lacks the body that is about to leave.
+            let mut register = residents.clone();
+            register.players.remove(&BodyId((tick.0 as u32 / 10).saturating_sub(40)));
+            let whole = FullCheckpoint { checkpoint, lots: replayer.lots() };
+            history
+                .put(&[StoredFile::checkpoint(&header, &whole, &REGISTER.write(&(register, schedule)))])
+                .unwrap();
+        }
+    }
+    (folder, history, west)
+}
+
+/// As far as it can be read, and why no further.
+fn read(history: &History, mut after: Option<Cursor>, most: usize) -> (Vec<Value>, Option<FeedError>) {
+    let (mut feed, mut events) = (Feed::default(), Vec::new());
+    loop {
+        match feed.page(history, None, (after, most), Some(Instant::now()).filter(|_| most == 7)) {
+            Ok(page) => {
+                assert!(page.events.len() <= most);
+                events.extend(page.events.iter().map(|it| serde_json::to_value(it).unwrap()));
+                after = Some(page.next);
+                if !page.more {
+                    return (events, None);
+                }
+            }
+            Err(error) => return (events, Some(error)),
+        }
+    }
+}
+
+fn cursor(event: &Value) -> Cursor {
+    event["cursor"].as_str().unwrap().parse().unwrap()
+}
+
+#[test]
+fn the_events_add_up_to_who_is_where() {
+    let (_folder, history, west) = show(None);
+    let (events, error) = read(&history, None, 1000);
+    assert!(error.is_none());
+    let (mut events, mut inside, mut counts) = (events.iter().peekable(), BTreeSet::new(), BTreeMap::new());
+    for (&tick, truly) in west.range(..LAST.0 - 20) {
+        while let Some(event) = events.next_if(|it| it["tick"].as_u64() <= Some(tick)) {
+            let (kind, body) = (event["kind"].as_str().unwrap(), event["body"].as_u64().unwrap() as u32);
+            assert_eq!(event["player"], (body + 1000).to_string());
+            *counts.entry(kind).or_insert(0) += 1;
+            match kind {
+                "entered_zone" => assert!(inside.insert(body)),
+                "left_zone" => assert!(inside.remove(&body)),
+                _ => _ = inside.remove(&body),
+            }
+        }
+        assert_eq!(&inside, truly, "tick {tick}");
+    }
+    // The last 20 ticks have no digest yet.
+    assert_eq!((counts["joined"], counts["left"]), (147, 106));
+    assert!(counts["left_zone"] > 20);
+}
+
+#[test]
+fn a_reader_gets_the_same_rest_from_any_cursor_with_any_size_of_page() {
+    let (_folder, history, _) = show(None);
+    let all = read(&history, None, 1000).0;
+    assert_eq!(read(&history, None, 7).0, all);
+    let is_near_a_checkpoint = |event: &Value| (cursor(event).tick.0 + 10) % HISTORY_CHECKPOINT_EVERY < 13;
+    for (nth, event) in all.iter().enumerate().filter(|(nth, it)| nth % 50 == 0 || is_near_a_checkpoint(it)) {
+        assert_eq!(read(&history, Some(cursor(event)), 1 + nth % 9).0, all[nth + 1..], "after {event}");
+    }
+}
+
+#[test]
+fn a_hole_and_a_prune_are_told_and_only_the_reader_passes_them() {
+    let (folder, history, _) = show(None);
+    let all = read(&history, None, 1000).0;
+    let after = |tick| Vec::from_iter(all.iter().filter(|it| cursor(it).tick > tick).cloned());
+    std::fs::remove_file(folder.path().join(Kind::Segment.name(Tick(420)))).unwrap();
+    let (before, Some(FeedError::Gap { why, next })) = read(&history, None, 1000) else { panic!("no gap") };
+    assert!(why.ends_with("the feed lacks ticks 341 to 600"), "{why}");
+    assert_eq!([before, after(Tick(340))].concat(), all);
+    assert_eq!(read(&history, Some(next), 1000).0, after(Tick(600)));
+
+    let (_folder, history, _) = show(None);
+    let cut = crate::generation::prune(&history, Time::NEVER, None).unwrap().begins_after;
+    let (none, Some(FeedError::Gap { next, .. })) = read(&history, Some(cursor(&all[5])), 9) else {
+        panic!("no gap")
+    };
+    assert_eq!((none.len(), next.tick), (0, cut));
+    let cursors = |events: Vec<Value>| Vec::from_iter(events.iter().map(cursor));
+    assert_eq!(cursors(read(&history, Some(next), 9).0), cursors(after(cut)));
+}
+
+#[test]
+fn nothing_is_given_of_a_tick_that_replays_otherwise_than_it_was_announced() {
+    let (_folder, history, _) = show(Some(Tick(500)));
+    let (events, error) = read(&history, None, 1000);
+    assert_eq!(cursor(events.last().unwrap()).tick, Tick(492));
+    assert!(error.unwrap().to_string().contains("tick 500 does not replay"));
+}
+
+#[test]
+fn a_cursor_that_is_cut_short_or_of_another_world_is_refused() {
+    let (_folder, history, _) = show(None);
+    let text = cursor(&read(&history, None, 1000).0[40]).to_string();
+    assert!((0..text.len()).all(|length| text[..length].parse::<Cursor>().is_err()));
+    let foreign = text.replacen('0', "1", 1).parse().ok();
+    assert!(matches!(read(&history, foreign, 1).1, Some(FeedError::Foreign)));
+}
+
+#[test]
+fn a_store_that_is_a_generation_behind_its_cluster_is_looked_at_again() {
+    let (folder, history, _) = show(None);
+    let all = read(&history, None, 1000).0;
+    let (file, aside) = (folder.path().join(Kind::Segment.name(LAST)), folder.path().join("aside"));
+    std::fs::rename(&file, &aside).unwrap();
+    let stored = Some(Stored { world: cursor(&all[0]).world, generation: 2, through: LAST });
+    let mut feed = Feed::default();
+    let next = feed.page(&history, stored, (None, 1000), None).unwrap().next;
+    std::fs::rename(&aside, &file).unwrap();
+    let page = feed.page(&history, stored, (Some(next), 1000), None).unwrap();
+    assert_eq!(page.events.last().map(|it| it.cursor), all.last().map(cursor));
+}
+
+#[test]
+fn more_readers_than_followers_all_get_on_though_each_request_has_time_for_one_tick() {
+    let (_folder, history, _) = show_through(Tick(3000), None);
+    let all = read(&history, None, 1000).0;
+    // Each is too far from the others to share a follower.
+    let starts = (0..7).map(|nth| all.iter().position(|it| cursor(it).tick.0 > 20 + 410 * nth).unwrap());
+    let (mut readers, mut feed) =
+        (Vec::from_iter(starts.map(|at| (at, cursor(&all[at]), Vec::new()))), Feed::default());
+    // This one never comes back.
+    feed.page(&history, None, (all.last().map(cursor), 9), Some(Instant::now())).unwrap();
+    for round in 0..5000 {
+        for (_, after, events) in readers.iter_mut().filter(|it| it.2.len() < 5) {
+            let most = 1 + round % 3;
+            let page = feed.page(&history, None, (Some(*after), most), Some(Instant::now())).unwrap();
+            assert!(page.events.len() <= most);
+            events.extend(page.events.iter().map(|it| serde_json::to_value(it).unwrap()));
+            *after = page.next;
+        }
+    }
+    for (at, _, events) in readers {
+        assert!(events.len() >= 5 && all[at + 1..].starts_with(&events), "after event {at}: {events:?}");
+    }
+}

@@ -1,0 +1,129 @@
+//! The two threads that follow the whole crowd: the indexer's and the coder's.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use anyhow::anyhow;
+use quayside_gate::{Coder, Feed, Indexed, Indexer, Uncoded, Update};
+use quayside_wire::Time;
+
+use super::mail::{self, Mailbox, Report, Reporter};
+use super::shared::Shared;
+use crate::process::Priority;
+
+/// Two seconds of a full house. An indexer that is further behind loses scenes, and asks for those that it still needs.
+const MOST_QUEUED: usize = 4096;
+/// A coder that is a second behind leaves ticks out.
+const MOST_UNCODED: usize = 30;
+
+/// The backend's end.
+pub struct CrowdThreads {
+    feed: Sender<Feed>,
+    queued: Arc<AtomicUsize>,
+    threads: [JoinHandle<()>; 2],
+}
+
+impl CrowdThreads {
+    pub fn start(
+        frontends: Arc<[Mailbox]>,
+        shared: Arc<Shared>,
+        backend: Reporter,
+    ) -> io::Result<CrowdThreads> {
+        let ((feed, fed), (to_coder, uncoded)) = (mpsc::channel(), mpsc::sync_channel(MOST_UNCODED));
+        let queued = Arc::new(AtomicUsize::new(0));
+        let indexing =
+            Indexing { fed, queued: queued.clone(), frontends: frontends.clone(), to_coder, backend };
+        let threads = [
+            spawn("indexer", Priority::Finality, move || indexing.run(&shared))?,
+            spawn("coder", Priority::Players, move || code(&uncoded, &frontends))?,
+        ];
+        Ok(CrowdThreads { feed, queued, threads })
+    }
+
+    pub fn feed(&self, feed: impl Iterator<Item = Feed>) -> anyhow::Result<()> {
+        for feed in
+            feed.filter(|it| !matches!(it, Feed::Scene(..)) || self.queued.load(Relaxed) < MOST_QUEUED)
+        {
+            self.queued.fetch_add(1, Relaxed);
+            self.feed.send(feed).map_err(|_| anyhow!("the thread that indexed the crowd has ended"))?;
+        }
+        Ok(())
+    }
+
+    pub fn stop(self) -> anyhow::Result<()> {
+        drop(self.feed);
+        self.threads.into_iter().try_for_each(JoinHandle::join).map_err(|_| anyhow!("a thread has panicked"))
+    }
+}
+
+fn spawn(
+    name: &'static str,
+    priority: Priority,
+    run: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<JoinHandle<()>> {
+    thread::Builder::new().name(name.into()).spawn(move || {
+        priority.assume();
+        run().unwrap_or_else(|error| tracing::error!("the {name} has failed: {error}"));
+    })
+}
+
+struct Indexing {
+    fed: Receiver<Feed>,
+    queued: Arc<AtomicUsize>,
+    frontends: Arc<[Mailbox]>,
+    to_coder: SyncSender<Uncoded>,
+    backend: Reporter,
+}
+
+impl Indexing {
+    fn run(self, shared: &Shared) -> io::Result<()> {
+        let (mut indexer, mut latest) = (Indexer::default(), Time::default());
+        let mut now = || {
+            latest = latest.max(shared.time_at(Instant::now()));
+            latest
+        };
+        loop {
+            let first = match self.fed.recv_timeout(indexer.next_wake().since(now())) {
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                first => first.ok(),
+            };
+            let began = now();
+            for feed in first.into_iter().chain(self.fed.try_iter()).take(MOST_QUEUED) {
+                self.queued.fetch_sub(1, Relaxed);
+                indexer.hear(began, feed);
+            }
+            let mut failure = None;
+            // By the time at which it began to look: a scene that has come since is not overdue.
+            indexer.wake(began, |indexed| failure = self.pass_on(indexed).err().or(failure.take()));
+            failure.map_or(Ok(()), Err)?;
+        }
+    }
+
+    fn pass_on(&self, indexed: Indexed) -> io::Result<()> {
+        match indexed {
+            Indexed::ToFrontends(snapshot) => publish(&self.frontends, &Update::Snapshot(snapshot)),
+            Indexed::ToBackend(report) => self.backend.send(Report::Indexer(report)),
+            Indexed::ToCoder(tick) => match self.to_coder.try_send(tick) {
+                Err(mpsc::TrySendError::Disconnected(_)) => Err(io::Error::other("the coder has ended")),
+                _ => Ok(()),
+            },
+        }
+    }
+}
+
+fn code(uncoded: &Receiver<Uncoded>, frontends: &[Mailbox]) -> io::Result<()> {
+    let (mut coder, mut made) = (Coder::default(), Vec::new());
+    uncoded.iter().try_for_each(|tick| {
+        coder.code(tick, |snapshot| made.push(Update::Snapshot(snapshot)));
+        made.drain(..).try_for_each(|update| publish(frontends, &update))
+    })
+}
+
+fn publish(frontends: &[Mailbox], update: &Update) -> io::Result<()> {
+    mail::deliver(frontends, |_, mailbox| mailbox.put(std::iter::once(update.clone())))
+}

@@ -1,0 +1,152 @@
+//! How a gate's threads pass things to each other. A wake costs far more than a message, so most messages cause none.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, fence};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::thread::Thread;
+
+use mio::Waker;
+use quayside_gate::{IndexReport, Out, Status, Update, can_join_a_batch};
+use quayside_world::Tick;
+
+const NO_BATCH: u64 = u64::MAX;
+
+/// To the backend. One channel keeps the order of what was caused by what.
+pub enum Report {
+    Frontend { nth: usize, status: Status, said: Out },
+    Indexer(IndexReport),
+}
+
+#[derive(Clone)]
+pub struct Reporter {
+    reports: Sender<Report>,
+    waker: Arc<Waker>,
+    batch_takes_from: Arc<AtomicU64>,
+}
+
+/// The backend's end.
+pub struct Reports {
+    reports: Receiver<Report>,
+    batch_takes_from: Arc<AtomicU64>,
+}
+
+pub fn to_backend(waker: Arc<Waker>) -> (Reporter, Reports) {
+    let ((sender, reports), batch_takes_from) = (mpsc::channel(), Arc::new(AtomicU64::new(NO_BATCH)));
+    (
+        Reporter { reports: sender, waker, batch_takes_from: batch_takes_from.clone() },
+        Reports { reports, batch_takes_from },
+    )
+}
+
+impl Reporter {
+    pub fn send(&self, report: Report) -> io::Result<()> {
+        let (is_news, can_join_up_to) = match &report {
+            Report::Frontend { said, .. } => (true, can_join_a_batch(said)),
+            Report::Indexer(report) => (report.is_urgent(), None),
+        };
+        // A backend that has gone has also closed its other channels.
+        let _ = self.reports.send(report);
+        // With the fence in `take`: either this sees that the batch has left, or the backend sees the report.
+        fence(SeqCst);
+        let from = self.batch_takes_from.load(Relaxed);
+        let joins = from != NO_BATCH && can_join_up_to >= Some(Tick(from));
+        if is_news && !joins { self.waker.wake() } else { Ok(()) }
+    }
+}
+
+impl Reports {
+    pub fn take(&self) -> impl Iterator<Item = Report> {
+        self.batch_takes_from.store(NO_BATCH, Relaxed);
+        fence(SeqCst);
+        self.reports.try_iter()
+    }
+
+    /// See [`quayside_gate::Backend::batch_takes_from`].
+    pub fn note_batch(&self, takes_from: Option<Tick>) {
+        self.batch_takes_from.store(takes_from.map_or(NO_BATCH, |tick| tick.0), Relaxed);
+    }
+}
+
+/// The way to one frontend.
+pub struct Mailbox {
+    updates: Sender<Update>,
+    is_woken: Arc<AtomicBool>,
+    waker: Waker,
+    thread: Thread,
+}
+
+/// The frontend's end.
+pub struct Mail {
+    updates: Receiver<Update>,
+    is_woken: Arc<AtomicBool>,
+}
+
+/// What a frontend must be woken for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Haste {
+    None,
+    /// A thread that waits for packets is woken, and one that looks for them at set times is not.
+    LikeAPacket,
+    AtOnce,
+}
+
+/// Gives the frontend's end, and what makes the other once its thread has started.
+pub fn to_frontend(waker: Waker) -> (Mail, impl FnOnce(Thread) -> Mailbox) {
+    let ((sender, updates), is_woken) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
+    let mail = Mail { updates, is_woken: is_woken.clone() };
+    (mail, move |thread| Mailbox { updates: sender, is_woken, waker, thread })
+}
+
+/// All have their mail before any is woken, as one that is woken may take this thread's core.
+pub fn deliver(to: &[Mailbox], mut put: impl FnMut(usize, &Mailbox) -> io::Result<Haste>) -> io::Result<()> {
+    let mut hastes = [Haste::None; 1 << u8::BITS];
+    for (nth, mailbox) in to.iter().enumerate() {
+        hastes[nth] = put(nth, mailbox)?;
+    }
+    to.iter().zip(hastes).try_for_each(|(mailbox, haste)| mailbox.wake(haste))
+}
+
+impl Mailbox {
+    /// Wakes nobody.
+    pub fn put(&self, mut updates: impl Iterator<Item = Update>) -> io::Result<Haste> {
+        updates.try_fold(Haste::None, |haste, update| {
+            let own = match () {
+                _ if update.starts_a_round() => Haste::AtOnce,
+                _ if update.can_wait() => Haste::None,
+                _ => Haste::LikeAPacket,
+            };
+            self.updates
+                .send(update)
+                .map_err(|_| io::Error::other("a thread that served players has ended"))?;
+            Ok(haste.max(own))
+        })
+    }
+
+    fn wake(&self, haste: Haste) -> io::Result<()> {
+        if haste == Haste::AtOnce {
+            self.thread.unpark();
+        }
+        if haste > Haste::None && !self.is_woken.swap(true, SeqCst) { self.waker.wake() } else { Ok(()) }
+    }
+
+    /// The frontend ends at its next turn.
+    pub fn close(&mut self) -> io::Result<()> {
+        self.updates = mpsc::channel().0;
+        self.waker.wake()
+    }
+}
+
+impl Mail {
+    /// Hands over all that has come. Returns whether more can.
+    pub fn take(&self, mut hear: impl FnMut(Update)) -> bool {
+        self.is_woken.swap(false, SeqCst);
+        loop {
+            match self.updates.try_recv() {
+                Ok(update) => hear(update),
+                Err(error) => return error == TryRecvError::Empty,
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! How a generation's first state is computed from the last state on which two machines have agreed.
+//!
+//! No log has the digests of a generation's last ticks, so `upgrade` and `restore` have nothing to check their result
+//! against. They give each archive the derivation, and no lane gets the bodies until two archives have come to the same.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use quayside_archive::Replayer;
+use quayside_cluster::protocol::finality::FullCheckpoint;
+use quayside_cluster::protocol::history::Head;
+use quayside_log::Genesis;
+use quayside_world::{Body, BodyId, Rules, Tick};
+
+use super::first_format;
+use crate::archive::{
+    Entry, Header, History, HistoryError, Opening, Segment, StoredFile, Stretch, Unpacked, replay,
+    unless_lost,
+};
+use crate::files::Files;
+use crate::misuse;
+
+/// Of its folder, in an archive's own. The files in it have the formats of the store.
+pub const EXTENSION: &str = "derivation";
+const START: &str = "start";
+const START_IN_FIRST_FORMAT: &str = "start-in-first-format";
+
+pub struct Derivation {
+    start: FullCheckpoint,
+    /// The file of `start`, if build 0b08bf4 wrote it. Only that has the bodies as its rules need them.
+    start_in_first_format: Option<Vec<u8>>,
+    /// A generation's last ticks, and the opening after them. There are several if a generation was opened from one that never ran.
+    legs: Vec<(Vec<Entry>, Opening)>,
+}
+
+impl Derivation {
+    pub(super) fn starting_at(start: FullCheckpoint, start_in_first_format: Option<Vec<u8>>) -> Derivation {
+        Derivation { start, start_in_first_format, legs: Vec::new() }
+    }
+
+    pub(super) fn then(mut self, last_ticks: Vec<Entry>, opening: Opening) -> Derivation {
+        self.legs.push((last_ticks, opening));
+        self
+    }
+
+    /// That of the last sound checkpoint up to `tick`, with the ticks from there to `tick`. An opening after which no tick
+    /// has become final is derived from the generation before, if the store has that.
+    pub(super) fn in_history(
+        history: &History,
+        stretch: &Stretch,
+        tick: Tick,
+    ) -> Result<(Derivation, Vec<Entry>), HistoryError> {
+        let (start, entries) = history.way_to(stretch, tick)?;
+        let is_unconfirmed = start.checkpoint.tick == stretch.start.0
+            && entries.iter().all(|entry| entry.tick_events.announced.is_empty());
+        let derived =
+            if is_unconfirmed { unless_lost(Derivation::of_opening(history, stretch))? } else { None };
+        Ok((derived.flatten().unwrap_or_else(|| Derivation::starting_at(start, None)), entries))
+    }
+
+    /// None if the store has no generation before this one that this program can step.
+    pub fn of_opening(history: &History, stretch: &Stretch) -> Result<Option<Derivation>, HistoryError> {
+        let earlier = history.readable_stretches()?.0.into_iter().rfind(|it| it.start.0 < stretch.start.0);
+        let Some((earlier, opening)) = earlier.filter(Stretch::is_replayable).zip(stretch.opening.clone())
+        else {
+            return Ok(None);
+        };
+        let (derivation, last_ticks) = Derivation::in_history(history, &earlier, opening.after.0)?;
+        Ok(Some(derivation.then(last_ticks, opening)))
+    }
+
+    pub fn compute(&self) -> anyhow::Result<FullCheckpoint> {
+        self.legs.iter().try_fold(self.start.clone(), |state, (last_ticks, opening)| {
+            let stays = |body| opening.players.binary_search_by_key(&body, |it| it.0).is_ok();
+            Ok(first_state(&self.step(&state, &opening.earlier, last_ticks)?, opening.tick, stays))
+        })
+    }
+
+    /// Steps on from what it comes to, through ticks of the generation with this header.
+    pub(super) fn replay(&self, header: &Header, entries: &[Entry]) -> anyhow::Result<Replayer> {
+        self.step(&self.compute()?, header, entries)
+    }
+
+    /// Ticks that may be final are stepped by the rules that made them.
+    fn step(&self, state: &FullCheckpoint, header: &Header, entries: &[Entry]) -> anyhow::Result<Replayer> {
+        let Header { rules, build, .. } = header;
+        match Rules::of(*rules) {
+            Some(rules) => Ok(replay(state, rules, entries).map_err(|error| misuse!("{error}"))?),
+            None if *rules == first_format::RULES => {
+                first_format::replay(state, self.start_in_first_format.as_deref(), entries)
+            }
+            None => Err(misuse!(
+                "this program cannot step version {rules} of the rules, which made this world; use build {build}"
+            )
+            .into()),
+        }
+    }
+
+    /// Into an archive's folder, for the generation that has this header and opens at `tick`.
+    pub(super) fn write(
+        &self,
+        files: &Files,
+        archive: &Path,
+        header: &Header,
+        tick: Tick,
+    ) -> std::io::Result<()> {
+        let folder = folder(archive, tick);
+        let write = |name: &str, bytes: &[u8]| files.write_new(&folder.join(name), bytes);
+        files.create_dir(&folder)?;
+        write(START, &StoredFile::checkpoint(header, &self.start, &[]).bytes)?;
+        self.start_in_first_format.iter().try_for_each(|bytes| write(START_IN_FIRST_FORMAT, bytes))?;
+        for (nth, (entries, opening)) in self.legs.iter().enumerate() {
+            if !entries.is_empty() {
+                let (file, _) =
+                    StoredFile::segment(header, Head::default(), &Segment { entries: entries.clone() });
+                write(&format!("{nth}.ticks"), &file.bytes)?;
+            }
+            write(&format!("{nth}.opening"), &StoredFile::opening(header, opening).0.bytes)?;
+        }
+        Ok(())
+    }
+
+    /// None if no generation was opened at this tick in that archive's folder.
+    pub fn read(archive: &Path, tick: Tick) -> anyhow::Result<Option<Derivation>> {
+        let folder = folder(archive, tick);
+        if !folder.try_exists()? {
+            return Ok(None);
+        }
+        let read = |name: &str| Files::real().read(&folder.join(name));
+        let unpack = |name: &str| anyhow::Ok(Unpacked::of(&read(name)?)?);
+        let in_first_format =
+            folder.join(START_IN_FIRST_FORMAT).try_exists()?.then(|| read(START_IN_FIRST_FORMAT));
+        let mut derivation =
+            Derivation::starting_at(unpack(START)?.full_checkpoint()?, in_first_format.transpose()?);
+        let mut reached = derivation.start.checkpoint.tick;
+        while reached < tick {
+            let nth = derivation.legs.len();
+            let opening = unpack(&format!("{nth}.opening"))?.opening()?;
+            let has_ticks = opening.after.0 > std::mem::replace(&mut reached, opening.tick);
+            let entries =
+                if has_ticks { unpack(&format!("{nth}.ticks"))?.segment()?.2.entries } else { Vec::new() };
+            derivation = derivation.then(entries, opening);
+        }
+        Ok(Some(derivation))
+    }
+}
+
+fn folder(archive: &Path, tick: Tick) -> PathBuf {
+    archive.join(format!("{:012}.{EXTENSION}", tick.0))
+}
+
+/// Of the generation that opens at `tick`, after one that has `ended` so. Everyone who stays stands still where they were.
+pub(super) fn first_state(ended: &Replayer, tick: Tick, stays: impl Fn(BodyId) -> bool) -> FullCheckpoint {
+    let at_rest =
+        |bodies: &[Body]| Vec::from_iter(bodies.iter().filter(|it| stays(it.id)).map(Body::at_rest));
+    let lots = ended.lots().iter().map(|(_, bodies)| at_rest(bodies)).filter(|it| !it.is_empty()).collect();
+    // The first rules let fans on the stage. They open where they stood, and are then eased off it.
+    let venue = ended.world().venue().clone().with_stage_kept();
+    let mut first = Genesis::full_checkpoint(tick, ended.world().digest(), venue, lots);
+    Arc::make_mut(&mut first.checkpoint).show = ended.show().after_skipping(tick.since(ended.world().tick()));
+    first
+}

@@ -1,0 +1,245 @@
+//! Rebuilding a dead machine's replicas on a spare (`docs/repair.md`).
+//!
+//! A spare decides for itself, by what the replicas' monitors say. So one that is dead or cut off is never chosen.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use quayside_cluster::Address;
+use quayside_cluster::protocol::address::{MachineId, ReplicaId};
+use quayside_cluster::vacancy::is_vacant;
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+use crate::config::{Moves, Post, Spare, teams};
+use crate::launcher::Supervisor;
+use crate::monitor::Monitors;
+
+const USUAL_REPAIR_AFTER_S: u16 = 60;
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Each spare waits so much longer than the one before it, which is time to hear that it has acted.
+const TURN: Duration = Duration::from_secs(5);
+
+/// A part's answer to `GET /moves`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub moves: Moves,
+    pub misses: Vec<ReplicaId>,
+    pub is_ready: bool,
+}
+
+pub type Answers = BTreeMap<Address, Whereabouts>;
+
+/// Brings `config` up to date with a running cluster. Returns what the replicas, directors and archives that answer have said.
+pub fn catch_up(config: &mut Config) -> anyhow::Result<Answers> {
+    loop {
+        let (monitors, before) = (&Monitors::new(config)?, config.moves());
+        let ask =
+            |part| Some((part, serde_json::from_slice(&monitors.ask(part, "", "GET /moves").ok()?).ok()?));
+        let answers: Answers = thread::scope(|scope| {
+            let askers = Vec::from_iter(
+                teams(config.layout).concat().into_iter().map(|part| scope.spawn(move || ask(part))),
+            );
+            askers.into_iter().filter_map(|asker| asker.join().expect("asking does not panic")).collect()
+        });
+        let believed = answers.iter().filter(|(part, _)| matches!(part, Address::Log(..)));
+        believed.for_each(|(_, answer)| config.follow(&answer.moves));
+        if config.moves() == before {
+            return Ok(answers);
+        }
+    }
+}
+
+/// Since when each post has been vacant. An election interrupts that, so it ends only if the replica answers too.
+#[derive(Default)]
+struct Vacancies(BTreeMap<Address, (Post, Instant)>);
+
+impl Vacancies {
+    /// Moves to `me` each replica whose time has come, with the silent directors and archives of its machine.
+    fn fill(&mut self, now: Instant, config: &mut Config, me: &Spare, answers: &Answers) {
+        let misses = |other| answers.get(&other).map(|it| it.misses.clone()).unwrap_or_default();
+        let members = teams(config.layout).concat();
+        let vacant = Vec::from_iter(members.iter().filter(|&&part| is_vacant(config.layout, part, misses)));
+        self.0.retain(|part, (post, _)| {
+            (vacant.contains(&part) || !answers.contains_key(part)) && config.parts[part] == *post
+        });
+        let patience =
+            Duration::from_secs(config.repair_after_s.map_or(USUAL_REPAIR_AFTER_S, u16::from).into());
+        for &part in vacant {
+            let (post, since) = self.0.entry(part).or_insert_with(|| (config.parts[&part].clone(), now));
+            let is_due =
+                place_in_line(config, part, me).is_some_and(|place| now >= *since + patience + TURN * place);
+            if is_due && config.move_to(part, me).is_ok() {
+                for &other in
+                    members.iter().filter(|it| !matches!(it, Address::Log(..)) && !answers.contains_key(it))
+                {
+                    // One that cannot be here is left for the operator, to whom `status` names it.
+                    let _ = (config.parts[&other].machine == post.machine).then(|| config.move_to(other, me));
+                }
+            }
+        }
+    }
+}
+
+/// Lets this machine's pending replicas into their groups. Only those count who have synced the move, and so refuse the old one.
+fn confirm(config: &mut Config, machine: MachineId, answers: &Answers) {
+    for (&part, post) in
+        config.parts.iter_mut().filter(|(_, post)| post.is_pending && post.machine == machine)
+    {
+        let informed = |other| answers.get(&other).filter(|it| it.moves.0.get(&part) == Some(post));
+        post.is_pending = !is_vacant(config.layout, part, |other| {
+            informed(other).map(|it| it.misses.clone()).unwrap_or_default()
+        });
+    }
+}
+
+/// Among the spares that may take it: first those in its own zone, and then as the file lists them.
+fn place_in_line(config: &Config, part: Address, me: &Spare) -> Option<u32> {
+    let post = &config.parts[&part];
+    let fits = |spare: &&Spare| spare.machine != post.machine && config.clone().move_to(part, spare).is_ok();
+    let mut line = Vec::from_iter(config.spares.iter().filter(fits));
+    line.sort_by_key(|spare| spare.zone != post.zone);
+    line.iter().position(|&spare| spare == me).map(|place| place as u32)
+}
+
+/// Keeps a machine's supervisor to the parts that are now its own.
+pub struct Roster {
+    /// Those that have moved, with their new posts.
+    changes: Receiver<(Address, Post)>,
+    machine: MachineId,
+}
+
+impl Roster {
+    /// `config` must be [at home](Config::at_home).
+    pub fn watch(mut config: Config, machine: MachineId) -> Roster {
+        let (tell, changes) = mpsc::channel();
+        let (mut vacancies, mut told) = (Vacancies::default(), config.moves());
+        let home = config.home.clone().expect("it is at home");
+        thread::spawn(move || {
+            loop {
+                thread::sleep(LOOK_EVERY);
+                let mut look = || {
+                    config.follow(&Moves::read(&home)?);
+                    let me = config.spares.iter().find(|spare| spare.machine == machine);
+                    if me.is_some() || config.parts_on(machine).any(|part| config.parts[&part].is_pending) {
+                        let mut newer = config.clone();
+                        let answers = catch_up(&mut newer)?;
+                        confirm(&mut newer, machine, &answers);
+                        me.inspect(|me| vacancies.fill(Instant::now(), &mut newer, me, &answers));
+                        if newer.moves() != config.moves() {
+                            newer.moves().save(&home)?;
+                            config = newer;
+                        }
+                    }
+                    anyhow::Ok(())
+                };
+                if let Err(error) = look() {
+                    tracing::warn!("cannot look for parts that have moved: {error:#}");
+                }
+                if told
+                    .merge(config.moves())
+                    .into_iter()
+                    .any(|part| tell.send((part, config.parts[&part].clone())).is_err())
+                {
+                    return;
+                }
+            }
+        });
+        Roster { changes, machine }
+    }
+
+    /// Says what has come or gone.
+    pub fn tend(&self, supervisor: &mut Supervisor) -> Vec<String> {
+        let apply = |(part, post): (Address, Post)| {
+            // A part reads its post as it starts.
+            let (ran, runs) = (supervisor.dismiss(part), post.machine == self.machine);
+            if runs {
+                supervisor.add(part);
+            }
+            let news = format!("{part} has moved to machine {}.", post.machine.0);
+            supervisor.launcher.config.parts.insert(part, post);
+            (ran != runs).then_some(news)
+        };
+        self.changes.try_iter().filter_map(apply).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::{Ports, Size};
+
+    /// Three machines in the zones a, b and c, and spares in these.
+    fn cluster(spares: &str) -> Config {
+        let size = Size { nodes: 3, gates: 2, gate_threads: None, shards: 1, machines: 3 };
+        let (mut config, zones) =
+            (Config::new("cluster.toml".into(), size.layout()), ["a", "b", "c"].map(String::from));
+        config.place_in_zones(size, Ports::on_hosts(&zones, 7000), &zones).unwrap();
+        let spare = |(zone, number): (char, u16)| Spare {
+            machine: MachineId(number),
+            zone: Some(zone.into()),
+            host: format!("spare{number}"),
+            first_port: 7000,
+        };
+        Config { spares: spares.chars().zip(3..).map(spare).collect(), ..config }
+    }
+
+    /// After how many seconds a spare takes over from machine 2, which so many of each group miss, and what it then runs.
+    fn takes_over(mut config: Config, spare: usize, missing: u16) -> Option<(u64, Config)> {
+        let answer = |post: &Post| Whereabouts {
+            misses: Vec::from_iter((post.machine.0 < missing).then_some(ReplicaId(2))),
+            ..Whereabouts::default()
+        };
+        let answers = config
+            .parts
+            .iter()
+            .filter(|it| it.1.machine.0 < 2)
+            .map(|(&part, post)| (part, answer(post)))
+            .collect();
+        let (mut vacancies, began, me) = (Vacancies::default(), Instant::now(), config.spares[spare].clone());
+        let after = (0..200).find(|&after| {
+            vacancies.fill(began + Duration::from_secs(after), &mut config, &me, &answers);
+            !config.moves().0.is_empty()
+        });
+        Some((after?, config))
+    }
+
+    #[test]
+    fn spares_take_turns_and_none_gives_a_zone_a_majority_or_acts_on_a_minoritys_word() {
+        let turns = [0, 1, 2, 3].map(|spare| takes_over(cluster("adcc"), spare, 2).map(|it| it.0));
+        assert_eq!(turns, [None, Some(70), Some(60), Some(65)]);
+        assert!(takes_over(cluster("c"), 0, 1).is_none());
+        let (_, config) = takes_over(cluster("c"), 0, 2).unwrap();
+        let names = Vec::from_iter(config.parts_on(MachineId(3)).map(|part| part.to_string()));
+        assert_eq!(names, ["control-2", "shard0-2", "director-2", "archive-2"]);
+    }
+
+    #[test]
+    fn a_replica_is_let_in_only_by_those_who_miss_the_old_one_and_know_of_the_move() {
+        let (part, (_, mut config)) = ("control-2".parse().unwrap(), takes_over(cluster("c"), 0, 2).unwrap());
+        let (mut answers, misses, moves) = (Answers::new(), vec![ReplicaId(2)], config.moves());
+        let told = [("control-0", moves.clone()), ("control-1", Moves::default()), ("control-1", moves)];
+        let is_pending = told.map(|(name, moves)| {
+            answers
+                .insert(name.parse().unwrap(), Whereabouts { moves, misses: misses.clone(), is_ready: true });
+            confirm(&mut config, MachineId(3), &answers);
+            config.parts[&part].is_pending
+        });
+        assert_eq!(is_pending, [true, true, false]);
+    }
+
+    #[test]
+    fn rival_moves_end_the_same_in_any_order_and_a_copy_at_other_addresses_ignores_them() {
+        let [one, other] = [0, 1].map(|spare| takes_over(cluster("cc"), spare, 2).unwrap().1.moves());
+        for order in [[&one, &other], [&other, &one]] {
+            let home = tempfile::tempdir().unwrap();
+            order.iter().for_each(|moves| moves.save(home.path()).unwrap());
+            assert_eq!(cluster("cc").at_home(home.path()).unwrap().moves(), other);
+            let mut copy = cluster("");
+            copy.parts.values_mut().for_each(|post| post.inner.insert_str(0, "trial-"));
+            assert_eq!(copy.at_home(home.path()).unwrap().moves(), Moves::default());
+        }
+    }
+}

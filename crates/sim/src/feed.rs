@@ -1,0 +1,322 @@
+//! One lane's inputs. It pulls each shard once a tick; the answer is the seal that the final lane waits
+//! for, and brings all that the provisional lane has not seen.
+//!
+//! Where seals are usually slow to come, an owner also asks for a *preview* as each frame begins: what has been logged so far.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::{Inputs, LogEnd, PullInputs, Whose};
+use quayside_cluster::protocol::packed::Packed;
+use quayside_cluster::source::Source;
+use quayside_cluster::timeouts::GRACE;
+use quayside_cluster::{Address, Layout};
+use quayside_wire::{TICK, Time};
+use quayside_world::{BodyId, Digest, Input, MemberHash, StateSum, Tick};
+
+use super::LaneContext;
+
+/// A seal that takes longer than this after its grace is never taken for usual.
+const SLOWEST_USUAL: Duration = Duration::from_millis(40);
+/// Each seal moves what is usual this far towards itself, so that settles on the median.
+const LEARNING_STEP: Duration = Duration::from_micros(250);
+/// How long each further replica gets. It grows with every try, since by then the log is probably waiting.
+const ASK_ANOTHER: Duration = Duration::from_millis(10);
+const SLOWEST_ASKING: Duration = Duration::from_millis(100);
+/// A lane further behind than this takes its inputs in portions.
+const PORTION_TICKS: u64 = 90;
+/// How many ticks follow the first in one portion. Each costs a trip to a replica's disk, which sets the pace.
+pub const PORTION: u64 = PORTION_TICKS * 2 / 3;
+const LOT_SHIFT: u32 = 48;
+
+/// Inputs by tick, in batches as they came. An input may be in several.
+pub type Batches = BTreeMap<Tick, Vec<Packed<Input>>>;
+
+#[derive(Debug)]
+pub struct Feed {
+    lot: LotId,
+    by_shard: Vec<ShardInputs>,
+    /// The tick that the final lane needs next.
+    aim: Option<Tick>,
+    batches: Batches,
+    /// The same, and the previews. No mark vouches for those, so the final lane never reads them.
+    seen: Batches,
+    /// The last frame for which a preview was asked for.
+    previewed: Tick,
+    /// How long after the end of its grace a tick's last seal usually arrives.
+    usual: Duration,
+}
+
+/// What has been received from one shard.
+#[derive(Debug)]
+struct ShardInputs {
+    source: Source,
+    /// Of these bodies we have every input up to `sealed`, and every later one logged up to `index`.
+    covered: Vec<BodyId>,
+    sealed: Tick,
+    index: Option<LogEnd>,
+    pull: Option<Pull>,
+    preview: Option<Pull>,
+    /// How long after the end of its grace a seal usually arrives.
+    usual: Duration,
+}
+
+#[derive(Debug)]
+struct Pull {
+    message: PullInputs,
+    covers: Vec<BodyId>,
+    again: Time,
+    tries: u32,
+    /// When the log is to seal its tick.
+    seal_due: Time,
+}
+
+impl Feed {
+    pub fn new(lot: LotId, layout: Layout) -> Feed {
+        let by_shard = layout.shards().map(|_| ShardInputs::new(Source::new(layout, lot.index()))).collect();
+        let (batches, seen, previewed) = Default::default();
+        Feed { lot, by_shard, aim: None, batches, seen, previewed, usual: GRACE }
+    }
+
+    /// `rank` is this lane's place in its lot's list of nodes, so that no two of its lanes wait on the same replica.
+    pub fn set_rank(&mut self, rank: usize) {
+        self.by_shard.iter_mut().for_each(|shard_inputs| shard_inputs.source.spread(self.lot.index() + rank));
+    }
+
+    pub fn lot_of(inputs: &Inputs) -> LotId {
+        LotId((inputs.tag >> LOT_SHIFT) as u16)
+    }
+
+    pub fn is_aimed_at(&self, tick: Tick) -> bool {
+        self.aim == Some(tick)
+    }
+
+    /// Starts to pull the sealed inputs of `own` for `tick`. Those of `rim` are pulled too, for prediction or to save
+    /// a later pull.
+    pub fn aim(&mut self, tick: Tick, own: &[BodyId], rim: &[BodyId], context: &LaneContext) {
+        self.aim = Some(tick);
+        self.batches = self.batches.split_off(&(tick - 1));
+        self.seen = self.seen.split_off(&(tick - 1));
+        if own.is_empty() && rim.is_empty() {
+            return;
+        }
+        let far_behind = context.cluster_state.schedule.tick_at(context.now) > tick + PORTION_TICKS;
+        let by_shard = |bodies: &[BodyId]| {
+            let mut shares = vec![Vec::new(); context.layout.shards.into()];
+            bodies.iter().for_each(|&body| shares[context.layout.shard_of(body).index()].push(body));
+            shares
+        };
+        for ((shard_inputs, mut bodies), rim) in
+            self.by_shard.iter_mut().zip(by_shard(own)).zip(by_shard(rim))
+        {
+            if shard_inputs.sealed < tick
+                || bodies.iter().any(|body| shard_inputs.covered.binary_search(body).is_err())
+            {
+                bodies.extend(rim);
+                bodies.sort();
+                bodies.dedup();
+                shard_inputs.pull = Some(shard_inputs.pull_for(self.lot, tick, bodies, far_behind));
+            }
+        }
+    }
+
+    pub fn wake(&mut self, context: &mut LaneContext) {
+        for (shard, shard_inputs) in context.layout.shards().zip(&mut self.by_shard) {
+            let Some(pull) = shard_inputs.pull.as_mut().filter(|pull| context.now >= pull.again) else {
+                continue;
+            };
+            let replica = shard_inputs.source.replica(pull.tries);
+            context.out.send(Address::Log(Group::Shard(shard), replica), pull.message.clone());
+            pull.tries += 1;
+            let seal_due = context.cluster_state.schedule.window_closes(pull.message.from) + GRACE;
+            // The second follower is asked once the seal is later than usual. The leader is probably what everyone is
+            // waiting for, so it is spared for longer.
+            let overdue = shard_inputs.usual * 3 / 2 + GRACE / 2;
+            let expected = seal_due + overdue + if pull.tries == 1 { Duration::ZERO } else { TICK };
+            pull.seal_due = seal_due;
+            // A portion may have to be read from a disk, so wait longer. To ask the other replicas too would keep all
+            // their disks busy.
+            let patience = match pull.message.bodies {
+                Whose::Sealed { .. } => SLOWEST_ASKING,
+                _ => (ASK_ANOTHER * pull.tries).min(SLOWEST_ASKING),
+            };
+            // The upper bound matters if this node's clock is behind, or the schedule has restarted.
+            pull.again = expected.clamp(context.now + patience, context.now + SLOWEST_ASKING);
+        }
+    }
+
+    /// When to ask for the preview of a frame that `starts` then, or to ask another replica.
+    ///
+    /// A preview lacks the entry that holds the seal, which is a grace newer. So it pays only if it is more than that sooner.
+    pub fn preview_due(&self, frame: Tick, starts: Time) -> Time {
+        if self.previewed == frame {
+            self.by_shard
+                .iter()
+                .filter_map(|it| Some(it.preview.as_ref()?.again))
+                .min()
+                .unwrap_or(Time::NEVER)
+        } else if self.usual > GRACE {
+            // A shard logs an entry as the frame starts. Its commit takes about this much of what a seal's whole way does.
+            starts + self.usual * 3 / 5
+        } else {
+            Time::NEVER
+        }
+    }
+
+    pub fn ask_for_preview(&mut self, frame: Tick, context: &mut LaneContext) {
+        let is_new = std::mem::replace(&mut self.previewed, frame) != frame;
+        for (shard, shard_inputs) in context.layout.shards().zip(&mut self.by_shard) {
+            if is_new {
+                let covers = shard_inputs.pull.as_ref().map_or(&shard_inputs.covered, |pull| &pull.covers);
+                let pull = |_| shard_inputs.pull_for(self.lot, shard_inputs.sealed, covers.clone(), false);
+                shard_inputs.preview = shard_inputs.index.filter(|_| !covers.is_empty()).map(pull);
+            }
+            if let Some(pull) = shard_inputs.preview.as_mut().filter(|pull| context.now >= pull.again) {
+                let replica = shard_inputs.source.replica(pull.tries);
+                context.out.send(Address::Log(Group::Shard(shard), replica), pull.message.clone());
+                pull.tries += 1;
+                let has_another_follower = pull.tries + 1 < context.layout.replicas.into();
+                pull.again = if has_another_follower { context.now + ASK_ANOTHER } else { Time::NEVER };
+            }
+        }
+    }
+
+    /// Whether every shard has been heard from since the preview of this frame was asked for.
+    pub fn has_preview_of(&self, frame: Tick) -> bool {
+        self.previewed == frame && self.by_shard.iter().all(|it| it.preview.is_none())
+    }
+
+    pub fn hear(&mut self, now: Time, shard: ShardId, replica: ReplicaId, answer: Inputs) {
+        let Some(shard_inputs) = self.by_shard.get_mut(shard.index()) else { return };
+        let Some(pull) = shard_inputs.pull.take_if(|pull| pull.message.tag == answer.tag) else {
+            if shard_inputs.preview.take_if(|pull| pull.message.tag == answer.tag).is_some() {
+                add(&mut self.seen, &answer);
+            }
+            return;
+        };
+        shard_inputs.preview = None;
+        assert!(answer.sealed >= pull.message.from, "the log answered a pull before its seal");
+        let whole = matches!(pull.message.bodies, Whose::These { .. });
+        learn(&mut shard_inputs.usual, now.since(pull.seal_due));
+        shard_inputs.source.answered(now, replica, answer.leader);
+        (shard_inputs.covered, shard_inputs.sealed) = (pull.covers, answer.sealed);
+        shard_inputs.index = whole.then_some(answer.index);
+        add(&mut self.batches, &answer);
+        add(&mut self.seen, &answer);
+        if self.awaited().is_none() {
+            learn(&mut self.usual, now.since(pull.seal_due));
+        }
+    }
+
+    /// The inputs of the tick that was aimed at, in order, once every shard has sealed it.
+    pub fn sealed(&self) -> Option<Vec<Input>> {
+        let tick =
+            self.aim.filter(|_| self.by_shard.iter().all(|shard_inputs| shard_inputs.pull.is_none()))?;
+        Some(absorb(&mut Vec::new(), self.batches.get(&tick).map_or(&[], Vec::as_slice)))
+    }
+
+    /// The last tick that every shard has told it is sealed.
+    pub fn had(&self) -> Tick {
+        self.by_shard.iter().map(|shard_inputs| shard_inputs.sealed).min().unwrap_or_default()
+    }
+
+    pub fn awaited(&self) -> Option<Tick> {
+        self.by_shard.iter().find_map(|shard_inputs| Some(shard_inputs.pull.as_ref()?.message.from))
+    }
+
+    pub fn seen(&self) -> &Batches {
+        &self.seen
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.by_shard
+            .iter()
+            .filter_map(|shard_inputs| Some(shard_inputs.pull.as_ref()?.again))
+            .min()
+            .unwrap_or(Time::NEVER)
+    }
+}
+
+fn add(batches: &mut Batches, answer: &Inputs) {
+    answer.inputs.iter().for_each(|(tick, inputs)| batches.entry(*tick).or_default().push(inputs.clone()));
+}
+
+fn learn(usual: &mut Duration, took: Duration) {
+    *usual = match took > *usual {
+        true => SLOWEST_USUAL.min(*usual + LEARNING_STEP),
+        false => usual.saturating_sub(LEARNING_STEP),
+    };
+}
+
+/// Adds batches to a sorted run of inputs, each input once. Returns those that are news, in order.
+pub fn absorb(inputs: &mut Vec<Input>, batches: &[Packed<Input>]) -> Vec<Input> {
+    let key = |input: &Input| (u64::from(input.body.0) << 32 | u64::from(input.number.0), input.intent);
+    let mut news = Vec::with_capacity(batches.iter().map(|batch| batch.len()).sum());
+    batches.iter().for_each(|batch| news.extend_from_slice(batch));
+    news.sort_unstable_by_key(key);
+    news.dedup();
+
+    let (mut merged, mut rest) = (Vec::with_capacity(inputs.len() + news.len()), &inputs[..]);
+    news.retain(|new| {
+        let (before, after) = rest.split_at(rest.iter().take_while(|old| key(old) < key(new)).count());
+        let is_news = after.first() != Some(new);
+        merged.extend_from_slice(before);
+        merged.extend(is_news.then_some(*new));
+        rest = after;
+        is_news
+    });
+    merged.extend_from_slice(rest);
+    *inputs = merged;
+    news
+}
+
+/// Says of one body after another, in order of id, whether it is among the `sorted` ones.
+pub fn is_among(mut sorted: &[BodyId]) -> impl FnMut(BodyId) -> bool {
+    move |body| {
+        sorted = &sorted[sorted.iter().take_while(|&&other| other < body).count()..];
+        sorted.first() == Some(&body)
+    }
+}
+
+impl ShardInputs {
+    fn new(source: Source) -> ShardInputs {
+        ShardInputs {
+            source,
+            covered: Vec::new(),
+            sealed: Tick::OPENING,
+            index: None,
+            pull: None,
+            preview: None,
+            usual: GRACE,
+        }
+    }
+
+    fn pull_for(&self, lot: LotId, from: Tick, covers: Vec<BodyId>, far_behind: bool) -> Pull {
+        let since = self.index.filter(|_| !far_behind);
+        let mut is_known = is_among(if since.is_some() { &self.covered } else { &[] });
+        let (known, fresh): (Vec<_>, Vec<_>) = covers.iter().partition(|&&body| is_known(body));
+        let since = since.unwrap_or_default();
+
+        // The tag is a hash of the pull. With a counter, a late answer to a pull from before this process restarted
+        // could be taken for the answer to a different one.
+        let hash_of = |bodies: &[BodyId]| MemberHash::of(bodies.iter().copied()).ids;
+        let words = [hash_of(&known), hash_of(&fresh), since.term, since.index, far_behind.into()];
+        let hash = words.into_iter().fold(Digest::default(), |hash, word| hash.then(from, StateSum(word)));
+        let tag = u64::from(lot.0) << LOT_SHIFT | hash.0 >> (u64::BITS - LOT_SHIFT);
+
+        let bodies = if far_behind {
+            Whose::Sealed { through: from + PORTION, only: Some(fresh.into()) }
+        } else {
+            Whose::These { known: known.into(), since, fresh: fresh.into() }
+        };
+        Pull {
+            message: PullInputs { tag, from, bodies },
+            covers,
+            again: Time::default(),
+            tries: 0,
+            seal_due: Time::default(),
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! The final lane of one lot: it steps each tick once, from sealed inputs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_cluster::lookahead::Lookahead;
+use quayside_cluster::protocol::assignment::LotAssignment;
+use quayside_cluster::protocol::control::ClusterState;
+use quayside_cluster::protocol::finality::{CHECKPOINT_EVERY, LotHash};
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::{CheckpointPart, FetchCheckpointPart, Report, Survey};
+use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_cluster::{Address, Event};
+use quayside_placement::{SURVEY_EVERY, survey};
+use quayside_wire::Time;
+use quayside_world::{Body, BodyId, Ground, Input, MemberHash, StateSum, Straggler, Tick, act_all};
+
+use super::LaneContext;
+use super::Publisher;
+use super::crowd::{self, Crowd};
+use super::feed::{Feed, PORTION};
+use super::halos::Halos;
+use super::history::{History, Stepped};
+use super::provisional::{ProvisionalLane, RIM, RollbackBase};
+
+const FETCH_PATIENCE: Duration = Duration::from_millis(40);
+/// A new owner sends gates this many of the last final ticks, which its predecessor may not have sent.
+const SHOW_BACK_TICKS: u64 = 15;
+
+pub struct FinalLane {
+    pub lot: LotId,
+    /// The last tick stepped.
+    pub done: Tick,
+    pub history: History,
+    pub halos: Halos,
+    pub feed: Feed,
+    /// Only while this node owns the lot.
+    pub owner_state: Option<OwnerState>,
+    ground: Arc<Ground>,
+    /// The sums that came with the halos of the tick that is being stepped.
+    read: Vec<(LotId, StateSum)>,
+    phase: Phase,
+}
+
+/// What an owner does that an understudy does not.
+pub struct OwnerState {
+    pub provisional: ProvisionalLane,
+    /// The last tick whose final state the gates have been sent.
+    shown: Tick,
+}
+
+enum Phase {
+    /// Waiting for the checkpoint's bodies, which must come to this member hash and sum, and have this hash.
+    Restoring { expected: (MemberHash, StateSum), hash: Option<LotHash>, ask_at: Time, tries: usize },
+    /// Waiting for the next tick's halos.
+    Gathering,
+    /// The next tick's first half is done. Waiting for its seal.
+    Moved(Moved),
+}
+
+/// Both are by id.
+#[derive(Default)]
+struct Moved {
+    own: Vec<Body>,
+    /// An owner's only, and only for prediction: its halo is not complete.
+    rim: Vec<Body>,
+}
+
+impl FinalLane {
+    /// Every lane starts from the kept checkpoint, whether its node is new, restarted or just left behind.
+    pub fn start(lot: LotId, context: &mut LaneContext) -> FinalLane {
+        let (from, hash) = (&context.cluster_state.kept, context.cluster_state.kept_hashes.get(lot));
+        let sums = from.lots.iter().find(|&&(kept, ..)| kept == lot);
+        let expected = sums.map(|&(_, member_hash, sum)| (member_hash, sum)).unwrap_or_default();
+        let mut lane = FinalLane {
+            lot,
+            done: from.tick,
+            history: History::default(),
+            halos: Halos::new(lot),
+            feed: Feed::new(lot, context.layout),
+            owner_state: None,
+            ground: Arc::new(Ground::new(&from.venue)),
+            read: Vec::new(),
+            phase: Phase::Restoring { expected, hash, ask_at: context.now, tries: 0 },
+        };
+        // A lot that was empty then has nothing to wait for.
+        lane.restore(CheckpointPart { tick: from.tick, lot, bodies: Default::default() });
+        context.out.note(Event::Restored { tick: from.tick, lot });
+        lane
+    }
+
+    pub fn restore(&mut self, checkpoint_part: CheckpointPart) {
+        let Phase::Restoring { expected, hash, .. } = self.phase else { return };
+        if checkpoint_part.tick == self.done
+            && fingerprint(&checkpoint_part.bodies) == expected
+            && hash.is_none_or(|hash| hash == LotHash::of(&checkpoint_part.bodies))
+        {
+            let (bodies, (_, sum)) = (checkpoint_part.bodies, expected);
+            self.history.push(Stepped { tick: self.done, bodies, sum, report: None }, self.done);
+            self.phase = Phase::Gathering;
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        !matches!(self.phase, Phase::Restoring { .. })
+    }
+
+    /// Starts or stops doing an owner's work, according to whether this node owns the lot.
+    pub fn set_ownership(&mut self, assigned: &LotAssignment, context: &LaneContext) {
+        let owns = assigned.owner == context.me;
+        if owns != self.owner_state.is_some() {
+            let provisional = ProvisionalLane::new(context.now);
+            self.owner_state = owns.then_some(OwnerState { provisional, shown: self.done - SHOW_BACK_TICKS });
+        }
+        self.feed.set_rank(assigned.nodes().take_while(|&node| node != context.me).count());
+    }
+
+    /// An owner sends the gates the final ticks that it has not yet, and says whether there were any.
+    pub fn show(&mut self, publisher: &mut Publisher, context: &mut LaneContext) -> bool {
+        let Some(owner_state) = &mut self.owner_state else { return false };
+        let (now, assignment) = (context.now, context.cluster_state.assignment.id);
+        let unshown = owner_state.shown.next().max(context.footprint_maps.last_final() - SHOW_BACK_TICKS);
+        for Stepped { tick, bodies, sum, .. } in self.history.from(unshown) {
+            publisher.show_summed(now, self.lot, assignment, *tick, Some(*sum), bodies, context.out);
+        }
+        std::mem::replace(&mut owner_state.shown, self.done) != self.done
+    }
+
+    pub fn preview_due(&self, now: Time, cluster_state: &ClusterState) -> Option<(Tick, Time)> {
+        self.owner_state.as_ref()?.provisional.preview_due(now, cluster_state, &self.feed)
+    }
+
+    pub fn ask_for_preview(&mut self, context: &mut LaneContext) {
+        if let Some((frame, due)) = self.preview_due(context.now, context.cluster_state)
+            && due <= context.now
+        {
+            self.feed.ask_for_preview(frame, context);
+        }
+    }
+
+    /// Ends the tick if it was waiting only for its seal and that has come, and says whether it did.
+    pub fn finish_if_sealed(&mut self, context: &mut LaneContext) -> bool {
+        let tick_events =
+            context.control.tick_events(self.done.next()).filter(|_| matches!(self.phase, Phase::Moved(_)));
+        tick_events.is_some_and(|tick_events| self.step(tick_events, context))
+    }
+
+    /// Goes on to the end of the next tick if it can, and says whether it got there.
+    pub fn advance(&mut self, context: &mut LaneContext) -> bool {
+        if let Phase::Restoring { ask_at, tries, .. } = &mut self.phase {
+            if context.now >= *ask_at {
+                // One archive first, since all of them would each send the whole lot.
+                let archives = context.layout.archives().cycle().skip(self.lot.index());
+                for archive in archives.take(if *tries == 0 { 1 } else { context.layout.archives.into() }) {
+                    context.out.send(archive, FetchCheckpointPart { tick: self.done, lot: self.lot });
+                }
+                (*ask_at, *tries) = (context.now + FETCH_PATIENCE * (*tries as u32 + 1).min(5), *tries + 1);
+            }
+            return false;
+        }
+        let stepped = context
+            .control
+            .tick_events(self.done.next())
+            .is_some_and(|tick_events| self.step(tick_events, context));
+        self.halos.serve(self.done, &self.history, context);
+        stepped
+    }
+
+    fn step(&mut self, tick_events: &TickEvents, context: &mut LaneContext) -> bool {
+        let held = self.history.bodies(self.done).expect("a running lane has its last tick").clone();
+        if !self.feed.is_aimed_at(tick_events.tick) {
+            let rim = self.owner_state.iter().flat_map(|owner_state| owner_state.provisional.rim());
+            let rim = Vec::from_iter(rim.chain(self.expected(tick_events.tick, context)));
+            self.feed.aim(tick_events.tick, &crowd::members(self.lot, tick_events, &held), &rim, context);
+        }
+        self.feed.wake(context);
+
+        if matches!(self.phase, Phase::Gathering)
+            && let Some(halos) = self.halos.gather(self.done, context)
+        {
+            self.read = halos.iter().map(|(&holder, halo)| (holder, halo.sum)).collect();
+            let halos = Vec::from_iter(halos.values().map(|halo| halo.bodies.clone()));
+            self.phase = Phase::Moved(self.move_crowd(
+                Crowd::assemble(self.lot, tick_events, &held, &halos),
+                tick_events,
+                context,
+            ));
+        }
+
+        let Phase::Moved(moved) = &mut self.phase else { return false };
+        let Some(lookahead) = Lookahead::after(tick_events.tick, context.control) else { return false };
+        if !context.rulings.knows(tick_events.tick) {
+            return false;
+        }
+        let Some(inputs) = self.feed.sealed() else { return false };
+        let Moved { own, mut rim } = std::mem::take(moved);
+        self.finish(own, &inputs, tick_events, &lookahead, context);
+        if let Some(owner_state) = &mut self.owner_state {
+            act_all(&mut rim, &inputs);
+            let ruling = context.rulings.of(self.done).cloned();
+            ruling.iter().for_each(|it| _ = it.act(self.done, &mut rim, &inputs));
+            let own = self.history.bodies(self.done).expect("just stepped").clone();
+            owner_state.provisional.rebase(RollbackBase {
+                tick: self.done,
+                own,
+                rim: rim.into(),
+                ground: self.ground.clone(),
+                ruling,
+            });
+        }
+        true
+    }
+
+    /// Those who come after `tick`, and whose inputs are wanted already. A newcomer is predicted, and acts, for some ticks
+    /// before the final lane gets to their first. And a lane that is replaying need not ask the log again for each who comes.
+    fn expected(&self, tick: Tick, context: &LaneContext) -> Vec<BodyId> {
+        let later = (1..=PORTION).map_while(|ahead| context.control.tick_events(tick + ahead));
+        if context.control.tick_events(tick + PORTION / 2).is_some() {
+            later.flat_map(|tick_events| crowd::arrivals(self.lot, tick_events)).collect()
+        } else {
+            later.flat_map(|tick_events| crowd::newcomers(self.lot, tick_events)).collect()
+        }
+    }
+
+    /// The first half of the tick. It needs no inputs, so it is done while the tick's window is still open.
+    fn move_crowd(&mut self, mut crowd: Crowd, tick_events: &TickEvents, context: &mut LaneContext) -> Moved {
+        let owns = self.owner_state.is_some();
+        let rim = crowd.own..crowd.own + if owns { crowd.gather_rim(RIM) } else { 0 };
+        context.solver.advance(&self.ground, &mut crowd.bodies, rim.end);
+        if owns
+            && tick_events.tick.0.is_multiple_of(SURVEY_EVERY)
+            && !tick_events.member_hash(self.lot).is_empty()
+        {
+            let survey =
+                survey(self.lot, tick_events.tick, &crowd.bodies, crowd.own, context.solver.touches());
+            let stragglers = Straggler::among(&crowd.bodies[..crowd.own], &self.ground);
+            context
+                .out
+                .send(Address::Director(context.cluster_state.director), Survey { stragglers, ..survey });
+        }
+        let mut moved = Moved { own: crowd.bodies[..crowd.own].to_vec(), rim: crowd.bodies[rim].to_vec() };
+        crowd::come_and_go(&mut moved.own, tick_events, |join| join.lot == self.lot);
+        crowd::come_and_go(&mut moved.rim, tick_events, |_| false);
+        if let Some(venue) = &tick_events.venue {
+            self.ground = Arc::new(self.ground.rebuilt(venue, moved.own.iter_mut().chain(&mut moved.rim)));
+        }
+        moved
+    }
+
+    /// The second half. This is all that stands between a seal and its report.
+    fn finish(
+        &mut self,
+        mut bodies: Vec<Body>,
+        inputs: &[Input],
+        tick_events: &TickEvents,
+        lookahead: &Lookahead,
+        context: &mut LaneContext,
+    ) {
+        let (tick, lot, plan, owner) =
+            (tick_events.tick, self.lot, tick_events.plan, self.owner_state.is_some());
+        act_all(&mut bodies, inputs);
+        let ruling = context.rulings.of(tick);
+        let show = ruling.and_then(|it| it.report(it.act(tick, &mut bodies, inputs).takings));
+        let report = (!bodies.is_empty() || !tick_events.member_hash(lot).is_empty()).then(|| Report {
+            read: std::mem::take(&mut self.read),
+            show,
+            ..lookahead.report(tick_events, lot, &bodies)
+        });
+        let count = bodies.len() as u32;
+        if let Some(report) = &report {
+            context.layout.directors().for_each(|director| context.out.send(director, report.clone()));
+            context.out.note(Event::Stepped { tick, lot, plan, bodies: count, owner });
+        }
+        let sum = report.as_ref().map_or(StateSum::default(), |report| report.sum);
+        self.history
+            .push(Stepped { tick, bodies: bodies.into(), sum, report }, context.cluster_state.kept.tick);
+        (self.done, self.phase) = (tick, Phase::Gathering);
+
+        if owner && tick.0.is_multiple_of(CHECKPOINT_EVERY) && count > 0 {
+            let checkpoint_part = self.checkpoint_part(tick).expect("just stepped");
+            context.layout.archives().for_each(|archive| context.out.send(archive, checkpoint_part.clone()));
+        }
+    }
+
+    pub fn checkpoint_part(&self, tick: Tick) -> Option<CheckpointPart> {
+        self.history.bodies(tick).map(|bodies| CheckpointPart { tick, lot: self.lot, bodies: bodies.clone() })
+    }
+
+    /// The footprint map that the lane is waiting for, if it is.
+    pub fn needs_footprint_map(&self) -> Option<Tick> {
+        matches!(self.phase, Phase::Gathering).then_some(self.done.next())
+    }
+
+    pub fn next_wake(&self) -> Time {
+        match self.phase {
+            Phase::Restoring { ask_at, .. } => ask_at,
+            _ => self.halos.next_wake().min(self.feed.next_wake()),
+        }
+    }
+}
+
+fn fingerprint(bodies: &[Body]) -> (MemberHash, StateSum) {
+    (MemberHash::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies))
+}

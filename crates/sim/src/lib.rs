@@ -1,0 +1,427 @@
+//! A sim node: it runs a final lane for each lot that it is assigned to, and a provisional lane for each that it
+//! owns. It keeps nothing on disk. All that it knows, it can get again from the log and a checkpoint.
+
+mod crowd;
+mod feed;
+mod footprint_maps;
+mod halo_code;
+mod halos;
+mod history;
+mod lane;
+mod provisional;
+mod publish;
+mod replays;
+mod rollback;
+mod rulings;
+mod strain;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::{TICK, Time};
+use quayside_world::{Body, RULES_VERSION, Solver, Tick};
+
+use self::feed::Feed;
+use self::footprint_maps::FootprintMaps;
+use self::history::{History, KEPT_TICKS};
+use self::lane::FinalLane;
+pub use self::publish::Publisher;
+use self::replays::Replays;
+pub use self::rollback::{Pass, Prediction, Rollback};
+use quayside_cluster::control_client::ControlClient;
+use quayside_cluster::protocol::address::{Group, MachineId, NodeId, ZoneId};
+use quayside_cluster::protocol::control::ClusterState;
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::{self, NodeHeartbeat, ResendReports};
+use quayside_cluster::stall::StallMeter;
+use quayside_cluster::timeouts::{DORMANT_HEARTBEAT_EVERY, NODE_HEARTBEAT_EVERY, SPARE_HEARTBEAT_EVERY};
+use quayside_cluster::{Address, Layout, Message, Outbox, Part};
+
+use self::rulings::Rulings;
+use self::strain::Strain;
+
+/// Enough spares stay awake to give every lot a new lane, and this many more. The rest are dormant.
+const MORE_AWAKE: usize = 16;
+/// A lane that is catching up lets messages in and out after this many ticks.
+const TICKS_A_TURN: usize = 2;
+/// One gap between passes counts as no more missed frames than this.
+const MOST_MISSED: u64 = 15;
+const MOST_RESENT_REPORTS: usize = 64;
+
+pub struct Sim {
+    me: NodeId,
+    machine: MachineId,
+    zone: ZoneId,
+    layout: Layout,
+    directors: Vec<Address>,
+    control: ControlClient,
+    footprint_maps: FootprintMaps,
+    rulings: Rulings,
+    lanes: BTreeMap<LotId, FinalLane>,
+    replays: Replays,
+    /// The history of lanes that this node has given up. It is still served, because their successors have no ticks
+    /// from before the last checkpoint.
+    retired: Vec<(LotId, History)>,
+    publisher: Publisher,
+    solver: Solver,
+    /// The version of the cluster state that the lanes were last matched to.
+    matched_version: u64,
+    /// The lot whose pass the worker has, or had last.
+    last_pass: LotId,
+    /// The frame of each lot's last pass. A lot can be taken away and given back within one.
+    passed: BTreeMap<LotId, Tick>,
+    strain: Strain,
+    heartbeat: NodeHeartbeat,
+    next_heartbeat: Time,
+    stalls: StallMeter,
+    next_wake: Time,
+}
+
+/// What a lane works with.
+struct LaneContext<'a> {
+    now: Time,
+    me: NodeId,
+    layout: Layout,
+    cluster_state: &'a ClusterState,
+    control: &'a ControlClient,
+    footprint_maps: &'a FootprintMaps,
+    rulings: &'a Rulings,
+    solver: &'a mut Solver,
+    out: &'a mut Outbox<Pass>,
+}
+
+impl Sim {
+    pub fn new(layout: Layout, me: NodeId, machine: MachineId) -> Sim {
+        Sim {
+            me,
+            machine,
+            zone: ZoneId::default(),
+            layout,
+            directors: layout.directors().collect(),
+            control: ControlClient::new(layout, me.index()),
+            footprint_maps: FootprintMaps::default(),
+            rulings: Rulings::default(),
+            lanes: BTreeMap::new(),
+            replays: Replays::default(),
+            retired: Vec::new(),
+            publisher: Publisher::default(),
+            solver: Solver::default(),
+            matched_version: 0,
+            last_pass: LotId(0),
+            passed: BTreeMap::new(),
+            strain: Strain::default(),
+            heartbeat: NodeHeartbeat::default(),
+            next_heartbeat: Time::default(),
+            stalls: StallMeter::default(),
+            next_wake: Time::default(),
+        }
+    }
+
+    pub fn in_zone(self, zone: ZoneId) -> Sim {
+        Sim { zone, ..self }
+    }
+
+    /// Runs every lane as far as it can go in one turn, and says whether any could go further.
+    fn run_lanes(&mut self, now: Time, cluster_state: &ClusterState, out: &mut Outbox<Pass>) -> bool {
+        let is_news =
+            std::mem::replace(&mut self.matched_version, cluster_state.version) != cluster_state.version;
+        if is_news {
+            self.give_up_lanes(cluster_state);
+        }
+        self.rulings.advance(&self.control);
+        let (me, layout, control, footprint_maps) =
+            (self.me, self.layout, &self.control, &self.footprint_maps);
+        let context = &mut LaneContext {
+            now,
+            me,
+            layout,
+            cluster_state,
+            control,
+            footprint_maps,
+            rulings: &self.rulings,
+            solver: &mut self.solver,
+            out,
+        };
+        for (lot, assigned) in
+            cluster_state.assignment.lots().filter(|(_, assigned)| is_news && assigned.has(me))
+        {
+            let lane = self.lanes.entry(lot).or_insert_with(|| FinalLane::start(lot, context));
+            lane.set_ownership(assigned, context);
+        }
+        // The whole venue waits for a report, and a frame for its pass. Gates wait for scenes, which are made in the next
+        // turn. Halos have most of a tick, and come in the turn after.
+        let has_reported =
+            self.lanes.values_mut().map(|lane| lane.finish_if_sealed(context)).filter(|&did| did).count() > 0;
+        let mut unfinished = has_reported;
+        if has_reported {
+            // A heartbeat that leaves with a report costs no write, and wakes nobody.
+            self.next_heartbeat = if self.next_heartbeat < now + TICK { now } else { self.next_heartbeat };
+        } else if self
+            .lanes
+            .values_mut()
+            .fold(false, |any, lane| lane.show(&mut self.publisher, context) | any)
+        {
+            unfinished = true;
+        } else {
+            for lane in self.lanes.values_mut() {
+                unfinished |= (0..TICKS_A_TURN).all(|_| lane.advance(context));
+                lane.show(&mut self.publisher, context);
+                lane.ask_for_preview(context);
+            }
+            unfinished |= self.replays.run(context);
+        }
+        // One pass at a time. A worker that is short of time misses frames, and no queue grows.
+        let stride = frame_stride(cluster_state, &self.strain);
+        if !self.strain.is_passing()
+            && let Some((pass, missed)) = next_pass(&mut self.lanes, self.last_pass, stride, context)
+            && self.passed.insert(pass.lot, pass.frame) != Some(pass.frame)
+        {
+            self.last_pass = pass.lot;
+            self.strain.begin_pass(now, missed > 0);
+            let frames = (stride + missed.min(MOST_MISSED)) as u32;
+            self.heartbeat.frames += frames;
+            self.heartbeat.frames_strained += if self.strain.is_strained() { frames } else { frames - 1 };
+            self.heartbeat.frames_failed +=
+                if self.strain.is_strained() { frames - stride as u32 } else { 0 };
+            context.out.begin(pass);
+        }
+        unfinished
+    }
+
+    /// Those that this node is no longer assigned to, and those that are behind the kept checkpoint: the log
+    /// need not keep what they lack, and starting afresh is quicker.
+    fn give_up_lanes(&mut self, cluster_state: &ClusterState) {
+        assert_eq!(
+            cluster_state.rules, RULES_VERSION,
+            "this world is stepped by another version of the rules"
+        );
+        let kept = cluster_state.kept.tick;
+        let given_up = self.lanes.extract_if(.., |&lot, lane| {
+            lane.done < kept
+                || !cluster_state.assignment.of(lot).is_some_and(|assigned| assigned.has(self.me))
+        });
+        self.retired.extend(given_up.map(|(lot, lane)| (lot, lane.history)));
+        self.retired.retain(|(_, history)| history.from(kept - KEPT_TICKS).next().is_some());
+        self.footprint_maps.start_at(&cluster_state.kept);
+        self.rulings.start_at(&cluster_state.kept);
+        self.control.keep_from(self.is_assigned().then_some(kept.next()));
+
+        let by_lot = cluster_state.assignment.lots().flat_map(|(_, assigned)| assigned.nodes()).count();
+        let awake = by_lot + cluster_state.assignment.by_lot.len() + MORE_AWAKE;
+        let dormant = !self.is_assigned() && self.me.index() >= awake;
+        self.control.set_dormant(dormant);
+        if std::mem::replace(&mut self.heartbeat.dormant, dormant) && !dormant {
+            self.next_heartbeat = Time::default();
+        }
+    }
+
+    /// A lot's bodies in a final tick, if any lane here has stepped it, now or before.
+    fn recall(&self, lot: LotId, tick: Tick) -> Option<&[Body]> {
+        let retired = self.retired.iter().filter(|(of, _)| *of == lot).map(|(_, history)| history);
+        let mut histories = self.lanes.get(&lot).map(|lane| &lane.history).into_iter().chain(retired);
+        histories.find_map(|history| Some(&**history.bodies(tick)?))
+    }
+
+    fn all_lanes(&self) -> impl Iterator<Item = &FinalLane> {
+        self.lanes.values().chain(self.replays.lanes())
+    }
+
+    fn is_assigned(&self) -> bool {
+        self.control.cluster_state().is_some_and(|cluster_state| {
+            cluster_state.assignment.lots().any(|(_, assigned)| assigned.has(self.me))
+        })
+    }
+
+    /// The lane that can tell of `tick`'s state, if there is one yet.
+    fn lane_for(&mut self, now: Time, lot: LotId, tick: Tick) -> Option<&mut FinalLane> {
+        let kept = self.control.cluster_state()?.kept.tick;
+        self.replays.lane_for(now, self.lanes.get_mut(&lot)?, kept, tick)
+    }
+
+    /// Hands a message to a lot's live lane, and to its replay. Each takes only what it is waiting for.
+    fn tell_lanes<M: Clone>(&mut self, lot: LotId, message: M, hear: impl Fn(&mut FinalLane, M)) {
+        if let Some(replay) = self.replays.lane(lot) {
+            hear(replay, message.clone());
+        }
+        if let Some(live) = self.lanes.get_mut(&lot) {
+            hear(live, message);
+        }
+    }
+
+    fn resend_reports(
+        &mut self,
+        now: Time,
+        director: Address,
+        request: ResendReports,
+        out: &mut Outbox<Pass>,
+    ) {
+        let Some(lane) = self.lane_for(now, request.lot, request.from - 1) else { return };
+        let history = lane.history.from(request.from);
+        for report in history.take(MOST_RESENT_REPORTS).filter_map(|stepped| stepped.report.clone()) {
+            out.send(director, report);
+        }
+    }
+
+    fn send_heartbeat(&mut self, now: Time, out: &mut Outbox<Pass>) {
+        let running = self.lanes.values().filter(|lane| lane.is_running());
+        // Empty lots have no passes, so the time of their last frames would stand for ever, and keep the doors closed.
+        let has_passes =
+            running.clone().flat_map(|lane| &lane.owner_state).any(|it| it.provisional.has_passes());
+        let fresh = NodeHeartbeat {
+            draining: self.heartbeat.draining,
+            dormant: self.heartbeat.dormant,
+            ..NodeHeartbeat::default()
+        };
+        let heartbeat = NodeHeartbeat {
+            machine: self.machine,
+            zone: self.zone,
+            inputs_had: running.clone().map(|lane| lane.feed.had()).max().unwrap_or_default(),
+            inputs_awaited: running.clone().filter_map(|lane| lane.feed.awaited()).min(),
+            lanes: running.map(|lane| (lane.lot, lane.done)).collect(),
+            tick_events: self.control.last_tick_events(),
+            frame_time: if has_passes { self.strain.frame_time() } else { Duration::ZERO },
+            ..std::mem::replace(&mut self.heartbeat, fresh)
+        };
+        self.layout.directors().for_each(|director| out.send(director, heartbeat.clone()));
+        let spare_every = if heartbeat.dormant { DORMANT_HEARTBEAT_EVERY } else { SPARE_HEARTBEAT_EVERY };
+        self.next_heartbeat = now + if self.lanes.is_empty() { spare_every } else { NODE_HEARTBEAT_EVERY };
+    }
+
+    fn timers(&self, now: Time) -> Time {
+        let cluster_state = self.control.cluster_state().filter(|_| !self.strain.is_passing());
+        let pace = cluster_state
+            .map(|cluster_state| (cluster_state.schedule, frame_stride(cluster_state, &self.strain)));
+        let pass =
+            |lane: &FinalLane| Some(lane.owner_state.as_ref()?.provisional.due(now, pace?, &lane.feed));
+        let preview = |lane: &FinalLane| Some(lane.preview_due(now, self.control.cluster_state()?)?.1);
+        let passes = self.lanes.values().flat_map(|lane| [pass(lane), preview(lane)]).flatten();
+        let own = [self.next_heartbeat, self.control.next_wake(), self.footprint_maps.next_wake()];
+        self.all_lanes().map(FinalLane::next_wake).chain(passes).chain(own).min().expect("never empty")
+    }
+}
+
+/// Ticks from one frame to the next.
+fn frame_stride(cluster_state: &ClusterState, strain: &Strain) -> u64 {
+    1 + u64::from(cluster_state.overloaded && strain.is_strained())
+}
+
+/// The first pass that is due, with the lots taking turns from the one after `last`.
+fn next_pass(
+    lanes: &mut BTreeMap<LotId, FinalLane>,
+    last: LotId,
+    stride: u64,
+    context: &LaneContext,
+) -> Option<(Pass, u64)> {
+    let (had_turn, waiting): (Vec<_>, Vec<_>) = lanes.values_mut().partition(|lane| lane.lot <= last);
+    let mut turns = waiting.into_iter().chain(had_turn);
+    turns.find_map(|lane| lane.owner_state.as_mut()?.provisional.pass(lane.lot, &lane.feed, stride, context))
+}
+
+impl Part for Sim {
+    type Job = Pass;
+    type Done = Prediction;
+
+    fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Pass>) {
+        match (from, message) {
+            (Address::Log(Group::Control, _), Message::ControlUpdate(control_update)) => {
+                self.control.hear(from, control_update)
+            }
+            (Address::Log(Group::Shard(shard), replica), Message::Inputs(inputs)) => {
+                self.tell_lanes(Feed::lot_of(&inputs), inputs, |lane, inputs| {
+                    lane.feed.hear(now, shard, replica, inputs)
+                });
+            }
+            (Address::Sim(_), Message::Halo(halo)) => {
+                self.tell_lanes(halo.needer, halo, |lane, halo| lane.halos.hear(halo, lane.done));
+            }
+            (Address::Sim(asker), Message::WantHalo(want)) => {
+                if let Some(lane) = self.lane_for(now, want.holder, want.tick) {
+                    lane.halos.owe(asker, want, lane.done);
+                }
+            }
+            (Address::Director(_), Message::Announcement(announcement)) => {
+                self.rulings.hear(&announcement);
+                self.footprint_maps.hear(announcement)
+            }
+            (Address::Director(_), Message::ResendReports(request)) => {
+                self.resend_reports(now, from, request, out)
+            }
+            (Address::Archive(_), Message::CheckpointPart(checkpoint_part)) => {
+                self.tell_lanes(checkpoint_part.lot, checkpoint_part, FinalLane::restore);
+            }
+            (Address::Archive(_), Message::FetchCheckpointPart(want)) => {
+                if let Some(checkpoint_part) =
+                    self.lanes.get(&want.lot).and_then(|lane| lane.checkpoint_part(want.tick))
+                {
+                    out.send(from, checkpoint_part);
+                }
+            }
+            (Address::Gate(gate), Message::SubscribeScenes(_)) => self.publisher.subscribe(now, gate),
+            (Address::Gate(gate), Message::ResendScene(resend)) => {
+                let history = |lot, tick| Some(&**self.lanes.get(&lot)?.history.bodies(tick)?);
+                self.publisher.resend(gate, resend, history, out);
+            }
+            (Address::Gate(gate), Message::ExactQuery(query)) => {
+                Publisher::answer(gate, query, |lot, tick| self.recall(lot, tick), out);
+            }
+            _ => {}
+        }
+    }
+
+    fn finish(&mut self, now: Time, prediction: Prediction, out: &mut Outbox<Pass>) {
+        let owned = self.lanes.values().filter_map(|lane| lane.owner_state.as_ref());
+        self.strain.end_pass(now, owned.filter(|owner_state| owner_state.provisional.has_passes()).count());
+        let Prediction { lot, frame, bodies, event } = prediction;
+        let owns = self.lanes.get(&lot).is_some_and(|lane| lane.owner_state.is_some());
+        if let Some(cluster_state) = self.control.cluster_state().filter(|_| owns) {
+            self.publisher.show(
+                now,
+                lot,
+                cluster_state.assignment.id,
+                frame,
+                message::Lane::Provisional,
+                &bodies,
+                out,
+            );
+            out.note(event);
+        }
+    }
+
+    fn wake(&mut self, now: Time, out: &mut Outbox<Pass>) {
+        self.heartbeat.stalled += self.stalls.woken(now);
+        let unfinished = self
+            .control
+            .cluster_state()
+            .cloned()
+            .is_some_and(|cluster_state| self.run_lanes(now, &cluster_state, out));
+        let needed = self.all_lanes().filter_map(FinalLane::needs_footprint_map).min();
+        self.footprint_maps.seek(now, needed, self.layout, out);
+        self.control.wake(now, out);
+        if now >= self.next_heartbeat {
+            self.send_heartbeat(now, out);
+        }
+        self.next_wake = self.stalls.expect(now, if unfinished { now } else { self.timers(now) });
+    }
+
+    fn next_wake(&self) -> Time {
+        self.next_wake
+    }
+
+    fn while_busy(&self) -> &[Address] {
+        if !self.lanes.is_empty() || self.is_assigned() { &self.directors } else { &[] }
+    }
+
+    fn worked(&mut self, span: Duration) {
+        self.stalls.excuse(span);
+    }
+
+    fn drain(&mut self) {
+        self.heartbeat.draining = true;
+    }
+
+    fn is_drained(&self) -> bool {
+        !self.is_assigned()
+    }
+}

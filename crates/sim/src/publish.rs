@@ -1,0 +1,170 @@
+//! A sim node's side of what players see. Every gate is sent every body, so each scene is encoded once,
+//! however many gates there are, and nobody needs to know where a gate's players stand.
+
+use std::collections::BTreeMap;
+
+use quayside_cluster::protocol::address::GateId;
+use quayside_cluster::protocol::delta::{Bodies, Codec, Notes};
+use quayside_cluster::protocol::ids::{AssignmentId, LotId};
+use quayside_cluster::protocol::message::{ExactQuery, ExactReply, Lane, ResendScene, Scene};
+use quayside_cluster::timeouts::SCENES_SENT_FOR;
+use quayside_cluster::{Address, Outbox};
+use quayside_wire::{KEPT_TICKS, Record, Time};
+use quayside_world::{Body, StateSum, Tick};
+
+/// A body that has gone from a lot's provisional lane is still shown by it, as it was last seen, for this
+/// many ticks: its taker may not have it yet. The gate prefers whichever copy is newer.
+const LINGER_TICKS: u64 = 10;
+
+#[derive(Debug, Default)]
+pub struct Publisher {
+    /// With when each was last heard.
+    gates: BTreeMap<GateId, Time>,
+    /// The base of each lane's next scene.
+    last_shown: BTreeMap<(LotId, Lane), Shown>,
+    /// Final scenes, by tick, lot and whether they have a base. When an owner dies or a zone comes back, many gates ask
+    /// for the same ones.
+    resent: BTreeMap<(Tick, LotId, bool), Scene>,
+    codec: Codec,
+}
+
+#[derive(Debug, Default)]
+struct Shown {
+    assignment: AssignmentId,
+    tick: Tick,
+    bodies: Bodies,
+}
+
+impl Publisher {
+    pub fn subscribe(&mut self, now: Time, gate: GateId) {
+        self.gates.insert(gate, now);
+    }
+
+    /// The owner calls this for each final tick as soon as it is stepped, and after each provisional pass.
+    /// `bodies` are the lot's own, by id, and may be none.
+    #[expect(clippy::too_many_arguments, reason = "they are the fields of a scene")]
+    pub fn show<Job>(
+        &mut self,
+        now: Time,
+        lot: LotId,
+        assignment: AssignmentId,
+        tick: Tick,
+        lane: Lane,
+        bodies: &[Body],
+        out: &mut Outbox<Job>,
+    ) {
+        let sum = (lane == Lane::Final).then(|| StateSum::of(bodies));
+        self.show_summed(now, lot, assignment, tick, sum, bodies, out);
+    }
+
+    /// The same, for a caller who has the sum of a final tick's bodies. Provisional ones have none.
+    #[expect(clippy::too_many_arguments, reason = "they are the fields of a scene")]
+    pub(super) fn show_summed<Job>(
+        &mut self,
+        now: Time,
+        lot: LotId,
+        assignment: AssignmentId,
+        tick: Tick,
+        sum: Option<StateSum>,
+        bodies: &[Body],
+        out: &mut Outbox<Job>,
+    ) {
+        let (lane, sum) = sum.map_or((Lane::Provisional, StateSum::default()), |sum| (Lane::Final, sum));
+        self.gates.retain(|_, heard| now < *heard + SCENES_SENT_FOR);
+        self.last_shown.retain(|&(_, of), shown| of != lane || tick.since(shown.tick) <= LINGER_TICKS);
+        if self.gates.is_empty() {
+            return;
+        }
+        let base = self.last_shown.remove(&(lot, lane)).unwrap_or_default();
+        let bodies = base.bodies.then(match lane {
+            Lane::Provisional => with_lingerers(bodies, &base.bodies.records, tick.since(base.tick)),
+            Lane::Final => final_views(bodies),
+        });
+        let scene =
+            Scene { lot, assignment, tick, lane, sum, delta: self.codec.encode(&base.bodies, &bodies) };
+        self.gates.keys().for_each(|&gate| out.send(Address::Gate(gate), scene.clone()));
+        self.last_shown.insert((lot, lane), Shown { assignment, tick, bodies });
+    }
+
+    /// Sends one gate a scene: the latest provisional one, or a final one, whose bodies `history` gives. An understudy
+    /// may do the second.
+    pub fn resend<'a, Job>(
+        &mut self,
+        gate: GateId,
+        ResendScene { lot, tick, lane, has_base }: ResendScene,
+        history: impl Fn(LotId, Tick) -> Option<&'a [Body]>,
+        out: &mut Outbox<Job>,
+    ) {
+        let nobody = Bodies::default();
+        let mut encode = |assignment, tick, sum, base: &Bodies, bodies: &Bodies| Scene {
+            lot,
+            assignment,
+            tick,
+            lane,
+            sum,
+            delta: self.codec.encode(base, bodies),
+        };
+        let scene = match lane {
+            Lane::Final => history(lot, tick).map(|bodies| {
+                let sum = StateSum::of(bodies);
+                if let Some(scene) = self.resent.get(&(tick, lot, has_base)).filter(|it| it.sum == sum) {
+                    return scene.clone();
+                }
+                // With the ticks before, these are the very bases that the owner's scenes name.
+                let views = |back| final_views(history(lot, tick - back).unwrap_or_default());
+                let before = nobody.then(views(2)).then(views(1));
+                let (base, after) =
+                    (if has_base { &before } else { &nobody }, before.then(final_views(bodies)));
+                let scene = encode(AssignmentId::default(), tick, sum, base, &after);
+                self.resent.retain(|&(old, ..), _| tick.since(old) <= KEPT_TICKS);
+                self.resent.insert((tick, lot, has_base), scene.clone());
+                scene
+            }),
+            Lane::Provisional => self.last_shown.get(&(lot, lane)).map(|shown| {
+                encode(shown.assignment, shown.tick, StateSum::default(), &nobody, &shown.bodies)
+            }),
+        };
+        if let Some(scene) = scene {
+            out.send(Address::Gate(gate), scene);
+        }
+    }
+
+    /// Answers a gate's query. `history` gives a lot's own bodies in a final tick, by id, if this node has
+    /// them. An understudy may answer too.
+    pub fn answer<'a, Job>(
+        gate: GateId,
+        ExactQuery { lot, wanted }: ExactQuery,
+        history: impl Fn(LotId, Tick) -> Option<&'a [Body]>,
+        out: &mut Outbox<Job>,
+    ) {
+        let mut reply = ExactReply { lot, sums: BTreeMap::new(), found: Vec::new(), absent: Vec::new() };
+        for (tick, body) in wanted {
+            let Some(bodies) = history(lot, tick) else { continue };
+            reply.sums.entry(tick).or_insert_with(|| StateSum::of(bodies));
+            match bodies.binary_search_by_key(&body, |body| body.id) {
+                Ok(at) => reply.found.push((tick, vec![bodies[at]].into())),
+                Err(_) => reply.absent.push((tick, body)),
+            }
+        }
+        out.send(Address::Gate(gate), reply);
+    }
+}
+
+fn final_views(bodies: &[Body]) -> Vec<Record> {
+    bodies.iter().map(Record::of).collect()
+}
+
+/// Adds the bodies that were in the scene of `ticks_ago` and have since left the lot.
+fn with_lingerers(bodies: &[Body], before: &[Record], ticks_ago: u64) -> Vec<Record> {
+    let before = before.iter().map(|record| record.aged(ticks_ago));
+    let mut before = before.filter(|record| u64::from(record.age()) <= LINGER_TICKS).peekable();
+    let mut records = Vec::with_capacity(bodies.len());
+    for body in bodies {
+        while let Some(old) = before.next_if(|old| old.body() <= body.id) {
+            records.extend((old.body() < body.id).then_some(old));
+        }
+        records.push(Record::provisional(body));
+    }
+    records.extend(before);
+    records
+}

@@ -1,0 +1,66 @@
+//! A node's own copy of the show's rules. It works each board out from the announced sums, so no director's word
+//! is taken for one.
+//!
+//! The bodies of a tick go by the board of [`HORIZON`] ticks before. A lane already waits for that tick's
+//! announcement, for its footprint map, so the rules add no wait.
+
+use std::collections::BTreeMap;
+
+use quayside_cluster::control_client::ControlClient;
+use quayside_cluster::protocol::finality::{Announcement, Checkpoint, HORIZON};
+use quayside_cluster::protocol::show::{Show, Takings};
+use quayside_rules::{Ruling, follow, prepare};
+use quayside_world::Tick;
+
+#[derive(Debug, Default)]
+pub struct Rulings {
+    /// As it was when the tick `followed` was over.
+    show: Show,
+    followed: Tick,
+    /// Of later ticks, which have been announced.
+    takings: BTreeMap<Tick, Takings>,
+    /// Of the ticks after the kept checkpoint, up to the horizon of `followed`. A tick without rules has none.
+    rulings: BTreeMap<Tick, Ruling>,
+}
+
+impl Rulings {
+    pub fn hear(&mut self, Announcement { tick, show, .. }: &Announcement) {
+        if *tick > self.followed {
+            self.takings.insert(*tick, show.as_ref().map(|news| news.takings.clone()).unwrap_or_default());
+        }
+    }
+
+    /// No lane is ever behind the kept checkpoint. A spare compiles the module too, so that it can step in at once.
+    pub fn start_at(&mut self, kept: &Checkpoint) {
+        self.takings = self.takings.split_off(&kept.tick.next());
+        self.rulings = self.rulings.split_off(&kept.tick.next());
+        if kept.tick > self.followed {
+            (self.show, self.followed) = (kept.show.clone(), kept.tick);
+            if let Some(show) = &self.show {
+                show.modules.iter().for_each(prepare);
+                let ticks = kept.tick.next().through(kept.tick + HORIZON);
+                self.rulings.extend(ticks.zip(show.stages.iter().map(|stage| Ruling::of(show, stage))));
+            }
+        }
+    }
+
+    pub fn advance(&mut self, control: &ControlClient) {
+        while let Some(tick_events) = control.tick_events(self.followed.next())
+            && let Some(takings) = self.takings.remove(&tick_events.tick)
+        {
+            follow(&mut self.show, tick_events, &takings);
+            self.followed = tick_events.tick;
+            let latest = self.show.as_ref().map(|show| Ruling::of(show, show.latest()));
+            self.rulings.extend(latest.map(|ruling| (self.followed + HORIZON, ruling)));
+        }
+    }
+
+    pub fn knows(&self, tick: Tick) -> bool {
+        tick <= self.followed + HORIZON
+    }
+
+    /// Of a tick that it knows.
+    pub fn of(&self, tick: Tick) -> Option<&Ruling> {
+        self.rulings.get(&tick)
+    }
+}

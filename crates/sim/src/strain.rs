@@ -1,0 +1,57 @@
+//! Whether a node has time for its provisional lanes (P9).
+//!
+//! It says that it is strained before it must miss frames, so that the doors close while those who are in are still served in
+//! full. It thins its frames only while it is strained and the venue has declared overload.
+
+use std::time::Duration;
+
+use quayside_cluster::timeouts::FRAME_BUDGET;
+use quayside_wire::Time;
+
+/// So many more frames over their budget than within it begin a strain, and as many the other way end it.
+const FRAMES_TO_TELL: u32 = 10;
+
+#[derive(Debug, Default)]
+pub struct Strain {
+    /// When the pass that the worker has began, and whether its lot had missed a frame before it.
+    pass: Option<(Time, bool)>,
+    /// What the passes of this frame have taken so far, and how many they are.
+    frame: (Duration, usize),
+    /// What whole frames have lately taken.
+    usual: Duration,
+    level: u32,
+    is_strained: bool,
+}
+
+impl Strain {
+    pub fn is_strained(&self) -> bool {
+        self.is_strained
+    }
+
+    pub fn frame_time(&self) -> Duration {
+        self.usual
+    }
+
+    pub fn is_passing(&self) -> bool {
+        self.pass.is_some()
+    }
+
+    pub fn begin_pass(&mut self, now: Time, has_missed: bool) {
+        self.pass = Some((now, has_missed));
+    }
+
+    /// `lots` is how many have a pass in each frame.
+    pub fn end_pass(&mut self, now: Time, lots: usize) {
+        let Some((began, has_missed)) = self.pass.take() else { return };
+        self.frame = (self.frame.0 + now.since(began), self.frame.1 + 1);
+        if self.frame.1 >= lots {
+            let (took, _) = std::mem::take(&mut self.frame);
+            // One stall is one slow frame, however long it is.
+            self.usual = (self.usual * 7 + took.min(FRAME_BUDGET * 4)) / 8;
+            let is_over = took > FRAME_BUDGET || has_missed;
+            self.level =
+                if is_over { FRAMES_TO_TELL.min(self.level + 1) } else { self.level.saturating_sub(1) };
+            self.is_strained = self.level == FRAMES_TO_TELL || (self.is_strained && self.level > 0);
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Two floors over one spot.
+
+use std::sync::Arc;
+
+use crate::digest::mix;
+use crate::scenes::{Faults, Movement, Role, Scene};
+use crate::{
+    Block, Body, BodyId, Bounds, Ground, Landing, Landings, Piece, Place, PlayerRole, Solver, Tick, Venue,
+    metres, units,
+};
+
+const DECK: &str = "{ rect = [10, 0, 30, 10], height = 3, underside = 2.7 }";
+
+fn hall(blocks: &str, zones: &str) -> Venue {
+    let venue =
+        Venue::from_toml("", &format!("size = [30, 10]\nblocks = [{blocks}]\n[zones]\n{zones}")).unwrap();
+    assert!(venue.is_valid());
+    assert_eq!(Venue::from_toml("", &venue.to_toml()).as_ref(), Ok(&venue));
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&venue).unwrap()).as_ref(), Ok(&venue));
+    venue
+}
+
+/// Where someone ends up who walks east from `x` at a height, and the highest that their feet have been.
+fn walk_east(venue: &Venue, x: f64, z: f64) -> [f64; 3] {
+    let (mut scene, mut faults, mut highest) = (Scene::new(venue.clone(), 1), Faults::default(), 0);
+    scene.add(Place::from_metres(x, 5.0), Movement::Walk { to: Place::from_metres(28.0, 5.0) }.into());
+    scene.bodies[0].z = units(z);
+    for _ in 0..900 {
+        scene.step_checked(&mut faults);
+        highest = scene.bodies[0].z.max(highest);
+    }
+    assert_eq!(faults, Faults::default());
+    let [x, z, highest] = [scene.bodies[0].x, scene.bodies[0].z, highest].map(metres);
+    [x.round(), (z * 10.0).round() / 10.0, (highest * 10.0).round() / 10.0]
+}
+
+#[test]
+fn one_walks_under_a_deck_and_over_it_but_not_under_a_beam_or_onto_a_step_with_no_headroom() {
+    assert_eq!(walk_east(&hall(DECK, ""), 2.0, 0.0), [28.0, 0.0, 0.0]);
+    assert_eq!(walk_east(&hall(DECK, ""), 12.0, 3.0), [28.0, 3.0, 3.0]);
+    let beam = "{ rect = [10, 0, 11, 10], height = 3, underside = 1.8 }";
+    assert_eq!(walk_east(&hall(beam, ""), 2.0, 0.0), [10.0, 0.0, 0.0]);
+    let steps =
+        String::from_iter((1..8).map(|nth| {
+            format!("{{ rect = [{}, 0, 30, 10], height = {} }},", 12 + nth, 0.2 * f64::from(nth))
+        }));
+    assert_eq!(walk_east(&hall(&(steps + DECK), ""), 2.0, 0.0), [17.0, 0.8, 0.8]);
+}
+
+#[test]
+fn a_body_that_is_thrown_up_stops_with_its_head_at_the_ceiling() {
+    let mut scene = Scene::new(hall(DECK, ""), 1);
+    [5.0, 20.0].into_iter().for_each(|x| scene.add(Place::from_metres(x, 5.0), Role::default()));
+    scene.bodies.iter_mut().for_each(|body| body.velocity[2] = crate::MAX_MOVE as i16);
+    let mut highest = [0; 2];
+    for _ in 0..60 {
+        scene.step();
+        highest = [0, 1].map(|nth| scene.bodies[nth].z.max(highest[nth]));
+    }
+    assert!(highest[0] > units(1.5) && (units(0.75)..units(0.77)).contains(&highest[1]), "{highest:?}");
+    assert_eq!(scene.bodies[1].z, 0);
+}
+
+#[test]
+fn the_checks_see_a_head_in_a_ceiling_and_a_body_that_has_gone_through_a_floor() {
+    let ground = Ground::new(&hall(DECK, ""));
+    let at = |z| Body::grown(BodyId(1), Place::from_metres(20.0, 5.0)).at_elevation(units(z));
+    assert_eq!(
+        [0.0, 1.0, 2.8, 3.0].map(|z| ground.depth_in_solid(&at(z)) > units(0.1)),
+        [false, true, true, false]
+    );
+    assert!(ground.crossed(&at(3.0), &at(0.0)) && ground.crossed(&at(0.0), &at(3.0)));
+    assert!(!ground.crossed(&at(0.0), &at(0.2)));
+}
+
+#[test]
+fn a_zone_with_heights_holds_on_its_own_floor_only() {
+    let closed = |heights| {
+        hall(
+            DECK,
+            &format!("vip = {{ rect = [20, 0, 25, 10], admits = [], calm = true, heights = {heights} }}"),
+        )
+    };
+    for (heights, ends) in [("[3]", [28.0, 20.0]), ("[0, 3]", [20.0, 28.0]), ("[0]", [20.0, 20.0])] {
+        let (venue, place) = (closed(heights), Place::from_metres(22.0, 5.0));
+        assert_eq!([0.0, 3.0].map(|z| walk_east(&venue, 12.0, z)[0]), ends);
+        for (z, is_in) in [0, units(3.0)].into_iter().zip(ends.map(|end| end == 20.0)) {
+            let ground = Ground::new(&venue);
+            assert_eq!(
+                [ground.is_calm(place, z), ground.is_closed_at(place, z, PlayerRole::Fan)],
+                [is_in; 2]
+            );
+            assert_eq!(ground.floors_at(place, PlayerRole::Fan).any(|floor| floor == z), !is_in);
+        }
+    }
+}
+
+#[test]
+fn joiners_land_on_their_zones_floor_and_overflow_along_it() {
+    let zones = "below = [19, 4, 21, 6]\nabove = { rect = [19, 4, 21, 6], heights = [3] }";
+    let venue = Arc::new(hall(DECK, zones));
+    for (zone, floor) in [("below", 0), ("above", units(3.0))] {
+        let (mut landings, mut cursor) = (Landings::default(), 0);
+        landings.begin(Tick(1), &venue);
+        let lattice = landings.lattice(venue.zones[zone].plot(), PlayerRole::Fan);
+        for _ in 0..150 {
+            let landing = landings.land(&lattice, &mut cursor);
+            assert!(matches!(landing, Landing::At(_, z) if z == floor), "{landing:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "was sent elsewhere")]
+fn an_empty_deck_has_room_though_the_floor_under_it_is_packed() {
+    let zones = "below = [18, 2, 22, 6]\nabove = { rect = [18, 2, 22, 6], heights = [3] }";
+    let venue = Arc::new(hall(DECK, zones));
+    let (mut landings, mut cursor) = (Landings::default(), 0);
+    landings.begin(Tick(1), &venue);
+    let [below, above] =
+        ["below", "above"].map(|zone| landings.lattice(venue.zones[zone].plot(), PlayerRole::Fan));
+    assert!((0..200).all(|_| matches!(landings.land(&below, &mut cursor), Landing::At(_, 0))));
+    let landing = landings.land(&above, &mut 0);
+    let is_there = matches!(landing, Landing::At(place, _) if venue.zones["above"].rect.contains(place));
+    assert!(is_there, "the deck's first joiner was sent elsewhere: {landing:?}");
+}
+
+#[test]
+#[should_panic(expected = "was felt through the floor")]
+fn a_crowd_that_jumps_under_a_thin_deck_is_not_felt_on_it() {
+    let surfers_path = |below| {
+        let mut scene = Scene::new(hall("{ rect = [10, 0, 30, 10], height = 2.05, underside = 2 }", ""), 1);
+        let to = Place::from_metres(20.0, 5.0);
+        scene.add(to, Movement::Surf { to }.into());
+        let jumper = Role { jumps_a_minute: 120, shoves_a_minute: 60, ..Role::default() };
+        for nth in 0..below {
+            let [east, north] = [nth % 5, nth / 5].map(|step| 0.4 * f64::from(step - 2));
+            scene.add(Place::from_metres(20.0 + east, 5.0 + north), jumper);
+        }
+        scene.bodies[0].z = units(2.05);
+        Vec::from_iter((0..90).map(|_| {
+            scene.step();
+            scene.bodies[0]
+        }))
+    };
+    assert!(surfers_path(25) == surfers_path(0), "the crowd was felt through the floor");
+}
+
+#[test]
+#[should_panic(expected = "is still in the block")]
+fn whoever_is_built_on_from_wall_to_wall_and_up_to_the_ceiling_gets_out() {
+    let mut scene = Scene::new(hall("{ rect = [0, 0, 30, 10], height = 3, underside = 2.7 }", ""), 1);
+    scene.add(Place::from_metres(20.0, 5.0), Role::default());
+    let block = Block { rect: Bounds::from_metres([0.0, 0.0, 30.0, 10.0]), height: units(2.7), underside: 0 };
+    scene.rebuild(|venue| venue.blocks.push(block));
+    scene.run(30.0);
+    assert!(scene.ground.depth_in_solid(&scene.bodies[0]) <= 0, "the body is still in the block");
+}
+
+#[test]
+fn undersides_and_heights_that_cannot_be_are_refused_by_name() {
+    for underside in ["-1", "3", "nan"] {
+        let text = format!("blocks = [{{ rect = [1, 1, 2, 2], height = 3, underside = {underside} }}]");
+        assert_eq!(Venue::from_toml("", &text).unwrap_err().key, "blocks[0].underside");
+    }
+    for heights in ["[]", "[-1]", "[3, 3.5]", "[4, 1]", "[1, 3, 5]", "[nan]"] {
+        let text = format!("zones.vip = {{ rect = [1, 1, 2, 2], heights = {heights} }}");
+        assert!(Venue::from_toml("", &text).unwrap_err().problem.contains("`heights`"));
+    }
+}
+
+#[test]
+fn a_venue_with_one_floor_is_stored_in_the_bytes_that_it_always_had() {
+    let venue = Venue::plaza();
+    let (block, zone) = (venue.blocks[0], &venue.zones["stage"]);
+    let plain = (block.rect, block.height, zone.rect, &zone.outline, &zone.admits, zone.calm);
+    assert_eq!(postcard::to_stdvec(&(block, zone)), postcard::to_stdvec(&plain));
+}
+
+/// Decks, beams and steps at random heights, over and under each other.
+fn scaffold(seed: u64) -> Venue {
+    let block = |nth: u64| {
+        let draw = |of: u64, most: f64| (mix(mix(seed) ^ (8 * nth + of)) % 1000) as f64 / 1000.0 * most;
+        let (x, y) = (draw(0, 10.0), draw(1, 10.0));
+        let underside = if nth.is_multiple_of(2) { 0.0 } else { 1.5 + draw(2, 3.5) };
+        let rect = Bounds::from_metres([x, y, x + 0.1 + draw(3, 5.8), y + 0.1 + draw(4, 5.8)]);
+        Block { rect, height: units(underside + 0.01 + draw(5, 0.6)), underside: units(underside) }
+    };
+    Venue::hall(Place::from_metres(16.0, 16.0), (0..6 + seed % 8 * 6).map(block).collect())
+}
+
+#[test]
+fn on_any_scaffold_nobody_goes_through_anything_and_pieces_equal_the_whole() {
+    let (mut solver, mut stacked) = (Solver::default(), 0);
+    for seed in 0..16 {
+        let (mut scene, mut faults) = (Scene::new(scaffold(seed), seed), Faults::default());
+        let ground = scene.ground.clone();
+        for nth in 0..15 * 15 {
+            let place = Place::from_metres(1.0 + f64::from(nth % 15), 1.0 + f64::from(nth / 15));
+            let to = Place::from_metres(8.0, 8.0);
+            let movement = if nth % 9 == 0 { Movement::Surf { to } } else { Movement::Press { to } };
+            for (storey, bottom) in ground.floors_at(place, PlayerRole::Fan).enumerate() {
+                let heights = crate::Heights { bottom, ..crate::Heights::ALL };
+                if let Some((z, _)) = ground.landing_within(heights, place, PlayerRole::Fan) {
+                    scene.join(place, movement.into());
+                    scene.bodies.last_mut().unwrap().z = z;
+                    stacked += storey.min(1);
+                }
+            }
+        }
+        for tick in 0..300 {
+            for body in scene
+                .bodies
+                .iter_mut()
+                .filter(|it| it.aloft == 0 && it.is_grown() && (it.id.0 + tick) % 97 == 0)
+            {
+                body.velocity[2] = units(0.1) as i16;
+            }
+            if tick % 10 == 0 {
+                let mut whole = scene.bodies.clone();
+                solver.advance(&ground, &mut whole, scene.bodies.len());
+                for mut piece in Piece::cut(&scene.bodies, 2 + tick as usize / 10) {
+                    piece.advance(&ground, &mut solver);
+                    assert!(piece.own().all(|(index, body)| whole[index] == body), "with seed {seed}");
+                }
+            }
+            scene.step_checked(&mut faults);
+        }
+        assert_eq!(faults, Faults::default(), "with seed {seed}");
+    }
+    assert!(stacked > 500, "{stacked}");
+}

@@ -1,0 +1,104 @@
+# A broadcast of files
+
+A spectator costs a gate as much as a player, and ten times as many may want to watch as fit inside. So the show had to become files: at most 5 s behind, with no gap
+and no second version whoever dies, nothing that names a fan, and the same again from history. [The manual](../docs/broadcast.md) has the result.
+
+## Who writes it
+
+Only the last of these was built. The others lost on paper.
+
+| Option | For | Why not |
+|---|---|---|
+| Store a gate's coded crowd | No new work | It has real body numbers, and anyone inside can ask whose those are. A gate leaves out ticks when it is busy, so two gates' bytes differ and `replay` could match neither |
+| A part that takes final scenes, as a gate does | No stepping | Lanes keep 4 s. Any longer outage needs stepping from history anyway, so there would be two paths that must agree to the byte. It adds to owners' uplinks, which are on the tick's path |
+| Cut files from the checkpoints that archives get each second | Verified, and free | Performers need ten views a second, a jump lasts 13 ticks, and checkpoints may be skipped |
+| **Every archive steps the log** | One path for live, catching up and `replay`. No election | Three more steps of the whole venue |
+
+A writer keeps no clips. It reads the index, starts at history's checkpoint a reel (10 s) before the reel in which that ends, steps through history, and goes on with the live log.
+That reel of warming up is what makes the bytes independent of where it began: the encoder's history saturates after three showings, and a checkpoint's register
+drops a leaving performer some ticks before their body goes. Clips are created and never replaced, and a writer that finds one there compares it.
+
+The encoder is the gates' own, unchanged. A viewer is coded for as a player who lacks everything at the start of each reel.
+
+We first meant to start a writer from the kept checkpoint, with a second thread to mend gaps from history. That is live a few seconds sooner after all three die,
+but files then arrive out of order, and the index can no longer say "all up to here".
+
+## Numbers
+
+`examples/broadcast.rs`, on six reserved cores of a machine under a load of 55. Three runs, in ms a tick:
+
+| Bodies | The writer | The step alone | A clip with keys, and without | Error: median, p99 |
+|---|---|---|---|---|
+| 40,000 | 10.83, 10.32, 9.44 | 9.83, 9.11, 8.60 | 142 and 54 kB | 6 and 20 cm |
+| 1,000 | 0.25 | 0.16 | 6 and 3 kB | 5 and 27 cm |
+
+The roofline of this design is the bare step, and the writer is 10 to 13% above it. We had guessed 5 ms, from the step's cost for a body among 8,000.
+So three archives take 0.9 of a core at a full house, and one that restarts gains 2.3 s on the show in each second: it is up to 10 s before it is live.
+Forty of a clip's 54 kB are fine bytes. We kept them because the camera is free, so anybody may be near it.
+
+In Chromium, with all but the rasterising, 40,000 took 6.0, 5.6 and 5.8 ms of the page's thread in a picture, at 60 a second. Seeks took 301 and 313 ms near a reel's start, and 680 and 877 at its end.
+The demo's live page, with 1,000 bots, was 3,498 to 3,542 ms behind in one run of 30 s. A page that opens just before the index grows is a second further behind than one that opens just after.
+
+## What names a fan
+
+- **Body numbers** are shuffled by the secret that already hides players' ids, which is in history, so `replay` has it. A shuffle of all 2^32 would cost a key about 14 more bits for each body than blocks of 2^18 do.
+  Numbering afresh in each reel would be cheaper still, but figures would change clothes every 10 s, and places would link them anyway.
+- **Cues** have no audience: every player gets each. But a studio's own topic may carry a fan's name, so only listed topics go out.
+- **Filling gaps is a leak of its own.** An operator who switched the broadcast off for a rehearsal, and on again, would have had the rehearsal published from history. We saw that only once the catching up was written.
+  So a break of over five minutes is not filled, and `operator.off-air` is in the log, where `replay` obeys it too.
+- **The page takes no folder from its address,** as we first planned. A stranger's link could then have shown any words, and fetched any song, under the operator's name.
+
+## Off must stay off
+
+The rule of five minutes left three leaks. A shorter break was published once the line was put back. `replay` into the same place published a break of any length.
+And a new broadcast began after what was *archived*, which is seconds behind the present, or as long as the store has been away.
+
+On `up`, with the broadcast off from tick 960 to about 1,500, the index listed one show of ticks 300 to 2,490. It now lists 300 to 960, and 1,800 to 2,490.
+
+The root is that a gap looks the same whether the archives were dead or told to stop.
+
+| Option | Verdict |
+|---|---|
+| Fill no gaps | Any restart of all archives would cut a show |
+| Note the switch in the log | Exact even for an archive that is down, but it changes the control group for a setting that is each archive's own. Built later: see below |
+| An archive notes when it was *off* | A lost disk would then publish. Not built |
+| An archive notes since when it is *on*, and deletes that when it starts without | Built first. A lost note costs a gap, and never a leak |
+
+The note's tick was the first kept one that began after the archive did. `upgrade` and `change` handed it on if most archives had one.
+An archive whose note was later than the index's end waited until that was 30 s old, as a rolling restart gave each archive another tick.
+
+## The switch is in the log
+
+Notes left two leaks. An archive that was down for the whole of a break still had its note, and published the break if that was under five minutes. And `replay` knew nothing of a break that had not yet ended, or of any in an empty place.
+
+Now each archive tells the control group what it was started with, and a tick's events say when that switches the broadcast off or on. The camera obeys those, live and in `replay`. Archives' files can differ, so the question was whose word counts:
+
+| Rule | |
+|---|---|
+| The last archive to start | One that comes back with an old file, in the break, switches it on |
+| On only while all say so | A dead archive keeps it off for good |
+| On while most say so | With two down, the third cannot switch it off |
+| **Only a change of an archive's word counts. The first to leave switches it off, and one that joins a majority switches it on** | An old file changes nothing. A mistake costs a gap, which `status` reports |
+
+The notes, their handing on, the five minutes and the wait of 30 s are all gone. A tick's events gain one byte, and the cluster state four while there is no broadcast.
+An archive publishes a clip only once it has a cluster state whose kept checkpoint covers it, as a replica that lags could otherwise let it go on at a place that is no longer the broadcast's.
+
+### Three leaks that a review found
+
+All three were through `replay`, which has only the ticks' events to go by.
+
+| What it published | Why | Now |
+|---|---|---|
+| The time from a cluster's start without the broadcast until an archive reached the log | Ticks are final without archives, so that may be minutes | An archive syncs no checkpoint until the log has its word. A switch takes back each clip that no kept checkpoint has confirmed |
+| At the old place, all the time after `to` was changed | One word, or two within a tick, could switch it off and on. The events then said nothing, or only "on" | A move is an event too, and the camera takes it for a break |
+| At the old place, all that a restored world played with no broadcast in its file | History does not know that it was on, so nothing switched it off | A place gets nothing of a generation later than its writer's |
+
+For the first we weighed two other ways. Control replicas could tell of their own files, but a broadcast is switched by restarting only archives. An archive could name the time of its start, but the camera would then have to look ahead without bound.
+Live, a clip already waited for its checkpoint, so the chosen rule only makes `replay` do the same. It costs an aftermovie the last second or two before a break, and a show with no broadcast one look-up for each checkpoint.
+
+A file with which no archive has ever reached the log is still no switch.
+
+## Not done
+
+Finality has not been timed with and without a broadcast: `broadcast = true` in a scenario is for that. The simulator does not run the writer. Its logic has tests of its own, and real processes are killed under it, seven times in a test and three of those all at once.
+`replay --broadcast` uses one core, though reels are independent. The fine bytes could be a file of their own, which a distant camera would not fetch.

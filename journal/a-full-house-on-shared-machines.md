@@ -1,0 +1,150 @@
+# A full house on shared machines
+
+## The first question
+
+On one computer no tick is late with noisy neighbours any more. Is that so for 40,000 players on machines as they come, and if not, at which step do the late ticks wait?
+One computer cannot say: it holds a quarter of that crowd, and its pauses are our own guess at what hosts do. The smallest set that holds the crowd and its bots has 38 machines of 8 cores.
+
+**No.** 0fe143aa played `peak.toml` once, built without link-time optimisation ([report](../benchmarks/runs/shared-machines/a-peak-0fe143aa.json)). There were 6 machines for the log, 6 for 400 sim nodes,
+24 for gates of four threads and their bots, one for witnesses and one to check. The run was void, 600 of 1,800 ticks were late, and overload was declared at 38.6 s and never lifted.
+
+| The median tick is | ms | The step took | On a quiet computer |
+|---|---|---|---|
+| sealed | 329 | 21 after the grace | 1 |
+| stepped | 346 | 17 | 1 |
+| announced | 354 | 8 | 1 |
+| heard by the last gate | 373 | 20 | 2 |
+| sent to the last player | 488 | 115 | 19 |
+
+The wrong guess was that shared machines are quick ones that pause now and then. They lost 7% of their time at the median and 34% at worst, but the larger cost was their network.
+All of a machine's traffic goes through one thread of a tunnel, which was half busy. A round trip between replicas took 2 ms idle, and 15 to 23 ms in the worst ticks.
+So every step waits for the slowest of many slow hops, and the cure is fewer messages and fewer hops in series. Parts sent 267,000 messages a second.
+
+## The second question
+
+Parts now send far fewer messages. Is that enough, if the log and the sim nodes are also on more and smaller machines, so that no tunnel is busy? And do two shards seal sooner than four?
+
+**Not enough.** ab1fa398 played on 15 machines of 4 cores for the log, 18 for sim nodes, and 24 of 8 for gates ([report](../benchmarks/runs/shared-machines/b-peak-ab1fa398.json)). This set lost 14% of its time at the median, and four machines over 40%,
+so it cannot be held against the first. Messages fell to 155,000 a second, and the median tick was announced at 343 ms, 11 sooner. But the last gate heard it at 375, and 1,187 ticks were late.
+Gates sent 25,152 players elsewhere. On this rig a bot that moves stays on its machine, so each move put its frames through two tunnels, and slowed both gates. Some bots fell 45 s behind.
+
+The run with two shards was lost: it was started before the first had been checked.
+
+## The third question
+
+With gates' new threads, batches on a beat, one bucket and admission by room, and with 36 gate machines so that they have time to spare: does a full house pass, and how does d39c311a do on the same set?
+
+**It does not pass, but it no longer collapses.** These ran in this order on one set of 71 machines, all built as for a release. [The reports](../benchmarks/runs/shared-machines) begin with `c`.
+
+| Build | Let in; refused | Late ticks; by the receive stamp | Median: sealed, announced, final, last player | Worst | Cores | Stolen: median, worst % |
+|---|---|---|---|---|---|---|
+| d57f6aae, **which sent no whole crowd** | 40,000; 0 | 2; 0 | 315, 326, 335, 384 | 373 | 48.4 | 3, 41 |
+| d39c311a | 25,931; 14,527 | 4 | 341, 353, 362, 411 | 408 | 51.2 | |
+| d57f6aae, the same | 40,000; 0 | 0; 0 | 314, 324, 333, 381 | 374 | 46.8 | 3, 41 |
+| d57f6aae, the same | 40,000; 0 | 0; 0 | 315, 329, 339, 395 | 371 | 48.5 | 5, 42 |
+| 0c209f6d, with lots of 1,500 | 40,000; 0 | 21; 8 | 315, 333, 348, 424 | 410 | 54.5 | 4, 51 |
+| 0c209f6d | 40,000; 0 | 46; 26 | 314, 327, 341, 407 | 467 | 51.0 | 6, 53 |
+| 0c209f6d | 40,000; 99 | 6; 1 | 314, 327, 340, 409 | 400 | 50.6 | 4, 46 |
+| 0c209f6d | 40,000; 0 | 6; 1 | 316, 331, 343, 415 | 392 | 52.1 | 5, 47 |
+
+One more run was given too early a start, and never began.
+
+**The runs with no late tick do not count.** They sent each player 146 kbit/s, not 278. The new bucket gave the whole crowd only what would overflow before the next round, and took a round that began late to be
+followed at once by another. On these machines every round begins late, so nothing was ever left. No test had provisional state that was always late, and on one computer it never is.
+A round is now late only against the usual start of recent ones. With the whole crowd back, gates took about 3 more cores, and the last player had the median tick about 20 ms later.
+
+**Lots of 1,500 were worse,** in one run: the median tick was announced 4 ms later, sim nodes took 10 cores and not 7.5, and provisional state was no younger. We had guessed that large lots were why inputs show late.
+
+## What was left then
+
+- **The last player.** A tick is final at 341 ms and sent to the last player 70 ms later, so the 500 ms is missed more often than the 400. Provisional state comes so late that rounds begin at their limit of 50 ms, and a final tick waits for the next round.
+- **Provisional state** is 50 ms old at the median, against 23 on one computer. It waits for a seal, then a pass, a hop and an index. That is what misses three of the guards.
+- **Bots** on a machine that loses half its time read late, and P4 takes nothing off for that. 30 of the 58 late ticks had reached them in time.
+- **The first 2 s of a sudden lag** lose over 1% of the farthest band's inputs, before those players have proved that they are far.
+- **Gates are three quarters of the cost.** These 36 each follow the whole crowd, as the rig's bots need half of each machine. `init` would lay out 11, which has not been rehearsed. Nor has XDP on a fleet.
+
+## The fourth question
+
+Rounds now meet the nearest final tick, provisional passes do not wait for a slow seal, and entries overtake a sync. Each was tuned in a model of these machines. Does a full house pass now, and what does each guard gain over bbb0cd13 on the same set?
+And do a grace of 14 ms, or five threads in a gate, pay?
+
+**No tick was late, and three guards were missed** ([report](../benchmarks/runs/shared-machines/d-peak-9b26b785.json)). That was 9b26b785, without link-time optimisation, on a new set of the same 71 sizes. It lost 4% of its time at the median, and its worst machines ran sim nodes, not gates.
+The median tick was final at 330 ms and with the last player at 361, and the worst at 385 and 437. Provisional state was 36 ms old.
+
+The other three runs were lost, so the rest of the question stayed open. Two were started before the run before them had let go of its ports, and the set was given back while the third was being checked.
+
+## The fifth question
+
+Does that hold three times in a row, on another set?
+
+**No.** The median machine of this set lost next to nothing, but a few lost half their time or more, and which ones changed from run to run. Some had older processors. The same work took 60, 64 and then 74 cores, so the hosts grew busier throughout.
+[The reports](../benchmarks/runs/shared-machines) begin with `e`.
+
+| Build | Late ticks | Median, worst | What it waited for |
+|---|---|---|---|
+| 5aecc60d | 1,644 | 332, 901 | One gate's machine lost 82% of its time. Its bots fell 17 s behind |
+| 5aecc60d | 249 | 354, 548 | Two log machines lost 57%, and the witnesses' 46% |
+| 5aecc60d | 1,430 | 427, 741 | Two of shard 0's three replicas stalled, with round trips of 150 to 400 ms |
+| bbb0cd13 | 1,693 | 499, 1,761 | The same shard, and a gate's machine that lost 58% |
+
+A run of bbb0cd13 after the first was lost, as that one had not ended. The last row shows that the older build is no better there. With hosts that drift so, it does not show by how much the newer is.
+
+Rule 7 holds against one slow member of a group, and this set had two. What it asks for:
+
+- **Move a replica off a machine that stays slow.** [Repair](../docs/repair.md) can move one now, but only off a dead machine. With 15 replicas on 15 machines of which three are bad, two share a group about two times in five.
+- **Bots apart from their gates.** On this rig no partner can help a player whose own process does not run. So the first row's 43,601 unanswered inputs and 227 intents that outlasted their 2 s may be the bots' doing. We did not keep its record, and cannot tell. [Later experiments](a-starved-gate.md) found faults in both.
+
+## The sixth question
+
+Nothing below has met a full house, and one computer cannot hold one. Does it keep its answers right with a zone cut off, through a real power cut of every log machine, and with a show's rules, and what do rules cost?
+Do 18 gates in place of 36 carry more players for a core? The same set, enlarged, then plays [the larger crowds](a-hundred-thousand.md).
+
+These ran on 65 machines, with 0b2181b5 built as for a release. The worst lost a third of its time. [The reports](../benchmarks/runs/shared-machines) begin with `f`.
+
+| Run | Late ticks | Median, worst | Cores | Guards missed | |
+|---|---|---|---|---|---|
+| `peak.toml` | 3 | 333, 363 after warm-up | 48.8 | 1 | All three were at one gate, while the crowd joined. The worst took 451 ms |
+| 18 gates of four threads | 2 | 330, 437 | 40.4 | 8 | 980 players for a core, against 810. But with their bots, those machines were four fifths busy, and only 88% of the crowd was shown. So it does not count |
+| A zone is cut off for 12 s | 37 | 331, 996 | 46.7 | 10 | None was late until [the zone came back](a-zone-comes-back.md) |
+| With the demo's games | 0 | 331, 369 | 50.2 | 3 | Rules cost 3% more cores. Their bytes left too few for the far crowd: 83% was shown, and at worst 53% |
+| All 15 log machines lose power for 4 s | 45, of which 26 for the cut | 334, 5,870 | | 7 | All 74 million acknowledged inputs were applied once, none went unanswered, and the replay matches. Ticks were final again 1.6 s after the parts were started. Half a minute later one gate sent 18 late, for a reason that we did not find |
+
+## The seventh question
+
+Are [a zone's return](a-zone-comes-back.md) and [a rush at the doors](a-rush-at-the-doors.md) mended? Neither fault shows on one computer. And does that build hold the whole of `full-house.toml`, and the peak three times in a row?
+
+**The rush is: see [the festival](a-hundred-thousand.md). That set could not answer the rest.** Three or four gates' machines lost 50 to 72% of their time throughout, with their bots, so every run is void. [The reports](../benchmarks/runs/shared-machines) begin with `g`.
+
+| Run | Build | Late ticks | Median, worst | Cores |
+|---|---|---|---|---|
+| A zone is cut off | 876b9023 | 1,508 | 380, 862 | 64.5 |
+| `peak.toml` | f40498a0 | 1,510 | 378, 544 | 67.9 |
+| The same, as a control | 0b2181b5, without link-time optimisation | 1,312 | 370, 628 | 70.0 |
+
+No input was lost or unanswered. Ticks were announced at 334 ms, and the rest was spent at those gates. Gates asked for 2,500 scenes a second, against 150 on sound machines:
+a gate that is slow takes what waits in its own queue for missing, and is sent it three more times. That is the next thing to try, with [moving its players](a-starved-gate.md).
+
+## The eighth question
+
+The same, after the last fixes, on one more set as it comes. It is played once, whatever it is like.
+
+That was fe03f491, on 65 machines. [The reports](../benchmarks/runs/shared-machines) begin with `h`, and were made in this order.
+
+| Run | Late ticks | Median, worst | Cores | Guards missed |
+|---|---|---|---|---|
+| `peak.toml` | 0 | 333, 395 | 50.1 | 5 |
+| Again | 0 | 335, 384 | 49.8 | 7 |
+| Again | 1 | 334, 409 | 49.3 | 6 |
+| A zone is cut off for 12 s | 56 | 342, 440 | 49.1 | 9 |
+| `full-house.toml` | 3 of 9,000 | 335, 415 | 45.3 | 7 |
+| `peak.toml` on d39c311a | 87 | 367, 494 | 76.2 | 14 |
+| All 15 log machines lose power for 4 s | 83, of which 27 for the cut | 339, 6,065 | | 8 |
+
+**So a core carries 1.5 times the players that it did, and not three times.** A tick is final 33 ms sooner. No input was lost or unanswered in any run.
+Each of the 56 other late ticks of the last run was final in time or nearly, and late at some player. We did not trace them.
+
+What is left, by what it would gain:
+
+1. **Gates on slow machines** miss the guards on provisional state and the far crowd, and spoil a bad set altogether. The rig puts bots on the same machines, so it cannot show what partners are worth there.
+2. **A replica on a slow machine** is harmless until its group loses another. It should be moved.
+3. **Gates are three quarters of the cores,** and half as many gates take a fifth fewer. That needs the bots elsewhere, and a real network.

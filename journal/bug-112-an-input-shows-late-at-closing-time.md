@@ -1,9 +1,0 @@
-# Bug 112: an input takes over 100 ms to show in `closing-time.toml` (open)
-
-**How it showed.** Once, on 3eedaac, with 3,000 players who each had WebTransport connections of their own: 103.9 ms at p99, against 100. The worst second had 135 ms. No tick was late, and every other guard held.
-
-**Cause.** Not known. The cluster and the bots shared twelve cores, which were about 65% busy, on a computer whose other cores were full. The run cannot tell the gates' delay from the bots'.
-
-**Fix.** None was tried.
-
-**Test.** The rehearsal is an expected failure in `audit/quick.txt`. The margin is thin, so it may not show.

@@ -1,300 +1,0 @@
-# The bugs of e83258b
-
-A review of that commit ranked 96 bugs, worst first. Later ones have the next numbers. Each has a page: how it showed, who found it if that was not that review, its cause, the fix, its test, and what a reviewer who attacked the fix found.
-A page with no review has had none yet. [The README](../README.md#known-issues) lists those that are open, in whole or in part.
-
-## What the fixes cost
-
-Little of this has been measured on a quiet computer, and nothing at a full house. The fixes between f0d449a0 and acee069b have, by three runs each of `club.toml` with `--nodes 4`, on 32 quiet cores. All six held every guard.
-Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms at p99 before and after, but the slowest took 49 to 104 ms, against 48 to 54. The CPU time was within its range.
-
-| | Cost | Bugs |
-|---|---|---|
-| Lag | A tick waits for a second machine. In virtual time it is final at 311 to 316 ms, and at 330 to 350 with a machine dead. On a starved computer the median rose from 334 to 357 ms | 20 |
-| | Every answer and every seal waits for a sync in another group, which syncs more often for that. In virtual time with syncs of 1 to 3 ms, an answer is 2 to 4 ms later and a final tick 2 to 3 ms. With syncs of 4 to 8 ms an answer is 8 to 10 ms later, and on real machines acknowledgements may now miss their guard. If most control disks take 30 ms to sync some ticks are late, and at 60 ms over half. While no disk of another group can be reached, no input and no join is answered. Nor is an input while the control group waits on disks that are down to their reserve | 22 |
-| | For 5 s after a gate has said that it is tardy, a shard seals up to 30 ms later | 79 |
-| | A call takes two commits, and so does a read. A spectator's join takes one. A change to the venue is confirmed 0.4 to 0.8 s later | 2, 3, 14, 32, 54 |
-| | A welcome takes three to five round trips longer: 0.2 s nearby, 1.8 to 3 s from 300 ms away, and 5 s if a firewall hides the partner | 76 |
-| | Under 180 kbit/s, while two gates send, final ticks are up to 33 ms older and provisional state comes two or three times a second | 84, 148 |
-| | Handshakes share one slice of a gate's turn, so a crowd comes in more slowly at a busy gate | 15, 88 |
-| | The last newcomer in a deep crush is full grown after 57 s, not 47 | 75 |
-| Cores and memory | Three final lanes for each lot, not two: sim nodes took 0.40 cores for 900 players, against 0.33 | 20 |
-| | With sim nodes on under three machines, archives step the whole venue too, on one thread each | 20 |
-| | An archive reads up to eight stored files a second, to find rot | 107 |
-| | A gate keeps 256 final ticks, not 64: by arithmetic, 200 to 300 MB more at a full house | 83 |
-| | A large and lively crowd takes about twice the coding. Districts share one level, so a pit of 100,000 is 55 cm out, not 37 | 39 |
-| | A crowd that presses on tiers or a wall takes about a tenth more instructions to step | 16 |
-| | A client keeps about 20 bytes more for each body in each showing of the whole crowd | 195 |
-| | The control group's state is encoded and stored with each of history's checkpoints | 4 |
-| Availability | No tick is final without a second machine. While archives verify, a stolen archive's key can raise an alarm | 20 |
-| | A gate that sends only stale final ticks for 500 ms gives its players to its partners, whether or not they have room. So does one that is paused for that long just after a stale tick | 104, 196 |
-| | The doors shut after 0.4 s of slow passes that miss frames, not 1.5 s | 111 |
-| | A shard's leader whose share of a turn takes over 10 ms accepts about a twentieth fewer inputs, and its seals wait for none | 81 |
-| | Whoever's only way out of a new block or zone is a full nook waits inside it | 16 |
-| | A replica that was silent for over 10 s needs both others to come back, and to write | 45 |
-| | A follower whose disk has only the room for a cut left takes no entries | 61, 116 |
-| | A stolen gate's key can move a group's lead every 3 s, just after a seal | 155 |
-| | For 5 s after the schedule has restarted, an input is refused as early if a later one in its packet is | 95 |
-| | A group stops if another knows that it has lost entries. So does a backup whose groups were copied at different times, or whose store has gone on | 22 |
-| | After a restart of every part the venue waits for the archives: a second if some are missing, two if the store hangs, and five if most are missing. One archive's folder from a snapshot that has run keeps it waiting until that is emptied | 22 |
-| | A gate that lacks a lot's scene sends that tick to nobody until it has it. One without a lease seats nobody | 1, 19 |
-| | Reads fail while the control group has no majority. A call may get 409, a change to the venue 412, and a pile of blocks 400 | 2, 3, 16, 32 |
-| | `upgrade` and `restore` step the last ticks twice, and refuse on a machine that fails a known sum | 118 |
-| | A mistaken `claim` for a backup that is seconds old holds up production's archives for 15 s | 126 |
-| | `claim` needs `--same-history` for a store that was another cluster's or generation's, and ends before this one's history. So it does for its own, if no archive remembers writing the last segment there. An archive's folder has a new file, `links`, of up to 4 MB | 131, 166 |
-| | Disks that are moved need `claim` for a store beside the cluster's file too, unless they are in `parts/` there. So do those that `restore`, or `upgrade` of copies, made without `--take-over`. Both need it again on a machine that is replaced | 176 |
-| | `restore` needs `--older-key` if history ends in the middle of a rotation, and the file has the newer key | 150 |
-| | In a folder, `prune` counts no stop across a reboot without `--trust-clocks` | 6 |
-| | `restore`, `upgrade` and `prune` refuse while a file that they ask for is out of reach | 151 |
-| | `upgrade` refuses while any replica's folder is missing, or the store is full. `prune` keeps copied history for longer | 5, 6, 68 |
-| | A gate that has started, or has skipped ticks, shows the whole crowd a third of a second later | 85 |
-| | For 1.4 s after final ticks have come in a rush, everyone is sent 40 kbit less of the farther crowd and of old ticks | 109 |
-| | Under 300 kbit a client sends its partner a packet for each new page of cues. Cues that are catching up take half of the budget from provisional state | 105 |
-| | From over about 210 ms away, on a line that has lost a frame in the last 10 s, an input takes up to four packets, not two. One with no time to spare is copied twice on any line | 79, 194 |
-| | A moving player sends their partner up to two small packets a second. One who holds a key sends an input every 1.5 s | 12 |
-| | A partner that covers is billed 5 kbit/s more, for the coarse grid. It may send a stalled player 1.5 kB of answers unbilled | 86 |
-| | A resume takes a round trip between control replicas, and so does an ending that a gate sees for itself. A banned player is told so only after a commit | 154, 158, 159 |
-| | A shard whose leader has restarted or been paused is back up to half a second later, if anyone was moving | 156 |
-| | On a low budget the venue waits while look-ups lack room | 163 |
-| | A vanished player's body stays for 94 s, not 90. A place is held for 30 s for a change of role | 121, 122 |
-| | `who` fails for a body that has never joined, and a leave waits for the join or the cues before it | 124, 143, 144 |
-| | A cut between the control leader and any gate moves the lead | 147 |
-| | A sheet has up to 384 cues, not 128. An ended seat is kept for 41 s, not 10, and a dead gate is sent scenes for 4 s, not 1.5 | 123, 154, 168 |
-| | `upgrade` refuses linked disks and a world that has never run, and does not run beside `prune`. `up` refuses `--listen 0.0.0.0`, and takes 3 s to refuse a folder from which parts run | 202, 208, 209, 211, 214 |
-| | A steward's retry that spans the change from an earlier program to this one is taken for a new call. An action with a bad token is refused up to 5 s later if a director hangs | 199, 202 |
-| | `status` also exits 1 if its own machine's clock is over 3 s ahead, and for clocks that are 3 s behind though no ticket has an `nbf` | 204 |
-| | A song with a wrong address draws a request from each player every 16 to 32 s | 213 |
-| | A question about a tick in the moment before it is announced may get `TryAgain` | 179 |
-| | `up` gives a cluster new ports if another `up` has reserved their block | 169 |
-| | A drain or restart takes 2 s longer while one of the part's peers is cut off, and up to a second longer for any sim node or archive, or 4 s just after a cut. An unban takes a second | 62, 182 |
-| | A player who changes gate or partner has three connections for two to four round trips, and a draining gate waits for that | 76, 168 |
-| | A part that is behind asks a second control replica, up to ten times a second. Every director tells a gate its partners | 171, 185 |
-| | Spectators change gate once after the whole venue has waited for 0.7 s. An idle player then takes up to 2.4 s to leave a dead gate | 179, 187 |
-| | An archive's disk needs room for 40 checkpoints. Two archives that were each left alone take up to a minute to keep one | 184 |
-| | After a power cut that fills the computer, gates once declared overload in 3 runs of 4, against none before, and the servers took 2 to 3% more cores. [The overload did not repeat](../docs/audit.md) as a difference between the builds | Unknown |
-| | A dead leading director is replaced after 1.5 s, not 0.3, if every standby that is left is on a line that loses packets. Such a standby waits up to 10 s for a fit one that cannot reach the log | 205 |
-| Formats | Rules 5, inner protocol 9, folders 5 and bots' records 9. A world of e83258b needs `upgrade`, and its ticks still replay by rules 4. History is still format 2, with more after each checkpoint, and a folder has `uptimes/` | |
-| | Worlds of the builds in between, with folders of format 3 or 4, are refused: version 5 of the rules and the logs' entries changed again | 16, 24, 35, 75, 95, 167 |
-| | A `prune` that cuts within 65 s of history's end keeps those seconds' inputs, in a new kind of file | 165 |
-| | The players' protocol is still 2. `Missed` has a longer form, and `Cover` is new. A client may ask for checked fine pieces, bodies' sizes, notes on who came and went, and cues' places | 35, 40, 76, 83, 85, 91 |
-| | Servers must be upgraded before clients: a gate of e83258b ends a client for good when it sends the longer `Missed` | 83 |
-
-## The pages
-
-- [1](bug-01-torn-final-scenes.md): final scenes that left out near bodies
-- [2](bug-02-a-late-call-undoes-a-confirmed-one.md): a call that had failed landed later, and undid a confirmed one
-- [3](bug-03-two-changes-to-the-venue.md): of two changes to the venue at once, one was lost
-- [4](bug-04-restore-past-a-rotten-file.md): one rotten bit, and `restore` dropped all later history (partly open)
-- [5](bug-05-upgrade-from-two-logs.md): `upgrade` from two logs of three lost what was confirmed
-- [6](bug-06-prune-with-clocks-behind.md): `prune` deleted history that was seconds old
-- [7](bug-07-keys-deletes-keys.md): `keys` deleted every key
-- [8](bug-08-restore-for-several-machines.md): `restore` for several machines changed the store in silence
-- [9](bug-09-the-terms-version-fell.md): the terms' version fell across `upgrade` or `restore`
-- [10](bug-10-answers-across-generations.md): an accepted input's answer never came after `upgrade` or `restore`
-- [11](bug-11-final-ticks-under-new-rules.md): `upgrade` to new rules stepped final ticks again
-- [12](bug-12-heard-without-a-seat.md): an intent ended while its player was heard (partly open)
-- [13](bug-13-a-lost-stop.md): a stop was lost, and the body ran on
-- [14](bug-14-a-request-ends-a-director.md): one request with a made-up token ended a director
-- [15](bug-15-a-stranger-makes-inputs-late.md): a stranger with 32 Mbit/s got half of all honest inputs refused
-- [16](bug-16-a-large-block-stops-the-show.md): a large block or closed zone on a crowd stopped the show (partly open)
-- [17](bug-17-a-full-log-after-a-restart.md): a shard that had stopped for space never went on after a restart
-- [18](bug-18-a-release-packs-secrets.md): a release packed the cluster's keys
-- [19](bug-19-a-gate-that-missed-a-rotation.md): a gate that missed a rotation of the ticket key
-- [20](bug-20-a-wrong-tick-on-one-word.md): one faulty node made a wrong tick final
-- [21](bug-21-a-wrong-digest-kept.md): a wrong digest was kept for good, with no alarm
-- [22](bug-22-most-disks-are-old.md): two old disks of three lost acknowledged entries, and nothing was said (partly open)
-- [23](bug-23-damage-or-a-torn-write.md): damage near the end of a log was taken for a torn write
-- [24](bug-24-a-disk-of-a-copy.md): one disk of a copy that had run changed sealed ticks (partly open)
-- [25](bug-25-old-disks-take-the-store-back.md): old disks took a store back from the restored world
-- [26](bug-26-upgrade-of-disks-that-were-put-back.md): `upgrade` accepted disks that were put back
-- [27](bug-27-disks-from-before-a-prune.md): disks from before a prune archived where no reader looks
-- [28](bug-28-a-claim-excused-everything.md): after a `claim`, lost segments were never reported
-- [29](bug-29-a-stale-cluster-file.md): an old `cluster.toml` after `upgrade --shards`
-- [30](bug-30-ticks-used-twice.md): `restore` used final ticks, and body ids, a second time (partly open)
-- [31](bug-31-a-retry-acts-twice.md): a retry with the same key acted twice
-- [32](bug-32-a-deposed-leader-answers-reads.md): a deposed leader answered reads
-- [33](bug-33-restore-undid-a-removal.md): `restore` undid a removal
-- [34](bug-34-an-empty-record-of-calls.md): the record of calls was empty after `upgrade` or `restore`
-- [35](bug-35-a-cue-told-twice.md): a cue was told twice across `upgrade` or `restore` (partly open)
-- [36](bug-36-a-missed-cue.md): a joiner missed the cue that holds, and C# cut a cue short
-- [37](bug-37-old-sessions-forgotten.md): after 17 newer sessions, an old one is forgotten
-- [38](bug-38-an-input-that-crosses-its-floor.md): one input was too old to tell at one gate, and accepted at another
-- [39](bug-39-two-gates-two-crowds.md): two gates showed the whole crowd differently
-- [40](bug-40-a-damaged-fine-byte.md): a damaged byte of the fine layer was believed
-- [41](bug-41-imported-venues-that-cannot-be-opened.md): the importer wrote venues that could not be opened
-- [42](bug-42-late-for-good.md): a far player had every input refused as late
-- [43](bug-43-starved-by-cues.md): cues starved a player of provisional state, and of cues
-- [44](bug-44-two-seeds.md): one player without provisional state, and one without a cue
-- [45](bug-45-one-down-and-one-restarts.md): one replica was down and another restarted, and the venue stopped (partly open)
-- [46](bug-46-a-lease-by-way-of-one-replica.md): one control replica down, and another cut off from the gates
-- [47](bug-47-a-leader-that-gates-cannot-hear.md): a leader that hears the gates, which cannot hear it
-- [48](bug-48-joiners-stall-the-seal.md): joiners stall the seal
-- [49](bug-49-friends-in-a-full-pit.md): a hundred joiners with friends in a full pit keep everyone else out
-- [50](bug-50-a-gate-out-of-files.md): a gate that had run out of files took no WebSocket again
-- [51](bug-51-idle-connections-lock-out.md): idle connections locked out stewards and Prometheus
-- [52](bug-52-a-thief-stays-in.md): the remedies for a theft left the thief in
-- [53](bug-53-a-restore-revives-a-key.md): `restore` brought back a ticket key that had been put away
-- [54](bug-54-a-spectator-who-claims-to-resume.md): a new spectator passes closed doors and overload by claiming to resume (partly open)
-- [55](bug-55-one-ticket-twenty-seats.md): one ticket holds 20 seats
-- [56](bug-56-a-performer-stalls-browsers.md): one performer stalled every browser
-- [57](bug-57-a-panic-ends-the-game.md): a panic in the network thread ended the game
-- [58](bug-58-a-fraction-ends-node.md): a number with a fraction ended a Node program
-- [59](bug-59-a-slow-name-look-up.md): a slow name look-up froze the Rust and C clients
-- [60](bug-60-calls-that-never-settle.md): `leave` never ended, and requests got no answer
-- [61](bug-61-a-reserve-in-every-group.md): a control group, or a minority, whose disks had filled never went on
-- [62](bug-62-drains-at-once.md): three drains at once took out every gate
-- [63](bug-63-hellos-at-inner-ports.md): TLS hellos with no key put finality seconds behind
-- [64](bug-64-a-flooded-log.md): a stolen gate's key filled the log, and the shard stayed stopped
-- [65](bug-65-a-gates-key-fills-memory.md): a stolen gate's key made replicas hold 240 MB, and stall
-- [66](bug-66-forged-joins-for-chosen-players.md): a stolen gate's key keeps chosen players out
-- [67](bug-67-a-forged-checkpoint.md): a stolen archive's key passed off a wrong checkpoint
-- [68](bug-68-the-store-is-refused-for-good.md): the archives refused the store for good
-- [69](bug-69-answers-while-finality-crawls.md): while finality crawled, inputs went unanswered
-- [70](bug-70-elections-that-never-end.md): no leader could be elected
-- [71](bug-71-a-hostile-gate.md): a hostile gate ended a Node program, or made a game take 512 MB
-- [72](bug-72-a-small-scene-that-asks-for-gigabytes.md): a scene of 184 bytes made the importer ask for 4.8 GB
-- [73](bug-73-allowances.md): new hellos renew allowances, and old ticks triple a gate's searches (partly open)
-- [74](bug-74-checks-that-were-weakened.md): checks that were weakened, or could not see what they claimed to
-- [75](bug-75-building-on-a-pit.md): a barrier or zone on a pit sent bodies through each other
-- [76](bug-76-newcomers.md): a newcomer's gate failed before they had a partner (partly open)
-- [77](bug-77-drains.md): drains cost final ticks
-- [78](bug-78-final-ticks-first.md): cues, or a dead partner's bill, held final ticks back
-- [79](bug-79-busy-gates.md): busy gates made inputs miss their seal
-- [80](bug-80-a-clock-that-is-slewed.md): a clock that was being slewed got a quarter of a shard's inputs refused
-- [81](bug-81-a-sudden-overload.md): a sudden overload of a shard set off elections, and made ticks late (partly open)
-- [82](bug-82-one-heavy-lot.md): one heavy lot closed no door
-- [83](bug-83-a-download-costs-final-ticks.md): a download cost a third of all final ticks (partly open)
-- [84](bug-84-the-ceiling.md): traffic passed the ceiling, or a lower budget
-- [85](bug-85-the-worst-frame.md): the whole crowd's worst frame (partly open)
-- [86](bug-86-bad-lines.md): final ticks on a line that turns bad (partly open)
-- [87](bug-87-a-far-browser-is-slow-to-return.md): a far browser was not back within 2 s of its line (partly open)
-- [88](bug-88-handshakes-hold-up-answers.md): strangers' handshakes held up honest answers
-- [89](bug-89-reading-past-a-wait.md): one pull read a whole wait, on the thread that syncs
-- [90](bug-90-large-crowds.md): large crowds have late ticks (open)
-- [91](bug-91-small-bodies-are-drawn-full-grown.md): a small body was drawn larger than its solid
-- [92](bug-92-stuck-in-a-pocket.md): a body could be left stuck in a pocket
-- [93](bug-93-districts.md): districts hold under 99% of some players' nearest (open)
-- [94](bug-94-islands-split-after-a-fault.md): islands were left split (partly open)
-- [95](bug-95-slow-answers-after-a-restart.md): answers stayed slow after everything restarted
-- [96](bug-96-the-schedule-restarts.md): the schedule restarts though no majority was lost (open)
-- [97](bug-97-a-stopped-group-that-status-did-not-name.md): a group had stopped for lost entries, and neither `status` nor the remedy worked
-- [98](bug-98-an-election-renews-the-stewards-burst.md): an election renewed the stewards' burst
-- [99](bug-99-shut-out-after-an-overload.md): a player who knocked all through an overload was shut out after it
-- [100](bug-100-answers-lost-between-upgrades.md): `upgrade` read one shard's entries for another's
-- [101](bug-101-a-thin-line-plays-again-late.md): a far player on a thin line took over 2 s to play again
-- [102](bug-102-a-copy-writes-to-the-store.md): a backup that was tried out wrote to production's store
-- [103](bug-103-old-clients-ignored-the-fine-layer.md): a client of e83258b ignored the whole fine layer
-- [104](bug-104-a-slow-gate-on-a-full-computer.md): a slow gate's players waited over 2 s when the other gates were short of cores
-- [105](bug-105-a-late-cue-on-a-thin-line.md): a late cue on a thin line, after a change of gate
-- [106](bug-106-another-venue-under-a-used-key.md): another venue under a used key was confirmed, and not made
-- [107](bug-107-rot-that-status-did-not-tell.md): `status` said that all was well though history had rotted
-- [108](bug-108-unread-cues.md): unread cues took memory without bound
-- [109](bug-109-a-budget-after-a-wait.md): a budget is passed as the venue comes back from a wait
-- [110](bug-110-ticks-that-were-never-sent.md): a gate without its lease said that it had sent ticks
-- [111](bug-111-frames-are-missed-before-overload.md): provisional frames were missed before overload was declared
-- [112](bug-112-an-input-shows-late-at-closing-time.md): an input takes over 100 ms to show in `closing-time.toml` (open)
-- [113](bug-113-a-lost-last-answer.md): a far player left a sound gate when the answer to their last input was lost
-- [114](bug-114-standing-in-passes-the-ceiling.md): a partner that stands in passed the ceiling
-- [115](bug-115-catching-up-crawls.md): after a long outage, catching up crawled
-- [116](bug-116-two-brimful-control-disks.md): two control disks that were full to the last byte stopped the venue at once, if the third replica led
-- [117](bug-117-a-spectator-loses-cues.md): a spectator who resumed was never told the cues that they had missed
-- [118](bug-118-upgrade-on-a-faulty-machine.md): `upgrade` on a machine that computes wrongly opened a wrong world, and `replay` passed it (partly open)
-- [119](bug-119-a-refusal-that-was-not-logged.md): a call that was refused with 409 or 412 was not recorded, and its retry took effect
-- [120](bug-120-restore-and-a-bad-sector.md): one bad sector, and `restore` refused the whole store
-- [121](bug-121-a-change-of-role.md): a player who showed a ticket for another role lost their body, and was then turned away
-- [122](bug-122-shown-out-before-90-s.md): a player who was back after 87 to 90 s had lost their body
-- [123](bug-123-an-ended-song-holds-for-good.md): a player who missed the cue that ended a song was told for good that it held
-- [124](bug-124-who-says-nobody.md): `who` said that a body was nobody's when its questions were lost
-- [125](bug-125-two-restores-in-one-folder.md): a second `restore` into one folder hid all later history behind the first one's opening
-- [126](bug-126-claim-refuses-a-moved-cluster.md): `claim` refused a moved cluster its own store for good
-- [127](bug-127-a-folders-stale-history.md): `replay`, `restore` and `prune` took a stale `DIR/history` for the cluster's store
-- [128](bug-128-a-cut-off-replica-says-who-is-in.md): a control replica that was cut off went on telling gates who was in
-- [129](bug-129-a-partner-checks-no-ticket.md): a partner became a player's gate whatever their ticket
-- [130](bug-130-a-stale-hello.md): a gate that woke from a long pause took the body from a session that was playing
-- [131](bug-131-an-outbox-writes-to-a-claimed-store.md): an archive emptied its outbox into another cluster's store
-- [132](bug-132-a-stale-venue.md): an overtaken part left a client with the old venue for good
-- [133](bug-133-csharp-takes-a-moved-cue-for-the-end.md): C# said that the session was over when a cue had moved
-- [134](bug-134-the-importer-loses-in-silence.md): the importer dropped colliders and zones, and reshaped zones, and listed no problem
-- [135](bug-135-a-set-list-ends-anothers-cue.md): stopping a set list ended a cue of the operator's
-- [136](bug-136-rehearse-deletes-a-real-world.md): after `check`, `rehearse --out` deleted a real cluster's keys, disks and history
-- [137](bug-137-a-rotten-opening.md): one rotten opening ended `prune` and `replay` for good
-- [138](bug-138-a-repeated-search.md): a search under a used key had fresh results, and was not recorded
-- [139](bug-139-the-console-removes-another-block.md): the console removed another block than the one that was picked
-- [140](bug-140-late-inputs-are-held-through-a-wait.md): while the venue waited, a late input got no answer
-- [141](bug-141-a-part-of-a-copy-stops-the-show.md): a part that was moved from a copy of the cluster stopped the live control group
-- [142](bug-142-a-held-key-stands-still.md): a held key stood still for good, if the way down got quicker during an outage
-- [143](bug-143-a-leave-at-the-door.md): TypeScript's `leave` resolved, and the body stayed in
-- [144](bug-144-cues-with-no-true-answer.md): a spectator's cue never settled, and one before a leave failed though it was given
-- [145](bug-145-a-take-over-that-is-run-again.md): `restore --take-over`, run again, said that lost ticks were whole, and revived a ticket key
-- [146](bug-146-a-dead-session-overtakes.md): after an outage, a dead session's old hello took the body from the newer one
-- [147](bug-147-one-cut-link.md): one cut link showed a gate's spectators out while they watched
-- [148](bug-148-two-sound-gates-on-a-thin-line.md): two sound gates that cannot hear each other pass a low budget (partly open)
-- [149](bug-149-status-and-a-store-that-is-away.md): `status` said that all was well though the bucket had gone
-- [150](bug-150-restore-drops-one-of-two-keys.md): `restore` dropped one of two ticket keys that the world had gone on accepting
-- [151](bug-151-out-of-reach-is-not-absent.md): what could not be read just then was taken for absent
-- [152](bug-152-rot-in-a-checkpoints-mark.md): rot in a checkpoint's format byte stopped `replay`
-- [153](bug-153-claim-says-restore-cannot.md): `claim` said that `restore` cannot go past a hole
-- [154](bug-154-an-ended-session-is-forgotten.md): an ended session's seat went silent after 10 s
-- [155](bug-155-a-third-cut-and-the-leader-stays.md): at the third cut of one link in a minute, a leader that could not hear a gate kept the lead
-- [156](bug-156-a-silent-player-walks-on.md): after a shard has lost its majority, a silent player walked on for too long (partly open)
-- [157](bug-157-nodes-that-hear-no-shard.md): finality stood still while nodes on two machines heard no shard
-- [158](bug-158-a-deposed-leader-welcomes.md): a deposed control leader welcomed a session that had ended
-- [159](bug-159-two-endings.md): a session that had left was told another ending at another gate
-- [160](bug-160-a-cue-that-was-never-had-moves.md): after `upgrade`, clients were told `cueMoved` of ended cues that they never had
-- [161](bug-161-c-says-no-effect.md): the C header said that a refused input has no effect, though its intent is made again
-- [162](bug-162-a-late-subscriber-has-no-venue.md): a TypeScript program that subscribed late never got the venue
-- [163](bug-163-look-ups-on-a-low-budget.md): at 100 kbit, look-ups went unanswered while a large venue was fetched
-- [164](bug-164-a-platform-beside-a-fence.md): the importer made a wall of a platform, and listed no problem
-- [165](bug-165-restore-after-a-close-prune.md): after a close `prune`, `restore` forgot the answers from before the cut
-- [166](bug-166-claim-joins-two-courses.md): `claim` gave a copy a store that held another course
-- [167](bug-167-format-4-changed-under-its-number.md): `upgrade` called a world up to date that this program could not read
-- [168](bug-168-a-frayed-gate.md): a gate lost its scenes just as its players changed partners
-- [169](bug-169-up-takes-another-clusters-port.md): `up` took a port of another cluster's part that was down
-- [170](bug-170-a-slow-director-shuts-the-doors.md): a leading director behind a slow line shut the doors of an idle venue
-- [171](bug-171-a-follower-that-is-steadily-behind.md): one slow link to a control follower made every tick late
-- [172](bug-172-a-song-is-silent-after-upgrade.md): after `upgrade`, a TypeScript client said that no song held while one did
-- [173](bug-173-a-partner-refuses-the-ticket.md): a partner refused the ticket, and the client never asked for another
-- [174](bug-174-no-crowd-on-100-kbit.md): on a budget of 100 kbit a player was sent none of the whole crowd
-- [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
-- [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store (partly open)
-- [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
-- [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate
-- [179](bug-179-spectators-at-a-gate-that-is-out-of-touch.md): spectators stayed at a gate that heard no final ticks
-- [180](bug-180-restore-writes-the-plaza.md): `restore` into an empty folder wrote the Plaza as its venue
-- [181](bug-181-four-small-answers.md): four small wrong answers of the operator's tools
-- [182](bug-182-banned-after-an-unban.md): a player was told `Banned` after their unban had been confirmed
-- [183](bug-183-prune-on-a-full-store.md): `prune` could not free a store that was full (partly open)
-- [184](bug-184-an-archive-fills-its-own-disk.md): while no checkpoint was kept, an archive filled its own disk
-- [185](bug-185-one-link-to-the-leading-director.md): a gate that could not hear the leading director named no partners
-- [186](bug-186-a-power-cut-undoes-keys.md): a power cut just after `keys` or `restore` undid the last file that it wrote
-- [187](bug-187-spectators-of-an-empty-venue.md): spectators of an empty venue changed gate every 0.6 s
-- [188](bug-188-a-leave-on-being-turned-away.md): `leave()` rejected if it was called on the news of being turned away
-- [189](bug-189-a-short-stop-of-the-clock.md): after a short stop of a far player's clock, their venue clock stayed wrong (partly open)
-- [190](bug-190-overlapping-solids.md): the importer put a floor inside solids that overlap (partly open)
-- [191](bug-191-no-venue-on-100-kbit.md): on 100 kbit a busy player was not told of a new barrier
-- [192](bug-192-an-invitation-loses-a-large-number.md): the page dropped an invitation's friend if their number was 2^53 or more, or 0
-- [193](bug-193-the-audit-and-a-twins-answer.md): the audit's checker crashed when a session got the answer to its twin's question
-- [194](bug-194-far-inputs-while-a-gate-fails.md): far players on lossy lines lost too many inputs while their gate failed (partly open)
-- [195](bug-195-a-whole-crowd-that-moshes.md): a crowd that all moshes was drawn too far out (partly open)
-- [196](bug-196-stale-ticks-in-fits.md): a crawling gate kept its players while its stale ticks came in fits
-- [197](bug-197-a-barrier-that-stayed.md): a client kept a barrier that had been taken away
-- [198](bug-198-status-and-a-shard-without-room.md): `status` said that all was well while a shard took no inputs for lack of room
-- [199](bug-199-a-refused-call-took-effect.md): a steward's call was refused with 401 and had taken effect, if they were dismissed just after it
-- [200](bug-200-the-door-of-another-world.md): a fan who had waited at the door of one world had every input refused in the next
-- [201](bug-201-the-consoles-search-stops-at-50.md): the console's search stopped at 50 players, and did not say so
-- [202](bug-202-three-small-faults-of-the-tools.md): three small faults of the operator's tools
-- [203](bug-203-a-first-step-lapses-at-once.md): a far player's first step after a quiet was ended at once, though they were heard
-- [204](bug-204-clocks-that-are-just-behind.md): `status` exited 0 while every fresh ticket was refused, if the clocks were 4 to 60 s behind
-- [205](bug-205-a-director-on-a-lossy-machine.md): a director on a machine that loses packets kept taking the lead, and ticks were late (partly open)
-- [206](bug-206-a-fan-at-the-door-and-good-tickets.md): a fan who waited at the door was ended with `BadTicket`, though every new ticket was good
-- [207](bug-207-held-keys-and-a-quick-upgrade.md): after a quick `upgrade`, every held key stood still
-- [208](bug-208-a-prune-during-an-upgrade.md): a `prune` during an `upgrade` left a history with a hole
-- [209](bug-209-upgrade-and-links-and-owners.md): `upgrade` moved linked disks into the folder, and gave the folders to whoever ran it
-- [210](bug-210-calls-past-a-hole.md): `replay --calls` listed no call past a lost file
-- [211](bug-211-up-on-every-interface.md): after `up --listen 0.0.0.0`, players on other computers had no partner
-- [212](bug-212-cues-after-the-clock-went-back.md): a performer's cues get no verdict after the venue's clock has gone back (open)
-- [213](bug-213-a-song-is-fetched-once.md): one failed fetch left a player without the whole song
-- [214](bug-214-up-just-after-a-kill.md): `up` was refused if it was started just after `kill -9`
-- [215](bug-215-a-wait-that-is-made-up.md): after a wait that was made up, answers were forgotten too soon
-- [216](bug-216-slow-control-disks.md): slow disks under most control replicas make ticks late (open)
-- [217](bug-217-a-performer-who-cannot-leave.md): a far performer who went on giving cues never left

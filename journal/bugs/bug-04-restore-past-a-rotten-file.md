@@ -1,0 +1,25 @@
+# Bug 4: one rotten bit, and `restore` dropped all later history
+
+**How it showed.** With one bit flipped in an old segment, `restore` went back to there, without any later player, ban or dismissal. In the first segment, or in an opening, it failed.
+
+**Cause.** A checkpoint had bodies, but only the tick events said whose they were, and who was banned. So every segment was needed.
+
+**Fix.** Each of history's checkpoints is stored with its *register*: the `Residents` and the schedule as of that tick. Every control replica works it out as it seals that tick, and the archive on duty asks
+for it, and stores no checkpoint without it. Where `restore` meets a lost or damaged file it goes on from the next sound checkpoint, and names the file. It does not pass a fork.
+The register follows the bodies in the same file, so the format is still the second.
+
+**Tests.** `a_restore_keeps_answers_calls_and_cues_though_the_first_segment_has_rotted`, `a_restore_needs_no_opening_that_has_rotted`, `a_history_that_ends_in_any_tick_has_the_residents_that_the_control_group_had`,
+and the stories `restore-hole` and `restore-rotten-segment`.
+
+**Cost.** Two inner messages. Each control replica encodes the register every 10 s, on the thread that seals. A checkpoint grows by its players' names, the bans and the record of calls. None of that was measured in a full house.
+
+**What we did not do.** The archive could have kept the register itself, by following what it writes. But one that takes over may be unable to read what came before: after a hole, or with a store on each machine.
+Damage after the last sound checkpoint still ends the history there, at most ten seconds early, and `restore` says so.
+
+**Review.** A history that e83258b wrote has no registers, so one rotten segment still ended a `restore` of it there, with exit code 0 and no word of bans. Now it goes on from the next segment if a later checkpoint has the bodies.
+Only the joins and calls in the damaged ticks are lost, which no other file has, and a set list that ran then is stopped. `restore` names those ticks and says to make their calls again, as it now does for a tail that it cannot use.
+The test is `a_restore_keeps_the_later_players_and_bans_of_e83258b_past_damage_and_names_the_ticks_that_are_lost`, and a world with three such gaps was run with 300 bots and restored again. The two tests that first showed the bug pass unchanged.
+`upgrade` also said that build e83258b replays the earlier history, which that build refuses to do once a later stretch has other rules. It now names this program.
+
+**Closed.** What was left is data that e83258b stored once. If the logs are there, `upgrade` saves it: the opening has every ban, and a later `restore` needs no earlier file. If only the store is left, the bytes are nowhere, and `restore`
+names exactly the ticks that are lost. `a_ban_in_a_rotten_segment_of_e83258b_is_named_by_restore_and_saved_by_upgrade` asserts both, in place of the expected failure. No code changed.

@@ -1,0 +1,30 @@
+import type { Standing } from "../wire/down.js";
+
+/** A player who need not ask again for this long hangs up meanwhile. */
+export const HANG_UP_FROM_MS = 10_000;
+
+/** Where a player stands in the queue. */
+export interface QueuePlace {
+  /** The next to get in has place 1. */
+  place: number;
+  /** A guess, by how fast the queue has lately moved. There is none if it has not. */
+  waitMs: number | undefined;
+}
+
+/** Waiting in the venue's queue. The venue keeps the place, so a session only has to say hello when it has been told to. */
+export class Queueing {
+  isWanted = false;
+  /** What the present gate last said. */
+  isCalled: boolean | undefined;
+  mustHangUp = false;
+  /** No gate is dialled before this. */
+  awayUntil = 0;
+  place: QueuePlace | undefined;
+
+  /** Returns the place, if that is news. */
+  note({ place, waitS }: Standing): QueuePlace | undefined {
+    const waitMs = waitS * 1000 || undefined;
+    if (place === 0 || (place === this.place?.place && waitMs === this.place.waitMs)) return undefined;
+    return (this.place = { place, waitMs });
+  }
+}

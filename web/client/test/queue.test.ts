@@ -1,0 +1,26 @@
+import { expect, test } from "vitest";
+import { Session } from "../src/session/session.js";
+import { MS } from "../src/session/units.js";
+
+function told(againMs: number) {
+  const session = new Session("ticket", 1n, { handshakeTrips: 1, pumpEvery: 0 });
+  session.queueing.isWanted = true;
+  session.connectionAction(0);
+  expect(session.transmit(0)[0]).toMatchObject({ purpose: "Queue" });
+  const events = session.receive(0, [{ kind: "Queued", attempt: 1, place: 70, waitS: 9, againMs }]);
+  expect(events).toEqual([{ kind: "queued", place: 70, waitMs: 9_000 }]);
+  return session;
+}
+
+test("a player near the front is silent on their connection until they are to ask again", () => {
+  const session = told(3_000);
+  expect([session.nextWake, session.connectionAction(3_000 * MS)]).toEqual([3_000 * MS, undefined]);
+  expect(session.transmit(3_000 * MS)[0]).toMatchObject({ purpose: "Queue", attempt: 1 });
+});
+
+test("a player far back hangs up, and dials again when they were told to", () => {
+  const session = told(60_000);
+  expect([session.connectionAction(0), session.nextWake]).toEqual(["hangUp", 60_000 * MS]);
+  expect(session.connectionAction(60_000 * MS)).toBe("dial");
+  expect(session.transmit(60_000 * MS)[0]).toMatchObject({ purpose: "Queue", attempt: 2 });
+});

@@ -1,0 +1,156 @@
+// Who a visitor is, from one page to the next: names, bans, invitations and friends.
+import type { Browser, BrowserContext, BrowserContextOptions, Page } from "playwright-core";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import type { Quayside } from "../venue/src/main.js";
+import { launchChromium } from "./chromium.js";
+import { Demo, PATIENCE_MS } from "./demo.js";
+import { eventually, openPage, PHONE, press } from "./pages.js";
+
+declare const quayside: Quayside;
+
+vi.setConfig({ testTimeout: PATIENCE_MS, hookTimeout: PATIENCE_MS });
+let demo: Demo, chromium: Browser;
+beforeAll(async () => {
+  [demo, chromium] = await Promise.all([Demo.start(0), launchChromium()]);
+});
+afterAll(() => Promise.all([chromium?.close(), demo?.stop()]));
+
+/** Each has storage of its own, as another person's browser has. */
+async function newBrowser(options?: BrowserContextOptions): Promise<BrowserContext> {
+  const context = await chromium.newContext({ deviceScaleFactor: 0.5, ...options });
+  onTestFinished(() => context.close());
+  return context;
+}
+
+const visit = async (query: string, browser?: BrowserContext) =>
+  openPage(browser ?? (await newBrowser()), `${demo.url}/venue/?quality=0&${query}`, PHONE);
+
+/** Waits until the page is playing, and gives its player as the venue has them. */
+async function whoIs(page: Page) {
+  const look = () => {
+    const me = "quayside" in window && document.body.dataset.state === "playing" && quayside.world.me;
+    const person = me && quayside.world.directory.who(me.body);
+    return me && person
+      ? { ...person, player: String(person.player), body: me.body, x: me.x, y: me.y }
+      : undefined;
+  };
+  return (await (await page.waitForFunction(look, undefined, { polling: 200 })).jsonValue())!;
+}
+
+async function comeInAgain(page: Page, label: string, value: string) {
+  if (!(await page.isVisible("dialog"))) await press(page, "Menu");
+  const field = page.getByRole("dialog").getByLabel(label);
+  await (label === "Come in as" ? field.selectOption(value) : field.fill(value));
+  await press(page, "Come in again");
+}
+
+const bodiesOf = (player: string) => demo.ask(`v1/players?player=${player}`);
+const metres = (one: { x: number; y: number }, other: typeof one) =>
+  Math.hypot(one.x - other.x, one.y - other.y);
+
+test("a first visit asks for a name, once, and typing it moves nobody", async () => {
+  const page = await visit("");
+  const before = await whoIs(page);
+  await page.getByLabel("What is your name?").pressSequentially("Wes Adams");
+  await press(page, "Use it");
+  await page.waitForURL(/name=/);
+  const after = await whoIs(page);
+  expect([after.name, after.player, metres(before, after) < 4]).toEqual(["Wes Adams", before.player, true]);
+
+  await page.goto(`${demo.url}/venue/?quality=0`);
+  expect(await whoIs(page)).toMatchObject({ name: "Wes Adams", body: after.body });
+  expect(await page.isVisible("#welcome")).toBe(false);
+});
+
+test("neither a name that is too long nor closed doors put a fan out", async () => {
+  const page = await visit("name=Ann");
+  const { body, player } = await whoIs(page);
+  await comeInAgain(page, "Your name", "Ж".repeat(28));
+  await page.getByText(/You stay as you were.*name.*48/).waitFor();
+  await demo.operate("close-doors");
+  onTestFinished(() => demo.operate("open-doors"));
+  await page.getByRole("dialog").getByLabel("Your name").fill("Ann");
+  await comeInAgain(page, "Come in as", "spectator");
+  await page.getByText("You stay as you were. The doors are closed").waitFor();
+  expect(await whoIs(page)).toMatchObject({ body });
+
+  await page.getByLabel("Come in as").selectOption("fan");
+  await comeInAgain(page, "Your name", "Anna");
+  await page.waitForURL(/Anna/);
+  expect(await whoIs(page)).toMatchObject({ player, name: "Anna" });
+});
+
+test("no body is left standing by Back after a new name, nor by becoming a spectator", async () => {
+  const page = await visit("name=Old");
+  const { player } = await whoIs(page);
+  await comeInAgain(page, "Your name", "New");
+  await page.waitForURL(/New/);
+  await whoIs(page);
+  await page.goBack();
+  expect(await whoIs(page)).toMatchObject({ player, name: "Old" });
+  expect(await demo.ask("v1/players?name=New")).toEqual([]);
+
+  await comeInAgain(page, "Come in as", "spectator");
+  await page.locator('[data-role="spectator"][data-state="playing"]').waitFor({ state: "attached" });
+  await eventually(() => bodiesOf(player)).toEqual([]);
+});
+
+test("a ban holds in that browser, with a new look and in a new tab", async () => {
+  const page = await visit("name=Eve");
+  const { player } = await whoIs(page);
+  await demo.operate("ban", player);
+  await page.getByText("banned you").waitFor();
+  await comeInAgain(page, "Your look", "moustache");
+  await page.waitForURL(/moustache/);
+  await page.getByText("banned you").waitFor();
+  await (await visit("name=Evelyn", page.context())).getByText("banned you").waitFor();
+  await eventually(() => demo.ask("v1/players?name=Eve")).toEqual([]);
+});
+
+test("an invitation outlasts a new name, its marker a reload, and without its sender it leads to the pit", async () => {
+  const ann = await visit("name=Fay&area=20,140,21,141");
+  await eventually(() => ann.inputValue("#invitation")).toContain("?beside=");
+  const invitation = new URL(await ann.inputValue("#invitation")).search.slice(1);
+  await comeInAgain(ann, "Your name", "Faye");
+  await ann.waitForURL(/Faye/);
+  const sender = await whoIs(ann);
+  expect(metres(sender, { x: 20, y: 140 })).toBeLessThan(5);
+
+  const bob = await visit(invitation);
+  expect(metres(sender, await whoIs(bob))).toBeLessThan(4);
+  await bob.waitForURL((url) => !url.searchParams.has("beside"));
+  await bob.reload();
+  await bob.locator("#tags .friend").getByText("Faye").waitFor();
+  await bob.close();
+
+  await press(ann, "Leave");
+  await eventually(() => bodiesOf(sender.player)).toEqual([]);
+  await ann.close();
+  const late = await visit(invitation);
+  await late.getByText("Your friend is not in the venue").waitFor();
+  const { x, y } = await whoIs(late);
+  expect([70 < x && x < 130, 10 < y && y < 70]).toEqual([true, true]);
+});
+
+test("Surf on open ground gives the reason, and the fan stays where they are", async () => {
+  const page = await visit("name=Gus&area=180,140,181,141");
+  const before = await whoIs(page);
+  await page.getByRole("button", { name: "Surf" }).click();
+  await page.getByText("Too few people are close enough").waitFor();
+  await page.locator("#notice").waitFor({ state: "hidden" });
+  expect(await page.locator("button.on").count()).toBe(0);
+  expect(metres(before, await whoIs(page))).toBeLessThan(0.05);
+});
+
+test.for([true, false])("at 320 px every button is on the screen (touch: %s)", async (hasTouch) => {
+  const page = await visit("role=performer", await newBrowser({ hasTouch, isMobile: hasTouch }));
+  await whoIs(page);
+  const cutOff = await page.locator(":not(#tags) > button:visible").evaluateAll((buttons) =>
+    buttons.flatMap((button) => {
+      const { left, top, right, bottom } = button.getBoundingClientRect();
+      return left < 0 || top < 0 || right > innerWidth || bottom > innerHeight ? [button.textContent] : [];
+    }),
+  );
+  expect(cutOff).toEqual([]);
+  expect(await page.getByText(/runs past the ring.*to look/).isVisible()).toBe(hasTouch);
+});

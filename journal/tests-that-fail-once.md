@@ -63,3 +63,18 @@ A review read every change to an existing test or check from 0b2181b5 to 2244c5d
 
 **On a quiet computer** the whole of `.ci/run` then passed in 25 minutes, with its first build already made, and `./test quick` in 101 s after a one-line change to the gate. The process tests passed a second time.
 The browser tests did not: `queue.test.ts` called a director before the demo had started one. Every test's first call now waits until one answers.
+
+## Each test alone
+
+Four runs of CI were then refused, each for another test. Tests of one program still shared a machine's ports: a cluster's are reserved only while the process that planned them lives,
+and every copy of a fixture names the same ones. They also shared a process, so one test's fork held another's locks until it ran its program.
+
+| Option | Verdict |
+|---|---|
+| A loopback address for each test that restarts parts | Mends the tests that were thought of. Fixtures and `up` name 127.0.0.1, and forks still hold locks |
+| A network namespace for each test's thread | Needs root, and forks still hold locks |
+| `cargo nextest` | A process for each test, but one more thing to install, and the ports are still shared |
+| **A process, a network namespace and a temporary folder for each: `tools/each-alone`** | Chosen. It also counts the tests that run `upgrade` among the four at once, names a test that hangs, and prints each failure's output whole |
+
+Disks stay real, and four clusters still run at once. Property tests and the audit drew new cases in every run, so a run could fail for a bug that had nothing to do with the change. `./test` now fixes their seeds.
+`.ci/run` goes on after the lints have failed, and ends with every failure's name and first lines.

@@ -5,6 +5,8 @@ logs=${target:?}/test-logs
 declare -A running_names=() started_at=()
 failed=()
 export NO_COLOR=1
+# A script that runs several of these sets that, and tells of all their failures at its own end.
+[ -n "${QUAYSIDE_TELL_LATER:-}" ] || rm -f "$logs/failed"
 # One at a time on a small machine, as most of them use several cores.
 most_at_once=$((($(nproc) + 3) / 4))
 
@@ -41,12 +43,31 @@ report() {
     echo "== $name FAILED in $took s"
     cat "$logs/$name.log"
     failed+=("$name")
+    echo "$name" >>"$logs/failed"
   fi
+}
+
+# Prints the name and first lines of each failure in the output $1: Rust's, vitest's and the audit's. Or else its end.
+first_lines() {
+  { grep -a -A 4 -E "^---- .* stdout ----$|^thread '.* panicked at |^ *FAIL(ED)? |^error(\[E[0-9]+\])?: |^timeout: " "$1" || tail -n 12 "$1"; } |
+    sed -n '1,60p' | cut -c 1-240
+  grep -a -E '^test .* FAILED' "$1" || true
+}
+
+# Prints what failed, of every job that has ended.
+tell_failures() {
+  local name
+  [ -s "$logs/failed" ] || return 0
+  while read -r name; do
+    echo "== What failed in $name"
+    first_lines "$logs/$name.log"
+  done <"$logs/failed"
 }
 
 # Waits for every job, and fails if any did.
 finish() {
   wait_until_fewer_than 1
+  [ -n "${QUAYSIDE_TELL_LATER:-}" ] || tell_failures
   [ ${#failed[@]} = 0 ] || fail "Failed: ${failed[*]}. All output is in $logs."
   echo "All passed in $SECONDS s."
 }

@@ -89,6 +89,31 @@ test("a banned fan reads what was written for them and never the private reason,
   );
 });
 
+test("a dismissed steward's ban is not sent again by whoever signs in next, and names are hidden meanwhile", async () => {
+  const [{ player }, page] = await Promise.all([fan(11, { name: "Hal" }), openConsole()]);
+  await page.fill("#search", "hal");
+  await press(page, `Hal #${player}`);
+  let bans = 0;
+  await page.route("**/v1/bans/-*", (route) => (bans++ ? route.continue() : route.fulfill({ status: 401 })));
+  await press(page, "Ban");
+  await press(page, "Ban them");
+  await page.locator("#sign-in").waitFor();
+  expect(await page.isVisible("#player-name")).toBe(false);
+  await page.fill("#token", demo.token);
+  await press(page, "Open the console");
+  await eventually(() => page.textContent("#toast")).toContain("Not done: your token was refused");
+  expect(bans).toBe(1);
+});
+
+test("Escape calls off a move", async () => {
+  const [{ player }, page] = await Promise.all([fan(12, { name: "Ivy" }), openConsole()]);
+  await page.fill("#search", "ivy");
+  await press(page, `Ivy #${player}`);
+  await press(page, "Move");
+  await page.keyboard.press("Escape");
+  expect(await page.getAttribute("#player-move", "aria-pressed")).toBe("false");
+});
+
 test("a fan who has left is not said to have been removed", async () => {
   const [{ client, player }, page] = await Promise.all([fan(10, { name: "Cy" }), openConsole()]);
   await page.fill("#search", "cy");

@@ -42,6 +42,12 @@ function ask(site: string, path: string, bearer: string, call?: unknown) {
   });
 }
 
+/** A pixel of the page, so far right of and below the middle of the map. */
+async function onMap(page: Page, right: number, down: number): Promise<[number, number]> {
+  const { x, y, width, height } = (await page.locator("#map").boundingBox())!;
+  return [x + width / 2 + right, y + height / 2 + down];
+}
+
 const board = async (): Promise<Board> => (await ask(demo.url, "board", token)).json();
 
 test("a console opens from the configuration file, only to the operator's token, and cannot kill", async () => {
@@ -58,9 +64,11 @@ test("a console opens from the configuration file, only to the operator's token,
   expect(await (await ask(site, "call", token, { kill: "sim-0" })).text()).toContain("only the demo");
 
   const page = await open(site);
-  await page.fill("#token", "guess");
-  await press(page, "Open the console");
-  await page.getByText("not this cluster's token").waitFor();
+  for (const wrong of ["guess", `“${token}\u200b”`]) {
+    await page.fill("#token", wrong);
+    await press(page, "Open the console");
+    await page.getByText("not this cluster's token").waitFor();
+  }
   await page.fill("#token", token);
   await press(page, "Open the console");
   await eventually(() => figure(page, "bodies")).toBe(BOTS);
@@ -103,20 +111,21 @@ test("an operator closes the doors, and draws, moves and removes a barrier", asy
   await eventually(() => figure(page, "bodies")).toBe(BOTS);
   await press(page, "Fit venue");
   await press(page, "New barrier");
-  await drag([200, 250], [260, 260]);
+  await drag(await onMap(page, -70, -77), await onMap(page, -10, -67));
   expect(await barrier()).toBeUndefined();
   await press(page, "Apply");
   await page.getByText("A barrier has changed").waitFor();
   const drawn = (await barrier())!;
 
-  await page.mouse.click(230, 255);
-  await drag([230, 255], [230, 300]);
+  const [from, to] = [await onMap(page, -40, -72), await onMap(page, -40, -27)];
+  await page.mouse.click(...from);
+  await drag(from, to);
   await press(page, "Apply");
   await page.getByText("A barrier has changed").nth(1).waitFor();
   const moved = (await barrier())!;
   expect([moved[0], moved[1] < drawn[1] - 10]).toEqual([drawn[0], true]);
 
-  await page.mouse.click(230, 300);
+  await page.mouse.click(...to);
   await press(page, "Remove");
   await press(page, "Remove it");
   await eventually(barrier).toBeUndefined();
@@ -131,6 +140,8 @@ test("a steward finds a player by name and by clicking, moves, bans and unbans t
   const name = "<img src=x> Eve";
   const ticket = run("ticket", ...config, "--player", "77777", "--name", name);
   const client = new Client({ ...(await demo.admit(1)), ticket });
+  // A body that is left behind stays for 90 s, and later tests count them.
+  onTestFinished(() => client.leave().catch(() => client.close()));
   const ended = new Promise((resolve) => client.subscribe((it) => it.kind === "ended" && resolve(it.reason)));
   await eventually(() => client.body).toBeDefined();
 
@@ -142,7 +153,7 @@ test("a steward finds a player by name and by clicking, moves, bans and unbans t
   await press(page, `${name} #77777`);
   await press(page, "Fit venue");
   await press(page, "Move");
-  const farCorner = [100, 160] as const;
+  const farCorner = await onMap(page, -170, -167);
   await page.mouse.click(...farCorner);
   await page.getByText("has been moved").waitFor();
 
@@ -168,6 +179,41 @@ test("a steward finds a player by name and by clicking, moves, bans and unbans t
   await press(page, "Unban them");
   await page.getByText("may come in again").waitFor();
   expect(run("operate", ...config, "bans")).toContain("Nobody");
+});
+
+test.for([420, 1000, 1600])(
+  "the map stays where it is whatever the headline says, at %i px",
+  async (width) => {
+    const page = await openPage(browser, `${demo.url}/console/#${token}`, { width, height: 600 });
+    await eventually(() => figure(page, "bodies")).toBe(BOTS);
+    const before = await page.locator("#map").boundingBox();
+    const json = await board();
+    json.parts[0]!.alarm = "the results of two machines differ, ".repeat(8);
+    await page.route("**/console/board*", (route) => route.fulfill({ json }));
+    await page.locator("#verdict").getByText("Alarm from").waitFor();
+    expect(await page.locator("#map").boundingBox()).toEqual(before);
+    await page.unrouteAll({ behavior: "wait" });
+  },
+);
+
+test("a map that has stopped, and a page whose program hangs, say that they are old", async () => {
+  const page = await open(`${demo.url}/console/#${token}`);
+  await eventually(() => figure(page, "bodies")).toBe(BOTS);
+  const body = Buffer.from(await (await ask(demo.url, "overview", token)).arrayBuffer());
+  await page.route("**/console/overview*", (route) => route.fulfill({ body }));
+  await page.locator("#verdict").getByText("the map is old").waitFor();
+
+  // So that a late tick cannot leave a complaint of its own in the headline.
+  const calm = await board();
+  Object.assign(calm.source, { worstLagMs: 320 });
+  calm.past.stages = [];
+  calm.parts.forEach((it) => (it.health = "ready"));
+  let hangs = false;
+  await page.route("**/console/board*", (route) => (hangs ? undefined : route.fulfill({ json: calm })));
+  await page.locator("#verdict").getByText("worst of the last 5 s: 320 ms").waitFor();
+  hangs = true;
+  await page.locator("#verdict").getByText("what is shown is old").waitFor();
+  expect(await page.innerText("#parts-words")).toBe("not known now");
 });
 
 test("a search that may have been cut short says so", async () => {
@@ -265,4 +311,16 @@ test("a recording shows the same picture of a tick however it is reached", async
   await eventually(async () => (await picture()) === before).toBe(true);
   expect(await page.innerText("#verdict")).toBe("Recording");
   expect(await page.isVisible("#doors")).toBe(false);
+});
+
+test("a pruned recording starts where its history does", async () => {
+  const segments = () => readdirSync(join(demo.folder, "history/segments")).length;
+  await eventually(segments).toBeGreaterThan(2 * SEGMENTS_TO_A_CHECKPOINT);
+  execFileSync(join(BUILD, "quayside"), ["prune", demo.folder, "--older-than", "0s"]);
+  const page = await open(await serve("replay", demo.folder, "--serve"));
+  await eventually(() => figure(page, "tick")).toBeGreaterThan(300);
+  const first = Number(await page.getAttribute("#seek", "min"));
+  expect(first).toBeGreaterThan(300);
+  await page.locator("#seek").press("Home");
+  await eventually(() => figure(page, "tick")).toBe(first);
 });

@@ -18,6 +18,7 @@ function askForToken(): Promise<unknown> {
   const [dialog, input] = [byId<HTMLDialogElement>("sign-in"), byId<HTMLInputElement>("token")];
   byId("token-refused").hidden = !sessionStorage.getItem(TOKEN);
   dialog.onsubmit = () => sessionStorage.setItem(TOKEN, input.value.trim());
+  byId<HTMLDialogElement>("question").close("");
   if (!dialog.open) dialog.showModal();
   return new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
 }
@@ -27,13 +28,20 @@ class Unanswered extends Error {}
 
 async function request(path: string, init: RequestInit = {}): Promise<Response> {
   for (;;) {
-    const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN) ?? ""}` };
+    // What was pasted may hold characters that no header can. It is then refused like any wrong token.
+    const token = (sessionStorage.getItem(TOKEN) ?? "").replace(/[^ -~]/g, "?");
+    const headers = { Authorization: `Bearer ${token}` };
     const response = await fetch(`../api/${path}`, { ...init, headers }).catch(() => {
       throw new Unanswered("The console's program does not answer. Start it again.");
     });
     if (response.ok) return response;
     if (response.status >= 500) throw new Unanswered(await response.text());
     if (response.status !== 401) throw new Error(await response.text());
+    // Somebody else may sign in next, so only a question is asked again.
+    if (init.method) {
+      void askForToken();
+      throw new Error("your token was refused.");
+    }
     await askForToken();
   }
 }
@@ -93,7 +101,7 @@ async function send<Answer>(
     toast("Asking the cluster…");
     const response = await request(path, {
       method,
-      body: typeof body === "string" ? body : JSON.stringify(body),
+      body: body instanceof Blob || typeof body === "string" ? body : JSON.stringify(body),
     });
     toast(typeof done === "string" ? done : done(await response.json()));
     return true;

@@ -8,7 +8,7 @@ export const FINAL_WITHIN_MS = 400;
 export type Rect = [number, number, number, number];
 
 export interface Board {
-  source: Live | { kind: "recording"; last: number };
+  source: Live | { kind: "recording"; first: number; last: number };
   venue: FloorPlan;
   /** By lot: its owner, and then its understudies. */
   cast: string[][];

@@ -38,6 +38,7 @@ function followLive(screen: Screen) {
       await Promise.allSettled(panels.map((it) => it.refresh()));
   });
   void repeat(BOARD_EVERY_MS, async () => screen.showBoard(await fetchBoard()));
+  void repeat(BOARD_EVERY_MS, async () => screen.checkAge());
   void repeat(CROWD_EVERY_MS, async () => {
     screen.showCrowd(await fetchOverview(screen.map.colouring === "pressure" ? "pressure" : ""));
   });
@@ -68,5 +69,5 @@ async function firstBoard(): Promise<Board> {
 void firstBoard().then((board) => {
   const screen = new Screen(board);
   if (board.source.kind === "live") followLive(screen);
-  else playRecording(screen, new Playhead(board.source.last));
+  else playRecording(screen, new Playhead(board.source.first, board.source.last));
 });

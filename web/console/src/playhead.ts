@@ -6,17 +6,22 @@ const LONGEST_STRIDE_MS = 250;
 
 /** Where a recording is, and the controls that move it. */
 export class Playhead {
-  private position = 1;
+  private position: number;
   private playing = true;
   private moved = performance.now();
   private readonly slider = byId<HTMLInputElement>("seek");
 
-  constructor(private readonly last: number) {
+  constructor(
+    first: number,
+    private readonly last: number,
+  ) {
+    this.position = first;
+    this.slider.min = `${first}`;
     this.slider.max = `${last}`;
     this.slider.oninput = () => this.moveTo(this.slider.valueAsNumber);
     this.slider.onpointerdown = this.slider.onkeydown = () => this.play(false);
     byId("play").onclick = () => {
-      if (this.position >= last) this.moveTo(1);
+      if (this.position >= last) this.moveTo(first);
       this.play(!this.playing);
     };
   }

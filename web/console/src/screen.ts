@@ -11,12 +11,16 @@ type Verdict = [tone: "good" | "warn" | "bad" | "plain", words: string];
 /** As far back as the parts' own `worst_lag_ms` goes. */
 const LATELY_TICKS = 5 * TICKS_PER_SECOND;
 const MOST_NAMED = 3;
+/** Boards come every second, and pictures more often. */
+const OLD_AFTER_MS = 5000;
 
 /** The whole page. It does not know where its boards and overviews come from. */
 export class Screen {
   readonly map: VenueMap;
   private readonly parts = new Parts((node) => this.map.light(node));
   private overview = NOBODY;
+  private boardCame = performance.now();
+  private crowdMoved = performance.now();
 
   constructor(private board: Board) {
     document.body.dataset.source = board.source.kind;
@@ -25,18 +29,29 @@ export class Screen {
   }
 
   showBoard(board: Board) {
-    this.board = board;
+    [this.board, this.boardCame] = [board, performance.now()];
+    document.body.toggleAttribute("data-old", false);
     this.map.showBoard(board);
     this.parts.show(board, this.map.lots);
     showCharts(board.past);
     const news = board.past.news.map(([tick, words]) => make("li", make("time", clock(tick)), words));
     byId("news").replaceChildren(...news);
     if (board.source.kind === "live") offerDoors(board.source);
-    pronounce(judge(board, this.overview));
+    pronounce(judge(board, this.overview, performance.now() - this.crowdMoved > OLD_AFTER_MS));
+  }
+
+  /** A request that hangs says nothing, so a live page calls this by the clock. */
+  checkAge() {
+    if (performance.now() - this.boardCame < OLD_AFTER_MS) return;
+    document.body.toggleAttribute("data-old", true);
+    write("parts-words", "not known now");
+    if (byId("verdict").dataset.tone !== "bad")
+      pronounce(["bad", "The console's program does not answer, so what is shown is old."]);
   }
 
   showCrowd(overview: Overview) {
     const [wasEmpty, { ids, sizes, cuts, tick }] = [this.map.lots.size === 0, overview];
+    if (tick !== this.overview.tick || ids.length === 0) this.crowdMoved = performance.now();
     this.overview = overview;
     this.map.showCrowd(overview);
     if (wasEmpty) this.parts.show(this.board, this.map.lots);
@@ -51,6 +66,7 @@ export class Screen {
 
 export function pronounce([tone, words]: Verdict) {
   byId("verdict").dataset.tone = tone;
+  byId("verdict").title = words;
   write("verdict", words);
 }
 
@@ -59,12 +75,16 @@ function offerDoors({ closed }: Live) {
   byId("doors").onclick = () => call({ closed: !closed }, (words: string) => words);
 }
 
-function judge(board: Board, overview: Overview): Verdict {
-  if (board.source.kind === "live") return judgeLive(board, board.source);
+function judge(board: Board, overview: Overview, isMapOld: boolean): Verdict {
+  if (board.source.kind === "live") return judgeLive(board, board.source, isMapOld);
   return overview.differs ? ["bad", "This replay differs from the log's digest"] : ["plain", "Recording"];
 }
 
-function judgeLive({ parts, past }: Board, { worstLagMs, overloaded, closed }: Live): Verdict {
+function judgeLive(
+  { parts, past }: Board,
+  { worstLagMs, overloaded, closed }: Live,
+  isMapOld: boolean,
+): Verdict {
   const alarmed = parts.find((part) => part.alarm);
   if (alarmed) return ["bad", `Alarm from ${alarmed.name}: ${alarmed.alarm}`];
   if (parts.every((part) => part.health === "down"))
@@ -73,7 +93,7 @@ function judgeLive({ parts, past }: Board, { worstLagMs, overloaded, closed }: L
   // The directors count a tick that is still awaited. The stages count the gates too.
   const lag = Math.ceil(Math.max(worstLagMs, worstLag(past.stages.slice(-LATELY_TICKS)) ?? 0));
   const [lost, resting] = [troubles(parts, ["down", "hung"]), troubles(parts, ["starting", "draining"])];
-  const notes = `${overloaded ? " · overloaded" : ""}${closed ? " · doors closed" : ""}`;
+  const notes = `${overloaded ? " · overloaded" : ""}${closed ? " · doors closed" : ""}${isMapOld ? " · the map is old" : ""}`;
   if (lag > FINAL_WITHIN_MS)
     return ["bad", `${lost}${resting}Late · worst of the last 5 s: ${count(lag)} ms${notes}`];
   const tone = lost ? "bad" : resting || notes ? "warn" : "good";

@@ -40,7 +40,8 @@ export class SetList {
     const file = byId<HTMLInputElement>("set-file");
     byId("set-run").onclick = () => file.click();
     file.onchange = async () => {
-      const list = await file.files?.[0]?.text();
+      // It goes as it was saved. The cluster says if that is not text.
+      const list = file.files?.[0];
       file.value = "";
       if (list !== undefined) await this.tell("PUT", "set-list", list, "The set list starts in two seconds.");
     };

@@ -25,7 +25,7 @@ pub struct Board {
 #[serde(tag = "kind", rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub enum Source {
     Live { closed: bool, overloaded: bool, may_kill: bool, worst_lag_ms: Option<f64> },
-    Recording { last: Tick },
+    Recording { first: Tick, last: Tick },
 }
 
 /// In metres.

@@ -83,7 +83,7 @@ impl Recording {
         let assignment = in_force(&self.index.assignments, tick).cloned().unwrap_or_default();
         let nodes = BTreeSet::from_iter(assignment.by_lot.iter().flat_map(LotAssignment::nodes));
         Ok(Reply::json(&Board {
-            source: Source::Recording { last: self.last() },
+            source: Source::Recording { first: self.first(), last: self.last() },
             venue: FloorPlan::of(in_force(&self.index.venues, tick).context("the history has no venue")?),
             assignment: board::names(&assignment),
             parts: nodes.into_iter().map(|node| Part::new(Address::Sim(node), Health::Unknown)).collect(),
@@ -97,6 +97,10 @@ impl Recording {
         Ok(bytes(Overview::of_still(tick, &still).encode(differs)))
     }
 
+    fn first(&self) -> Tick {
+        self.index.opening.next()
+    }
+
     /// The last that the projector can show.
     fn last(&self) -> Tick {
         self.index.last - 1
@@ -106,7 +110,7 @@ impl Recording {
 impl Route for Recording {
     fn answer(&self, request: &Request) -> Option<Reply> {
         let asked = request.query.strip_prefix("tick=").and_then(|tick| tick.parse().ok());
-        let tick = Tick(asked.unwrap_or(0)).min(self.last()).max(self.index.opening.next());
+        let tick = Tick(asked.unwrap_or(0)).min(self.last()).max(self.first());
         let reply = match request.path.as_str() {
             BOARD => self.board(tick),
             OVERVIEW => self.overview(tick),

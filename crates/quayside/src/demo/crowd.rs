@@ -4,6 +4,8 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::bail;
+use quayside_cluster::protocol::calls::Action;
+use quayside_cluster::protocol::set_list::SetCommand;
 use quayside_server::api::cues::{Programme, SetProgress};
 use quayside_server::api::replies::Record;
 use quayside_server::launcher::{Child, Home};
@@ -60,12 +62,12 @@ impl Crowd {
                 let since = (set.position_s * TICKS_PER_SECOND as f64).round() as i64;
                 self.follow(set.item, Tick(programme.tick.saturating_add_signed(-since)))?;
             }
-            None if self.playing.is_none() => {
+            None if self.playing.is_none() && !self.was_stopped() => {
                 let (api, list) = (&self.operator.api, set_list::to_toml(self.middle));
                 let loaded = api.forward("PUT", "rules", None, quayside_rules::GAMES);
                 let _ = loaded.and_then(|_| api.call::<Record>("PUT", "set-list", &list));
             }
-            // They stay for a pause, or for somebody else's set list.
+            // They stay for a pause, after a stop, or for somebody else's set list.
             _ if self.playing.is_none() => {
                 let bots =
                     self.start_bots(&Stint { songs: 0..SONGS, missed_s: 0.0 }, wall_time() + COUNT_IN)?;
@@ -74,6 +76,13 @@ impl Crowd {
             _ => {}
         }
         Ok(())
+    }
+
+    /// A list that has run out begins again, but not one that somebody has stopped.
+    fn was_stopped(&self) -> bool {
+        let stop = Action::Set(SetCommand::Stop).to_string();
+        let calls = self.operator.api.call::<Vec<Record>>("GET", "calls?all=1", "").unwrap_or_default();
+        calls.iter().any(|call| call.action == stop && call.refused.is_none())
     }
 
     /// Starts the bots anew if their script does not have this song from this tick. They find their bodies again.

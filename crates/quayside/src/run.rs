@@ -53,6 +53,7 @@ impl Options {
         }
         logging::never_block()?;
         let home = Home(data);
+        let _in_use = part.and_then(|_| home.enter());
         match (part, machine) {
             (Some(me), _) => quayside_server::run(Launch {
                 config: Config::load(&config)?.at_home_as(&home.0, me)?,

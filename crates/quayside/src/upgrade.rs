@@ -1,3 +1,4 @@
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -43,19 +44,18 @@ impl Options {
             println!("{} is up to date.", data.display());
             return Ok(ExitCode::SUCCESS);
         };
-        println!(
-            "{} now holds {lineage}, with {bodies} bodies. It goes on after tick {opens_after}.",
+        let replayer = earlier_build.map_or("this program".into(), |build| format!("build {build}"));
+        let mut report = format!(
+            "{} now holds {lineage}, with {bodies} bodies. It goes on after tick {opens_after}.\nIt was {account}\n\
+             The history before that stays, with every accepted input, and {replayer} replays it.\n",
             data.display()
         );
-        println!("It was {account}");
-        let replayer = earlier_build.map_or("this program".into(), |build| format!("build {build}"));
-        println!("The history before that stays, with every accepted input, and {replayer} replays it.");
         if shards.or(replicas).is_some() {
-            println!(
-                "On several machines, each needs the new cluster.toml and its keys too, as in its bundle."
-            );
+            report +=
+                "On several machines, each needs the new cluster.toml and its keys too, as in its bundle.\n";
         }
-        println!("The old disks are kept in {}.", old_parts.display());
+        // It has been done, even if that cannot be said.
+        let _ = writeln!(io::stdout(), "{report}The old disks are kept in {}.", old_parts.display());
         Ok(ExitCode::SUCCESS)
     }
 }

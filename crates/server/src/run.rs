@@ -1,6 +1,7 @@
 //! Starting one part in this process.
 
-use std::fs::File;
+use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Context;
 use quayside_cluster::Address;
@@ -8,9 +9,11 @@ use quayside_director::Director;
 use quayside_placement::{Planner, Sizing};
 use quayside_sim::{Rollback, Sim};
 
-use crate::files::{Files, is_out_of_space};
+use crate::files::{Files, OwnFolder, is_out_of_space};
 use crate::process::{Priority, allow_many_sockets};
 use crate::{Launch, Shell, drive, misuse};
+
+const LOOK_AT_THE_FOLDER_EVERY: Duration = Duration::from_millis(250);
 
 pub fn run(launch: Launch) -> anyhow::Result<()> {
     let Launch { me, ref data, .. } = launch;
@@ -21,10 +24,12 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
     made.or_else(|error| if is_out_of_space(&error) { Ok(()) } else { Err(error) }).with_context(|| {
         misuse!("cannot make {}; give --data a folder that you can write to", data.display())
     })?;
-    // Only so that `up` can see it. What must have one writer has a lock of its own.
-    let _in_use = File::open(data).inspect(|folder| _ = folder.try_lock_shared());
     allow_many_sockets();
+    let is_held = keep_to(data, me)?;
     let Some(shell) = Shell::open(launch)? else { return Ok(()) };
+    if !is_held {
+        keep_to(&shell.launch.data, me)?;
+    }
     tracing::info!(part = %me, time = shell.now().0, "started");
     match me {
         Address::Log(group, replica) => crate::log::run(shell, group, replica),
@@ -43,4 +48,23 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
 
         Address::Archive(id) => crate::archive::run(shell, id),
     }
+}
+
+/// False if the folder is not there. A part with a disk ends if another folder is put in its place, as it would read from that.
+fn keep_to(folder: &Path, me: Address) -> std::io::Result<bool> {
+    let Some(own) = OwnFolder::hold(folder) else { return Ok(false) };
+    let name = folder.display().to_string();
+    let watch = move || {
+        while !own.has_been_replaced() {
+            std::thread::sleep(LOOK_AT_THE_FOLDER_EVERY);
+        }
+        tracing::error!("another folder has been put in place of {name}; start {me} again to run from that");
+        // The log is written by a thread of its own.
+        std::thread::sleep(LOOK_AT_THE_FOLDER_EVERY / 5);
+        std::process::exit(1)
+    };
+    if me.has_disk() {
+        std::thread::Builder::new().name("folder".into()).spawn::<_, ()>(watch)?;
+    }
+    Ok(true)
 }

@@ -428,9 +428,13 @@ fn an_upgrade_that_is_killed_or_fails_leaves_the_folder_as_it_was() {
     let old = contents(&show);
 
     let mut killed_midway = 0;
-    for sign in
-        ["", "scratch", "parts/control-0/log", "parts/archive-2/outbox", "history/segments/000000002520.bin"]
-    {
+    for sign in [
+        "",
+        "parts/scratch",
+        "parts/control-0/log",
+        "parts/archive-2/outbox",
+        "history/segments/000000002520.bin",
+    ] {
         let _ = fs::remove_dir_all(&draft);
         let mut command = Command::new(PROGRAM);
         command.args(["upgrade", "--shards", "2", "--data"]).arg(&show).stdout(Stdio::null());

@@ -4,6 +4,7 @@
 //! operations that survive a power cut: when one returns, what it did is synced, names included.
 
 mod os;
+mod own_folder;
 mod scratch;
 
 use std::io::{self, ErrorKind};
@@ -12,6 +13,8 @@ use std::sync::Arc;
 use std::{fmt, fs};
 
 pub(crate) use self::os::pretend_full;
+use self::own_folder::resolved;
+pub(crate) use self::own_folder::{OwnFolder, is_at};
 
 /// Each method is one call to the kernel, and syncs nothing unless it says so.
 pub trait FileSystem: Send + Sync {
@@ -72,7 +75,9 @@ impl Files {
 
     /// All that is in a folder, in order.
     pub fn list(&self, folder: &Path) -> io::Result<Vec<PathBuf>> {
-        let mut paths = fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
+        let mut paths = fs::read_dir(resolved(folder))?
+            .map(|it| Ok(folder.join(it?.file_name())))
+            .collect::<io::Result<Vec<_>>>()?;
         paths.sort();
         Ok(paths)
     }
@@ -80,7 +85,7 @@ impl Files {
     /// Writes a file that is whole or absent. One that is there already is synced and left as it is, and the
     /// error is `AlreadyExists`.
     pub fn write_new(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
-        let linked = match path.exists() {
+        let linked = match resolved(path).exists() {
             // Saying so takes no space.
             true => Err(ErrorKind::AlreadyExists.into()),
             false => self.through_draft(path, bytes, |draft| self.0.link(draft, path)),
@@ -117,7 +122,7 @@ impl Files {
     /// Makes a folder unless it is there. Its parent must be.
     pub fn create_dir(&self, folder: &Path) -> io::Result<()> {
         match self.0.create_dir(folder) {
-            Err(error) if !folder.is_dir() => return Err(error),
+            Err(error) if !resolved(folder).is_dir() => return Err(error),
             _ => {}
         }
         match self.0.sync_dir(parent(folder)) {
@@ -128,7 +133,7 @@ impl Files {
     }
 
     pub fn create_dir_all(&self, folder: &Path) -> io::Result<()> {
-        if parent(folder) != folder && !parent(folder).is_dir() {
+        if parent(folder) != folder && !resolved(parent(folder)).is_dir() {
             self.create_dir_all(parent(folder))?;
         }
         self.create_dir(folder)
@@ -153,7 +158,7 @@ impl Files {
         let draft = Path::new(&draft);
         let file = self.0.open(draft, Access::Create)?;
         let published = file.write_at(bytes, 0).and_then(|()| file.sync()).and_then(|()| publish(draft));
-        if draft.exists() {
+        if resolved(draft).exists() {
             // One that stays costs only its space.
             let _ = self.0.remove(draft);
         }

@@ -8,6 +8,7 @@ use std::{fs, io};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::Errno;
 
+use super::own_folder::resolved;
 use super::{Access, File, FileSystem};
 use crate::conditions::slowed;
 use crate::monitor::time_sync;
@@ -31,28 +32,28 @@ impl FileSystem for Os {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn File>> {
         let mut options = fs::OpenOptions::new();
         options.read(true).write(access != Access::Read).create(access == Access::Create);
-        Ok(Box::new(options.open(path)?))
+        Ok(Box::new(options.open(resolved(path))?))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::rename(from, to)
+        fs::rename(resolved(from), resolved(to))
     }
 
     fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::hard_link(from, to)
+        fs::hard_link(resolved(from), resolved(to))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)
+        fs::remove_file(resolved(path))
     }
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
         need_space()?;
-        fs::create_dir(path)
+        fs::create_dir(resolved(path))
     }
 
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
-        time_sync(|| slowed(|| fs::File::open(path)?.sync_all()))
+        time_sync(|| slowed(|| fs::File::open(resolved(path))?.sync_all()))
     }
 }
 

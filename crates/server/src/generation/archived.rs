@@ -16,11 +16,12 @@ use crate::archive::{Entry, Header, History, HistoryError, Hole, Kind, Stretch, 
 
 /// A body may have had inputs that were never stored. This is three days' worth.
 const SKIPPED_INPUT_NUMBERS: u32 = 1 << 24;
-/// The lost cluster may have gone on beyond what it stored, and so may a world that was restored from this store before,
-/// which leaves no mark in it. So ticks are skipped faster than any world can have used them.
+/// The lost cluster may have gone on beyond what it stored. No clock is trusted to say how far, so every restore leaves it
+/// thirty days' worth.
+const SKIPPED_TICKS: u64 = 30 * DAY.as_secs() * TICKS_PER_SECOND;
+/// So may a world that was restored from this store before, which leaves no mark in it. So more are skipped, faster than
+/// any world can have used them.
 const SKIPPED_TICKS_A_SECOND: u64 = 10 * TICKS_PER_SECOND;
-/// And this many at once, for clocks that differ a little.
-const SKIPPED_TICKS: u64 = 10 * TICKS_PER_SECOND;
 /// More than the lost cluster can have given out in the four seconds that a restore usually loses. So those stay unused,
 /// even for a program that knows bodies by their ids alone. Beyond that only the cluster's name tells two bodies apart.
 const SKIPPED_BODY_IDS: u32 = 1 << 16;
@@ -288,14 +289,9 @@ impl Archived {
 /// How many ticks are passed over, for a history that `ended` then by the venue's clock. That grows with `now`, so that
 /// of two restores from one store the later starts beyond the earlier.
 fn skipped_ticks(ended: Option<Time>, now: Time) -> u64 {
-    let seconds = match ended {
-        Some(ended) if ended <= now => now.since(ended).as_secs_f64(),
-        // A clock is wrong, or there is no date. So nobody knows how long it has been, and it is taken for over a day.
-        _ => {
-            DAY.as_secs_f64() * 2.0
-                - ended.unwrap_or(Time::NEVER).since(now).as_secs_f64() % DAY.as_secs_f64()
-        }
-    };
+    let (ended, day) = (ended.unwrap_or(Time::NEVER), DAY.as_secs_f64());
+    // It grows just as evenly if a clock is wrong, and history ends in the future.
+    let seconds = day + now.since(ended).as_secs_f64() - ended.since(now).as_secs_f64() % day;
     SKIPPED_TICKS + (seconds * SKIPPED_TICKS_A_SECOND as f64) as u64
 }
 
@@ -607,6 +603,18 @@ mod tests {
                     [first, first + ran].map(|it| skipped_ticks(ended, ENDED + seconds(it)));
                 assert!(ticks > first * TICKS_PER_SECOND, "{ended:?}");
                 assert!(more_ticks > ticks + HISTORY_CHECKPOINT_EVERY + ran * TICKS_PER_SECOND, "{ended:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn and_so_it_does_however_wrong_the_venues_clock_was() {
+        let seconds = Duration::from_secs;
+        for ahead in [50, 600, 86_400] {
+            let skipped = |age| skipped_ticks(Some(ENDED + seconds(ahead)), ENDED + seconds(age));
+            for age in [ahead - 2, ahead - 1, ahead, ahead + 1, ahead + ahead / 20] {
+                assert!(skipped(age) > age * TICKS_PER_SECOND, "{ahead} s ahead, and {age} s ago");
+                assert!(skipped(age + 2) > skipped(age) + HISTORY_CHECKPOINT_EVERY + 2 * TICKS_PER_SECOND);
             }
         }
     }

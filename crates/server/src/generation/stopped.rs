@@ -255,6 +255,14 @@ impl Stopped {
                     .with_context(|| misuse!("cannot use {name}"))?;
             }
             match log_of(replica) {
+                // Only its stamp tells it from the log of a copy that has run.
+                Ok(log)
+                    if log.end() > (0, 0)
+                        && self.lineage.is_some()
+                        && Stamp::lineage_in(&folder).is_none() =>
+                {
+                    lacking.push(format!("{replica} has no sound file `world` to say whose its log is"))
+                }
                 Ok(mut log) if log.end() > (0, 0) => {
                     if self.lineage.is_some() {
                         log.convert(self.format, group)

@@ -2,10 +2,11 @@
 
 mod child;
 mod cores;
+mod occupancy;
 mod supervise;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, TryLockError};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::thread::sleep;
@@ -19,14 +20,11 @@ pub use self::child::{Child, Usage};
 pub use self::cores::Cores;
 pub use self::supervise::{Interrupt, Supervisor};
 use crate::config::OWN_POST;
-use crate::files::Files;
-use crate::{Config, misuse, process};
+use crate::{Config, process};
 
 const STOP_WITHIN: Duration = Duration::from_secs(3);
 /// Ticks stand still meanwhile.
 const HANG_UP_WITHIN: Duration = Duration::from_millis(200);
-/// Those of a launcher that has been killed outlive it for a moment.
-const DEAD_PARTS_LET_GO_WITHIN: Duration = Duration::from_secs(3);
 
 /// Starting hundreds of sim nodes takes a while, and nothing can happen without the other parts.
 pub fn sims_last<T>(parts: &mut BTreeMap<Address, T>) -> Vec<(Address, &mut T)> {
@@ -74,33 +72,6 @@ impl Home {
 
     pub fn log(&self, process: impl std::fmt::Display) -> PathBuf {
         self.logs().join(format!("{process}.log"))
-    }
-
-    /// Makes the folder if need be, and keeps other launchers out of it for as long as the file is open.
-    pub fn occupy(&self) -> anyhow::Result<File> {
-        let name = self.0.display();
-        let lock = Files::real().create_dir_all(&self.logs()).and_then(|()| File::open(&self.0));
-        let lock = lock.with_context(|| misuse!("cannot use {name}; name a folder that you can write to"))?;
-        lock.try_lock()
-            .map_err(|_| misuse!("a cluster is running in {name}; stop it, or name another folder"))?;
-        Ok(lock)
-    }
-
-    /// A part that was started by itself holds only a lock on its own folder.
-    pub fn check_no_part_runs(&self) -> anyhow::Result<()> {
-        let paths = Files::real().list(&self.disks()).unwrap_or_default();
-        let is_held =
-            |path| File::open(path).is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)));
-        let patience = Instant::now() + DEAD_PARTS_LET_GO_WITHIN;
-        while paths.iter().any(is_held) {
-            let name = self.0.display();
-            anyhow::ensure!(
-                Instant::now() < patience,
-                misuse!("a cluster is running in {name}; stop it, or name another folder")
-            );
-            std::thread::sleep(Duration::from_millis(20));
-        }
-        Ok(())
     }
 }
 

@@ -67,6 +67,9 @@ fn vet_header(files: &Files, path: &Path) -> io::Result<()> {
 
 fn list(files: &Files, folder: &Path, series: &str) -> io::Result<Vec<PathBuf>> {
     let mut paths = files.list(folder)?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == series));
+    // The engine's are named by numbers. It passes over any other, such as the `._` companions that macOS adds.
+    let is_numbered =
+        |path: &Path| path.file_stem().and_then(|it| it.to_str()?.parse::<u64>().ok()).is_some();
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == series) && is_numbered(path));
     Ok(paths)
 }

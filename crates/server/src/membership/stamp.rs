@@ -72,6 +72,14 @@ impl Stamp {
         Stamp { first_name: Some(ClusterId::default()), ..Stamp::new(lineage) }
     }
 
+    /// Notes in a prepared folder's stamp that it is to be moved to `destination` and run there, so that a copy is known for one.
+    pub(crate) fn settle(folder: &Path, destination: &Path, host: &str) -> io::Result<()> {
+        let stamp =
+            Stamp::under_any_rules(folder).ok_or_else(|| io::Error::other("a new stamp cannot be read"))?;
+        let location = Some(Location::at(destination, &folder.metadata()?, host));
+        Stamp { location, ..stamp }.write(&Files::real(), folder)
+    }
+
     pub(super) fn first_name(&self) -> Option<ClusterId> {
         self.first_name.or(self.lineage.is_named().then_some(self.lineage.cluster))
     }
@@ -219,10 +227,13 @@ struct Location(u64);
 
 impl Location {
     pub fn of(folder: &Path, host: &str) -> io::Result<Location> {
-        let (path, metadata) = (folder.canonicalize()?, folder.metadata()?);
+        Ok(Location::at(&folder.canonicalize()?, &folder.metadata()?, host))
+    }
+
+    fn at(path: &Path, metadata: &std::fs::Metadata, host: &str) -> Location {
         let born = metadata.created().ok().and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok());
         let born = born.unwrap_or_default().as_nanos();
-        Ok(Location(hash(&format!("{host} {} {} {born}", path.display(), metadata.ino()))))
+        Location(hash(&format!("{host} {} {} {born}", path.display(), metadata.ino())))
     }
 }
 

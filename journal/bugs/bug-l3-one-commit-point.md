@@ -1,0 +1,20 @@
+# Bug L3: `upgrade` undid a write that then landed; and `restore` had no one commit point
+
+**Found by** an independent test of the libraries that Quayside relies on, and by a sweep that killed `restore` at each system call.
+
+**How it showed.** The write of an opening to S3 was answered 504, and landed 2 s later. `upgrade` had meanwhile deleted the files before it, and put the old folder back. The history could no longer be upgraded, replayed, restored or added to.
+`restore`, killed after it had renamed `parts` into place, lacked its keys or its copy's claim, had not said what was lost, and refused a second run.
+
+**Cause.** A write that had failed, and whose file was not there, was taken for one that never would be. And both tools did things after their commit point that nothing recorded.
+
+**Fix.** Nothing is taken back from a bucket. It is tried first with a file of the same size that no reader looks at, so one that is full or refuses us still changes nothing. After the exchange the files are offered for 5 s.
+What is then missing stays in the archives' outboxes, and a second `upgrade` delivers it, as the archives do. A folder answers a write once and for all, so there [the undoing](bug-68-the-store-is-refused-for-good.md) stays.
+A failure to sync the exchange undoes it, and a failure to print no longer makes a finished upgrade abort.
+
+`restore` now writes its claim before the rename. Its report and its new ticket key go into the folder that is renamed, and a second run with the same store finishes from those.
+
+**Rejected.** Writing to the store before the exchange: the old generation could not go on past an opening. Telling sure refusals from unsure ones by their status: the client retries, so a 403 may follow a 504.
+
+**Tests.** `a_second_upgrade_delivers_what_a_bucket_has_failed_to_take_and_nothing_is_taken_back`, and `a_second_restore_finishes_one_that_failed_after_its_disks_were_in_place`.
+
+**Cost.** If a bucket fails between the trial and the last file, `upgrade` exits 0 with a warning, where it was undone. Until the second run or the first start, the end of history is then only in the archives' folders.

@@ -1,0 +1,18 @@
+# Bugs Q4 and Q5: a trial's copy took the real store, and its log was taken for the real one
+
+**Found by** a reading of the code and the journal, and then shown on real processes.
+
+**How they showed.** A copy of a folder that `upgrade` had prepared was run first. Its ban went into the real store, which then refused the real cluster (Q4).
+A trial's control folder was gathered by mistake, and its stamp had rotted. `upgrade` kept the trial's calls in place of the real ones (Q5).
+
+**Cause.** A prepared stamp had no location, and the new generation claimed the store only at its first upload. And a stamp that could not be read was taken for one that agreed.
+
+**Fix.** If the old folders had all run where they are, and the store is outside them, the new stamps have their location, and `upgrade` claims the store itself. A copy then takes a name of its own, and is refused.
+That claim also fixes which holes the new generation accepts, so a file that is lost before its first upload is reported.
+A log whose folder has no sound stamp counts as an empty one. A group survives one such, as every committed entry is in another log too.
+
+**What is left.** Folders that `restore` has made, or that were gathered from several machines, must be free to move. Nothing tells a move from a copy.
+
+**Tests.** `a_copy_of_folders_that_were_upgraded_where_they_ran_is_known_for_one_and_cannot_claim_their_store` and `upgrade_does_not_count_a_log_whose_folder_does_not_say_whose_it_is`.
+
+**Cost.** A folder that is moved after its upgrade needs `claim` for a shared store, as it does at any other time. `upgrade` refuses a group of three with two damaged stamps, until the cluster has run and written them again.

@@ -125,3 +125,4 @@ It gave 866, 667 and 673 players for a server core, against 664, 562 and 629, wi
 A test failed in about one run of 300 on starved cores. We took it for a race in the test, and made it wait longer, and then send less at once. It still failed, with the connection on quinn for good.
 A ticket had been accepted while some of the connection's packets still waited in the strangers' queue. The next try came only with the next acknowledgement, 125 ms later, by when a busy connection's record was over its limit.
 The last of those packets now brings a try. The test is as it first was, and passed 6,000 runs.
+That was half of it: see [the bug's page](bugs/bug-w4-a-takeover-that-never-came.md).

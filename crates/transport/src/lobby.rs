@@ -56,6 +56,22 @@ impl<Caller> Lobby<Caller> {
         Some((prefix, caller))
     }
 
+    /// Takes some of one network's callers out, in the order in which they came.
+    pub fn extract(&mut self, prefix: Prefix, is_chosen: impl Fn(&Caller) -> bool) -> Vec<Caller> {
+        let Some(queue) = self.queues.get_mut(&prefix) else { return Vec::new() };
+        let mut chosen = Vec::new();
+        for line in [&mut queue.doubtful, &mut queue.fresh] {
+            let mut all = Vec::from(std::mem::take(line));
+            chosen.extend(all.extract_if(.., |(_, caller)| is_chosen(caller)).map(|(_, caller)| caller));
+            *line = all.into();
+        }
+        if queue.count() == 0 {
+            self.queues.remove(&prefix);
+        }
+        self.count -= chosen.len();
+        chosen
+    }
+
     /// Hands over those who have waited too long, for as long as `refuse` says that it has time for more.
     pub fn refuse_stale(&mut self, now: Instant, mut refuse: impl FnMut(Caller) -> bool) {
         let mut has_time = true;

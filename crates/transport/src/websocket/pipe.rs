@@ -88,7 +88,7 @@ impl Pipe {
     pub fn drain(&mut self) -> io::Result<bool> {
         loop {
             let written = match &mut self.layer {
-                Layer::Tls(tls) if tls.wants_write() => tls.write_tls(&mut self.socket),
+                Layer::Tls(tls) if tls.wants_write() => tls.write_tls(&mut Unsignalled(&self.socket)),
                 Layer::Plain { outgoing, .. } if !outgoing.is_empty() => {
                     self.socket.write(outgoing.as_slices().0).inspect(|&count| drop(outgoing.drain(..count)))
                 }
@@ -112,6 +112,25 @@ impl Pipe {
             // The peer may have gone already.
             let _ = self.socket.shutdown(Shutdown::Write);
         }
+    }
+}
+
+/// A plain `writev` to a broken connection raises SIGPIPE, which ends any program that has not ignored it, such as a game
+/// in C. `write` asks for no signal by itself, and on Apple's systems the socket does.
+struct Unsignalled<'a>(&'a TcpStream);
+
+impl Write for Unsignalled<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        socket2::SockRef::from(self.0).send_vectored_with_flags(parts, nix::libc::MSG_NOSIGNAL)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -141,5 +160,35 @@ impl Write for Pipe {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::TcpListener;
+
+    use nix::sys::signal::{SigSet, Signal};
+
+    use super::*;
+    use crate::Trust;
+
+    /// A Rust program ignores the signal, but it stays pending on a thread that has blocked it.
+    #[test]
+    fn writing_to_a_broken_connection_raises_no_signal_that_would_end_a_game() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut pipe = Pipe::plain(TcpStream::from_std(socket));
+        let tls = Trust::Pinned(Vec::new()).client_config(b"http/1.1").unwrap();
+        pipe.secure(rustls::ClientConnection::new(tls.into(), "gate".try_into().unwrap()).unwrap());
+        pipe.shut();
+        std::thread::spawn(move || {
+            SigSet::from(Signal::SIGPIPE).thread_block().unwrap();
+            assert_eq!(pipe.drain().unwrap_err().kind(), io::ErrorKind::BrokenPipe);
+            let status = std::fs::read_to_string("/proc/thread-self/status").unwrap();
+            let pending = status.lines().find_map(|line| line.strip_prefix("SigPnd:")).unwrap();
+            assert_eq!(u64::from_str_radix(pending.trim(), 16), Ok(0));
+        })
+        .join()
+        .unwrap();
     }
 }

@@ -1,6 +1,9 @@
 //! When a hub moves a connection to its own data path.
 
+use std::time::Duration;
+
 use super::pair::Pair;
+use crate::Event;
 use crate::Transport::WebTransport;
 
 fn taken_over(pair: &Pair) -> [usize; 2] {
@@ -47,5 +50,40 @@ fn nothing_that_a_shared_connection_sends_is_lost_while_it_is_taken_over() {
         }
         pair.gate.messages.len() == 1_000
     });
+    assert_eq!(taken_over(&pair), [1, 0]);
+}
+
+/// Behind later ones they would hold up the takeover until the record was too long, and could be taken for repeats.
+#[test]
+fn packets_that_waited_as_a_strangers_are_read_first_once_admitted_and_the_takeover_follows_at_once() {
+    let mut pair = Pair::new();
+    let (near, far) = pair.connect(WebTransport);
+    pair.players.hub.admit(near, 500);
+    pair.assert_carries((near, far));
+    let send = |pair: &mut Pair, nth| (pair.players.hub.send(near, &[nth; 800]), pair.players.turn());
+    (0..6).for_each(|nth| _ = send(&mut pair, nth));
+    let (mut heard, began) = (Vec::new(), std::time::Instant::now());
+    while heard.len() < 7 {
+        assert!(began.elapsed() < Duration::from_secs(40), "{heard:?}");
+        let is_stranger = heard.is_empty();
+        pair.gate.hub.flush();
+        pair.gate.hub.wait(Duration::from_millis(1)).unwrap();
+        pair.gate.hub.receive(|_, event| {
+            if let Event::Message(message @ [nth, ..], _) = event
+                && message.len() == 800
+            {
+                heard.push(*nth);
+                // It uses up the strangers' slice of this turn, so the others are left waiting.
+                std::thread::sleep(Duration::from_millis(if is_stranger { 6 } else { 0 }));
+            }
+        });
+        if is_stranger && !heard.is_empty() {
+            pair.gate.hub.admit(far, 500);
+            send(&mut pair, 6);
+        }
+        pair.players.turn();
+    }
+    assert_eq!(heard, [0, 1, 2, 3, 4, 5, 6]);
+    pair.gate.hub.flush();
     assert_eq!(taken_over(&pair), [1, 0]);
 }

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::outgoing::ConnectionId;
 
 /// At one gate: a seat, a standby, and the two that these are replacing.
-const MOST_CONNECTIONS_OF_A_PLAYER: usize = 4;
+pub const MOST_CONNECTIONS_OF_A_PLAYER: usize = 4;
 /// A message that is long enough to hold a ticket draws no reply that is longer than itself.
 const TICKET_BYTES_AT_LEAST: usize = 128;
 /// What a connection's buckets count in, so that a cost can be split among its players.
@@ -102,6 +102,8 @@ struct Holder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Showing {
     TooOften,
+    /// And this connection is not to blame, as it shows it for the first time.
+    TooOftenElsewhere,
     /// It already paid for this connection.
     Again,
     /// It now pays for this connection, perhaps in place of its oldest.
@@ -119,10 +121,10 @@ impl Holders {
         is_open: impl Fn(ConnectionId) -> bool,
     ) -> Showing {
         let Holder { showings, connections } = self.0.entry(player).or_default();
-        if !showings.take(now) {
-            return Showing::TooOften;
-        }
         let is_known = connections.contains(&on);
+        if !showings.take(now) {
+            return if is_known { Showing::TooOften } else { Showing::TooOftenElsewhere };
+        }
         connections.retain(|&other| other != on && is_open(other));
         connections.push(on);
         if is_known {

@@ -13,8 +13,8 @@ use quayside_wire::{
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
-pub use self::meters::Riders;
 use self::meters::{ConnectionMeter, Holders, Showing, Verdict};
+pub use self::meters::{MOST_CONNECTIONS_OF_A_PLAYER, Riders};
 pub use self::pairing::Pairing;
 pub use self::seat::{Ending, SeatEntry, SeatState};
 use super::context::Context;
@@ -115,15 +115,20 @@ impl Connections {
         self.by_id.get(&connection).map_or(0, |open| open.meter.holders)
     }
 
-    /// Has a player's ticket pay for a connection, unless it is shown too often.
-    pub fn credit(&mut self, now: Time, player: PlayerId, connection: ConnectionId) -> bool {
-        let showing = self.holders.show(now, player, connection, |other| self.by_id.contains_key(&other));
-        if let Showing::First { instead_of } = showing {
-            self.by_id.get_mut(&connection).expect("the ticket came over it").meter.holders += 1;
-            instead_of.into_iter().for_each(|oldest| self.debit(oldest));
+    /// Has a player's ticket pay for a connection, unless it is shown too often. A client stays out for good after `Flood`,
+    /// so that is not the reason for what its player's other clients have done.
+    pub fn credit(&mut self, now: Time, player: PlayerId, connection: ConnectionId) -> Result<(), Reason> {
+        match self.holders.show(now, player, connection, |other| self.by_id.contains_key(&other)) {
+            Showing::TooOften => return Err(Reason::Flood),
+            Showing::TooOftenElsewhere => return Err(Reason::Displaced),
+            Showing::Again => {}
+            Showing::First { instead_of } => {
+                self.by_id.get_mut(&connection).expect("the ticket came over it").meter.holders += 1;
+                instead_of.into_iter().for_each(|oldest| self.debit(oldest));
+            }
         }
-        self.recounted.extend((showing != Showing::TooOften).then_some(connection));
-        showing != Showing::TooOften
+        self.recounted.insert(connection);
+        Ok(())
     }
 
     fn debit(&mut self, connection: ConnectionId) {

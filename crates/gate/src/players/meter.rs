@@ -8,6 +8,8 @@ use quayside_wire::Time;
 pub struct PlayerMeter {
     pub messages: TokenBucket<200, 400>,
     pub new_inputs: TokenBucket<60, 300>,
+    /// Inputs that can only be refused, as after an outage. A player who uses all of the above must still get those answers.
+    pub stale_inputs: TokenBucket<60, 300>,
     pub queries: TokenBucket<5, 10>,
     /// Final ticks that are sent again. Each is searched for outside the cache, and costs more than a whole frame.
     pub missed: TokenBucket<4, 128>,
@@ -25,6 +27,7 @@ impl PlayerMeter {
     pub fn is_rested(&self, now: Time) -> bool {
         self.messages.is_full(now)
             && self.new_inputs.is_full(now)
+            && self.stale_inputs.is_full(now)
             && self.queries.is_full(now)
             && self.missed.is_full(now)
             && self.nearly_forgotten.is_full(now)

@@ -7,7 +7,7 @@ use quayside_cluster::timeouts::BAN_LEASE;
 use quayside_wire::{BadTicket, PlayerId, Reason, Time};
 
 use super::arrival::{Arrival, Shown};
-use crate::connections::Connections;
+use crate::connections::{Connections, MOST_CONNECTIONS_OF_A_PLAYER};
 use crate::context::Context;
 use crate::outgoing::SeatAttempt;
 
@@ -16,8 +16,9 @@ const MOST_FORGED: usize = 1024;
 
 #[derive(Debug, Default)]
 pub struct Doubts {
-    /// Good ones that came while the gate had no lease. A player may have one hello, and one seat that stands by.
-    good: BTreeMap<(PlayerId, bool), Arrival>,
+    /// Good ones that came while the gate had no lease. A player may have as many as connections, the latest last.
+    /// One that is forgotten is shown again, so two tabs with room for one would show their ticket far too often.
+    good: BTreeMap<PlayerId, Vec<Arrival>>,
     /// Those that no known key has signed, each with when it was checked. A client gives up on a ticket that is refused,
     /// so these wait for a lease that was asked for after they came.
     forged: VecDeque<(Time, Shown)>,
@@ -25,9 +26,12 @@ pub struct Doubts {
 
 impl Doubts {
     pub fn hold_good(&mut self, arrival: Arrival, connections: &mut Connections) {
-        let key = (arrival.ticket.player, arrival.hello.is_some());
-        if let Some(earlier) = self.good.insert(key, arrival) {
-            connections.forget(earlier.caller);
+        let held = self.good.entry(arrival.ticket.player).or_default();
+        let seat_of = |it: &Arrival| (it.caller.outlet.connection, it.caller.seat);
+        held.retain(|it| seat_of(it) != seat_of(&arrival) && connections.is_waiting(it.caller));
+        held.push(arrival);
+        if held.len() > MOST_CONNECTIONS_OF_A_PLAYER {
+            connections.forget(held.remove(0).caller);
         }
     }
 
@@ -62,19 +66,22 @@ impl Doubts {
                 );
             }
         }
-        let good = self.good.extract_if(.., |_, _| context.may_serve()).map(|(_, arrival)| arrival);
+        let good = self.good.extract_if(.., |_, _| context.may_serve()).flat_map(|(_, held)| held);
         good.filter(|arrival| connections.is_waiting(arrival.caller)).collect()
     }
 
     pub fn take_all(&mut self) -> impl Iterator<Item = Shown> + use<> {
         let Doubts { good, forged } = std::mem::take(self);
-        let good = good.into_values().map(|it| (it.caller, it.hello, it.token));
+        let good = good.into_values().flatten().map(|it| (it.caller, it.hello, it.token));
         good.chain(forged.into_iter().map(|(_, shown)| shown))
     }
 
     /// Forgets those who have gone.
     pub fn sweep(&mut self, connections: &Connections) {
-        self.good.retain(|_, arrival| connections.is_waiting(arrival.caller));
+        self.good.retain(|_, held| {
+            held.retain(|arrival| connections.is_waiting(arrival.caller));
+            !held.is_empty()
+        });
         self.forged.retain(|&(_, (caller, ..))| connections.is_waiting(caller));
     }
 }

@@ -1,6 +1,7 @@
 //! Those who are on their way in or out: tickets that wait to be checked, and what is asked of the control group.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,8 @@ use quayside_cluster::protocol::message::{JoinRequest, SessionRequest};
 use quayside_cluster::token_bucket::TokenBucket;
 use quayside_cluster::{Address, Layout};
 use quayside_wire::{
-    BadTicket, Down, PlayerId, Purpose, Reason, Standing, Ticket, TicketChecker, TicketKey, Time, VERSION,
+    BadTicket, Down, PlayerId, Purpose, Reason, SessionId, Standing, Ticket, TicketChecker, TicketKey, Time,
+    VERSION,
 };
 use quayside_world::PlayerRole;
 
@@ -23,7 +25,7 @@ use super::requests::SESSION_REQUEST_EVERY;
 use super::standby::{DRAINING, say_ready};
 use super::waiter::Waiter;
 use crate::Out;
-use crate::connections::Connections;
+use crate::connections::{Connections, MOST_CONNECTIONS_OF_A_PLAYER};
 use crate::context::Context;
 use crate::lookups::Directory;
 use crate::outgoing::{ConnectionId, SeatAttempt};
@@ -72,6 +74,8 @@ struct Joining {
     /// The friend to arrive beside, and until when they are looked for.
     beside: Option<(PlayerId, Time)>,
     waiter: Option<Waiter>,
+    /// When another session of the player's last came. This one may be a tab that has since died, and must not take the body.
+    rivalled: Time,
     /// How often a `Ready` has been due.
     readies: u64,
 }
@@ -87,7 +91,8 @@ impl Joining {
 
     /// Of a plain join, the control group is the judge.
     fn is_wanted(&self, now: Time, greeted: Time) -> bool {
-        now <= greeted + RESUME_WANTED_FOR || (self.shows_ticket() && self.waiter.is_none())
+        greeted >= self.rivalled
+            && (now <= greeted + RESUME_WANTED_FOR || (self.shows_ticket() && self.waiter.is_none()))
     }
 
     /// What it takes of the allowance to ask. One who is in never waits to be asked about once.
@@ -127,10 +132,11 @@ pub struct PendingSessions {
     checks: Checks,
     checks_at_once: ChecksAtOnce,
     pub doubts: Doubts,
-    /// One for each player, or a ticket would be good for any amount of memory (P11).
-    joining: BTreeMap<PlayerId, Joining>,
+    /// A few for each player, or a ticket would be good for any amount of memory (P11). With only one, two tabs whose
+    /// gates are each other's partners would keep each other out.
+    joining: BTreeMap<SessionKey, Joining>,
     /// Those in the queue who are not called, between two of their hellos. Nothing is done for them meanwhile.
-    resting: BTreeMap<PlayerId, Joining>,
+    resting: BTreeMap<SessionKey, Joining>,
     /// With when the control group was last asked.
     leaving: BTreeMap<SessionKey, Option<Time>>,
     leader: ReplicaId,
@@ -207,8 +213,7 @@ impl PendingSessions {
 
     /// The log has admitted this session, but the keys may have changed since its ticket was checked.
     pub fn doubt(&mut self, session: SessionKey) {
-        let joining = self.joining.extract_if(session.player..=session.player, |_, it| it.session == session);
-        joining.for_each(|(_, it)| it.check_again(&mut self.unchecked));
+        self.joining.remove(&session).into_iter().for_each(|it| it.check_again(&mut self.unchecked));
     }
 
     /// Whether it is time for a round of [`PendingSessions::next_arrival`].
@@ -234,8 +239,13 @@ impl PendingSessions {
                 continue;
             };
             self.checks.spend(now, 1);
-            let (reason, why) = match self.tickets.check(&token, now) {
-                Ok(ticket) if connections.credit(now, ticket.player, caller.outlet.connection) => {
+            let why = match self.tickets.check(&token, now) {
+                Ok(ticket) => {
+                    if let Err(reason) = connections.credit(now, ticket.player, caller.outlet.connection) {
+                        let why = "this ticket is shown far too often";
+                        connections.expel(context.now, caller.outlet.connection, caller.seat, reason, why);
+                        continue;
+                    }
                     if ticket.profile.role != PlayerRole::Spectator {
                         connections.identify(caller, ticket.player, hello.map(|it| it.purpose));
                     }
@@ -254,10 +264,9 @@ impl PendingSessions {
                     connections.forget(caller);
                     continue;
                 }
-                Ok(_) => (Reason::Flood, "this ticket is shown far too often".to_owned()),
-                Err(bad) => (Reason::BadTicket, bad.to_string()),
+                Err(bad) => bad.to_string(),
             };
-            connections.expel(context.now, caller.outlet.connection, caller.seat, reason, &why);
+            connections.expel(context.now, caller.outlet.connection, caller.seat, Reason::BadTicket, &why);
         }
         None
     }
@@ -275,7 +284,10 @@ impl PendingSessions {
                 entry.waiter = Some(ticket.player);
                 Waiter::new(entry.greeted, &ticket)
             });
-        self.rouse(session.player);
+        self.joining.extend(self.resting.extract_if(sessions_of(session.player), |_, _| true));
+        self.joining
+            .extract_if(sessions_of(session.player), |_, it| !connections.is_waiting(it.caller))
+            .for_each(drop);
         let mut joining = Joining {
             caller,
             session,
@@ -290,17 +302,21 @@ impl PendingSessions {
             is_awaited: false,
             beside,
             waiter,
+            rivalled: Time::default(),
             readies: 0,
         };
-        if let Some(mut other) =
-            self.joining.remove(&session.player).filter(|it| connections.is_waiting(it.caller))
-        {
+        let others = Vec::from_iter(self.joining.range_mut(sessions_of(session.player)).map(|(&key, it)| {
+            it.rivalled = if key == session { it.rivalled } else { now };
+            (connections.waiting_since(it.caller), key)
+        }));
+        let quietest = others.iter().min().filter(|_| others.len() >= MOST_CONNECTIONS_OF_A_PLAYER);
+        if let Some(mut other) = self.joining.remove(&session).or_else(|| self.joining.remove(&quietest?.1)) {
             if other.session == joining.session && other.caller.attempt > joining.caller.attempt {
                 std::mem::swap(&mut other, &mut joining);
             }
             connections.displace(other.caller.outlet, other.caller.seat);
         }
-        self.joining.insert(session.player, joining);
+        self.joining.insert(session, joining);
     }
 
     /// The control group has decided about this session. Returns who still waits to hear, what they came for, and their ticket's role.
@@ -309,14 +325,13 @@ impl PendingSessions {
         session: SessionKey,
         connections: &Connections,
     ) -> Option<(SeatAttempt, Purpose, PlayerRole)> {
-        self.rouse(session.player);
-        self.joining.get(&session.player).filter(|joining| joining.session == session)?;
-        let Joining { caller, purpose, role, .. } = self.joining.remove(&session.player)?;
+        self.rouse(session);
+        let Joining { caller, purpose, role, .. } = self.joining.remove(&session)?;
         connections.is_waiting(caller).then_some((caller, purpose, role))
     }
 
-    fn rouse(&mut self, player: PlayerId) {
-        self.joining.extend(self.resting.remove_entry(&player));
+    fn rouse(&mut self, session: SessionKey) {
+        self.joining.extend(self.resting.remove_entry(&session));
     }
 
     /// One who is in the queue has said hello again. Their ticket may have been renewed, and the control group will check it.
@@ -328,9 +343,16 @@ impl PendingSessions {
         context: &Context,
         connections: &mut Connections,
     ) {
-        let is_asked_for = self.joining.contains_key(&player);
-        let joining = self.joining.get_mut(&player).or(self.resting.get_mut(&player));
-        let Some(Joining { waiter: Some(waiter), ticket: kept, .. }) = joining else { return };
+        let is_theirs = |it: &&mut Joining| {
+            (it.caller.outlet.connection, it.caller.seat) == (caller.outlet.connection, caller.seat)
+        };
+        let [asked_for, resting] = [&mut self.joining, &mut self.resting]
+            .map(|table| table.range_mut(sessions_of(player)).map(|(_, it)| it).find(is_theirs));
+        let is_asked_for = asked_for.is_some();
+        let Some(Joining { waiter: Some(waiter), ticket: kept, session, .. }) = asked_for.or(resting) else {
+            return;
+        };
+        let session = *session;
         if **kept != *Ticket::clip(ticket) {
             *kept = Ticket::clip(ticket).into();
             waiter.expires = Ticket::expiry_of(kept).unwrap_or(waiter.expires);
@@ -352,7 +374,7 @@ impl PendingSessions {
         if is_asked_for && waiter.has_been_told() && context.may_serve() {
             connections.outgoing.send(caller.outlet, caller.seat, Down::Backlogged { for_ms: 1000 });
         }
-        self.rouse(player);
+        self.rouse(session);
     }
 
     pub fn tell_standing(
@@ -362,11 +384,8 @@ impl PendingSessions {
         standing: Standing,
         connections: &mut Connections,
     ) {
-        self.rouse(session.player);
-        let joining = self
-            .joining
-            .get_mut(&session.player)
-            .filter(|it| it.session == session && connections.is_waiting(it.caller));
+        self.rouse(session);
+        let joining = self.joining.get_mut(&session).filter(|it| connections.is_waiting(it.caller));
         let Some(Joining { waiter: Some(waiter), caller, asked, is_awaited, .. }) = joining else { return };
         if standing.is_called() && !waiter.is_called() {
             let pairing = connections.pairing_of(*caller).map(|(pairing, _)| pairing.hold_anew(now));
@@ -375,7 +394,7 @@ impl PendingSessions {
         waiter.tell(now, standing, *caller, connections);
         if !standing.is_called() {
             (*is_awaited, *asked) = (false, None);
-            self.resting.extend(self.joining.remove_entry(&session.player));
+            self.resting.extend(self.joining.remove_entry(&session));
         }
     }
 
@@ -443,7 +462,7 @@ impl PendingSessions {
     }
 
     pub fn expect_a_refusal(&self, now: Time, session: SessionKey, connections: &mut Connections) {
-        let joining = self.joining.get(&session.player).filter(|joining| joining.session == session);
+        let joining = self.joining.get(&session);
         if let Some((pairing, _)) = joining.and_then(|joining| connections.pairing_of(joining.caller)) {
             pairing.expect_a_refusal(now);
         }
@@ -451,8 +470,7 @@ impl PendingSessions {
 
     /// Or they would try another gate, and miss their first ticks if a place came just then.
     pub fn tell_to_wait(&self, session: SessionKey, connections: &mut Connections) {
-        let joining = self.joining.get(&session.player).filter(|joining| joining.session == session);
-        joining.into_iter().for_each(|joining| say_wait(joining.caller, connections));
+        self.joining.get(&session).into_iter().for_each(|joining| say_wait(joining.caller, connections));
     }
 
     /// For a drain: closes the seats of those who are in the queue, or still finding their partners.
@@ -548,6 +566,10 @@ impl PendingSessions {
             out.send(replica, SessionRequest { present: present.clone(), ..SessionRequest::default() });
         }
     }
+}
+
+fn sessions_of(player: PlayerId) -> RangeInclusive<SessionKey> {
+    SessionKey { player, id: SessionId(0) }..=SessionKey { player, id: SessionId(u64::MAX) }
 }
 
 fn say_wait(caller: SeatAttempt, connections: &mut Connections) {

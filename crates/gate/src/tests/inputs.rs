@@ -292,3 +292,22 @@ fn the_shards_are_told_of_a_player_whose_resume_waits_or_is_refused_for_a_drain(
         assert_eq!(rig.caller_reports.is_empty(), drains, "only an open connection is heard");
     }
 }
+
+#[test]
+fn a_backlog_is_answered_though_its_player_goes_on_acting_as_often_as_they_may() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let is_open = |rig: &Rig, number| !rig.answered.contains_key(&(BodyId(1), InputNumber(number)));
+    for fresh in 1001..=1600 {
+        let stale =
+            |number| Stamped { number: InputNumber(number), tick: Tick(500), intent: Intent::default() };
+        let inputs = Vec::from_iter((1..=1000).filter(|&it| is_open(&rig, it)).take(48).map(stale));
+        if !inputs.is_empty() {
+            rig.say(1, Seat(0), Up::Inputs { body: BodyId(1), inputs });
+        }
+        rig.say(1, Seat(0), input(1, fresh, rig.tick()));
+        rig.run(std::time::Duration::from_micros(16_683));
+        assert!(matches!(rig.answered.get(&(BodyId(1), InputNumber(fresh))), Some(Answer::Accepted(_))));
+    }
+    assert_eq!((1..=1000).filter(|&it| answers(&rig, 1, it).is_empty()).count(), 0, "after ten seconds");
+}

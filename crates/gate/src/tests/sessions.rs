@@ -9,7 +9,7 @@ use quayside_wire::{Answer, Down, PlayerId, Purpose, Reason, Refusal, Seat, Sess
 use quayside_world::{BodyId, InputNumber};
 
 use super::inputs::input;
-use super::rig::{Rig, ms, ticket};
+use super::rig::{Rig, ms, roles, ticket};
 use super::small_venue;
 use crate::{Carrier, ConnectionId};
 
@@ -19,6 +19,16 @@ impl Rig {
         self.gate.frontends[0].opened(self.now, ConnectionId(connection.into()), Carrier::Datagrams);
         let (session, ticket) = (SessionId(session), &ticket(1));
         self.say(connection, Seat(0), Up::Hello { version: VERSION, attempt, session, purpose, ticket });
+    }
+
+    /// On a connection that is open, as a client does until it is answered.
+    fn greet(&mut self, connection: u32, session: u64, purpose: Purpose) {
+        let (session, ticket) = (SessionId(session), &ticket(1));
+        self.say(connection, Seat(0), Up::Hello { version: VERSION, attempt: 1, session, purpose, ticket });
+    }
+
+    fn is_welcomed(&self, connection: u32) -> bool {
+        self.heard(connection).any(|(_, it)| matches!(it, Down::Welcome(_)))
     }
 
     fn sanction(&mut self, sanction: Sanction) {
@@ -153,4 +163,72 @@ fn a_removed_player_is_served_no_more_and_gets_answers_while_the_log_has_yet_to_
     rig.lose = Box::new(|from, _| matches!(from, Address::Log(Group::Control, ReplicaId(0 | 1))));
     rig.run(ms(60));
     assert!(rig.heard(1).any(|(_, it)| matches!(it, Down::Close(close) if close.reason == Reason::Removed)));
+}
+
+/// Each tab's gate is the other's partner, and holds its join until that partner is ready.
+#[test]
+fn one_tabs_join_and_anothers_call_for_a_partner_wait_side_by_side() {
+    let mut rig = small_venue();
+    let hellos = [(8, 1, Purpose::Partner { gate: 1 }), (9, 2, Purpose::Join)];
+    hellos
+        .into_iter()
+        .for_each(|(connection, session, purpose)| rig.connect(connection, session, 1, purpose));
+    rig.say(8, Seat(0), roles(1, 0, Default::default()));
+    for _ in 0..5 {
+        rig.run(ms(100));
+        hellos.into_iter().for_each(|(connection, session, purpose)| rig.greet(connection, session, purpose));
+    }
+    assert_eq!(rig.closes, []);
+    assert!(rig.is_welcomed(9) && rig.heard(8).any(|(_, it)| matches!(it, Down::Ready)));
+}
+
+#[test]
+fn the_join_of_a_tab_that_has_died_does_not_take_the_body_from_the_next() {
+    let mut rig = small_venue();
+    rig.leader = ReplicaId(9);
+    rig.lose = Box::new(|_, message| matches!(message, quayside_cluster::Message::NotLeader(_)));
+    rig.connect(8, 2, 1, Purpose::Join);
+    rig.run(ms(100));
+    rig.connect(9, 1, 1, Purpose::Join);
+    rig.run(ms(100));
+    rig.leader = ReplicaId(0);
+    for _ in 0..10 {
+        rig.greet(9, 1, Purpose::Join);
+        rig.run(ms(100));
+    }
+    assert_eq!([8, 9].map(|it| rig.is_welcomed(it)), [false, true]);
+}
+
+#[test]
+fn two_tabs_wait_out_an_outage_and_neither_is_taken_for_a_flood() {
+    let mut rig = small_venue();
+    rig.lose = Box::new(|from, _| matches!(from, Address::Log(..)));
+    rig.run(ms(2000));
+    let hellos = [(8, 1, Purpose::Resume { last_input: InputNumber(0) }), (9, 2, Purpose::Join)];
+    hellos
+        .into_iter()
+        .for_each(|(connection, session, purpose)| rig.connect(connection, session, 1, purpose));
+    for nth in 0..400 {
+        if nth == 360 {
+            rig.lose = Box::new(|_, _| false);
+        }
+        let (connection, session, purpose) = hellos[nth % 2];
+        rig.greet(connection, session, purpose);
+        rig.run(ms(50));
+    }
+    assert_eq!(rig.closes, []);
+    assert!(rig.is_welcomed(9));
+    assert!(rig.heard(8).any(|(_, it)| matches!(it, Down::Close(close) if close.reason == Reason::Replaced)));
+}
+
+#[test]
+fn a_tab_is_not_ended_for_good_because_others_have_shown_its_ticket_too_often() {
+    let mut rig = small_venue();
+    (1..=40).for_each(|attempt| rig.connect(attempt, 0, attempt, Purpose::Join));
+    rig.run(ms(50));
+    assert!(
+        rig.closes.len() >= 36 && rig.closes.iter().all(|it| it.1 == Reason::Displaced),
+        "{:?}",
+        rig.closes
+    );
 }

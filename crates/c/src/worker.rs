@@ -152,28 +152,27 @@ impl Worker {
 
     async fn play(
         &mut self,
-        Admission { gates, trust, ticket }: Admission,
+        admission: Admission,
         queues: bool,
         renewals: Option<mpsc::Receiver<Admission>>,
         commands: &mut Receiver<Command>,
     ) -> Result<(), Error> {
         let (events, shared) = (self.events.clone(), self.shared.clone());
-        let mut renew = renewals.map(|renewals| {
+        let renew = renewals.map(|renewals| {
             move || {
                 shared.has_room().then(|| shared.tell(&events, Event::new(EventKind::Renew)))?;
                 let first = renewals.recv_timeout(RENEWAL_PATIENCE).ok()?;
                 renewals.try_iter().last().or(Some(first))
             }
         });
-        let mut client = if queues {
-            let waiting = Client::queue(&gates, &trust, &ticket).await?;
-            renew.take().map(|renew| waiting.renew_with(renew)).transpose()?;
-            let Some(client) = self.wait(waiting).await? else { return Ok(()) };
-            client
-        } else {
-            Client::join(&gates, &trust, &ticket).await?
+        let Admission { gates, trust, ticket } = &admission;
+        let client = match (queues, renew) {
+            (true, Some(renew)) => self.wait(Client::queue_renewing(&admission, renew).await?).await?,
+            (true, None) => self.wait(Client::queue(gates, trust, ticket).await?).await?,
+            (false, Some(renew)) => Some(Client::join_renewing(&admission, renew).await?),
+            (false, None) => Some(Client::join(gates, trust, ticket).await?),
         };
-        renew.map(|renew| client.renew_with(renew)).transpose()?;
+        let Some(mut client) = client else { return Ok(()) };
         self.shared.has_joined.store(true, Ordering::Release);
         let mut redraw = TimerInstant::now();
         loop {

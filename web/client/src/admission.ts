@@ -20,11 +20,15 @@ export interface Admission {
 
 /** A ticket is renewed up to this long before it expires, and by no more than half of what it had left. */
 const RENEW_AHEAD_MS = 120_000;
-/** Between two askings, doubled each time until the player is playing. Up to as much again is added by chance. */
+/** Between two askings, doubled each time for as long as one trouble lasts. Up to as much again is added by chance. */
 const REST_MS = 1_000;
 const LONGEST_REST_MS = 16_000;
 /** A venue that refuses this many new tickets in a row will not take the next. */
 const MOST_REFUSALS = 3;
+/** How long a refused ticket waits to be replaced. By then neither a body nor a place in the queue is kept. */
+const REPLACED_WITHIN_MS = 300_000;
+/** The same for a player who is leaving. */
+const REPLACED_TO_LEAVE_WITHIN_MS = 10_000;
 
 /**
  * When to ask the login service again: before the ticket expires, when it is refused, and when a gate cannot be
@@ -34,7 +38,11 @@ export class Renewal {
   #due = Infinity;
   #tries = 0;
   #refusals = 0;
-  #isRefused = false;
+  /** Until there is a reply. */
+  #refusedAt: number | undefined;
+  /** Since the last reply. */
+  #hasMissedAGate = false;
+  #isAccepted = false;
   /** The ticket whose expiry has been planned for, and when it is to be renewed. */
   #planned = { ticket: "", due: Infinity };
 
@@ -58,24 +66,38 @@ export class Renewal {
 
   /** Returns whether the player was waiting for it to join again. */
   onReply(): boolean {
-    const wasRefused = this.#isRefused;
-    [this.#due, this.#isRefused] = [Infinity, false];
+    const wasRefused = this.#refusedAt !== undefined;
+    if (!this.#hasMissedAGate) this.#tries = 0;
+    [this.#due, this.#refusedAt, this.#hasMissedAGate] = [Infinity, undefined, false];
     return wasRefused;
   }
 
+  /** Whether the login service has had long enough to replace a ticket that was refused. */
+  isHopeless(now: number, isLeaving: boolean): boolean {
+    const patience = isLeaving ? REPLACED_TO_LEAVE_WITHIN_MS : REPLACED_WITHIN_MS;
+    return now >= (this.#refusedAt ?? Infinity) + patience;
+  }
+
+  /** To lose the gate that had taken the ticket is a new trouble, however long a partner has been out of reach. */
+  onRedial(): void {
+    if (this.#isAccepted) [this.#tries, this.#isAccepted] = [0, false];
+  }
+
   onUnreachable(now: number): void {
+    this.#hasMissedAGate = true;
     this.#due = Math.min(this.#due, now + this.#rest);
   }
 
   /** Returns whether a new ticket is worth trying. */
   onRefused(now: number): boolean {
-    [this.#due, this.#tries, this.#isRefused] = [now + this.#refusals * REST_MS, 0, true];
+    [this.#due, this.#tries] = [now + this.#refusals * REST_MS, 0];
+    this.#refusedAt ??= now;
     return this.#refusals++ < MOST_REFUSALS;
   }
 
   /** A gate has taken the ticket, whether or not it had room. */
   onAccepted(): void {
-    [this.#tries, this.#refusals] = [0, 0];
+    [this.#tries, this.#refusals, this.#refusedAt, this.#isAccepted] = [0, 0, undefined, true];
   }
 }
 

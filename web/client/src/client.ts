@@ -5,7 +5,7 @@ import { gatesToDial, mayDial } from "./hosts.js";
 import { dial } from "./line/dial.js";
 import type { Dial, Transport } from "./line/line.js";
 import { readHash } from "./line/pins.js";
-import { Programme, UNTIL_REPLACED } from "./programme.js";
+import { passedTick, Programme, UNTIL_REPLACED } from "./programme.js";
 import type { QueuePlace } from "./session/queueing.js";
 import { type Event, Session } from "./session/session.js";
 import { MS } from "./session/units.js";
@@ -26,7 +26,7 @@ const PAUSED_AFTER_MS = 100;
 /** The whole crowd is played this much faster or slower while its delay changes. */
 const CROWD_SLEW = 0.1;
 
-/** `join` gives up if no connection has opened by then, as the Rust client does. */
+/** `join` gives up if the player has neither a body nor a place in the queue by then, as the Rust client does. */
 const GIVE_UP_AFTER_MS = 10_000;
 
 /** A client that meets more than so many people forgets those it met first. */
@@ -64,16 +64,21 @@ export type UpdateOf<Kind extends Update["kind"]> = Extract<Update, { kind: Kind
 
 /** One player in a venue. It keeps time, repeats what is lost, and changes gate when one fails. */
 export class Client {
-  /** Shown at every new gate. */
-  admission: Admission;
   /** Everyone, if the options ask for that. Draw it at {@link Client.crowdTick}. */
   readonly crowd = new WholeCrowd();
   #crowdDelay: { ms: number; at: number } | undefined;
+  #admission!: Admission;
   readonly #board: Switchboard;
+  readonly #hasOwnDial: boolean;
   readonly #session = new Session("", crypto.getRandomValues(new BigUint64Array(1))[0]!, PLATFORM);
   readonly #renew: Options["renew"];
   readonly #renewal = new Renewal();
+  /** While a refused ticket waits to be replaced: the gate's words. */
+  #refusal: string | undefined;
+  /** Why `renew` last failed, unless it has since succeeded. */
+  #renewalFailure: ErrorOptions | undefined;
   readonly #programme = new Programme();
+  #passedTick = 0;
   readonly #people = new Map<number, Promise<Person | undefined>>();
   readonly #numbers = new Map<string, Promise<bigint>>();
   /** Counts the calls of `follow`, so that a slow look-up cannot undo a later one. */
@@ -86,20 +91,22 @@ export class Client {
   #catchesUpUntil: number | undefined;
   /** When a player who was turned away tries again. */
   #rejoinsAt = Infinity;
-  /** Cues come with the first packets, so they wait until the program has asked for updates of them. */
-  #tellsCues = false;
+  /** Cues come with the first packets, before anyone listens. These are about to be told all that matter, in order. */
+  readonly #awaitCues = new Set<(update: Update) => void>();
+  #hasToldCues = false;
   /** The last to be told. It comes only once, unless it changes. */
   #venue: UpdateOf<"venue"> | undefined;
+  /** The last that `next` has given. */
+  #venueGiven: Update | undefined;
   /** The session forgets that when its ticket is refused. */
   #isLeaving = false;
   #hasReachedGate = false;
-  #closedBy: [reason: Setback, why: string] | undefined;
+  #closedBy: ConstructorParameters<typeof QuaysideError> | undefined;
 
   /** Starts to connect, and keeps trying, also when it is turned away, until it is closed or ended. */
   constructor(admission: Admission, options: Options = {}) {
-    if (gatesToDial(admission).length === 0) throw new RangeError("Name at least one gate.");
-    if (!options.dial) admission.certificates?.forEach(readHash);
-    [this.admission, this.#renew] = [admission, options.renew];
+    [this.#hasOwnDial, this.#renew] = [options.dial !== undefined, options.renew];
+    this.admission = admission;
     const session = this.#session;
     session.venue.isWanted = true;
     session.queueing.isWanted = options.queue ?? false;
@@ -123,13 +130,30 @@ export class Client {
     this.#timer = setInterval(() => this.#turn(), PUMP_EVERY_MS);
   }
 
-  /** Resolves once the player has a body. Rejects with a {@link QuaysideError} if they are not let in, or no gate can be reached. */
+  /** Resolves once the player has a body. Rejects with a {@link QuaysideError} if they are not let in, or not within 10 s. */
   static async join(admission: Admission, options: Options = {}): Promise<Client> {
     const client = new Client(admission, options);
-    const unsubscribe = client.#listen((it) => it.kind === "turnedAway" && client.#end(it.reason));
-    const patience = setTimeout(() => client.#hasReachedGate || client.#end("Unreachable"), GIVE_UP_AFTER_MS);
+    const patience = setTimeout(() => client.#giveUp(), GIVE_UP_AFTER_MS);
+    const unsubscribe = client.#listen((it) => {
+      if (it.kind === "turnedAway") client.#end(it.reason);
+      if (it.kind === "queued") clearTimeout(patience);
+    });
     await client.next("connected").finally(() => (unsubscribe(), clearTimeout(patience)));
     return client;
+  }
+
+  /** Shown at every new gate. To set what is no admission throws, and changes nothing. */
+  get admission(): Admission {
+    return this.#admission;
+  }
+
+  set admission(admission: Admission) {
+    text("An admission's `ticket`", admission.ticket);
+    if (!Array.isArray(admission.gates)) throw new TypeError("An admission's `gates` must be a list.");
+    admission.gates.forEach((gate) => text("A gate", gate));
+    if (gatesToDial(admission).length === 0) throw new RangeError("Name at least one gate.");
+    if (!this.#hasOwnDial) admission.certificates?.forEach(readHash);
+    this.#admission = admission;
   }
 
   get body(): number | undefined {
@@ -201,8 +225,8 @@ export class Client {
   }
 
   /**
-   * Returns the way to unsubscribe. Each is told the venue, however late. The first to subscribe are also told the cues
-   * that hold, or are still to come.
+   * Returns the way to unsubscribe. Each subscriber is first told the venue, and the cues that hold or are still to
+   * come, however late.
    */
   subscribe(subscriber: (update: Update) => void): () => void {
     const venue = this.#venue;
@@ -210,11 +234,14 @@ export class Client {
       if (venue && venue === this.#venue && this.#subscribers.has(subscriber))
         this.#publish(venue, [subscriber]);
     });
-    this.#beginToTellCues();
+    if (!this.#subscribers.has(subscriber)) this.#tellCues(subscriber);
     return this.#listen(subscriber);
   }
 
-  /** The next update of a kind. Rejects if the client closes first. */
+  /**
+   * The next update of a kind. Rejects if the client closes first. The present venue counts until it has been given once,
+   * and so do the cues that hold or are still to come, until anyone has been told them.
+   */
   next<Kind extends Update["kind"]>(kind: Kind, matches: (update: UpdateOf<Kind>) => boolean = () => true) {
     return this.#first([kind], matches);
   }
@@ -228,16 +255,20 @@ export class Client {
         needsBody: has("answer") || has("cueJudged"),
         fail: (error: Error) => (forget(), reject(error)),
       };
-      if (has("cue")) this.#beginToTellCues();
-      const unsubscribe = this.#listen((update) => {
+      const listener = (update: Update) => {
         const found = update as UpdateOf<Kind>;
         try {
-          if (has(update.kind) && matches(found)) (forget(), resolve(found));
+          if (!has(update.kind) || !matches(found)) return;
+          if (update.kind === "venue") void Promise.resolve().then(() => (this.#venueGiven = update));
+          (forget(), resolve(found));
         } catch (error) {
           waiter.fail(error as Error);
         }
-      });
+      };
+      const unsubscribe = this.#listen(listener);
       this.#waiters.add(waiter);
+      if (has("cue") && !this.#hasToldCues) this.#tellCues(listener);
+      if (this.#venue && this.#venue !== this.#venueGiven) listener(this.#venue);
     });
   }
 
@@ -248,7 +279,7 @@ export class Client {
   async act(wish: Wish): Promise<Answer> {
     if (this.isSpectator) throw new TypeError("A spectator has no body to act with.");
     const input = this.#session.act(micros(), intentOf(wish));
-    if (!input) throw new QuaysideError(this.body === undefined ? "Gone" : "Backlogged");
+    if (!input) throw this.#cannotAct();
     const answer = this.next("answer", ({ number }) => number === input.number);
     this.#transmit();
     this.#publish({ kind: "acted", input });
@@ -263,11 +294,18 @@ export class Client {
     if (this.isSpectator) throw new TypeError("A spectator has no body to speak with.");
     whole("A word", word, 16, 1);
     const [said, resumed] = this.#session.say(micros(), word);
-    if (!said) throw new QuaysideError(this.body === undefined ? "Gone" : "Backlogged");
+    if (!said) throw this.#cannotAct();
     const answer = this.next("answer", ({ number }) => number === said.number);
     this.#transmit();
     for (const input of [said, resumed]) if (input) this.#publish({ kind: "acted", input });
     return answer;
+  }
+
+  #cannotAct(): QuaysideError {
+    if (this.#closedBy) return new QuaysideError(...this.#closedBy);
+    if (this.#refusal !== undefined && !this.#isLeaving && !this.#session.isPlaying)
+      return new QuaysideError("Renewing");
+    return new QuaysideError(this.#session.isPlaying ? "Backlogged" : "Gone");
   }
 
   /** Any body's exact state in one of the last 120 final ticks. The tick's fraction is dropped. */
@@ -374,6 +412,7 @@ export class Client {
   #turn(): void {
     if (this.#closedBy) return;
     const [now, session] = [performance.now(), this.#session];
+    if (this.#renewal.isHopeless(now, this.#isLeaving)) return this.#giveUp();
     session.ticket = this.admission.ticket;
     if (now >= this.#rejoinsAt) (session.join(micros()), (this.#rejoinsAt = Infinity));
     if (this.#isLeaving) session.leave(micros());
@@ -403,22 +442,30 @@ export class Client {
         this.#renewal.onUnreachable(performance.now());
         continue;
       }
+      const isRedial = connectionAction === "dial" || connectionAction === "switch";
+      if (isRedial) this.#renewal.onRedial();
       this.#board.run(connectionAction, this.admission, partner);
-      if (wasTrying && (connectionAction === "dial" || connectionAction === "switch"))
-        this.#publish({ kind: "reconnecting" });
+      if (wasTrying && isRedial) this.#publish({ kind: "reconnecting" });
     }
   }
 
   /** One that fails, never replies, or gives what is no admission, is asked again. */
   async #askForAdmission(): Promise<void> {
     try {
-      const admission = await this.#renew!();
-      if (typeof admission.ticket !== "string" || gatesToDial(admission).length === 0) return;
-      this.admission = admission;
-    } catch {
+      this.admission = await this.#renew!();
+    } catch (cause) {
+      this.#renewalFailure = { cause };
       return;
     }
+    this.#renewalFailure = undefined;
     if (this.#renewal.onReply()) this.#rejoinsAt = 0;
+  }
+
+  #giveUp(): void {
+    const why = this.#refusal;
+    if (why === undefined) return this.#end("Unreachable");
+    this.#publish({ kind: "ended", reason: "BadTicket", why });
+    this.#end("BadTicket", why);
   }
 
   #receive(from: ConnectionRole, packet: Uint8Array): void {
@@ -436,8 +483,11 @@ export class Client {
     if (this.#closedBy || event.kind === "move") return;
     if (event.kind === "crowd") this.crowd.add(event.showing);
     if (event.kind === "venue") this.#venue = event;
-    if (event.kind === "seated" || event.kind === "turnedAway" || event.kind === "queued")
+    if (event.kind === "seated" || event.kind === "turnedAway" || event.kind === "queued") {
       this.#renewal.onAccepted();
+      this.#refusal = undefined;
+    }
+    if (event.kind === "frame") this.#passedTick = passedTick(event.sections) || this.#passedTick;
     if (event.kind === "seated") {
       if (!event.resumed) this.#abandonInputs();
       const { gate, transport } = this.#board.calls.present!;
@@ -449,12 +499,18 @@ export class Client {
         transport: transport!,
       });
     }
-    if (event.kind === "cue") this.#programme.add(event.cue, this.tick() ?? 0);
-    if (event.kind === "cueMoved") this.#programme.move(event.cue, this.tick() ?? 0);
-    if ((event.kind === "cue" || event.kind === "cueMoved") && !this.#tellsCues) return;
+    if (event.kind === "cue") this.#programme.add(event.cue, this.#passedTick);
+    if (event.kind === "cueMoved") this.#programme.move(event.cue, this.#passedTick);
+    if (event.kind === "cue" || event.kind === "cueMoved")
+      return this.#publish(
+        event,
+        [...this.#subscribers].filter((it) => !this.#awaitCues.has(it)),
+      );
     const isRefused = event.kind === "ended" && event.reason === "BadTicket";
-    if (isRefused && this.#renew && this.#renewal.onRefused(performance.now()))
+    if (isRefused && this.#renew && this.#renewal.onRefused(performance.now())) {
+      this.#refusal = event.why;
       return this.#stepOut(Infinity);
+    }
     // First, so that a subscriber who leaves is known to be outside.
     if (event.kind === "turnedAway") this.#stepOut(performance.now() + event.retryMs);
     this.#publish(event);
@@ -487,12 +543,15 @@ export class Client {
     return () => void this.#subscribers.delete(subscriber);
   }
 
-  /** A moment later, so that all who subscribe together are told. */
-  #beginToTellCues(): void {
+  /** A moment later, when the call that brought the listener has returned. */
+  #tellCues(listener: (update: Update) => void): void {
+    this.#awaitCues.add(listener);
     void Promise.resolve().then(() => {
-      if (this.#tellsCues || this.#closedBy) return;
-      this.#tellsCues = true;
-      for (const cue of this.#programme.current(this.tick() ?? 0)) this.#publish({ kind: "cue", cue });
+      if (!this.#awaitCues.delete(listener)) return;
+      this.#hasToldCues = true;
+      for (const cue of this.#programme.current(this.#passedTick))
+        if (this.#subscribers.has(listener) && !this.#closedBy)
+          this.#publish({ kind: "cue", cue }, [listener]);
     });
   }
 
@@ -512,10 +571,11 @@ export class Client {
   }
 
   #end(reason: Setback, why = ""): void {
-    this.#closedBy ??= [reason, why];
+    const needsRenewal = reason === "BadTicket" || reason === "Unreachable";
+    const ending = (this.#closedBy ??= [reason, why, needsRenewal ? this.#renewalFailure : undefined]);
     clearInterval(this.#timer);
     this.#board.hangUp();
-    this.#waiters.forEach((waiter) => waiter.fail(new QuaysideError(reason, why)));
+    this.#waiters.forEach((waiter) => waiter.fail(new QuaysideError(...ending)));
   }
 }
 

@@ -2,7 +2,7 @@ import type { CueRefusal } from "./wire/show.js";
 import type { Reason, Turnaway } from "./wire/down.js";
 
 /** `Gone` is for a client that was closed, or whose body is no longer in the venue. */
-export type Setback = Turnaway | Reason | "Unreachable" | "Backlogged" | "Unanswered" | "Gone";
+export type Setback = Turnaway | Reason | "Unreachable" | "Backlogged" | "Renewing" | "Unanswered" | "Gone";
 
 const AT_FAULT = "The venue did not understand this client. Update it, and join again.";
 
@@ -28,9 +28,10 @@ export const ADVICE: Record<Setback, string> = {
   Forbidden: AT_FAULT,
   Flood: AT_FAULT,
   Unreachable:
-    "No gate could be reached. Check that the venue is running, and the admission's `gates`. " +
+    "No gate could be reached, or none could let you in. Check that the venue is running, and the admission's `gates`. " +
     "Gates with a self-signed certificate also need its `certificates`.",
   Backlogged: "Too many inputs have no answer. Wait until the venue can be reached.",
+  Renewing: "Your ticket was refused, and a new one has been asked for. Try again in a moment.",
   Unanswered: "No gate has said whose that body is. It has never joined, or the line is bad. Ask again.",
   Gone: "You are not in the venue. Join first.",
 };
@@ -41,10 +42,10 @@ export class QuaysideError extends Error {
   /** The gate's own words, if it has ended the session. */
   readonly why: string;
 
-  constructor(reason: Setback, why = "") {
+  constructor(reason: Setback, why = "", options?: ErrorOptions) {
     // The gate's words are for whoever runs the login service. A fan still needs to know what to do.
     const refusal = `Your ticket was refused: ${why}. Sign in again, and tell the venue if this goes on.`;
-    super(reason === "BadTicket" && why ? refusal : ADVICE[reason]);
+    super(reason === "BadTicket" && why ? refusal : ADVICE[reason], options);
     this.reason = reason;
     this.why = why;
   }

@@ -15,7 +15,7 @@ export { Ground, HEADROOM, STEP } from "./ground.js";
 export { dial } from "./line/dial.js";
 export type { Dial, Line, Listener, Route, Transport } from "./line/line.js";
 export { type Build, buildOf } from "./wire/build.js";
-export { Programme, UNTIL_REPLACED } from "./programme.js";
+export { passedTick, Programme, UNTIL_REPLACED } from "./programme.js";
 export { Malformed } from "./wire/bytes.js";
 export { type Answer, decode, type Down, type Finding, type Reason, type Turnaway } from "./wire/down.js";
 export type { Cell, Grid, Scene, Section } from "./wire/frame.js";

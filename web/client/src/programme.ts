@@ -1,3 +1,4 @@
+import type { Section } from "./wire/frame.js";
 import type { Cue } from "./wire/show.js";
 
 /** For as long as the protocol can say: over four years. */
@@ -13,7 +14,23 @@ const MOST_CUES = 4_096;
 /** What no longer matters is forgotten once in so many cues. */
 const SWEEP_EVERY = 64;
 
-/** The cues that a client has been told: those still to come, and the latest to have begun on each topic. */
+/** While the venue waits, provisional state goes on this far past its last tick, and then stands still. */
+const MOST_PREDICTED_TICKS = 18;
+
+/**
+ * The latest tick that a frame shows to be over for good, or 0. The clock cannot say that: it runs on while the venue
+ * waits, and then goes back.
+ */
+export function passedTick(sections: Section[]): number {
+  const passed = (it: Section) =>
+    it.section === "Grid" ? 0 : it.section === "Final" ? it.tick : it.tick - MOST_PREDICTED_TICKS;
+  return Math.max(0, ...sections.map(passed));
+}
+
+/**
+ * The cues that a client has been told: those still to come, and the latest to have begun on each topic. It forgets by
+ * each `present`, so that must be a {@link passedTick}.
+ */
 export class Programme {
   /** Each cue with the tick in which it was told. */
   #topics = new Map<string, { cue: Cue; told: number }[]>();

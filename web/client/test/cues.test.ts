@@ -1,8 +1,8 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { Client, type Cue, Programme, UNTIL_REPLACED } from "../src/index.js";
+import { Client, type Cue, passedTick, Programme, UNTIL_REPLACED } from "../src/index.js";
 import { Cues } from "../src/session/cues.js";
 import { unsigned } from "../src/wire/bytes.js";
-import { ADMISSION, Gates, message, pass } from "./gates.js";
+import { ADMISSION, Gates, joined, message, pass } from "./gates.js";
 
 beforeEach(() => void vi.useFakeTimers());
 afterEach(() => void vi.useRealTimers());
@@ -118,4 +118,49 @@ test("a song holds though the ending that it replaced, for the same tick, is for
   programme.move(cueOf(2, 400, "song", 0), 500);
   programme.move(cueOf(3, 400, "song", UNTIL_REPLACED), 500);
   expect(programme.holding("song", 500)?.number).toBe(3);
+});
+
+/** A client whose gates show no tick, as when the venue waits, and a way to send it a cue so many ticks ahead of its clock. */
+async function whileTheVenueWaits() {
+  const gates = new Gates(20);
+  const client = await joined(gates);
+  let number = 0;
+  const give = async (topic: string, ahead: number, lasts: number) => {
+    const cue = message(160, [
+      ...[number, ++number, number].flatMap((it) => unsigned(8, it)),
+      ...[unsigned(4, 0), unsigned(8, Math.floor(client.tick()!) + ahead), unsigned(4, lasts)].flat(),
+      ...[unsigned(4, 0), unsigned(2, topic.length), ...new TextEncoder().encode(topic), 0, 0].flat(),
+    ]);
+    gates.after = () => cue;
+    await pass(100);
+  };
+  return { client, give };
+}
+
+test("each who subscribes while the venue waits is told the cues that only the clock has passed", async () => {
+  const [{ client, give }, told] = [await whileTheVenueWaits(), [] as string[]];
+  await give("song", 60, 240);
+  await give("jump", 60, 0);
+  for (const _ of ["lights", "sound"]) {
+    await pass(14_000);
+    client.subscribe((it) => it.kind === "cue" && told.push(it.cue.topic));
+  }
+  await pass(100);
+  expect(told).toEqual(["song", "jump", "song", "jump"]);
+});
+
+test("nor does the clock make a client forget the song that holds", async () => {
+  const { client, give } = await whileTheVenueWaits();
+  await give("song", -10, UNTIL_REPLACED);
+  const stopsAt = client.tick()!;
+  await give("song", 1_000, UNTIL_REPLACED);
+  await pass(42_000);
+  for (let nth = 0; nth < 64; nth++) await give("announcement", 60, 0);
+  expect(client.holding("song", stopsAt)?.number).toBe(1);
+});
+
+test("a tick has passed once it is final, or further back than prediction goes", () => {
+  const shown = { section: "Others" as const, tick: 100, views: [] };
+  const final = { section: "Final" as const, tick: 90, views: [], digest: 0n };
+  expect([[], [shown], [shown, final]].map(passedTick)).toEqual([0, 82, 90]);
 });

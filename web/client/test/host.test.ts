@@ -1,5 +1,6 @@
 // The client never takes its host down. Whatever is thrown from its timer, or from a packet's handler, fails `pass`.
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { Renewal } from "../src/admission.js";
 import { type Admission, Client, dial, Ground, type Slab } from "../src/index.js";
 import { Malformed, unsigned } from "../src/wire/bytes.js";
 import { decode } from "../src/wire/down.js";
@@ -173,4 +174,98 @@ test("a leave from within the news of being turned away resolves", async () => {
     client.subscribe(({ kind }) => kind === "turnedAway" && resolve(client.leave())),
   );
   await Promise.all([left, pass(2_000)]);
+});
+
+const rejection = (call: Promise<unknown>) => {
+  const seen = vi.fn();
+  call.catch(seen);
+  return () => seen.mock.calls[0]?.[0];
+};
+
+test("a join gives up at gates that take the connection and say nothing, and does not come in later", async () => {
+  const gates = new Gates(20);
+  gates.dead.add("a:1").add("b:1");
+  const why = rejection(Client.join(ADMISSION, gates));
+  await pass(10_100);
+  expect(why()?.reason).toBe("Unreachable");
+  gates.dead.clear();
+  await pass(10_000);
+  expect(gates.hellos.size).toBe(0);
+});
+
+test("a join with an expired ticket says why the login service gave no other", async () => {
+  const [gates, cause] = [Object.assign(new Gates(20), { refusesTicket: () => true }), new Error("401")];
+  const why = rejection(Client.join(ADMISSION, { dial: gates.dial, renew: () => Promise.reject(cause) }));
+  await pass(10_100);
+  expect(why()).toMatchObject({ reason: "BadTicket", cause });
+});
+
+test.each([
+  ["a leave", (it: Client) => it.leave(), 11_000],
+  ["a cue", (it: Client) => it.cue({ topic: "a" }), 301_000],
+])("%s settles though a refused ticket is never replaced", async (_, call, withinMs) => {
+  const gates = new Gates(20);
+  const client = new Client(ADMISSION, { dial: gates.dial, renew: () => new Promise(() => {}) });
+  await pass(4_000);
+  gates.refusesTicket = () => true;
+  gates.close(DISPLACED);
+  await pass(2_000);
+  await expect(client.act({})).rejects.toMatchObject({ reason: "Renewing" });
+  const why = rejection(call(client));
+  await pass(withinMs);
+  expect(why()?.reason).toBe("BadTicket");
+});
+
+test("renewals that went well do not put off the one that an unreachable gate calls for", () => {
+  const renewal = new Renewal();
+  const ticket = (nth: number) => `.${btoa(JSON.stringify({ exp: 300 * nth }))}.`;
+  for (let nth = 1, now = 0; nth <= 5; nth++) {
+    while (!renewal.ask(now, ticket(nth), now)) now += 1_000;
+    renewal.onReply();
+  }
+  renewal.onUnreachable(1_500_000);
+  expect(renewal.ask(1_502_000, ticket(6), 1_502_000)).toBe(true);
+});
+
+test("asking backs off while a gate stays out of reach, and starts anew when the player's own is lost", () => {
+  const renewal = new Renewal();
+  let now = 0;
+  const wait = () => {
+    const began = now;
+    renewal.onUnreachable(now);
+    while (!renewal.ask(now, "t", undefined)) now += 100;
+    renewal.onReply();
+    return now - began;
+  };
+  renewal.onAccepted();
+  expect(Array.from({ length: 6 }, wait).at(-1)).toBeGreaterThanOrEqual(16_000);
+  renewal.onRedial();
+  expect(wait()).toBeLessThanOrEqual(2_000);
+});
+
+test("one who is leaving is told so when they act, and not that inputs are open", async () => {
+  const client = await joined(new Gates(20));
+  void client.leave();
+  await expect(client.act({})).rejects.toMatchObject({ reason: "Gone" });
+  await expect(client.say(1)).rejects.toMatchObject({ reason: "Gone" });
+  await pass(1_000);
+});
+
+test("what is no admission is refused as it is set, and the client plays on", async () => {
+  const gates = new Gates(20);
+  const client = await joined(gates);
+  for (const wrong of [undefined, { error: "busy" }, { ticket: "t", gates: [] }, { ticket: "t", gates: [1] }])
+    expect(() => (client.admission = wrong as never)).toThrow();
+  gates.close(DISPLACED);
+  await pass(3_000);
+  expect(client.admission).toBe(ADMISSION);
+});
+
+test("a venue that has come is still the next, once", async () => {
+  const [client, told] = [await joined(new Gates(20)), vi.fn()];
+  for (let times = 0; times < 2; times++) {
+    void client.next("venue").then(told);
+    await pass(1_000);
+  }
+  expect(told).toHaveBeenCalledOnce();
 });

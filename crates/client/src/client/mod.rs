@@ -12,7 +12,7 @@ mod tests;
 mod waiting;
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -26,7 +26,7 @@ use tokio::sync::{oneshot, watch};
 
 pub use self::backlog::Backlog;
 use self::dialler::Dialler;
-use self::driver::{Driver, Login, Shared, lock};
+use self::driver::{Driver, Login, Renew, Shared, lock};
 use self::hosts::{Hosts, is_pattern};
 use self::mailbox::Mailbox;
 use self::names::Names;
@@ -125,12 +125,28 @@ impl Client {
     /// Joins through any of `gates`, each `host:port`, and returns once the player can act. With
     /// [`Trust::Authorities`] the ticket is shown to no other host, but an entry `*.domain` allows all under that domain.
     pub async fn join(gates: &[impl AsRef<str>], trust: &Trust, ticket: &str) -> Result<Client, Error> {
-        Client::start(gates, trust, ticket, false).await?.enter().await
+        Client::start(gates, trust, ticket, false, None).await?.enter().await
     }
 
     /// As [`Client::join`], but where there is no room the player waits their turn.
     pub async fn queue(gates: &[impl AsRef<str>], trust: &Trust, ticket: &str) -> Result<Waiting, Error> {
-        Client::start(gates, trust, ticket, true).await
+        Client::start(gates, trust, ticket, true, None).await
+    }
+
+    /// As [`Client::join`], with [`Client::renew_with`] from the start. So the first ticket too may have expired.
+    pub async fn join_renewing(
+        Admission { gates, trust, ticket }: &Admission,
+        renew: impl FnMut() -> Option<Admission> + Send + 'static,
+    ) -> Result<Client, Error> {
+        Client::start(gates, trust, ticket, false, Some(Box::new(renew))).await?.enter().await
+    }
+
+    /// The same for [`Client::queue`].
+    pub async fn queue_renewing(
+        Admission { gates, trust, ticket }: &Admission,
+        renew: impl FnMut() -> Option<Admission> + Send + 'static,
+    ) -> Result<Waiting, Error> {
+        Client::start(gates, trust, ticket, true, Some(Box::new(renew))).await
     }
 
     async fn start(
@@ -138,6 +154,7 @@ impl Client {
         trust: &Trust,
         ticket: &str,
         waits: bool,
+        renew: Option<Renew>,
     ) -> Result<Waiting, Error> {
         // A name server may take seconds, and the caller's executor has other work.
         let (names, (found, routes)) =
@@ -155,7 +172,7 @@ impl Client {
             session.wait_in_queue();
         }
         session.set_budget(*Watch::BUDGETS_KBIT.end());
-        let (answers, made_again, findings, verdicts, people, login) = Default::default();
+        let (answers, made_again, findings, verdicts, people) = Default::default();
         let shared = Arc::new(Mutex::new(Shared {
             origin: Instant::now(),
             session,
@@ -167,7 +184,7 @@ impl Client {
             numbers: Vec::new(),
             is_leaving: false,
             ending: None,
-            login,
+            login: renew.map(Login::start).transpose()?,
         }));
 
         let (updates, seed) = (Arc::<Mailbox>::default(), RandomState::new().hash_one(()));
@@ -186,6 +203,7 @@ impl Client {
         let driver = Driver {
             dialler,
             renewal,
+            refusal: None,
             updates: updates.clone(),
             entered: Some(entered),
             places: Some(tell_place),
@@ -328,17 +346,10 @@ impl Client {
     /// A ticket is shown at every new gate, so one that expires during the show has to be renewed. `renew` asks the
     /// login service, on a thread of its own, where it may block. It is called before the ticket expires, when a
     /// gate refuses it, and while gates cannot be reached. If it gives nothing, it is called again later.
-    pub fn renew_with(
-        &self,
-        mut renew: impl FnMut() -> Option<Admission> + Send + 'static,
-    ) -> io::Result<()> {
-        let ((ask, asked), (reply, replies)) = (mpsc::sync_channel(0), mpsc::channel());
-        thread::Builder::new().name("quayside-login".into()).spawn(move || {
-            for admission in asked.iter().filter_map(|()| renew()) {
-                let _ = reply.send((resolve(&admission.gates), admission));
-            }
-        })?;
-        lock(&self.shared).login = Some(Login { ask, replies });
+    /// A refused ticket that is not replaced in five minutes ends the session, or in 10 s if the player is leaving.
+    pub fn renew_with(&self, renew: impl FnMut() -> Option<Admission> + Send + 'static) -> io::Result<()> {
+        let login = Login::start(Box::new(renew))?;
+        lock(&self.shared).login = Some(login);
         Ok(())
     }
 

@@ -8,11 +8,15 @@ use quayside_transport::Trust;
 const NEVER: Duration = Duration::MAX;
 /// A ticket is renewed up to this long before it expires, and by no more than half of what it had left.
 const RENEW_AHEAD: Duration = Duration::from_secs(120);
-/// Between two askings, doubled each time until the player is playing. Up to as much again is added by chance.
+/// Between two askings, doubled each time for as long as one trouble lasts. Up to as much again is added by chance.
 const REST: Duration = Duration::from_secs(1);
 const MOST_DOUBLINGS: u32 = 4;
 /// A venue that refuses this many new tickets in a row will not take the next.
 const MOST_REFUSALS: u32 = 3;
+/// How long a refused ticket waits to be replaced. By then neither a body nor a place in the queue is kept.
+const REPLACED_WITHIN: Duration = Duration::from_secs(300);
+/// The same for a player who is leaving.
+const REPLACED_TO_LEAVE_WITHIN: Duration = Duration::from_secs(10);
 
 /// What an operator's login service gives a player.
 #[derive(Clone, Debug)]
@@ -30,7 +34,11 @@ pub struct Renewal {
     expiry_due: Option<Duration>,
     tries: u32,
     refusals: u32,
-    is_refused: bool,
+    /// Until there is a reply.
+    refused_at: Option<Duration>,
+    /// Since the last reply.
+    has_missed_a_gate: bool,
+    is_seated: bool,
     /// From 1 to 2, so that players who met the same trouble do not all ask at once.
     spread: f32,
 }
@@ -38,7 +46,16 @@ pub struct Renewal {
 impl Renewal {
     pub fn new(seed: u64) -> Renewal {
         let spread = 1.0 + f32::from(seed as u8) / 256.0;
-        Renewal { due: NEVER, expiry_due: None, tries: 0, refusals: 0, is_refused: false, spread }
+        Renewal {
+            due: NEVER,
+            expiry_due: None,
+            tries: 0,
+            refusals: 0,
+            refused_at: None,
+            has_missed_a_gate: false,
+            is_seated: false,
+            spread,
+        }
     }
 
     /// Whether it is time to ask, which is then taken to be done. It stays due until there is a reply.
@@ -64,25 +81,89 @@ impl Renewal {
     pub fn on_reply(&mut self, has_new_ticket: bool) -> bool {
         self.due = NEVER;
         self.expiry_due.take_if(|_| has_new_ticket);
-        std::mem::take(&mut self.is_refused)
+        if !std::mem::take(&mut self.has_missed_a_gate) {
+            self.tries = 0;
+        }
+        self.refused_at.take().is_some()
+    }
+
+    /// Whether the login service has had long enough to replace a ticket that was refused.
+    pub fn is_hopeless(&self, now: Duration, is_leaving: bool) -> bool {
+        let patience = if is_leaving { REPLACED_TO_LEAVE_WITHIN } else { REPLACED_WITHIN };
+        self.refused_at.is_some_and(|refused| now >= refused + patience)
+    }
+
+    /// To lose the gate that had taken the ticket is a new trouble, however long a partner has been out of reach.
+    pub fn on_redial(&mut self) {
+        if std::mem::take(&mut self.is_seated) {
+            self.tries = 0;
+        }
     }
 
     pub fn on_unreachable(&mut self, now: Duration) {
+        self.has_missed_a_gate = true;
         self.due = self.due.min(now + self.rest());
     }
 
     /// Returns whether a new ticket is worth trying.
     pub fn on_refused(&mut self, now: Duration) -> bool {
-        (self.due, self.tries, self.is_refused) = (now + REST * self.refusals, 0, true);
+        (self.due, self.tries) = (now + REST * self.refusals, 0);
+        self.refused_at.get_or_insert(now);
         self.refusals += 1;
         self.refusals <= MOST_REFUSALS
     }
 
     pub fn on_seated(&mut self) {
-        (self.tries, self.refusals) = (0, 0);
+        (self.tries, self.refusals, self.refused_at, self.is_seated) = (0, 0, None, true);
     }
 
     fn rest(&self) -> Duration {
         (REST * (1 << self.tries.min(MOST_DOUBLINGS))).mul_f32(self.spread)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many seconds pass until the login service is asked, which replies at once with a ticket for five minutes.
+    fn wait(renewal: &mut Renewal, now: &mut Duration, has_missed_a_gate: bool) -> u64 {
+        let began = *now;
+        if has_missed_a_gate {
+            renewal.on_unreachable(began);
+        }
+        while !renewal.ask(*now, || Some(Duration::from_secs(300))) {
+            *now += REST;
+        }
+        renewal.on_reply(true);
+        (*now - began).as_secs()
+    }
+
+    #[test]
+    fn renewals_that_went_well_do_not_put_off_the_one_that_an_unreachable_gate_calls_for() {
+        let (mut renewal, mut now) = (Renewal::new(0), Duration::ZERO);
+        let waits = [false, false, false, false, true].map(|it| wait(&mut renewal, &mut now, it));
+        assert_eq!(waits, [240, 240, 240, 240, 1]);
+    }
+
+    #[test]
+    fn asking_backs_off_while_a_gate_stays_out_of_reach_and_starts_anew_when_the_players_own_is_lost() {
+        let (mut renewal, mut now) = (Renewal::new(0), Duration::ZERO);
+        renewal.on_seated();
+        assert_eq!([(); 6].map(|()| wait(&mut renewal, &mut now, true)), [1, 2, 4, 8, 16, 16]);
+        let mut redial = || (renewal.on_redial(), wait(&mut renewal, &mut now, true)).1;
+        assert_eq!([redial(), redial()], [1, 2]);
+    }
+
+    #[test]
+    fn a_refused_ticket_is_waited_for_only_so_long() {
+        let mut renewal = Renewal::new(0);
+        renewal.on_refused(Duration::ZERO);
+        let is_hopeless =
+            |(after_s, is_leaving)| renewal.is_hopeless(Duration::from_secs(after_s), is_leaving);
+        assert_eq!(
+            [(9, true), (10, true), (299, false), (300, false)].map(is_hopeless),
+            [false, true, false, true]
+        );
     }
 }

@@ -121,6 +121,11 @@ export class Session {
     return this.#inputs?.body;
   }
 
+  /** Whether the player has a body, and is neither leaving nor being put out. */
+  get isPlaying(): boolean {
+    return this.#wish.to === "play" && this.#inputs !== undefined && !this.#inputs.givenUp;
+  }
+
   get isSeated(): boolean {
     return this.#line.is === "seated";
   }

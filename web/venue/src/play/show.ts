@@ -51,16 +51,17 @@ export class Show {
     [this.#programme, this.#jumps, this.#called] = [new Programme(), [], []];
   }
 
-  add(cue: Cue, now: number): void {
+  /** `passed` is the last tick that is over for good. The clock's runs on while the venue waits. */
+  add(cue: Cue, now: number, passed = now): void {
     if (isForged(cue)) return;
-    this.#programme.add(cue, now);
-    this.#noteJump(cue, now);
+    this.#programme.add(cue, passed);
+    this.#noteJump(cue, passed);
   }
 
-  move(cue: Cue, now: number): void {
+  move(cue: Cue, now: number, passed = now): void {
     if (isForged(cue)) return;
-    this.#programme.move(cue, now);
-    if (cue.tick > now && !this.#called.includes(cue.number)) this.#noteJump(cue, now);
+    this.#programme.move(cue, passed);
+    if (cue.tick > now && !this.#called.includes(cue.number)) this.#noteJump(cue, passed);
   }
 
   #noteJump(cue: Cue, now: number): void {

@@ -5,6 +5,7 @@ import {
   figureOf,
   Ground,
   HEADROOM,
+  passedTick,
   type Section,
   TICKS_PER_SECOND,
   type Venue,
@@ -47,6 +48,7 @@ export class World {
   /** The demo's games, as they are to be drawn. */
   gamesState: GamesState | undefined;
   balls: Place[] = [];
+  #passed = 0;
   readonly games = new Games();
   readonly surf = new Surf();
   readonly show = new Show();
@@ -95,8 +97,9 @@ export class World {
     if (news.kind === "frame") news.sections.forEach((section) => this.#see(section, now));
     if (news.kind === "crowd") this.farCrowd.add(news.showing);
     if (news.kind === "board") this.games.hear(news.board);
-    if (news.kind === "cue") this.show.add(news.cue, now);
-    if (news.kind === "cueMoved") this.show.move(news.cue, now);
+    if (news.kind === "frame") this.#passed = passedTick(news.sections) || this.#passed;
+    if (news.kind === "cue") this.show.add(news.cue, now, this.#passed);
+    if (news.kind === "cueMoved") this.show.move(news.cue, now, this.#passed);
     if (news.kind === "connected" && (!news.resumed || news.body !== this.#body)) {
       [this.#body, this.#prediction, this.me] = [news.body, new Prediction(), undefined];
     }

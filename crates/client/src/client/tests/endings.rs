@@ -97,3 +97,43 @@ fn a_leave_that_meets_an_expired_ticket_is_still_carried_out() {
     );
     assert_eq!(left, Ok(()));
 }
+
+fn take_only_a_new_ticket(message: Up) -> Vec<Down<'static>> {
+    match message {
+        Up::Hello { attempt, ticket: "new", .. } => vec![welcome(attempt)],
+        Up::Hello { attempt, .. } => {
+            vec![Down::Close(Close { attempt, reason: Reason::BadTicket, why: "old" })]
+        }
+        Up::Ping { echo } => vec![pong(echo)],
+        Up::Leave { body } => vec![Down::Left { body }],
+        _ => Vec::new(),
+    }
+}
+
+#[test]
+fn a_first_ticket_that_has_expired_is_renewed_or_else_its_refusal_is_told() {
+    let join = |is_signed_in: bool| {
+        let play = async move |gates, trust| {
+            let old = Admission { gates, trust, ticket: "old".into() };
+            let new = is_signed_in.then(|| Admission { ticket: "new".into(), ..old.clone() });
+            Client::join_renewing(&old, move || new.clone()).await.err()
+        };
+        serve(play, take_only_a_new_ticket)
+    };
+    let refusal = Error::Ended { reason: Reason::BadTicket, why: "old".into() };
+    assert_eq!([true, false].map(join), [None, Some(refusal)]);
+}
+
+#[test]
+fn a_look_up_of_an_id_that_is_open_at_the_end_is_told_why() {
+    let outcome = serve(
+        async |gates, trust| {
+            let client = Client::join(&gates, &trust, "new").await?;
+            let number = client.number_of("ada");
+            client.leave().await?;
+            number.await
+        },
+        take_only_a_new_ticket,
+    );
+    assert_eq!(outcome, Err(Error::Gone));
+}

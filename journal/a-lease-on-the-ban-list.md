@@ -17,7 +17,7 @@ The simulator had not seen it: it had no spectators, and did not time a gate tha
 | **A quorum read: a majority say where their logs end, and the gate waits until it knows all up to there** | Three small messages and three answers, ten times a second for each gate |
 
 Only the last was built. The lease counts from when the gate asked, on its own clock, and lasts 880 ms: a clock that is ahead falls back by running a tenth slow, which makes that 978.
-The clock must go on while the process is paused. That is so for a signal, a cgroup and a busy host, but not for a machine that is suspended with its clock stopped.
+The clock must go on while the process is paused. That is so for a signal, a cgroup and a busy host, and [a suspend now counts too](bugs/bug-u26-a-lease-outlasts-a-suspend.md).
 
 ## Those who are in already
 

@@ -2,7 +2,10 @@
 //!
 //! A time daemon puts a wrong wall clock right by changing its rate, by as much as a twelfth. On Linux [`Instant`] changes its
 //! rate with it, and the venue's clock would be out by many times what a seal allows before it is next corrected.
+//!
+//! Time for which the machine was suspended counts, or a lease would outlast it.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -35,7 +38,18 @@ impl Uptime {
 }
 
 fn unsteered() -> Duration {
-    clock_gettime(ClockId::MonotonicRaw).try_into().expect("it counts up from the boot")
+    static SUSPENDED_NS: AtomicU64 = AtomicU64::new(0);
+    since_boot(|clock| clock_gettime(clock).try_into().expect("it counts up from the boot"), &SUSPENDED_NS)
+}
+
+/// The two steered clocks differ by just the time suspended. Read in this order they never overstate it, so the most that
+/// was ever seen is the best measure.
+fn since_boot(mut read: impl FnMut(ClockId) -> Duration, suspended_ns: &AtomicU64) -> Duration {
+    let seen = read(ClockId::Boottime).saturating_sub(read(ClockId::Monotonic)).as_nanos() as u64;
+    if seen > suspended_ns.load(Ordering::Relaxed) {
+        suspended_ns.fetch_max(seen, Ordering::Relaxed);
+    }
+    read(ClockId::MonotonicRaw) + Duration::from_nanos(suspended_ns.load(Ordering::Relaxed))
 }
 
 #[cfg(test)]
@@ -58,6 +72,23 @@ mod tests {
             return result;
         }";
 
+    #[test]
+    fn time_for_which_the_machine_was_suspended_counts_and_a_slow_reading_takes_none_back() {
+        let suspended_ns = AtomicU64::new(0);
+        let at = |raw, steered, with_suspends| {
+            let read = |clock| match clock {
+                ClockId::MonotonicRaw => Duration::from_secs(raw),
+                ClockId::Monotonic => Duration::from_secs(steered),
+                _ => Duration::from_secs(with_suspends),
+            };
+            since_boot(read, &suspended_ns).as_secs()
+        };
+        assert_eq!(at(100, 103, 103), 100);
+        assert_eq!(at(101, 104, 164), 161);
+        // Two seconds pass between the first two readings.
+        assert_eq!(at(104, 107, 165), 164);
+    }
+
     /// It runs itself again, with the clock slewed.
     #[test]
     fn a_clock_that_is_being_slewed_does_not_carry_the_uptime_with_it() {
@@ -72,7 +103,10 @@ mod tests {
         let build = ["-shared", "-fPIC", "-o", "slew.so", "slew.c"];
         assert!(Command::new("cc").args(build).current_dir(&folder).status().unwrap().success());
         let mut again = Command::new(std::env::current_exe().unwrap());
-        again.arg("uptime::").env("IS_SLEWED", "1").env("LD_PRELOAD", folder.path().join("slew.so"));
+        again
+            .arg("uptime::tests::a_clock")
+            .env("IS_SLEWED", "1")
+            .env("LD_PRELOAD", folder.path().join("slew.so"));
         let said = String::from_utf8(again.output().unwrap().stdout).unwrap();
         assert!(said.contains("ok. 1 passed"), "{said}");
     }

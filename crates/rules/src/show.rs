@@ -76,7 +76,8 @@ pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> F
             ..bytemuck::Zeroable::zeroed()
         };
         // A cue that follows a load is meant for the new module, and waits for it.
-        let cue = state.cues.extract_if(.., |cue| cue.says.tick <= tick && state.coming.is_empty()).next();
+        let waits = state.coming.iter().any(|&(_, module)| module != Default::default());
+        let cue = state.cues.extract_if(.., |cue| cue.says.tick <= tick && !waits).next();
         followed.cue = cue.as_ref().map(|cue| cue.number);
         let call = ShowCall { ruling: Ruling::of(state, &stage), turn, sums: takings.sums.clone(), cue };
         call_show(call, &mut stage, &mut followed);

@@ -430,3 +430,29 @@ fn a_cue_is_given_once_though_a_new_generation_logs_it_again() {
     let logged = TickEvents { tick: Tick(304), cues, ..TickEvents::default() };
     assert_eq!(play(&mut show, 301..=400, logged), [(5, 302), (3, 356), (6, 360)]);
 }
+
+/// The numbers of the cues that the rules are given. Each cue is due in the tick of its number.
+fn cues_given(cues: std::ops::Range<u64>, unloaded_at: u64, empty_until: u64) -> Vec<u64> {
+    let mut show = WholeShow::default();
+    Vec::from_iter((1..=600).filter_map(|tick| {
+        let mut tick_events = TickEvents { tick: Tick(tick), ..TickEvents::default() };
+        tick_events.modules.extend((tick == 1).then(|| untried("", "")));
+        tick_events.modules.extend((tick == unloaded_at).then(Module::default));
+        tick_events.member_hashes.extend((tick > empty_until).then(|| MemberHash::of([BodyId(1)])));
+        let says = CueDraft { tick: Tick(tick + 60), topic: "rules.a".into(), ..CueDraft::default() };
+        let cue = Cue { number: CueNumber(tick + 60), by: None, says };
+        tick_events.cues.extend(cues.contains(&cue.number.0).then_some(cue));
+        Some(follow(&mut show.state, &tick_events, &Default::default()).cue?.0)
+    }))
+}
+
+#[test]
+fn a_cue_that_is_due_before_an_unload_takes_effect_is_given() {
+    assert_eq!(cues_given(193..194, 168, 0), [193]);
+}
+
+#[test]
+#[should_panic(expected = "cues were dropped")]
+fn every_cue_that_falls_due_in_an_empty_venue_is_given_later() {
+    assert!(cues_given(100..240, 0, 300).len() == 140, "cues were dropped");
+}

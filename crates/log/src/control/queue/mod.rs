@@ -16,6 +16,7 @@ use std::time::Duration;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::calls::QueueFigures;
 use quayside_cluster::protocol::ids::SessionKey;
+use quayside_cluster::timeouts::JOIN_BELIEVED_FOR;
 use quayside_wire::{HANG_UP_FROM, PlayerId, Standing, Time};
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +105,8 @@ type Asker = (SessionKey, Address);
 pub struct Queue {
     limits: QueueLimits,
     now: Time,
+    /// Added to when a newcomer came. A cold start may set the venue's clock back, and they must still come after all who wait.
+    lead: Option<Duration>,
     /// Since when it has been sealing ticks without a break.
     awake_since: Time,
     /// When it last found that the venue had stood still.
@@ -189,6 +192,10 @@ impl Queue {
     ) -> Vec<PlayerId> {
         let passed = now.since(std::mem::replace(&mut self.now, now));
         (self.limits, self.room) = (limits, room);
+        self.lead.get_or_insert_with(|| match list.last_came() {
+            Some(last) if last > now => last.since(now) + 2 * JOIN_BELIEVED_FOR,
+            _ => Duration::ZERO,
+        });
         // A second's worth can be saved up.
         let with_more = |rate: f64| rate.min(self.credit + rate * passed.as_secs_f64());
         self.credit = list.rate.map_or(f64::INFINITY, |rate| with_more(rate.into()));
@@ -239,14 +246,15 @@ impl Queue {
     pub fn consider(&mut self, joiner: &Joiner, list: &Waitlist) -> Verdict {
         let player = joiner.session.player;
         let entry = list.get(player).filter(|_| joiner.waits);
-        let turn = entry.map_or((Reverse(joiner.priority), joiner.came, player), |it| it.turn(player));
+        let came = joiner.came + self.lead.unwrap_or_default();
+        let turn = entry.map_or((Reverse(joiner.priority), came, player), |it| it.turn(player));
         if joiner.waits && entry.is_none() {
             if list.entry_count() + self.enrolled.len() >= self.limits.longest as usize + self.room.free {
                 return Verdict::TooLong;
             }
             let (has_waited, whereabouts) =
                 (list.ahead_of(turn) >= self.admissible(), Whereabouts::Connected);
-            let entry = QueueEntry { priority: joiner.priority, came: joiner.came, has_waited, whereabouts };
+            let entry = QueueEntry { priority: joiner.priority, came, has_waited, whereabouts };
             self.changes.insert(player, Some(entry));
             self.enrolled.extend(joiner.gates.iter().map(|&gate| ((joiner.session, gate), joiner.asked)));
             // The ticket of one who is about to be called need not be checked again.
@@ -296,12 +304,13 @@ impl Queue {
     }
 
     pub fn figures(&self, list: &Waitlist) -> QueueFigures {
+        let now = self.now + self.lead.unwrap_or_default();
         QueueFigures {
             waiting: list.waiting().len() as u32,
             longest: self.limits.longest,
             rate: list.rate,
             admitted_per_s: self.per_s().unwrap_or(0.0) as f32,
-            first_has_waited: list.waiting().iter().next().map(|(_, came, _)| self.now.since(came)),
+            first_has_waited: list.waiting().iter().next().map(|(_, came, _)| now.since(came)),
         }
     }
 
@@ -363,6 +372,11 @@ impl Queue {
             match entry.whereabouts {
                 Whereabouts::MissedAt(at) if self.now > at.max(self.awake_since) + KEPT_FOR => {
                     self.strike_off(player, list)
+                }
+                // Nobody is sent away for so long, so the clock has gone back.
+                Whereabouts::DueBack(due) if due > self.now + KEPT_FOR + GRACE => {
+                    let whereabouts = Whereabouts::DueBack(self.now + KEPT_FOR);
+                    self.changes.entry(player).or_insert(Some(QueueEntry { whereabouts, ..entry }));
                 }
                 _ => _ = self.miss_if_overdue(player, entry),
             }

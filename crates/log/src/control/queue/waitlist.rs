@@ -81,6 +81,11 @@ impl Waitlist {
         self.entries.range(first..).map(|(&player, &entry)| (player, entry))
     }
 
+    /// It looks at every entry.
+    pub fn last_came(&self) -> Option<Time> {
+        self.entries.values().map(|entry| entry.came).max()
+    }
+
     /// With those who are missed.
     pub fn entry_count(&self) -> usize {
         self.entries.len()

@@ -63,9 +63,11 @@ impl FeedRelay {
         Ok(reply)
     }
 
-    /// One archive's copy may have a hole that another's has not, so a gap is told only if none has a page. Of several, the shortest is.
+    /// One archive's copy may have what the others' have lost, or have had pruned. So a gap in copies is told only once every
+    /// archive has told of one, and then the shortest. A new reader likewise begins where the longest copy does.
     fn ask(&self, ask: &AskFeed, answers: &Receiver<(Address, FeedOutcome)>) -> Reply {
-        let (mut gaps, mut failure) = (Vec::new(), "no archive has answered yet".to_owned());
+        let (mut gaps, mut failure) = (BTreeMap::new(), "an archive has not answered".to_owned());
+        let mut enough = self.archives.len() / 2 + 1;
         let in_turn = self.archives.iter().cycle().skip(self.favourite.load(Ordering::Relaxed));
         for &archive in in_turn.take(self.archives.len()) {
             (self.send)(archive, ask.clone());
@@ -76,15 +78,79 @@ impl FeedRelay {
                     return Reply::content("application/json", page.into());
                 }
                 Ok((_, FeedOutcome::Refused(why))) => return bad(why),
-                Ok((_, FeedOutcome::Gap { why, next })) => gaps.push((next, why)),
+                Ok((from, FeedOutcome::Gap { why, next, is_a_copy })) => {
+                    gaps.insert(from, (next, Some(why)));
+                    enough = if is_a_copy { self.archives.len() } else { enough };
+                }
+                Ok((from, FeedOutcome::Begins(start))) if ask.after.is_none() => {
+                    gaps.insert(from, (start, None));
+                    enough = self.archives.len();
+                }
                 Ok((_, FeedOutcome::Failed(why))) => failure = why,
-                Err(_) => {}
+                Ok((_, FeedOutcome::Begins(_))) | Err(_) => {}
             }
         }
-        // What is stored is in most copies.
-        match gaps.iter().min().filter(|_| gaps.len() > self.archives.len() / 2) {
-            Some((next, why)) => Reply { status: 410, ..Reply::json(&json!({ "gap": why, "next": next })) },
-            None => Reply::text(503, &format!("{failure}; try again, and see `quayside status`")),
+        match gaps.values().min().filter(|_| gaps.len() >= enough) {
+            Some((next, Some(why))) => {
+                Reply { status: 410, ..Reply::json(&json!({ "gap": why, "next": next })) }
+            }
+            Some((start, None)) => self.ask(&AskFeed { after: Some(start.clone()), ..ask.clone() }, answers),
+            None if gaps.is_empty() => {
+                Reply::text(503, &format!("{failure}; try again, and see `quayside status`"))
+            }
+            None => Reply::text(
+                503,
+                &format!(
+                    "{failure}, and the others lack part of what you ask for; try again, and see `quayside status`"
+                ),
+            ),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use quayside_cluster::protocol::address::ArchiveId;
+    use quayside_world::Tick;
+
+    use super::*;
+
+    /// Each archive has a copy that begins after that cursor, or fails. A page is the cursor that it follows.
+    fn ask_copies(copies: [Option<&'static str>; 3], after: Option<&str>) -> (u16, String) {
+        let archives = Vec::from_iter((0..3).map(|nth| Address::Archive(ArchiveId(nth))));
+        let ((answer, answers), all) = (mpsc::channel(), Arc::new(archives.clone()));
+        let send = move |to, ask: AskFeed| {
+            let outcome = match (copies[all.iter().position(|&it| it == to).unwrap()], ask.after) {
+                (None, _) => FeedOutcome::Failed("it is away".into()),
+                (Some("0"), None) => FeedOutcome::Page("0".into()),
+                (Some(start), None) => FeedOutcome::Begins(start.into()),
+                (Some(start), Some(after)) if *after >= *start => FeedOutcome::Page(after.into()),
+                (Some(start), _) => {
+                    FeedOutcome::Gap { why: "pruned".into(), next: start.into(), is_a_copy: true }
+                }
+            };
+            answer.send((to, outcome)).unwrap();
+        };
+        let stored = Stored { world: Default::default(), generation: 1, through: Tick(900) };
+        let ask = AskFeed { id: 1, after: after.map(Into::into), most: 1, stored };
+        let reply = FeedRelay::new(archives, send, || None).ask(&ask, &answers);
+        (reply.status, String::from_utf8(reply.body.to_vec()).unwrap())
+    }
+
+    #[test]
+    fn a_new_reader_begins_where_the_longest_copy_does() {
+        assert_eq!(ask_copies([Some("6"), Some("0"), None], None), (200, "0".into()));
+        assert_eq!(ask_copies([Some("6"), Some("3"), Some("9")], None), (200, "3".into()));
+        assert_eq!(ask_copies([Some("6"), Some("3"), None], None).0, 503);
+    }
+
+    #[test]
+    fn no_gap_is_told_while_a_copy_that_may_fill_it_is_away() {
+        assert_eq!(ask_copies([Some("6"), Some("6"), None], Some("1")).0, 503);
+        assert_eq!(ask_copies([Some("6"), Some("6"), Some("0")], Some("1")), (200, "1".into()));
+        let (status, said) = ask_copies([Some("6"), Some("3"), Some("9")], Some("1"));
+        assert!(status == 410 && said.contains(r#""3""#), "{said}");
     }
 }

@@ -1,5 +1,6 @@
 //! An archive's thread that answers directors' requests for the feed.
 
+use std::path::Path;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::message::{AskFeed, FeedOutcome, FeedPage};
 use quayside_world::Tick;
 
-use super::{Feed, FeedError, MOST_EVENTS};
+use super::{Feed, FeedError, MOST_EVENTS, follower};
 use crate::Config;
 use crate::archive::{History, StorePlace};
 use crate::process::Priority;
@@ -24,12 +25,13 @@ impl Desk {
     pub fn open(config: &Config, send: impl Fn(Address, FeedPage) + Send + 'static) -> anyhow::Result<Desk> {
         let (desk, asked) = mpsc::sync_channel::<(Address, AskFeed)>(MOST_WAITING);
         let place = StorePlace::of(config)?;
+        let is_a_copy = matches!(place, StorePlace::Folder(_)) && Path::new(&config.store).is_relative();
         thread::Builder::new().name("feed".into()).spawn(move || {
             Priority::Spare.assume();
             let (mut feed, mut reached) = (Feed::default(), None);
             for (director, ask) in asked {
                 let outcome = match reached.take().map_or_else(|| History::open(&place), Ok) {
-                    Ok(history) => answer(&mut feed, reached.insert(history), &ask),
+                    Ok(history) => answer(&mut feed, reached.insert(history), is_a_copy, &ask),
                     Err(_) if ask.stored.through == Tick::OPENING => {
                         FeedOutcome::Failed("no history has been stored yet".into())
                     }
@@ -47,15 +49,22 @@ impl Desk {
     }
 }
 
-fn answer(feed: &mut Feed, history: &History, ask: &AskFeed) -> FeedOutcome {
+pub(super) fn answer(feed: &mut Feed, history: &History, is_a_copy: bool, ask: &AskFeed) -> FeedOutcome {
     let after = match ask.after.as_deref().map(str::parse).transpose() {
         Ok(after) => after,
         Err(super::BadCursor) => return FeedOutcome::Refused(super::BadCursor.to_string()),
     };
+    if is_a_copy
+        && after.is_none()
+        && let Ok(start) = follower::start(history)
+        && start.tick > Tick::OPENING
+    {
+        return FeedOutcome::Begins(start.to_string());
+    }
     let (most, until) = (ask.most.clamp(1, MOST_EVENTS) as usize, Instant::now() + ANSWERS_WITHIN / 4);
     match feed.page(history, Some(ask.stored), (after, most), Some(until)) {
         Ok(page) => FeedOutcome::Page(serde_json::to_vec(&page).expect("it is plain data").into()),
-        Err(FeedError::Gap { why, next }) => FeedOutcome::Gap { why, next: next.to_string() },
+        Err(FeedError::Gap { why, next }) => FeedOutcome::Gap { why, next: next.to_string(), is_a_copy },
         Err(error @ FeedError::Foreign) => FeedOutcome::Refused(error.to_string()),
         Err(error) => FeedOutcome::Failed(error.to_string()),
     }

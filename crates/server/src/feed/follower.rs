@@ -195,20 +195,26 @@ pub(super) fn start(history: &History) -> Result<Cursor, FeedError> {
 
 /// Which of them the cursor lies in.
 fn stretch_of(stretches: &[Stretch], after: Cursor) -> Result<usize, FeedError> {
-    let start = |it: &Stretch| Cursor::after(&it.header, it.start.0);
-    let (first, live) = (&stretches[0], &stretches[stretches.len() - 1]);
-    if after.world != live.header.world {
+    let span = |it: &Stretch| [it.start.0, it.last].map(|tick| Cursor::after(&it.header, tick));
+    span_of(&Vec::from_iter(stretches.iter().map(span)), after)
+}
+
+/// Each generation has its first and last cursor. A restore gives the lost generations' numbers again, but not their ticks.
+pub(super) fn span_of(spans: &[[Cursor; 2]], after: Cursor) -> Result<usize, FeedError> {
+    let start = spans[0][0];
+    if after.world != start.world {
         return Err(FeedError::Foreign);
-    } else if after < start(first) {
-        let why = format!("history up to tick {} is no longer kept", first.start.0);
-        return Err(FeedError::Gap { why, next: start(first) });
-    } else if after.generation > live.header.generation {
-        return Err(FeedError::Ahead);
     }
-    let has_begun = |it: &Stretch| (it.header.generation, it.start.0) <= (after.generation, after.tick);
-    let nth = stretches.iter().rposition(has_begun).expect("the first has");
-    let end = Cursor::after(&stretches[nth].header, stretches[nth].last);
-    if nth + 1 < stretches.len() && after > end {
+    let has_begun =
+        |[first, _]: &[Cursor; 2]| first.generation <= after.generation && first.tick <= after.tick;
+    let Some(nth) = spans.iter().rposition(has_begun).filter(|_| after >= start) else {
+        let why = format!("history up to tick {} is no longer kept", start.tick);
+        return Err(FeedError::Gap { why, next: start });
+    };
+    let (end, is_live) = (spans[nth][1], nth + 1 == spans.len());
+    if is_live && after.generation > end.generation {
+        return Err(FeedError::Ahead);
+    } else if !is_live && after > end {
         let why = format!(
             "a restore has gone back to tick {}, so the events that you have read since are undone",
             end.tick

@@ -4,6 +4,7 @@ use quayside_archive::Replayer;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head, SEGMENT_TICKS};
 use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::{AskFeed, FeedOutcome};
 use quayside_cluster::protocol::tick_events::{Join, TickEvents};
 use quayside_log::Residents;
 use quayside_log::stored::REGISTER;
@@ -219,4 +220,33 @@ fn more_readers_than_followers_all_get_on_though_each_request_has_time_for_one_t
     for (at, _, events) in readers {
         assert!(events.len() >= 5 && all[at + 1..].starts_with(&events), "after event {at}: {events:?}");
     }
+}
+
+#[test]
+fn a_cursor_of_any_generation_that_a_restore_has_lost_is_sent_back_to_where_history_forked() {
+    let at = |generation, tick| Cursor::new(Default::default(), generation, Tick(tick));
+    let spans = [[at(1, 0), at(1, 300)], [at(2, 7000), at(2, 7600)], [at(3, 7600), at(3, 7900)]];
+    for known in [&spans[..2], &spans] {
+        for lost in [at(1, 400), at(2, 500), at(3, 750), at(9, 6999)] {
+            let told = follower::span_of(known, lost);
+            assert!(
+                matches!(told, Err(FeedError::Gap { next, .. }) if next == at(1, 300)),
+                "{lost}: {told:?}"
+            );
+        }
+    }
+    let kept = [at(1, 300), at(2, 7000), at(2, 7600), at(3, 7600), at(3, 9000)];
+    assert_eq!(kept.map(|it| follower::span_of(&spans, it).unwrap()), [0, 1, 1, 2, 2]);
+    assert!(matches!(follower::span_of(&spans, at(4, 8000)), Err(FeedError::Ahead)));
+}
+
+#[test]
+fn a_pruned_copy_gives_a_new_reader_no_page_but_says_where_it_begins() {
+    let (_folder, history, _) = show(None);
+    let stored = Stored { world: Default::default(), generation: 1, through: LAST };
+    let ask = AskFeed { id: 1, after: None, most: 1, stored };
+    let outcome = |is_a_copy| desk::answer(&mut Feed::default(), &history, is_a_copy, &ask);
+    assert!(matches!(outcome(true), FeedOutcome::Page(_)));
+    crate::generation::prune(&history, Time::NEVER, None).unwrap();
+    assert!(matches!([outcome(true), outcome(false)], [FeedOutcome::Begins(_), FeedOutcome::Page(_)]));
 }

@@ -140,7 +140,11 @@ pub enum FeedOutcome {
     Gap {
         why: String,
         next: String,
+        /// Another archive may have a copy that lacks less.
+        is_a_copy: bool,
     },
+    /// No cursor was given, and this archive's copy has been pruned up to this one. Another's may begin sooner.
+    Begins(String),
     /// No archive would answer otherwise.
     Refused(String),
     Failed(String),

@@ -63,7 +63,12 @@ impl Call {
     pub fn make(self, api: &ApiClient) -> anyhow::Result<String> {
         let (method, path, body) = match self {
             Call::Cue { topic, data, tick, for_s } => {
-                let cue = serde_json::to_string(&NewCue { topic, data: data.into(), tick, for_s })?;
+                let cue = serde_json::to_string(&NewCue {
+                    topic,
+                    data: data.unwrap_or_default().into(),
+                    tick,
+                    for_s,
+                })?;
                 let cue = api.call::<Record>("POST", "cues", &cue)?.cue.context("the log gave no cue")?;
                 return Ok(format!("Cue {} is in the log, for tick {}.", cue.number, cue.tick));
             }

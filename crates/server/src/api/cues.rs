@@ -1,11 +1,14 @@
 //! Cues and set lists, as operators write and read them. `docs/cues.md` describes the set list's file.
 
+use std::collections::BTreeMap;
+
 use quayside_cluster::protocol::cue_sheet::CueSheet;
 use quayside_cluster::protocol::set_list::{Item, ItemCue, SetList, SetStatus};
 use quayside_wire::CueDraft;
 use quayside_world::{TICKS_PER_SECOND, Tick};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 /// The body of `POST /cues`.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -13,7 +16,7 @@ use serde_json::Value;
 pub struct NewCue {
     pub topic: String,
     #[serde(default)]
-    pub data: Value,
+    pub data: CueData,
     /// Without it, two seconds from now.
     pub tick: Option<u64>,
     /// Without it, it holds until the next on its topic.
@@ -48,7 +51,46 @@ struct CueTable {
 impl NewCue {
     pub fn draft(self) -> Result<CueDraft, String> {
         let (tick, lasts) = (Tick(self.tick.unwrap_or(0)), self.for_s.map_or(Ok(u32::MAX), ticks)?);
-        Ok(CueDraft { tick, lasts, elapsed: 0, topic: self.topic.into(), data: text(self.data).into() })
+        Ok(CueDraft { tick, lasts, elapsed: 0, topic: self.topic.into(), data: self.data.0.into() })
+    }
+}
+
+/// What players are sent. It is read from any JSON, whose numbers keep every digit.
+#[derive(Debug, Default, Serialize)]
+pub struct CueData(String);
+
+impl<Text: Into<String>> From<Text> for CueData {
+    fn from(text: Text) -> CueData {
+        CueData(text.into())
+    }
+}
+
+impl<'de> Deserialize<'de> for CueData {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<CueData, D::Error> {
+        let raw = Box::<RawValue>::deserialize(deserializer)?;
+        // This also bounds how deeply it is nested.
+        let sent = serde_json::from_str(raw.get()).and_then(|data| match data {
+            Value::Null | Value::String(_) => Ok(text(data)),
+            _ => compact(&raw),
+        });
+        sent.map(CueData).map_err(de::Error::custom)
+    }
+}
+
+/// Without the spaces and escapes that would count against a cue's 400 bytes. Numbers stay as they were written.
+fn compact(raw: &RawValue) -> serde_json::Result<String> {
+    let (json, inner) = (raw.get(), |it| compact(it).and_then(RawValue::from_string));
+    if json.starts_with('[') {
+        let items = serde_json::from_str::<Vec<_>>(json)?.into_iter().map(inner);
+        serde_json::to_string(&items.collect::<Result<Vec<_>, _>>()?)
+    } else if json.starts_with('{') {
+        let fields = serde_json::from_str::<BTreeMap<String, _>>(json)?.into_iter();
+        let fields = fields.map(|(key, value)| inner(value).map(|value| (key, value)));
+        serde_json::to_string(&fields.collect::<Result<BTreeMap<_, _>, _>>()?)
+    } else if json.starts_with('"') {
+        serde_json::to_string(&serde_json::from_str::<String>(json)?)
+    } else {
+        Ok(json.into())
     }
 }
 
@@ -183,6 +225,22 @@ mod tests {
         );
         assert_eq!(sent("20:00:00").unwrap(), "20:00:00");
         assert!(sent("{ gain = inf }").is_err());
+    }
+
+    #[test]
+    fn a_cues_numbers_reach_players_as_they_were_written() {
+        let sent = |data: &str| {
+            let cue = serde_json::from_str::<NewCue>(&format!(r#"{{"topic": "t", "data": {data}}}"#));
+            cue.ok().map(|cue| cue.draft().unwrap().data.to_string())
+        };
+        let exact = "[100.63390285878907,18446744073709551617,-0,1e21]";
+        assert_eq!(sent(&exact.replace(',', " , ")).unwrap(), exact);
+        assert_eq!(
+            sent(r#"{ "b": [ true, null ], "a": "\u00e9 \"" }"#).unwrap(),
+            r#"{"a":"é \"","b":[true,null]}"#
+        );
+        assert_eq!([r#""as it is""#, "null"].map(|it| sent(it).unwrap()), ["as it is", ""]);
+        assert_eq!(sent(&("[".repeat(9_000) + &"]".repeat(9_000))), None);
     }
 
     #[test]

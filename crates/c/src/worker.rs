@@ -203,7 +203,7 @@ impl Worker {
             next = tokio::select! {
                 biased;
                 next = waiting.next() => next,
-                () = self.shared.wants_to_leave.notified() => return Ok(None),
+                () = self.shared.wants_to_leave.notified() => return waiting.leave().await.map(|()| None),
             };
         }
         waiting.enter().await.map(Some)

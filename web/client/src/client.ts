@@ -100,6 +100,8 @@ export class Client {
   #venueGiven: Update | undefined;
   /** The session forgets that when its ticket is refused. */
   #isLeaving = false;
+  /** For a player who has left the queue, and has not been found to have a body: when to stop asking. */
+  #asksForBodyUntil = Infinity;
   #hasReachedGate = false;
   #closedBy: ConstructorParameters<typeof QuaysideError> | undefined;
 
@@ -395,12 +397,13 @@ export class Client {
   /** Waits for every answer, takes the body out of the venue, and closes. */
   async leave(): Promise<void> {
     // Once a hello has left, there may be a body that the client has yet to hear of.
-    const isOutside =
-      this.#closedBy || !this.#hasReachedGate || this.#rejoinsAt < Infinity || this.queuePlace;
+    const isOutside = this.#closedBy || !this.#hasReachedGate || this.#rejoinsAt < Infinity;
     if (this.body === undefined && isOutside) return this.close();
     this.#isLeaving = true;
     this.#session.leave(micros());
-    await this.#first(this.body === undefined ? ["left", "turnedAway"] : ["left"], () => true);
+    const left = this.#first(this.body === undefined ? ["left", "turnedAway"] : ["left"], () => true);
+    if (this.queuePlace) this.#turn();
+    await left.catch((error) => this.#asksForBodyUntil < Infinity || Promise.reject(error));
   }
 
   /** Hangs up. The body stays for 90 s, in which a ticket for the same player leads back to it. */
@@ -412,6 +415,9 @@ export class Client {
   #turn(): void {
     if (this.#closedBy) return;
     const [now, session] = [performance.now(), this.#session];
+    if (this.#isLeaving && this.body === undefined && this.queuePlace)
+      this.#asksForBodyUntil = session.leaveQueue(micros()) ? now + GIVE_UP_AFTER_MS : now;
+    if (now >= this.#asksForBodyUntil) return this.close();
     if (this.#renewal.isHopeless(now, this.#isLeaving)) return this.#giveUp();
     session.ticket = this.admission.ticket;
     if (now >= this.#rejoinsAt) (session.join(micros()), (this.#rejoinsAt = Infinity));
@@ -489,6 +495,7 @@ export class Client {
     }
     if (event.kind === "frame") this.#passedTick = passedTick(event.sections) || this.#passedTick;
     if (event.kind === "seated") {
+      this.#asksForBodyUntil = Infinity;
       if (!event.resumed) this.#abandonInputs();
       const { gate, transport } = this.#board.calls.present!;
       return this.#publish({
@@ -511,6 +518,7 @@ export class Client {
       this.#refusal = event.why;
       return this.#stepOut(Infinity);
     }
+    if (event.kind === "ended" && this.#asksForBodyUntil < Infinity) return this.close();
     // First, so that a subscriber who leaves is known to be outside.
     if (event.kind === "turnedAway") this.#stepOut(performance.now() + event.retryMs);
     this.#publish(event);

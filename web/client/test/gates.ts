@@ -7,6 +7,7 @@ export const ADMISSION: Admission = { ticket: "t", gates: ["a:1", "b:1"] };
 /** The venue's clock is this far ahead of the player's, and tick 0 starts when it reads 0. */
 export const AHEAD_MS = 5_000_000;
 export const [CLOSE, BAD_TICKET, REPLACED, DISPLACED] = [128, 3, 5, 10];
+const [QUEUE, QUEUED, SHOWN_OUT] = [3, 170, 9];
 const BODY = unsigned(4, 7);
 /** No size, no blocks, no zones, and a terrain of two bytes that has no slabs. */
 const VENUE = new Uint8Array(26).with(4, 2);
@@ -34,6 +35,8 @@ export class Gates {
   /** By which each became the player's own gate. */
   readonly #attempts = new Map<string, number>();
   isFull = false;
+  /** Whoever is willing to wait is called to the door, and not let in. One who resumes is let in if they have a body. */
+  waiter: { hasBody: boolean } | undefined;
   /** The address that each gate names as a partner, with its welcome. */
   partner: string | undefined;
   refusesTicket = (_ticket: string, _asPartner: boolean) => false;
@@ -101,6 +104,9 @@ export class Gates {
       const ticket = () => new TextDecoder().decode(contents.subarray([15, 19, 17][contents[14]!]));
       if (kind === 1 && this.refusesTicket(ticket(), contents[14] === 2))
         reply(CLOSE, [...attempt, BAD_TICKET]);
+      else if (kind === 1 && this.waiter && contents[14] === QUEUE)
+        reply(QUEUED, [...attempt, ...unsigned(4, 1), ...unsigned(8, 0)]);
+      else if (kind === 1 && this.waiter?.hasBody === false) reply(CLOSE, [...attempt, SHOWN_OUT]);
       else if (kind === 1 && this.isFull) reply(130, [...attempt, 1, ...unsigned(4, 5000)]);
       else if (kind === 1)
         reply(129, [

@@ -1,6 +1,8 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { Client } from "../src/index.js";
 import { Session } from "../src/session/session.js";
 import { MS } from "../src/session/units.js";
+import { ADMISSION, Gates, pass } from "./gates.js";
 
 function told(againMs: number) {
   const session = new Session("ticket", 1n, { handshakeTrips: 1, pumpEvery: 0 });
@@ -23,4 +25,21 @@ test("a player far back hangs up, and dials again when they were told to", () =>
   expect([session.connectionAction(0), session.nextWake]).toEqual(["hangUp", 60_000 * MS]);
   expect(session.connectionAction(60_000 * MS)).toBe("dial");
   expect(session.transmit(60_000 * MS)[0]).toMatchObject({ purpose: "Queue", attempt: 2 });
+});
+
+test.each([
+  { hasBody: true, afterMs: 2_000 },
+  { hasBody: false, afterMs: 2_000 },
+  { hasBody: false, afterMs: 50 },
+])("a leave from the queue takes out a body that was made just then: %o", async ({ hasBody, afterMs }) => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const gates = Object.assign(new Gates(20), { waiter: { hasBody } });
+  let [hasSaidLeave, hasLeft] = [false, false];
+  gates.after = (kind) => ((hasSaidLeave ||= kind === 135), []);
+  const client = new Client(ADMISSION, { dial: gates.dial, queue: true });
+  await pass(afterMs);
+  void client.leave().then(() => (hasLeft = true));
+  await pass(4_000);
+  expect([hasLeft, hasSaidLeave]).toEqual([true, hasBody]);
 });

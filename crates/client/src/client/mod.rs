@@ -204,6 +204,7 @@ impl Client {
             dialler,
             renewal,
             refusal: None,
+            asks_for_body_until: None,
             updates: updates.clone(),
             entered: Some(entered),
             places: Some(tell_place),

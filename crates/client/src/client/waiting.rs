@@ -27,6 +27,12 @@ impl Waiting {
         Ok(self.client)
     }
 
+    /// Stops waiting. Unlike a drop, it takes out a body that the venue has made just then, which takes about two seconds.
+    pub async fn leave(self) -> Result<(), Error> {
+        let Waiting { client, has_entered: _keeps_the_session, .. } = self;
+        client.leave().await
+    }
+
     /// As [`Client::renew_with`], for a ticket that may expire during the wait. It goes on holding afterwards.
     pub fn renew_with(&self, renew: impl FnMut() -> Option<Admission> + Send + 'static) -> io::Result<()> {
         self.client.renew_with(renew)

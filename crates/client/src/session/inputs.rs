@@ -1,6 +1,6 @@
 //! One body's inputs, from their stamping to their answers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use quayside_wire::{
@@ -41,6 +41,8 @@ const MOST_IN_A_PACKET: usize = 48;
 const _: () = assert!(MOST_IN_A_PACKET <= MAX_INPUTS);
 /// While the log is behind, only so many of the oldest are asked for again. A gate would take no more.
 const MOST_ASKED_OF_A_SLOW_LOG: usize = 32;
+/// A restart of the schedule takes the clock back over a few seconds of ticks, for which inputs may have been accepted.
+const WORDS_REMEMBERED: usize = 512;
 /// The least time between an input and its being made again, in case that is refused too.
 const REMAKE_GAP: Duration = Duration::from_millis(100);
 
@@ -96,8 +98,8 @@ pub struct Inputs {
     present: Tick,
     last: Stamped,
     last_acted: Duration,
-    /// The first tick after that of the last word.
-    wordless_from: Tick,
+    /// Those of the latest words that were answered, and not refused.
+    word_ticks: BTreeSet<Tick>,
     wanted: Wanted,
     holding: Holding,
     highest_answered: InputNumber,
@@ -128,7 +130,7 @@ impl Inputs {
             present: Tick(0),
             last: Stamped { number: welcome.last_input, tick: Tick(0), intent: Intent::default() },
             last_acted: Duration::ZERO,
-            wordless_from: Tick(0),
+            word_ticks: BTreeSet::new(),
             wanted: Wanted::Nothing,
             holding: Holding::new(welcome.last_input),
             highest_answered: welcome.last_input,
@@ -183,11 +185,17 @@ impl Inputs {
         self.wanted = Wanted::Unsent(intent);
     }
 
-    /// The rules hear one word of a body in a tick, so the next input is stamped later than the last word. Gives the
-    /// intent that is to hold afterwards.
-    pub fn make_way_for_a_word(&mut self) -> Intent {
-        self.last.tick = self.last.tick.max(self.wordless_from);
+    /// The part of the player's latest intent that holds.
+    pub fn held(&self) -> Intent {
         if let Wanted::Unsent(intent) = self.wanted { intent.held() } else { self.last.intent.held() }
+    }
+
+    /// The rules hear one word of a body in a tick, and a shard would accept a second all the same. If the first tick that is
+    /// free is too far ahead, the word is refused.
+    fn first_wordless(&self, from: Tick) -> Tick {
+        let open = self.unanswered().filter(|it| it.intent.word() != 0).map(|it| it.tick);
+        let taken = BTreeSet::from_iter(open.chain(self.word_ticks.range(from..).copied()));
+        (from.0..u64::MAX).map(Tick).find(|tick| !taken.contains(tick)).unwrap_or(from)
     }
 
     /// `time` is `now` on the venue's clock.
@@ -212,10 +220,8 @@ impl Inputs {
         self.present = present;
         // A newer intent must not apply before an older one.
         let tick = not_before(self.last.tick, present.max(first_tick_in_reach(time, schedule, path)));
+        let tick = if intent.word() != 0 { self.first_wordless(tick) } else { tick };
         (self.last, self.last_acted, self.wanted) = (Stamped { number, tick, intent }, now, Wanted::Sent);
-        if intent.word() != 0 {
-            self.wordless_from = Tick(tick.0.saturating_add(1));
-        }
         let spare = schedule.window_closes(tick).since(time + path.longest_way_up + LOOP_DELAY);
         let (input, last_chance) = (self.last, now + spare);
         self.unanswered.push_back(Unanswered {
@@ -260,6 +266,12 @@ impl Inputs {
             self.wary_until = now + WARY_FOR;
         }
         self.holding.on_answer(&input, answer);
+        if input.intent.word() != 0 && !matches!(answer, Answer::Refused(_)) {
+            self.word_ticks.insert(input.tick);
+            if self.word_ticks.len() > WORDS_REMEMBERED {
+                self.word_ticks.pop_first();
+            }
+        }
         Some((input, acted))
     }
 

@@ -7,6 +7,9 @@ use quayside_wire::{HANG_UP_FROM, Standing};
 use super::watch::WORD_WITHIN;
 use super::{ASK_AGAIN_AFTER, Event, Line, Session};
 
+/// The venue may make a body for up to a second after a waiting player's last hello.
+const MAY_ENTER_FOR: Duration = Duration::from_millis(1_500);
+
 /// Where a player stands in the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct QueuePlace {
@@ -25,6 +28,8 @@ pub struct Queueing {
     /// No gate is dialled before this.
     pub away_until: Duration,
     pub place: Option<QueuePlace>,
+    /// The session no longer asks to come in, but only whether it has.
+    pub is_given_up: bool,
 }
 
 impl Session {
@@ -36,6 +41,21 @@ impl Session {
     /// The latest that the player was told, until they are in or have been turned away.
     pub fn queue_place(&self) -> Option<QueuePlace> {
         self.queueing.place
+    }
+
+    /// Stops waiting, for good. Returns whether the venue may be letting the player in just now. The session then hangs up, and
+    /// resumes once that is decided: it either leaves with the body, or is ended as unknown.
+    pub fn leave_queue(&mut self, now: Duration) -> bool {
+        let is_away = now < self.queueing.away_until;
+        self.leave(now);
+        self.line = Line::None;
+        self.queueing = Queueing {
+            must_hang_up: true,
+            away_until: now + MAY_ENTER_FOR,
+            is_given_up: true,
+            ..Queueing::default()
+        };
+        !is_away
     }
 
     pub(super) fn on_queued<'a>(

@@ -14,7 +14,7 @@ impl Session {
     /// Says a word from 1 to 65,535 to the show's rules, such as a vote. That takes two inputs: the word, and the intent
     /// that held before. The rules have heard it once if the first is accepted, and otherwise never.
     pub fn say(&mut self, now: Duration, word: u16) -> Result<(Acted, Option<Acted>), CannotAct> {
-        let held = self.inputs.as_mut().ok_or(CannotAct::Outside)?.make_way_for_a_word();
+        let held = self.inputs.as_ref().ok_or(CannotAct::Outside)?.held();
         let said = self.act(now, Intent::saying(word));
         let resumed = self.act(now, held).ok();
         Ok((said?, resumed))

@@ -33,6 +33,8 @@ const ASKS_EARLY_ABOVE = 250 * MS;
 /** A player whose line turns longer than 250 ms, from any length, first waits for an answer for at least about this long. */
 const SLOW_AFTER = 350 * MS;
 const MOST_UNANSWERED = 1024;
+/** A restart of the schedule takes the clock back over a few seconds of ticks, for which inputs may have been accepted. */
+const WORDS_REMEMBERED = 512;
 /** Chromium sends datagrams of at most 1,024 bytes. These take 777, and leave room for all else that may be due. */
 const MOST_IN_A_PACKET = 48;
 /** While the log is behind, only so many of the oldest are asked for again. A gate would take no more. */
@@ -61,8 +63,8 @@ export class Inputs {
   #present = 0;
   #last: Input;
   #lastActed = 0;
-  /** The first tick after that of the last word. */
-  #wordlessFrom = 0;
+  /** Those of the latest words that were answered, and not refused. */
+  readonly #wordTicks = new Set<number>();
   /** The player's latest intent: that of the last input, or one of which no input could be made then. */
   #wanted: "nothing" | "sent" | Intent = "nothing";
   readonly #holding: Holding;
@@ -156,10 +158,19 @@ export class Inputs {
     this.#wanted = intent;
   }
 
-  /** The rules hear one word of a body in a tick, so the next input is stamped later than the last word. Gives the intent that is to hold afterwards. */
-  makeWayForAWord(): Intent {
-    this.#last = { ...this.#last, tick: Math.max(this.#last.tick, this.#wordlessFrom) };
+  /** The part of the player's latest intent that holds. */
+  get held(): Intent {
     return held(typeof this.#wanted === "string" ? this.#last.intent : this.#wanted);
+  }
+
+  /**
+   * The rules hear one word of a body in a tick, and a shard would accept a second all the same. If the first tick that is
+   * free is too far ahead, the word is refused.
+   */
+  #firstWordless(tick: number): number {
+    const open = new Set(this.#unanswered.flatMap(({ input }) => (wordOf(input.intent) ? [input.tick] : [])));
+    while (open.has(tick) || this.#wordTicks.has(tick)) tick += 1;
+    return tick;
   }
 
   /** Stamps and numbers an input, unless the player is leaving or far behind. */
@@ -174,7 +185,7 @@ export class Inputs {
     const inReach = path.isFar ? Math.floor(tickAt(terms, arrives + REPEAT_GAP - INPUT_WINDOW)) + 1 : 0;
     // A newer intent must not apply before an older one.
     const input = { number, tick: notBefore(this.#last.tick, Math.max(this.#present, inReach)), intent };
-    if (wordOf(intent) !== 0) this.#wordlessFrom = input.tick + 1;
+    if (wordOf(intent) !== 0) input.tick = this.#firstWordless(input.tick);
     const lastChance = now + Math.max(0, startOf(terms, input.tick) + INPUT_WINDOW - arrives);
     this.#unanswered.push({ input, acted: now, again: 0, lastChance, copies: 0 });
     [this.#last, this.#lastActed, this.#due, this.#wanted] = [input, now, now, "sent"];
@@ -203,6 +214,10 @@ export class Inputs {
     this.#highestAnswered = Math.max(this.#highestAnswered, input.number);
     if (now >= acted + this.#patience) this.#waryUntil = now + WARY_FOR;
     this.#holding.onAnswer(input, answer);
+    if (wordOf(input.intent) !== 0 && (answer.answer === "Accepted" || answer.answer === "TooOldToTell")) {
+      this.#wordTicks.add(input.tick);
+      if (this.#wordTicks.size > WORDS_REMEMBERED) this.#wordTicks.delete(Math.min(...this.#wordTicks));
+    }
     return acted;
   }
 

@@ -1,7 +1,11 @@
 import type { Standing } from "../wire/down.js";
+import type { Purpose } from "../wire/up.js";
 
 /** A player who need not ask again for this long hangs up meanwhile. */
 export const HANG_UP_FROM_MS = 10_000;
+
+/** The venue may make a body for up to a second after a waiting player's last hello. */
+export const MAY_ENTER_FOR_MS = 1_500;
 
 /** Where a player stands in the queue. */
 export interface QueuePlace {
@@ -20,6 +24,13 @@ export class Queueing {
   /** No gate is dialled before this. */
   awayUntil = 0;
   place: QueuePlace | undefined;
+  /** The session no longer asks to come in, but only whether it has. */
+  isGivenUp = false;
+
+  get purpose(): Purpose {
+    if (this.isGivenUp) return { purpose: "Resume", lastInput: 0 };
+    return this.isWanted ? { purpose: "Queue" } : { purpose: "Join" };
+  }
 
   /** Returns the place, if that is news. */
   note({ place, waitS }: Standing): QueuePlace | undefined {

@@ -20,7 +20,7 @@ import { Finals } from "./finals.js";
 import { Inputs } from "./inputs.js";
 import { OldSeat } from "./old-seat.js";
 import { Questions } from "./questions.js";
-import { HANG_UP_FROM_MS, Queueing, type QueuePlace } from "./queueing.js";
+import { HANG_UP_FROM_MS, MAY_ENTER_FOR_MS, Queueing, type QueuePlace } from "./queueing.js";
 import { ASK_AGAIN_AFTER, openLineKeptUntil, Standby } from "./standby.js";
 import { AT_ONCE, divide, MS, NEVER, type Platform } from "./units.js";
 import { VenueFetch } from "./venue.js";
@@ -160,6 +160,20 @@ export class Session {
     if (this.#wish.to === "play") this.#wish = { to: "leave", since: now, due: now };
   }
 
+  /**
+   * Stops waiting, for good. Returns whether the venue may be letting the player in just now. The session then hangs up, and
+   * resumes once that is decided: it either leaves with the body, or is ended as unknown.
+   */
+  leaveQueue(now: number): boolean {
+    const { queueing } = this;
+    const isAway = now < queueing.awayUntil;
+    this.leave(now);
+    this.#line = { is: "none" };
+    [queueing.mustHangUp, queueing.awayUntil, queueing.isGivenUp] = [true, now + MAY_ENTER_FOR_MS * MS, true];
+    [queueing.isCalled, queueing.place] = [undefined, undefined];
+    return !isAway;
+  }
+
   /** Stamps and numbers an input, unless the player has no body, is leaving, or is far behind. `actAgain` then makes it. */
   act(now: number, intent: Intent): Input | undefined {
     this.#inputs?.want(intent);
@@ -169,7 +183,7 @@ export class Session {
 
   /** A word takes two inputs: itself, and the intent that held before. */
   say(now: number, word: number): (Input | undefined)[] {
-    const intent = this.#inputs?.makeWayForAWord();
+    const intent = this.#inputs?.held;
     return intent ? [this.act(now, saying(word)), this.act(now, intent)] : [];
   }
 
@@ -236,7 +250,7 @@ export class Session {
     const messages = this.isSeated ? this.#play(now) : [];
     const restsUntil = this.queueing.isCalled === false ? now + this.roundTrip + ASK_AGAIN_AFTER : undefined;
     if (line.is === "greeting" && line.helloDue <= now) {
-      const join: Purpose = this.queueing.isWanted ? { purpose: "Queue" } : { purpose: "Join" };
+      const join = this.queueing.purpose;
       line.helloDue = restsUntil ?? now + HELLO_EVERY;
       const lastInput = this.#inputs?.lastNumber;
       messages.push(this.#hello(lastInput === undefined ? join : { purpose: "Resume", lastInput }));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Wake};
 
-use quayside_wire::{Answer, Close, Down, Reason, Stamped, Up};
+use quayside_wire::{Answer, Close, Down, Purpose, Reason, Stamped, Standing, Up};
 use quayside_world::{BodyId, Intent, Tick};
 
 use super::gate::{pong, serve, welcome};
@@ -136,4 +136,31 @@ fn a_look_up_of_an_id_that_is_open_at_the_end_is_told_why() {
         take_only_a_new_ticket,
     );
     assert_eq!(outcome, Err(Error::Gone));
+}
+
+#[test]
+fn one_who_leaves_the_queue_takes_out_a_body_that_was_made_just_then() {
+    for has_a_body in [true, false] {
+        let mut has_said_leave = false;
+        let left = serve(
+            async |gates, trust| {
+                let mut waiting = Client::queue(&gates, &trust, "new").await?;
+                waiting.next().await;
+                waiting.leave().await
+            },
+            |message| match message {
+                Up::Hello { attempt, purpose: Purpose::Queue, .. } => {
+                    vec![Down::Queued { attempt, standing: Standing { place: 1, wait_s: 0, again_ms: 0 } }]
+                }
+                Up::Hello { attempt, .. } if !has_a_body => {
+                    vec![Down::Close(Close { attempt, reason: Reason::ShownOut, why: "" })]
+                }
+                message => {
+                    has_said_leave |= matches!(message, Up::Leave { .. });
+                    take_only_a_new_ticket(message)
+                }
+            },
+        );
+        assert_eq!((left, has_said_leave), (Ok(()), has_a_body));
+    }
 }

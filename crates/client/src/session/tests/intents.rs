@@ -1,6 +1,6 @@
 //! The latest intent holds, whatever became of the input that carried it.
 
-use quayside_wire::{Answer, Reason};
+use quayside_wire::{Answer, Reason, Schedule};
 use quayside_world::{InputNumber, Intent, Tick};
 
 use super::stage::{Ailment, Link, Stage, ms};
@@ -125,4 +125,35 @@ fn a_key_that_is_held_is_made_again_before_it_could_lapse_unseen() {
     let acted = stage.acted.len();
     stage.play(seconds(6), 0);
     assert_eq!(stage.acted.len(), acted, "a stop cannot lapse");
+}
+
+/// The rules would hear only the first.
+#[track_caller]
+fn assert_no_two_words_share_a_tick(mut ticks: Vec<Tick>) {
+    ticks.sort_unstable();
+    assert_eq!(ticks.windows(2).find(|pair| pair[0] == pair[1]), None);
+}
+
+fn say(stage: &mut Stage) -> Tick {
+    stage.session.say(stage.now, 1).unwrap().0.input.tick
+}
+
+#[test]
+fn no_word_is_stamped_for_an_accepted_ones_tick_when_the_schedule_has_gone_back() {
+    let mut stage = walking();
+    let stood_at = stage.terms.schedule.tick_at(stage.venue_time());
+    let say_for_4_s =
+        |stage: &mut Stage| Vec::from_iter((0..40).map(|_| (stage.play(ms(100), 0), say(stage)).1));
+    let before = say_for_4_s(&mut stage);
+    stage.terms.version += 1;
+    stage.terms.schedule = Schedule { tick: stood_at, starts: stage.venue_time() };
+    let after = say_for_4_s(&mut stage);
+    assert!(after.last() < before.last().map(|&it| it + 5).as_ref(), "the clock has not gone back");
+    assert_no_two_words_share_a_tick([before, after].concat());
+}
+
+#[test]
+fn nor_when_many_are_said_at_once() {
+    let mut stage = walking();
+    assert_no_two_words_share_a_tick(Vec::from_iter((0..100).map(|_| say(&mut stage))));
 }

@@ -95,7 +95,7 @@ export class Turn {
   private readonly topicBytes: i32;
   readonly cueBytes: i32;
 
-  /** Whether this is the module's first call. The board is then as the module before left it, or all zeros. */
+  /** Whether the module has just begun, which after a swap holds for four calls. At first the board is as the module before left it, or all zeros. */
   get isFirst(): bool {
     return this.first != 0;
   }

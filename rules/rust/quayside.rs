@@ -91,7 +91,7 @@ pub struct Turn {
 }
 
 impl Turn {
-    /// Whether this is the module's first call. The board is then as the module before left it, or all zeros.
+    /// Whether the module has just begun, which after a swap holds for four calls. At first the board is as the module before left it, or all zeros.
     pub fn is_first(&self) -> bool {
         self.is_first != 0
     }

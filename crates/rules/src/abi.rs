@@ -64,7 +64,7 @@ pub struct Me {
 pub struct Turn {
     pub tick: u32,
     pub bodies: u32,
-    /// 1 in the module's first call after it was loaded.
+    /// 1 in the module's first calls after it was loaded, up to the first whose sums are its own.
     pub is_first: u32,
     /// The performer who gave this tick's cue, or 0 for the operator.
     pub cue_by: u32,

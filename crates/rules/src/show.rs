@@ -69,6 +69,9 @@ pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> F
     if stage.module == Default::default() || stage.is_halted {
         state.cues.retain(|cue| cue.says.tick > tick || !state.coming.is_empty());
     } else if bodies > 0 {
+        // A module is told that a call is its first until the sums are its own, so that it can drop those of the one before.
+        let has_old_sums =
+            state.stages[0].since != stage.since && state.stages[0].module != Default::default();
         let turn = Turn {
             tick: tick.0 as u32,
             bodies,
@@ -76,11 +79,12 @@ pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> F
             ..bytemuck::Zeroable::zeroed()
         };
         // A cue that follows a load is meant for the new module, and waits for it.
-        let waits = state.coming.iter().any(|&(_, module)| module != Default::default());
+        let waits = has_old_sums || state.coming.iter().any(|&(_, module)| module != Default::default());
         let cue = state.cues.extract_if(.., |cue| cue.says.tick <= tick && !waits).next();
         followed.cue = cue.as_ref().map(|cue| cue.number);
         let call = ShowCall { ruling: Ruling::of(state, &stage), turn, sums: takings.sums.clone(), cue };
         call_show(call, &mut stage, &mut followed);
+        stage.has_begun &= !has_old_sums;
     }
     if bodies > 0 {
         let Usage { calls, traps, events, fuel } = followed.usage;

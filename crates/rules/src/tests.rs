@@ -456,3 +456,36 @@ fn a_cue_that_is_due_before_an_unload_takes_effect_is_given() {
 fn every_cue_that_falls_due_in_an_empty_venue_is_given_later() {
     assert!(cues_given(100..240, 0, 300).len() == 140, "cues were dropped");
 }
+
+#[test]
+fn a_module_that_clears_its_board_when_it_begins_keeps_nothing_of_the_last_ones_sums() {
+    use crate::abi::{BOARD, SUMS, TURN};
+    let total_after_a_swap = |kept: &str| {
+        let adds = format!("(i32.store (i32.const {BOARD}) (i32.add {kept} (i32.load (i32.const {SUMS}))))");
+        let text = format!(r#"(module (memory 1) (func (export "body")) (func (export "show") {adds}))"#);
+        let (old, new) = (untried("", ""), Module::new(wat::parse_str(text).unwrap().into()));
+        let (mut show, mut own) = (WholeShow::default(), 0);
+        for tick in 1..=200 {
+            let member_hashes = vec![MemberHash::of([BodyId(1)])];
+            let mut tick_events = TickEvents { tick: Tick(tick), member_hashes, ..TickEvents::default() };
+            tick_events
+                .modules
+                .extend([(1, &old), (100, &new)].iter().filter(|it| it.0 == tick).map(|it| it.1.clone()));
+            let is_own = show.state.as_ref().is_some_and(|it| it.stages[0].module == new.id);
+            own += u32::from(is_own);
+            let takings = quayside_cluster::protocol::show::Takings {
+                sums: vec![if is_own { 1 } else { 1000 }],
+                ..Default::default()
+            };
+            follow(&mut show.state, &tick_events, &takings);
+        }
+        let board = &show.state.as_ref().unwrap().latest().board;
+        board.iter().take(4).rev().fold(0, |total, &byte| total << 8 | u32::from(byte)) - own
+    };
+    let board = format!("(i32.load (i32.const {BOARD}))");
+    assert_eq!(
+        total_after_a_swap(&format!("(select (i32.const 0) {board} (i32.load (i32.const {})))", TURN + 8)),
+        0
+    );
+    assert_eq!(total_after_a_swap(&board), 3000, "one that goes on with the last one's game loses no vote");
+}

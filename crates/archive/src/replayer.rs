@@ -8,7 +8,7 @@ use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::protocol::show::Takings;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_rules::{Acted, Ruling, WholeShow};
-use quayside_world::{Body, BodyId, Events, Input, Rules, World};
+use quayside_world::{Body, BodyId, Events, Input, MemberHash, Rules, World};
 
 use super::FullCheckpoint;
 
@@ -94,6 +94,13 @@ impl Replayer {
             all
         };
         self.show.act_by(self.world.resume(), events, tick_events, lot_by_lot);
+    }
+
+    /// The events of the next tick, if nothing happens in it.
+    pub fn idle_tick(&self) -> TickEvents {
+        // A show's rules count the crowd by these.
+        let member_hashes = vec![MemberHash::of(self.lots.keys().copied())];
+        TickEvents { tick: self.world.tick().next(), member_hashes, ..TickEvents::default() }
     }
 
     /// Those that have any bodies.

@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -41,7 +41,7 @@ pub struct Options {
     /// Each machine's parts take ports from this one up, and its supervisor the one below
     #[arg(long, value_name = "PORT", default_value_t = 7400)]
     first_port: u16,
-    /// Where the archives put history: a URL such as s3://bucket/prefix, or a folder that they share [default: a copy on each archive's machine]
+    /// Where the archives put history: a URL such as s3://bucket/prefix, or a folder that they all have at that path [default: a copy on each archive's machine]
     #[arg(long, value_name = "URL")]
     store: Option<String>,
 }
@@ -69,6 +69,8 @@ impl Options {
         );
         if self.store.is_none() {
             println!("Each archive keeps a whole copy of the history, in NUMBER/history on its machine.");
+        } else {
+            println!("History goes to {}, which every archive's machine must reach.", config.store);
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -95,11 +97,40 @@ impl Options {
             config.spares.push(Spare { machine, zone, host, first_port: self.first_port });
         }
         config.supervise(&[&self.hosts[..], &self.spares].concat(), self.first_port);
-        config.store = self.store.clone().unwrap_or(config.store);
-        StorePlace::of(&config)?;
+        config.store = self.store.as_deref().map(shared_store).transpose()?.unwrap_or(config.store);
         if let Some(scenario) = scenario {
             (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
         }
         Ok(config)
+    }
+}
+
+/// In the cluster's file a folder that is not given from the root would count from each machine's own bundle.
+fn shared_store(typed: &str) -> Result<String, Misuse> {
+    match StorePlace::parse(typed, Path::new(""))? {
+        StorePlace::Folder(folder) if folder.is_relative() => {
+            let found = folder.canonicalize().ok().filter(|it| it.is_dir());
+            found.and_then(|it| it.into_os_string().into_string().ok()).ok_or_else(|| {
+                misuse!(
+                    "there is no folder {typed} here; give --store the path from the root at which every machine has \
+                     the share, or leave it out for a copy on each archive's machine"
+                )
+            })
+        }
+        _ => Ok(typed.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_is_the_folder_that_its_name_means_here_and_not_one_in_each_bundle() {
+        assert_eq!(Path::new(&shared_store("src").unwrap()), Path::new("src").canonicalize().unwrap());
+        assert!(shared_store("share/history").unwrap_err().to_string().contains("from the root"));
+        for typed in ["/mnt/share", "s3://bucket/show"] {
+            assert_eq!(shared_store(typed).unwrap(), typed);
+        }
     }
 }

@@ -55,7 +55,7 @@ impl Options {
         let history = History::open(&place)?;
         let (kept, now) = (self.kept_by_its_cluster(), wall_time());
         let leap = kept.map(|kept| generation::clocks_leapt_by(&history, kept, now)).transpose()?;
-        let before = now - self.older_than - leap.unwrap_or_default();
+        let before = history.cutoff(now, self.older_than + leap.unwrap_or_default())?;
         let nameless = Uptime { boot: String::new(), up_for: Duration::ZERO, at: now };
         let uptime = (!self.trust_clocks).then(|| Uptime::now().unwrap_or(nameless));
         let pruned = generation::prune(&history, before, uptime.as_ref())?;

@@ -108,6 +108,11 @@ impl Camera {
         self.replayer.world().digest()
     }
 
+    /// The events of the next tick, if nothing happens in it.
+    pub fn idle_tick(&self) -> TickEvents {
+        self.replayer.idle_tick()
+    }
+
     /// `tick_events` are the next tick's, and `inputs` are sorted.
     pub fn step(&mut self, tick_events: &TickEvents, inputs: &[Input]) -> Result<(), WrongState> {
         self.replayer.step(tick_events, inputs);

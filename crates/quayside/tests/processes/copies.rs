@@ -4,13 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::archive::{History, Kind};
+use quayside_server::archive::{History, Kind, Outbox};
 use quayside_server::launcher::{Home, Launcher};
 use quayside_server::{Config, Operator};
 use quayside_world::Tick;
 use tempfile::TempDir;
 
-use crate::generations::succeed;
+use crate::generations::{PIT, succeed, unpack};
 use crate::worlds::archived;
 use crate::{PROGRAM, quayside, take_turn, wait_until};
 
@@ -153,6 +153,22 @@ fn what_is_pruned_from_one_copy_is_not_fetched_again_and_the_others_keep_it() {
         assert!(machines.segment(machine, 60).exists(), "disk {machine} has lost what is a minute old");
     }
     (0..3).for_each(|machine| _ = succeed(folder, &format!("replay disk-{machine}")));
+}
+
+#[test]
+fn an_upgrade_away_from_the_archives_store_leaves_them_the_end_of_history_to_deliver() {
+    let top = tempfile::tempdir().unwrap();
+    let folder = top.path();
+    unpack(PIT, folder);
+    succeed(folder, "upgrade --data show");
+    // As when the parts of a cluster with one archive are gathered.
+    fs::rename(folder.join("show/history"), folder.join("its-store")).unwrap();
+    let store = History::in_folder(&folder.join("its-store")).unwrap();
+    let before = store.last_stretch().unwrap().header.generation;
+    succeed(folder, "upgrade --data show --anew --take-over");
+    Outbox::of(&folder.join("show/parts/archive-0")).deliver(&store).unwrap();
+    assert_eq!(store.last_stretch().unwrap().header.generation, before + 1);
+    succeed(folder, "replay its-store");
 }
 
 #[test]

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use quayside_archive::Replayer;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::history::{IdleSpan, Link, SEGMENT_TICKS, STORED_WHILE_PEOPLED};
-use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_world::{Rules, Tick};
 
+use super::holes::HoleFinder;
 use super::stored::{Damaged, Header, Kind, Opening};
-use super::{Entry, History, HistoryError, Segment};
+use super::{Entry, History, HistoryError, Segment, unless_lost};
 
 /// The history of one generation.
 #[derive(Clone, Debug, PartialEq)]
@@ -43,6 +43,11 @@ impl Stretch {
         Stretch { header, start: Default::default(), last, opening: None, end: None, stored }
     }
 
+    /// Whether its opening is a prune's.
+    pub fn begins_at_a_cut(&self) -> bool {
+        self.opening.as_ref().is_some_and(|it| it.pruned.is_some())
+    }
+
     pub fn is_replayable(&self) -> bool {
         self.rules().is_ok()
     }
@@ -56,31 +61,82 @@ impl Stretch {
 }
 
 impl History {
-    /// Oldest first. There is always one.
+    /// Those since the last prune's cut, oldest first. There is always one.
     pub fn stretches(&self) -> Result<Vec<Stretch>, HistoryError> {
-        let (stretches, damage) = self.readable_stretches()?;
+        let (stretches, damage) = self.back_to_a_cut(self.last_stretch()?)?;
         damage.map_or(Ok(stretches), Err)
     }
 
-    /// The same, but only those after an opening that has rotted, with what is wrong with that.
+    /// All that can be replayed, but only those after an opening that has rotted, with what is wrong with that. A cut is
+    /// passed over if the store still has all that leads up to it, as a backup does from which nothing is deleted.
     pub fn readable_stretches(&self) -> Result<(Vec<Stretch>, Option<HistoryError>), HistoryError> {
-        let (openings, mut stretches) = (self.ticks(Kind::Opening)?, vec![self.last_stretch()?]);
-        while let Some(Opening { after: (last, end), earlier, pruned: None, .. }) =
-            stretches[0].opening.clone()
+        let (mut stretches, damage) = self.back_to_a_cut(self.last_stretch()?)?;
+        while let Some(mut earlier) = self.before_the_cut(&stretches[0])?
+            && self.has_all_of(&earlier)?
         {
-            // Any generation that opened in between was abandoned by a restore.
-            let stored = stretches[0].stored.clone();
-            let stretch =
-                match openings.iter().rfind(|&&(tick, _)| tick <= last && tick < stretches[0].start.0) {
-                    Some(&(tick, _)) => match self.stretch_from(tick, last, stored) {
-                        Err(damage @ HistoryError::Damaged(..)) => return Ok((stretches, Some(damage))),
-                        read => read?,
-                    },
-                    None => Stretch::first(earlier, last, stored),
-                };
-            stretches.insert(0, Stretch { end: Some(end), ..stretch });
+            let (before, after) = (earlier.pop().expect("there is always one"), stretches.remove(0));
+            earlier.push(Stretch { last: after.last, end: after.end, ..before });
+            stretches.splice(..0, earlier);
+        }
+        Ok((stretches, damage))
+    }
+
+    /// For `prune`. Each cut begins a stretch, and they go back as far as any segment is left, whole or not.
+    pub(crate) fn stretches_between_cuts(
+        &self,
+    ) -> Result<(Vec<Stretch>, Option<HistoryError>), HistoryError> {
+        let (mut stretches, damage) = self.back_to_a_cut(self.last_stretch()?)?;
+        while let Some(earlier) = self.before_the_cut(&stretches[0])? {
+            stretches.splice(..0, earlier);
+        }
+        Ok((stretches, damage))
+    }
+
+    /// Those that lead up to this one, if it begins at a cut before which the store still has segments.
+    fn before_the_cut(&self, stretch: &Stretch) -> Result<Option<Vec<Stretch>>, HistoryError> {
+        let has_earlier = stretch.stored.first().is_some_and(|&first| first <= stretch.start.0);
+        let Some(cut) = stretch.opening.as_ref().filter(|_| stretch.begins_at_a_cut() && has_earlier) else {
+            return Ok(None);
+        };
+        let read = || self.back_to_a_cut(self.before(cut, &self.ticks(Kind::Opening)?, stretch)?);
+        Ok(unless_lost(read())?.map(|(earlier, _)| earlier))
+    }
+
+    /// By the store's listing. They must begin where history does, or at a cut.
+    fn has_all_of(&self, stretches: &[Stretch]) -> Result<bool, HistoryError> {
+        let (first, named) = (&stretches[0], |last: Tick| Tick(last.0.next_multiple_of(SEGMENT_TICKS)));
+        let spans = stretches.iter().map(|it| (it.start.0, named(it.last))).collect();
+        let begins = first.opening.is_none()
+            || (first.begins_at_a_cut() && self.checkpoints()?.iter().any(|it| it.0 == first.start.0));
+        Ok(begins && HoleFinder::default().find_in(self, &first.stored, spans)?.is_empty())
+    }
+
+    /// Or to the beginning of history, or to an opening that has rotted.
+    fn back_to_a_cut(&self, last: Stretch) -> Result<(Vec<Stretch>, Option<HistoryError>), HistoryError> {
+        let (openings, mut stretches) = (self.ticks(Kind::Opening)?, vec![last]);
+        while let Some(opening) = stretches[0].opening.as_ref().filter(|it| it.pruned.is_none()) {
+            match self.before(opening, &openings, &stretches[0]) {
+                Err(damage @ HistoryError::Damaged(..)) => return Ok((stretches, Some(damage))),
+                read => stretches.insert(0, read?),
+            }
         }
         Ok((stretches, None))
+    }
+
+    /// The one that `opening` goes on from, with the stretch `later`.
+    fn before(
+        &self,
+        opening: &Opening,
+        openings: &[(Tick, u64)],
+        later: &Stretch,
+    ) -> Result<Stretch, HistoryError> {
+        let ((last, end), stored) = (opening.after, later.stored.clone());
+        // Any generation that opened in between was abandoned by a restore.
+        let stretch = match openings.iter().rfind(|&&(tick, _)| tick <= last && tick < later.start.0) {
+            Some(&(tick, _)) => self.stretch_from(tick, last, stored)?,
+            None => Stretch::first(opening.earlier.clone(), last, stored),
+        };
+        Ok(Stretch { end: Some(end), ..stretch })
     }
 
     /// That of the latest generation. It needs no file of an earlier one.
@@ -210,11 +266,8 @@ impl History {
         if replayer.lots().iter().any(|(lot, _)| *lot != kept.lots[0].0) {
             return Err(HistoryError::Hole(format!("tick {}", kept.tick)));
         }
-        // A show's rules count the crowd by these.
-        let mut idle = TickEvents { member_hashes: vec![kept.lots[0].1], ..TickEvents::default() };
-        for tick in stretch.last.next().through(kept.tick) {
-            idle.tick = tick;
-            replayer.step(&idle, &[]);
+        while replayer.world().tick() < kept.tick {
+            replayer.step(&replayer.idle_tick(), &[]);
         }
         Ok(replayer)
     }

@@ -1,5 +1,6 @@
 //! An object store in a folder. `object_store` reads it, and [`Files`] lists and writes it.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 use std::{fmt, io};
@@ -19,6 +20,8 @@ use crate::files::Files;
 pub struct FolderStore {
     files: Files,
     root: PathBuf,
+    /// That of the root, as it was opened.
+    device: u64,
     reader: LocalFileSystem,
 }
 
@@ -26,8 +29,23 @@ impl FolderStore {
     /// Makes the folder if it is not there.
     pub fn open(files: Files, root: &std::path::Path) -> io::Result<FolderStore> {
         files.create_dir_all(root)?;
+        FolderStore::in_existing(files, root)
+    }
+
+    /// It writes and syncs nothing, so the folder may be on any medium.
+    pub(super) fn in_existing(files: Files, root: &std::path::Path) -> io::Result<FolderStore> {
         let root = root.canonicalize()?;
-        Ok(FolderStore { files, reader: LocalFileSystem::new_with_prefix(&root)?, root })
+        let (files, device) = (super::owned::for_the_owner_of(&root, files), root.metadata()?.dev());
+        Ok(FolderStore { files, device, reader: LocalFileSystem::new_with_prefix(&root)?, root })
+    }
+
+    /// A mount that has gone leaves no folder, or an empty one on another device. That lacks no file, and must get none.
+    fn check_is_there(&self) -> Result<()> {
+        if self.root.metadata().is_ok_and(|it| it.dev() == self.device) {
+            return Ok(());
+        }
+        let source = format!("{self} has gone since it was opened, as with a lost mount").into();
+        Err(Error::Generic { store: "folder", source })
     }
 
     /// Never the root: if that has gone, as with a lost mount, the write must fail.
@@ -40,6 +58,7 @@ impl FolderStore {
 #[async_trait::async_trait]
 impl ObjectStore for FolderStore {
     async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.check_is_there()?;
         let file = self.reader.path_to_filesystem(location)?;
         let bytes = payload.as_ref().concat();
         let write = match options.mode {
@@ -68,7 +87,10 @@ impl ObjectStore for FolderStore {
     }
 
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
-        self.reader.get_opts(location, options).await
+        match self.reader.get_opts(location, options).await {
+            Err(error @ Error::NotFound { .. }) => self.check_is_there().and(Err(error)),
+            read => read,
+        }
     }
 
     fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
@@ -105,6 +127,7 @@ impl ObjectStore for FolderStore {
             let last_modified = written.unwrap_or_else(SystemTime::now).into();
             objects.push(ObjectMeta { location, last_modified, size, e_tag: None, version: None });
         }
+        self.check_is_there()?;
         Ok(ListResult { objects, common_prefixes, extensions: Default::default() })
     }
 }

@@ -30,8 +30,18 @@ pub(super) struct HoleFinder {
 impl HoleFinder {
     /// In every generation, oldest first. `stored` are the store's segments, in order, and the latest should be `end`.
     pub fn find(&mut self, history: &History, stored: &[Tick], end: Tick) -> Result<Vec<Hole>, HistoryError> {
+        self.find_in(history, stored, spans(history, end)?)
+    }
+
+    /// Each span is the tick before a stretch, and what its last segment is named for.
+    pub fn find_in(
+        &mut self,
+        history: &History,
+        stored: &[Tick],
+        spans: Vec<(Tick, Tick)>,
+    ) -> Result<Vec<Hole>, HistoryError> {
         let mut holes = Vec::new();
-        for (mut reached, end) in spans(history, end)? {
+        for (mut reached, end) in spans {
             for &tick in &stored[stored.partition_point(|&tick| tick <= reached)..] {
                 if tick > end {
                     break;

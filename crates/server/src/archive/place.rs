@@ -1,9 +1,12 @@
 //! Where an object store is.
 
 use std::fmt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use crate::{Config, Misuse, misuse};
+
+/// As many as the kernel follows.
+const MOST_LINKS: usize = 40;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StorePlace {
@@ -42,6 +45,37 @@ impl StorePlace {
         let real = |path: &Path| Path::new(".").join(path).canonicalize().ok();
         let store = real(store).or_else(|| Some(real(store.parent()?)?.join(store.file_name()?)))?;
         store.strip_prefix(real(folder)?).ok().map(Path::to_owned)
+    }
+
+    /// Whether it lies in `folder`, or will once it is made. The way is followed only until it leads elsewhere, so a share
+    /// that does not answer holds nobody up.
+    pub fn stays_in(&self, folder: &Path) -> bool {
+        let StorePlace::Folder(store) = self else { return false };
+        let (named, store) = (Path::new(".").join(folder), Path::new(".").join(store));
+        let real = named.canonicalize().or_else(|_| std::path::absolute(&named));
+        let (Ok(real), Ok(working)) = (real, std::env::current_dir()) else { return false };
+        let (mut reached, mut way) = match store.strip_prefix(&named) {
+            Ok(way) => (real.clone(), way.to_owned()),
+            Err(_) => (working, store),
+        };
+        let mut links = 0;
+        while let Some(step) = way.components().next() {
+            let mut rest = PathBuf::from_iter(way.components().skip(1));
+            match step {
+                Component::CurDir => {}
+                Component::ParentDir => _ = reached.pop(),
+                Component::Normal(_) if !reached.starts_with(&real) && !real.starts_with(&reached) => {
+                    return false;
+                }
+                _ => match reached.join(step).read_link() {
+                    Ok(_) if links == MOST_LINKS => return false,
+                    Ok(target) => (links, rest) = (links + 1, target.join(rest)),
+                    Err(_) => reached.push(step),
+                },
+            }
+            way = rest;
+        }
+        reached.starts_with(real)
     }
 }
 

@@ -73,10 +73,12 @@ pub(super) fn set_aside(history: &History, stretches: &[Stretch], cut: Tick) -> 
     Ok(())
 }
 
-/// Sets aside the inputs that are still owed from before history's cut, and deletes each segment as soon as it can. So a
-/// full store needs room for one segment's inputs. Gives the sizes of what it has deleted.
-pub(super) fn finish_setting_aside(history: &History) -> Result<Vec<u64>, HistoryError> {
-    let (stretches, _) = history.readable_stretches()?;
+/// Sets aside the inputs that are still owed from before the cut at which `stretches` begin, and deletes each segment as soon
+/// as it can. So a full store needs room for one segment's inputs. Gives the sizes of what it has deleted.
+pub(super) fn finish_setting_aside(
+    history: &History,
+    stretches: &[Stretch],
+) -> Result<Vec<u64>, HistoryError> {
     let wanted = ANSWERED_TICKS.saturating_sub(stretches.iter().map(length).sum());
     let (first, mut sizes) = (&stretches[0], Vec::new());
     let left = left_behind(history, first, wanted)?;
@@ -98,7 +100,7 @@ fn left_behind(
     wanted: u64,
 ) -> Result<BTreeMap<Tick, Segment>, HistoryError> {
     let ((cut, mut expected), mut left) = (first.start, BTreeMap::new());
-    if first.opening.as_ref().is_none_or(|it| it.pruned.is_none()) {
+    if !first.begins_at_a_cut() {
         return Ok(left);
     }
     for (tick, _) in history.segments()?.into_iter().rev().filter(|it| it.0 <= cut && cut < it.0 + wanted) {

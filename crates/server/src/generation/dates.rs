@@ -66,7 +66,7 @@ pub(super) fn first_unproven(
     before: Time,
     now: &Uptime,
 ) -> Result<Option<Tick>, HistoryError> {
-    // A bucket dates its files by a clock of its own.
+    // A bucket dates its files by a clock of its own, by which the cutoff has been set.
     if !history.is_folder() {
         return Ok(None);
     }

@@ -1,7 +1,11 @@
 //! Deletes the oldest history. It first stores an opening that says all that the deleted part did, so a prune that is
 //! cut short leaves a whole history, and the next one clears away the rest.
+//!
+//! An opening is no licence to delete: it may have been copied from a store that is pruned to a shorter age. Only what lies
+//! before a cut that is old enough for this prune goes.
 
 use quayside_cluster::protocol::history::Link;
+use quayside_cluster::protocol::lineage::WorldId;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
@@ -35,11 +39,22 @@ fn prune_before(
     young: Option<Tick>,
     has_made_room: bool,
 ) -> Result<Pruned, HistoryError> {
-    let mut made_room = answers::finish_setting_aside(history)?;
-    let (stretches, mut damage) = history.readable_stretches()?;
+    let (mut stretches, mut damage) = history.stretches_between_cuts()?;
+    let worlds = Vec::from_iter(stretches.iter().map(|stretch| stretch.header.world));
+    let last_cut = stretches.iter().rfind(|it| it.begins_at_a_cut()).map_or(Tick::OPENING, |it| it.start.0);
+    let (mut made_room, mut has_a_cut) = (Vec::new(), false);
+    if let Some(nth) = stretches.iter().rposition(|stretch| begins_at_an_old_cut(stretch, before, young)) {
+        stretches.drain(..nth);
+        (made_room, has_a_cut) = (answers::finish_setting_aside(history, &stretches)?, true);
+    }
     let mut begins_after = stretches[0].start.0;
     for stretch in stretches.iter().rev().filter(|stretch| stretch.is_replayable()) {
-        let Some(tick) = choose_cut(history, stretch, before, young)? else { continue };
+        let chosen = match choose_cut(history, stretch, before, young) {
+            // A prune to a shorter age may have been cut short here.
+            Err(error) if error.is_in_the_history() && stretch.start.0 < last_cut => None,
+            chosen => chosen?,
+        };
+        let Some(tick) = chosen else { continue };
         let opening = [StoredFile::opening(&stretch.header, &opening_at(history, stretch, tick)?).0];
         let cut = || answers::set_aside(history, &stretches, tick).and_then(|()| history.put(&opening));
         match cut() {
@@ -62,7 +77,7 @@ fn prune_before(
                         });
                     }
                 }
-                made_room.extend(make_room(history, tick)?);
+                made_room.extend(make_room(history, &worlds, tick)?);
                 match cut() {
                     Err(HistoryError::Store(_)) if !has_made_room => {
                         answers::set_aside(history, &stretches, stretch.start.0)?;
@@ -73,37 +88,72 @@ fn prune_before(
             }
             stored => stored?,
         }
-        (begins_after, damage) = (tick, None);
+        (begins_after, damage, has_a_cut) = (tick, None, true);
         break;
     }
     // Nothing has shown that what lies before a rotten opening is old enough.
     damage.map_or(Ok(()), Err)?;
-    made_room.extend(answers::finish_setting_aside(history)?);
+    let (mut left, _) = history.stretches_between_cuts()?;
+    left.retain(|stretch| stretch.start.0 >= begins_after);
+    if has_a_cut && left.first().is_some_and(|first| first.start.0 == begins_after) {
+        made_room.extend(answers::finish_setting_aside(history, &left)?);
+    }
     let mut pruned =
         Pruned { begins_after, files: made_room.len(), bytes: made_room.iter().sum(), is_in_doubt: false };
     for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening, Kind::Inputs] {
-        let is_old =
-            |&(tick, _): &(Tick, u64)| tick < begins_after || (tick == begins_after && kind == Kind::Segment);
+        let is_old = |&(tick, _): &(Tick, u64)| {
+            has_a_cut && (tick < begins_after || (tick == begins_after && kind == Kind::Segment))
+        };
         let old = match kind {
             Kind::Inputs => answers::spent(history, &stretches, begins_after)?,
             _ => Vec::from_iter(history.ticks(kind)?.into_iter().filter(is_old)),
         };
-        history.delete(old.iter().map(|&(tick, _)| kind.name(tick)).collect())?;
-        pruned.files += old.len();
-        pruned.bytes += old.iter().map(|&(_, bytes)| bytes).sum::<u64>();
+        let sizes = delete_ours(history, &worlds, kind, old)?;
+        pruned.files += sizes.len();
+        pruned.bytes += sizes.iter().sum::<u64>();
     }
     history.forget_uptimes_through(begins_after)?;
     Ok(pruned)
 }
 
+/// By the same rule as a new cut.
+fn begins_at_an_old_cut(stretch: &Stretch, before: Time, young: Option<Tick>) -> bool {
+    let (tick, cut) = (stretch.start.0, stretch.opening.as_ref().and_then(|it| it.pruned.as_ref()));
+    cut.is_some_and(|cut| cut.schedule.start_of(tick) <= before) && young.is_none_or(|young| tick < young)
+}
+
+/// A sound file of another world stays, whatever it is named. Gives the sizes of those that it has deleted.
+fn delete_ours(
+    history: &History,
+    worlds: &[WorldId],
+    kind: Kind,
+    files: Vec<(Tick, u64)>,
+) -> Result<Vec<u64>, HistoryError> {
+    let (mut names, mut sizes) = (Vec::new(), Vec::new());
+    for (tick, bytes) in files {
+        match history.read(kind, tick, |file| Ok(file.header.world)) {
+            Ok(world) if !worlds.contains(&world) => {
+                tracing::warn!("{} is of another world, {world}, and is kept", kind.name(tick));
+            }
+            // Another prune was quicker.
+            Err(HistoryError::Hole(_)) => {}
+            Err(error) if !error.is_in_the_history() => return Err(error),
+            _ => {
+                names.push(kind.name(tick));
+                sizes.push(bytes);
+            }
+        }
+    }
+    history.delete(names).map(|()| sizes)
+}
+
 /// The store may be too full for the opening. History is whole without the reserve, and the checkpoints before the cut, but for those that
 /// stand beside an opening. Gives the sizes of those that it has deleted.
-fn make_room(history: &History, cut: Tick) -> Result<Vec<u64>, HistoryError> {
+fn make_room(history: &History, worlds: &[WorldId], cut: Tick) -> Result<Vec<u64>, HistoryError> {
     history.give_up_reserve()?;
     let (openings, mut spare) = (history.ticks(Kind::Opening)?, history.checkpoints()?);
     spare.retain(|&(tick, _)| tick < cut && openings.iter().all(|it| it.0 != tick));
-    history.delete(spare.iter().map(|&(tick, _)| Kind::Checkpoint.name(tick)).collect())?;
-    Ok(spare.iter().map(|&(_, bytes)| bytes).collect())
+    delete_ours(history, worlds, Kind::Checkpoint, spare)
 }
 
 /// The latest sound checkpoint that is old enough. A live cluster may need to rebuild its kept checkpoint from the

@@ -60,6 +60,16 @@ impl Index {
         last > self.after || self.shows.iter().any(|show| show.after < last && last <= show.through)
     }
 
+    /// What a writer goes on from, who finds `there` in its place. One that ends earlier is a slow twin's, unless it began
+    /// elsewhere, as on a share that is mounted again. Then the clips that this one lists may not be there.
+    pub fn merged_with(self, there: Index) -> anyhow::Result<Index> {
+        if there.through >= self.through {
+            return Ok(there);
+        }
+        ensure!(there.after == self.after, "it has another index than the one that was written there");
+        Ok(self)
+    }
+
     /// Lists the other's clips too.
     pub fn joined_with(mut self, other: &Index) -> Index {
         self.through = self.through.max(other.through);
@@ -101,6 +111,17 @@ mod tests {
     use quayside_cluster::protocol::lineage::{Start, StartId};
 
     use super::*;
+
+    #[test]
+    fn a_writer_replaces_a_slow_twins_index_but_not_one_that_began_elsewhere() {
+        let index = |after, through| Index {
+            through: Tick(through),
+            ..Index::new(WorldId(1), BTreeSet::new(), Tick(after))
+        };
+        assert_eq!(index(900, 1500).merged_with(index(900, 1470)).unwrap(), index(900, 1500));
+        assert_eq!(index(900, 1500).merged_with(index(900, 1530)).unwrap(), index(900, 1530));
+        assert!(index(900, 1500).merged_with(index(0, 750)).is_err());
+    }
 
     #[test]
     fn a_broadcast_is_open_to_its_cluster_and_its_successors_but_not_to_a_copy_or_a_forerunner() {

@@ -16,7 +16,6 @@ use quayside_archive::broadcast::{Breaks, REEL_TICKS, Take};
 use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::airing::Channel;
 use quayside_cluster::protocol::control::ClusterState;
-use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::TICK;
 use quayside_world::Tick;
 
@@ -129,7 +128,7 @@ impl Studio {
             id,
             channel: Channel::of(&broadcast.to),
             history: StorePlace::of(config)?,
-            is_copied_along: place.within(&config.beside("")).is_some(),
+            is_copied_along: place.stays_in(&config.beside("")),
             place,
             topics: broadcast.topics.clone(),
         };
@@ -240,7 +239,7 @@ impl Studio {
                 None if tick > cluster_state.archived => {}
                 // It was idle, and no file says so yet.
                 None if tick > cluster_state.head.stored() => {
-                    let tick_events = TickEvents { tick, ..TickEvents::default() }.into();
+                    let tick_events = shoot.camera.idle_tick().into();
                     shoot.step(&Entry { tick_events, inputs: Vec::new() })?;
                 }
                 None => {
@@ -281,9 +280,7 @@ impl Studio {
             }
             let there = self.adopt(outlet.index()?.context("its index has gone")?, &index)?;
             let listed = there.through;
-            if listed >= index.through {
-                index = there;
-            }
+            index = index.merged_with(there)?;
             batch.retain(|take| take.last > index.through);
             outlet.put(&batch)?;
             batch.iter().for_each(|take| index.add(take));

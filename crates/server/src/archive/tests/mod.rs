@@ -1,3 +1,5 @@
+mod buckets;
+mod folders;
 mod idle;
 mod stores;
 

@@ -1,0 +1,137 @@
+//! A bucket whose server, or a proxy in front of it, answers amiss.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use hyper::{Method, Response};
+use object_store::ClientOptions;
+use object_store::aws::AmazonS3Builder;
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use percent_encoding::percent_decode_str;
+
+use super::*;
+
+const PAGE: &str = r#"<?xml version="1.0"?><html><body>Maintenance</body></html>"#;
+
+/// It needs no socket.
+#[derive(Clone, Debug, Default)]
+struct Bucket {
+    files: Arc<Mutex<BTreeMap<String, Vec<u8>>>>,
+    /// Requests whose address has this in it get that status, and a page.
+    amiss: Arc<Mutex<Option<(&'static str, u16)>>>,
+}
+
+impl Bucket {
+    fn with_checkpoints(prefix: &str) -> (Bucket, History) {
+        let bucket = Bucket::default();
+        let (history, header) = (bucket.open(prefix), Header::new(&lineage(1), "test"));
+        history
+            .put(&[300, 600].map(|it| StoredFile::checkpoint(&header, &full_checkpoint(it), &[])))
+            .unwrap();
+        (bucket, history)
+    }
+
+    fn open(&self, prefix: &str) -> History {
+        let s3 = AmazonS3Builder::new().with_access_key_id("test").with_secret_access_key("test");
+        History::in_s3_by(self.clone(), s3.with_endpoint("https://store.invalid"), "bucket", prefix).unwrap()
+    }
+
+    fn answers(&self, to: &'static str, status: u16) {
+        *self.amiss.lock().unwrap() = Some((to, status));
+    }
+}
+
+impl HttpConnector for Bucket {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Bucket {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let reply = |head: hyper::http::response::Builder, body: &[u8]| {
+            Ok(head.header("content-length", body.len()).body(body.to_vec().into()).unwrap())
+        };
+        let (address, status) = (request.uri().clone(), |status: u16| Response::builder().status(status));
+        if let Some((_, amiss)) = self.amiss.lock().unwrap().filter(|it| address.to_string().contains(it.0)) {
+            return reply(status(amiss), PAGE.as_bytes());
+        }
+        let query =
+            BTreeMap::from_iter(url::form_urlencoded::parse(address.query().unwrap_or("").as_bytes()));
+        let name = percent_decode_str(address.path()).decode_utf8().unwrap().replace("/bucket/", "");
+        if request.method() == Method::PUT {
+            let body = http_body_util::BodyExt::collect(request.into_body()).await.unwrap().to_bytes();
+            self.files.lock().unwrap().insert(name, body.into());
+            return reply(status(200).header("etag", "1"), &[]);
+        }
+        let files = self.files.lock().unwrap();
+        if let Some(prefix) = query.get("prefix") {
+            let after = query.get("start-after").map_or("", |it| it);
+            let names = files.keys().filter(|it| it.starts_with(&**prefix) && it.as_str() > after);
+            let date = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
+            let rows = String::from_iter(
+                names.map(|it| format!("<Contents><Key>{it}</Key><Size>1</Size>{date}</Contents>")),
+            );
+            return reply(status(200), format!("<ListBucketResult>{rows}</ListBucketResult>").as_bytes());
+        }
+        match files.get(&name) {
+            Some(bytes) => reply(status(200).header("etag", "1"), bytes),
+            None => reply(status(404), b"<Error><Code>NoSuchKey</Code></Error>"),
+        }
+    }
+}
+
+fn is_out_of_reach<T>(read: Result<T, HistoryError>) -> bool {
+    read.is_err_and(|error| !error.is_in_the_history())
+}
+
+#[test]
+fn a_proxys_page_is_taken_neither_for_a_listing_nor_for_a_file_nor_for_its_absence() {
+    let (bucket, history) = Bucket::with_checkpoints("show");
+    for status in [200, 404] {
+        bucket.answers("", status);
+        assert!(is_out_of_reach(history.checkpoints()), "{status}");
+        assert!(is_out_of_reach(history.file(Kind::Checkpoint, Tick(300))), "{status}");
+    }
+}
+
+#[test]
+fn a_bare_404_counts_only_if_the_listing_agrees() {
+    let (bucket, history) = Bucket::with_checkpoints("show");
+    bucket.answers(".bin", 404);
+    assert!(is_out_of_reach(history.checkpoint(Tick(300))));
+    for tick in [0, 450, 900] {
+        assert!(matches!(history.checkpoint(Tick(tick)), Err(HistoryError::Hole(_))));
+    }
+}
+
+#[test]
+fn a_file_that_is_withheld_is_passed_over_only_on_request_and_only_if_others_are_given() {
+    let (bucket, history) = Bucket::with_checkpoints("show");
+    bucket.answers("300.bin", 500);
+    assert!(is_out_of_reach(history.checkpoint(Tick(300))));
+
+    let history = history.passing_over_withheld_files();
+    bucket.answers(".bin", 500);
+    assert!(is_out_of_reach(history.checkpoint(Tick(300))));
+    history.check_withheld_nothing().unwrap();
+    bucket.answers("300.bin", 500);
+    assert!(matches!(history.checkpoint(Tick(300)), Err(HistoryError::Damaged(..))));
+    assert!(history.check_withheld_nothing().unwrap_err().to_string().contains("300.bin"));
+}
+
+#[test]
+fn a_prefix_is_used_as_it_is_written_unless_history_was_begun_under_its_escaped_form() {
+    let (bucket, _) = Bucket::with_checkpoints("bühne/1");
+    assert_eq!(bucket.open("bühne/1").checkpoints().unwrap().len(), 2);
+    let files = std::mem::take(&mut *bucket.files.lock().unwrap());
+    assert!(files.keys().all(|name| name.starts_with("bühne/1/checkpoints/")), "{:?}", files.keys());
+
+    bucket
+        .files
+        .lock()
+        .unwrap()
+        .extend(files.into_iter().map(|(name, it)| (name.replace('ü', "%C3%BC"), it)));
+    assert_eq!(bucket.open("bühne/1").checkpoint(Tick(300)).unwrap(), full_checkpoint(300));
+}

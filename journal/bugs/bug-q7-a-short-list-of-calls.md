@@ -1,0 +1,18 @@
+# Bugs Q7 and U25: `replay --calls` exited 0 with a short list
+
+**Found by** the review of bug 210, and shown by an independent test of suspected losses.
+
+**How it showed.** The store lost its last segment, which had a confirmed ban. The list lacked it, with exit 0 and no word.
+
+**Cause.** The last stored segment was taken for the end of history. Each file names the one before it, and none the one after.
+
+**Fix.** Each archive notes the last segment that it has stored, in `last-stored` in its own folder. `--calls` and `--events` exit 1 if a note in DIR's `parts/` is beyond the store's end.
+`--calls` always says at which tick its list ends, since the last seconds are in the live log even when nothing is lost. Both also tell of a generation that this program cannot read, which was passed over in silence.
+
+**Rejected.** A file in the store that names its end. A store that is rolled back loses that with the rest, a bucket would get twice the files or need them replaced, and a backup that is copied while the show runs could have it before the segment.
+
+**What is left.** Given only the store, nothing tells a lost end from an earlier stop. The list then says where it ends, and exits 0. A running cluster's archives mend or report that loss.
+
+**Test.** `an_archive_knows_that_a_store_has_lost_its_last_segment`.
+
+**Cost.** One small write for each upload, which is not synced.

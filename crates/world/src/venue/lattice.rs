@@ -58,6 +58,12 @@ impl Lattice {
         Lattice { area, heights, room, columns: columns as u32, rows: rows as u32, ground, role, on_perches }
     }
 
+    /// That of a part of its area. A part that is all tower does not mean the tower's top, unless the whole area does.
+    pub(crate) fn part(&self, rect: Bounds) -> Lattice {
+        let part = Lattice::on(self.ground.clone(), Plot { rect, heights: self.heights }, self.role);
+        Lattice { on_perches: self.on_perches, ..part }
+    }
+
     /// The next place, or none if the area has no ground. Start `cursor` at 0.
     ///
     /// However few have been dealt, they are spread evenly. Once all have been, the lattice is dealt again

@@ -117,7 +117,7 @@ impl CueBook {
             })
         };
         let was_playing = self.sheet.set.as_ref().is_some_and(|set| !set.paused);
-        let drafts = Runner::obey(&mut self.runner, command, tick, is_its_own)?;
+        let drafts = Runner::obey(&mut self.runner, command, tick, is_its_own, self.precedes_format_6)?;
         drafts.into_iter().for_each(|draft| _ = self.post(sealed, None, draft, ListPlace::NONE));
         self.show_set(tick);
         let change = self.set_change.get_or_insert_default();

@@ -126,6 +126,25 @@ fn a_set_list_ends_no_topic_that_another_has_taken_from_it() {
 }
 
 #[test]
+fn nor_does_it_take_that_topic_back_when_it_is_paused_and_resumed() {
+    for taker in [None, Some(draft("song", 0, u32::MAX)), Some(draft("song", 0, 0))] {
+        let (mut log, mut list) = (Log::default(), two_songs());
+        let song = list.items[0].cues[0].clone();
+        list.items[0].cues.insert(0, ItemCue { topic: "lights".into(), ..song });
+        log.command_then_run(SetCommand::Run(list.into()), 50);
+        taker.iter().for_each(|it| _ = log.give(None, it.clone()).unwrap());
+        for _ in 0..2 {
+            log.run(20);
+            log.command_then_run(SetCommand::Pause, 100);
+            log.command_then_run(SetCommand::Pause, 9000);
+            log.book.command(log.sealed, &SetCommand::Resume).unwrap();
+            let given = Vec::from_iter(log.book.unrecorded().iter().map(|it| &*it.says.topic));
+            assert_eq!(given, ["lights", "song"][..if taker.is_some() { 1 } else { 2 }]);
+        }
+    }
+}
+
+#[test]
 fn a_cue_that_is_given_just_after_a_set_list_has_stopped_holds() {
     let mut log = Log::default();
     log.command_then_run(SetCommand::Run(two_songs().into()), 100);

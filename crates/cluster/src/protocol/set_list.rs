@@ -145,31 +145,49 @@ pub(crate) struct Playhead {
     /// The item's cues before this many ticks have been given.
     position: u32,
     paused: bool,
+    /// While it is paused, a bit for each cue that it would hold, set if another had taken the topic before the pause.
+    #[serde(default)]
+    ceded: u16,
 }
+
+const _: () = assert!(MOST_TOPICS <= u16::BITS as usize);
 
 impl Runner {
     /// Returns the cues that make it so at `tick`, which is the next that would be given any. Of the cues that it
-    /// would hold, it ends only what still `is_its_own`: another may have taken the topic.
+    /// would hold, it ends only what still `is_its_own`: another may have taken the topic. Nor does it take
+    /// such a topic back on resuming, unless the pause `precedes_format_6`.
     pub fn obey(
         slot: &mut Option<Runner>,
         command: &SetCommand,
         tick: Tick,
         is_its_own: impl Fn(&CueDraft) -> bool,
+        precedes_format_6: bool,
     ) -> Result<Vec<CueDraft>, BadSetList> {
         let ending = |draft: CueDraft| CueDraft { tick, topic: draft.topic, ..CueDraft::default() };
         let playing = slot.iter().filter(|runner| !runner.at.paused);
         let mut drafts =
-            Vec::from_iter(playing.flat_map(|runner| runner.holding(tick)).filter(is_its_own).map(ending));
+            Vec::from_iter(playing.flat_map(|runner| runner.holding(tick)).filter(&is_its_own).map(ending));
         match (command, slot.as_mut()) {
             (SetCommand::Run(list), _) => {
                 list.check()?;
                 *slot = Some(Runner { list: list.clone(), at: Playhead::default(), began: None });
             }
             (_, None) => return Err(BadSetList::NoneRuns),
-            (SetCommand::Pause, Some(runner)) => runner.at.paused = true,
+            (SetCommand::Pause, Some(runner)) => {
+                if !std::mem::replace(&mut runner.at.paused, true) && !precedes_format_6 {
+                    let held = runner.holding(tick).into_iter().zip(0..);
+                    runner.at.ceded =
+                        held.filter(|(draft, _)| !is_its_own(draft)).map(|(_, nth)| 1 << nth).sum();
+                }
+            }
             (SetCommand::Resume, Some(runner)) => {
-                drafts =
-                    if std::mem::take(&mut runner.at.paused) { runner.holding(tick) } else { Vec::new() };
+                let (was_paused, ceded) =
+                    (std::mem::take(&mut runner.at.paused), std::mem::take(&mut runner.at.ceded));
+                let held = runner.holding(tick).into_iter().zip(0..);
+                drafts = held
+                    .filter(|&(_, nth)| was_paused && ceded & 1 << nth == 0)
+                    .map(|(draft, _)| draft)
+                    .collect();
             }
             (SetCommand::SkipItem(item), Some(runner)) if *item != runner.at.item => {
                 return Err(BadSetList::OtherItem);

@@ -237,9 +237,14 @@ class Stage:
             guest.use(self.ticket_keys[labels[-1]])
         return reply
 
+    async def venue_path(self) -> str:
+        """For a change to the venue as it is now. The first release has no versions."""
+        reply = await self.insist("GET", "/venue", quiet=True)
+        return "/venue" if reply.code == 404 else f"/venue?version={reply.body['version']}"
+
     async def set_venue(self, blocks, zone="families", **more):
         value = {"blocks": sorted([STAGE_BLOCK, *blocks]), "zone": zone}
-        return await self.insist("PUT", "/venue", venue_file([STAGE_BLOCK, *blocks], zone), ("venue", "is", value), **more)
+        return await self.insist("PUT", await self.venue_path(), venue_file([STAGE_BLOCK, *blocks], zone), ("venue", "is", value), **more)
 
     async def cue(self, topic, data, for_s=None, ahead_s=None, **more):
         tick = ahead_s and (await self.read("/cues", quiet=True))["tick"] + int(30 * ahead_s)

@@ -97,7 +97,7 @@ async def a_large_venue_changes(s: Stage) -> None:
     """Players fetch 600 zones while barriers are added and gates die. Each venue that they put together is one that was."""
     c = await s.open()
     zones = (f"{'z' * 40}{n} = [{n % 40 * 5}, {110 + n // 40}, {n % 40 * 5 + 2}, {111 + n // 40}]\n" for n in range(600))
-    await s.insist("PUT", "/venue", venue_file([STAGE_BLOCK], "families") + "".join(zones))
+    await s.insist("PUT", await s.venue_path(), venue_file([STAGE_BLOCK], "families") + "".join(zones))
     fetchers = [Fetcher(s, 100_500 + n) for n in range(3)]
     s.guests += fetchers
     venues = [[STAGE_BLOCK]]

@@ -37,11 +37,11 @@ def venue_with_a_pen(rule: str) -> str:
 async def idle_in_a_closed_zone(s: Stage) -> None:
     """A pen is closed on idle fans and a performer, and the control group's leader dies. Only the fans are moved out."""
     c = await s.open()
-    await s.insist("PUT", "/venue", venue_with_a_pen(""))
+    await s.insist("PUT", await s.venue_path(), venue_with_a_pen(""))
     fans, performer = [Idler(s, 100_600 + n, "fan") for n in range(3)], Idler(s, 100_610, "performer")
     s.guests += [*fans, performer]
     await until("they stand in the pen", lambda: all(it.ticks(inside=True) for it in [*fans, performer]))
-    reply = await s.insist("PUT", "/venue", venue_with_a_pen(', admits = ["performer"]'))
+    reply = await s.insist("PUT", await s.venue_path(), venue_with_a_pen(', admits = ["performer"]'))
     closed = reply.body["tick"]
     await until("28 s pass", lambda: performer.notes["finals"][-1][0] > closed + 28 * 30)
     s.control("easing has not got them out", [fan.ticks(inside=False) for fan in fans] == [[]] * len(fans))

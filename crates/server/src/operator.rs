@@ -416,6 +416,9 @@ impl Rebuild {
         match self {
             Rebuild::Add { rect, height } => {
                 let height = units(height.unwrap_or(USUAL_HEIGHT_M));
+                if height <= 0 {
+                    return Err("a block's height must be above 0".into());
+                }
                 venue.blocks.push(Block { rect: old.rect(rect)?, height, underside: 0 });
             }
             Rebuild::Move { block, was, rect } => venue.blocks[known(*block, was)?].rect = old.rect(rect)?,

@@ -33,12 +33,6 @@ pub const MOST_FOUND: usize = 50;
 pub const MOST_LISTED: usize = 1000;
 /// A call that was made longer ago is not logged, as the log may have forgotten what has happened since.
 pub const OLDEST_CALL: Duration = Duration::from_secs(25);
-/// A change to the venue that names no version is refused if another is not confirmed yet, or was logged this shortly
-/// before it was made.
-pub const RIVALS_WITHIN: Duration = Duration::from_millis(300);
-/// A director waits this long before it confirms a change to the venue. So whatever is made after that answer is no
-/// rival, though clocks differ.
-pub const REBUILD_CONFIRMED_AFTER: Duration = Duration::from_millis(400);
 
 /// Chosen at random by the caller. A call that is sent again gets its first answer, and has no second effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,7 +56,6 @@ pub struct Call {
     pub caller: Caller,
     pub request: Request,
     /// When the caller made it, by the venue's clock. It must not undo a call that was made or logged well after that.
-    /// The leader dates a change to the venue anew as it logs it.
     #[serde(default)]
     pub made: Option<Time>,
     /// Why its director or the leader has refused it. It is logged all the same, so that a retry gets that answer.
@@ -553,6 +546,13 @@ pub enum CallError {
     Cluttered,
     #[error("that zone does not admit players of their role; see its `admits`")]
     NotAdmitted,
+    #[error("that is only a part of a venue: it lacks its zones or its blocks")]
+    PartOfAVenue,
+    #[error(
+        "the venue may have been changed since it opened, and this would undo that; make the change to what GET /venue \
+         gives, and add `?version=` with its version"
+    )]
+    NoVersion,
 }
 
 /// What gates must know of one action against a player. It ends the sessions whose bodies joined before its tick.

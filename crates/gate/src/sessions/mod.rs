@@ -302,6 +302,9 @@ impl Sessions {
                 continue;
             };
             match [role, admitted.role].map(|role| role == PlayerRole::Spectator) {
+                _ if admitted.role == PlayerRole::Performer && role != PlayerRole::Performer => {
+                    self.untold.demote(admitted.session, caller, connections)
+                }
                 [false, false] => self.seat_player(caller, purpose, admitted, context, connections),
                 [true, true] if self.bans.is_over(admitted.session.player, admitted.since) => {
                     self.untold.unseat(admitted.session, caller, connections)
@@ -397,6 +400,12 @@ impl Sessions {
         // `Roles` makes this a partner again at no cost, so the hello has to pay.
         if !connections.holders.show_again(context.now, player.session.player)
             || !self.pending.vouches_for(context.now, ticket, player.session.player)
+            || (player.role == PlayerRole::Performer
+                && !self
+                    .pending
+                    .tickets
+                    .check(ticket, context.now)
+                    .is_ok_and(|it| it.profile.role == player.role))
         {
             return false;
         }

@@ -4,7 +4,7 @@
 //! may have left through another gate just before, and a session has one ending. So the gate stops serving it at once, and
 //! asks. Any control replica can tell, so that takes no leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayside_cluster::Layout;
@@ -22,6 +22,8 @@ const ASK_EVERY: Duration = Duration::from_millis(50);
 #[derive(Debug, Default)]
 pub struct Untold {
     seats: BTreeMap<SessionKey, Vec<SeatAttempt>>,
+    /// Those of them that the log has yet to end.
+    demoted: BTreeSet<SessionKey>,
     next_question: Time,
 }
 
@@ -31,8 +33,15 @@ impl Untold {
         self.seats.entry(session).or_default().push(caller);
     }
 
+    /// For a performer's session whose ticket is a performer's no more.
+    pub fn demote(&mut self, session: SessionKey, caller: SeatAttempt, connections: &mut Connections) {
+        self.unseat(session, caller, connections);
+        self.demoted.insert(session);
+    }
+
     /// Those of the session's seats that still wait.
     pub fn take(&mut self, session: SessionKey, connections: &Connections) -> Vec<SeatAttempt> {
+        self.demoted.remove(&session);
         let mut seats = self.seats.remove(&session).unwrap_or_default();
         seats.retain(|&caller| connections.is_untold(caller));
         seats
@@ -48,8 +57,10 @@ impl Untold {
             !seats.is_empty()
         });
         let sessions = Vec::from_iter(self.seats.keys().copied().take(AskEndings::MOST));
+        self.demoted.retain(|session| self.seats.contains_key(session));
+        let demoted = Vec::from_iter(sessions.iter().copied().filter(|it| self.demoted.contains(it)));
         for replica in layout.replicas_of(Group::Control).filter(|_| !sessions.is_empty()) {
-            out.send(replica, AskEndings { sessions: sessions.clone() });
+            out.send(replica, AskEndings { sessions: sessions.clone(), demoted: demoted.clone() });
         }
     }
 

@@ -7,9 +7,9 @@ use quayside_wire::{
     Area, Down, Numbering, PlayerId, Purpose, Reason, Seat, SessionId, Ticket, TicketIssuer, TicketKey, Time,
     Up, VERSION,
 };
-use quayside_world::InputNumber;
+use quayside_world::{InputNumber, PlayerRole};
 
-use super::rig::{Rig, hello, ms};
+use super::rig::{Rig, hello, ms, ticket_as};
 use super::small_venue;
 use crate::{Carrier, ConnectionId};
 
@@ -138,6 +138,41 @@ fn a_partner_becomes_the_players_gate_only_for_a_ticket_that_is_still_good() {
         rig.run(ms(500));
         assert_eq!(is_let_in(&rig, 2)[0], is_good, "{ticket}");
         assert_eq!(rig.closes.contains(&(ConnectionId(2), Reason::BadTicket)), !is_good, "{ticket}");
+    }
+}
+
+#[test]
+fn a_performers_session_goes_on_only_with_a_performers_ticket() {
+    let issue = |role| ticket_as(2, role);
+    let (own, resume) = (issue(PlayerRole::Performer), Purpose::Resume { last_input: InputNumber(0) });
+    for (role, was_partner) in [PlayerRole::Performer, PlayerRole::Fan, PlayerRole::Spectator]
+        .into_iter()
+        .flat_map(|role| [(role, false), (role, true)])
+    {
+        let (mut rig, renewed) = (small_venue(), issue(role));
+        rig.crowd.performers = 2;
+        let hello = |attempt, purpose, ticket| Up::Hello {
+            version: VERSION,
+            attempt,
+            session: SessionId(0),
+            purpose,
+            ticket,
+        };
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+        if was_partner {
+            rig.say(2, Seat(0), hello(1, Purpose::Partner { gate: 1 }, &own));
+            rig.run(ms(1000));
+            assert!(is_let_in(&rig, 2)[0]);
+        }
+        rig.packets.clear();
+        rig.to_log = Some(Vec::new());
+        rig.say(2, Seat(0), hello(2, resume, &renewed));
+        rig.run(ms(500));
+        let mut said = rig.to_log.iter().flatten();
+        let is_demoted =
+            said.any(|(_, it)| matches!(it, Message::AskEndings(ask) if !ask.demoted.is_empty()));
+        let stays = role == PlayerRole::Performer;
+        assert_eq!([is_let_in(&rig, 2)[0], is_demoted], [stays, !stays], "{role:?}");
     }
 }
 

@@ -40,7 +40,12 @@ pub fn digest(tick: Tick) -> Digest {
 }
 
 pub fn ticket(player: u32) -> String {
-    let ticket = Ticket::new(PlayerId(player.into()), Area::Anywhere, Time::NEVER);
+    ticket_as(player, PlayerRole::Fan)
+}
+
+pub fn ticket_as(player: u32, role: PlayerRole) -> String {
+    let profile = quayside_wire::Profile { role, ..Default::default() };
+    let ticket = Ticket { profile, ..Ticket::new(PlayerId(player.into()), Area::Anywhere, Time::NEVER) };
     TicketIssuer::from_secret([7; 32]).issue(&ticket)
 }
 
@@ -225,7 +230,8 @@ impl Rig {
     }
 
     pub fn hello(&mut self, connection: u32, seat: Seat, attempt: u32, player: u32) {
-        self.say(connection, seat, hello(VERSION, attempt, &ticket(player)));
+        let ticket = ticket_as(player, self.crowd.role_of(BodyId(player)));
+        self.say(connection, seat, hello(VERSION, attempt, &ticket));
     }
 
     pub fn say(&mut self, connection: u32, seat: Seat, message: Up) {

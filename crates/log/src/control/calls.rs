@@ -4,11 +4,13 @@ use quayside_cluster::protocol::calls::{
     Action, CALLS_REMEMBERED, Call, CallError, CallRecord, Caller, Found, MOST_FOUND, MOST_LISTED, Query,
     Reply, Request, Sanction, Search,
 };
-use quayside_wire::{Area, PlayerId};
+use quayside_cluster::protocol::ids::Epoch;
+use quayside_cluster::protocol::message::SessionEnd;
+use quayside_wire::{Area, NO_BODY, PlayerId};
 use quayside_world::{BodyId, Ground, Lattice, Zone};
 
 use super::session_manager::bounds;
-use super::state::{ControlEntry, ControlState, Departure};
+use super::state::{ControlEntry, ControlState, Departure, Member};
 
 /// In one answer.
 const MOST_CALLS: usize = 1000;
@@ -104,14 +106,13 @@ impl ControlState {
     ) -> Result<(), CallError> {
         match *action {
             Action::Remove { player, .. } => {
-                record.body.into_iter().for_each(|body| self.begin_leaving(body, Departure::Removed));
-                self.stop_watching(player, Departure::Removed);
+                let end = SessionEnd::Removed(NO_BODY, Epoch(0));
+                self.put_out(player, (Departure::Removed, end), record, entry);
                 self.sanction(player, Sanction::Removed(record.tick), record);
             }
             Action::Ban { player, .. } if !self.bans.has_room_for(player) => return Err(CallError::ListFull),
             Action::Ban { player, .. } => {
-                record.body.into_iter().for_each(|body| self.begin_leaving(body, Departure::Banned));
-                self.stop_watching(player, Departure::Banned);
+                self.put_out(player, (Departure::Banned, SessionEnd::Banned(None)), record, entry);
                 self.sanction(player, Sanction::Banned(record.tick), record);
             }
             Action::Unban { player } => self.sanction(player, Sanction::Unbanned, record),
@@ -176,6 +177,22 @@ impl ControlState {
         Ok(())
     }
 
+    /// `end` is that of a session which waits for its new body.
+    fn put_out(
+        &mut self,
+        player: PlayerId,
+        (departure, end): (Departure, SessionEnd),
+        record: &mut CallRecord,
+        entry: &ControlEntry,
+    ) {
+        record.body.into_iter().for_each(|body| self.begin_leaving(body, departure));
+        self.stop_watching(player, departure);
+        if self.places_held.contains_key(&player) && !entry.precedes_format_6 {
+            record.body = self.bodies.get(&player).copied();
+            self.give_up_place(player, end);
+        }
+    }
+
     fn sanction(&mut self, player: PlayerId, sanction: Sanction, record: &CallRecord) {
         self.bans.impose(player, sanction, record);
         let count = self.bans.count();
@@ -207,7 +224,10 @@ impl ControlState {
 
     fn find(&self, search: &Search) -> Vec<Found> {
         let found = |body| {
-            let member = self.members.get(&body).filter(|_| !self.leaving.contains(&body))?;
+            let is_inside = |it: &&Member| {
+                !self.leaving.contains(&body) || self.successors.contains_key(&it.session.player)
+            };
+            let member = self.members.get(&body).filter(is_inside)?;
             let name = self.profiles.get(&body).map(|it| it.name.to_string()).unwrap_or_default();
             let login = self.profiles.get(&body).and_then(|it| it.login.clone());
             Some(Found { player: member.session.player, login, body, name, since: member.since })

@@ -107,6 +107,17 @@ impl JoinQueue {
         }
     }
 
+    /// One who waits is not ready again until they say so, or they would be given a body after they have gone.
+    pub fn hear_hang_up(&mut self, session: SessionKey, gate: Address) {
+        if let Some(joiner) = self.joiners.get_mut(&session).filter(|it| it.gates.contains(&gate)) {
+            joiner.ready = Time(0);
+        }
+        let unchecked = self.requests.get_mut(&gate).and_then(|requests| requests.get_mut(&session));
+        if let Some(wait) = unchecked.and_then(|it| it.request.wait.as_mut()) {
+            wait.is_ready = false;
+        }
+    }
+
     /// Whether an earlier request has been checked, and is not decided yet.
     pub fn holds(&self, session: SessionKey) -> bool {
         self.joiners.contains_key(&session)

@@ -81,7 +81,7 @@ impl LeaderState {
         } else if control_entry.proposals.is_empty() && now.time < self.calls.due() {
             return None;
         }
-        control_entry.calls = self.calls.for_the_next_entry(now, state);
+        control_entry.calls = self.calls.for_the_next_entry(now, state, &control_entry.successors);
         control_entry.names = control_entry
             .calls
             .iter()

@@ -249,7 +249,7 @@ impl Control {
         self.settings
             .tickets
             .set_numbering(self.state.cluster_state.as_ref().and_then(|it| it.admission.numbering));
-        leader_state.calls.wake(now, &self.state);
+        leader_state.calls.wake(now);
         if !self.is_checking_tickets
             && let Some(checks) = leader_state.session_manager.begin_checks(now, &self.settings.tickets)
         {
@@ -505,6 +505,9 @@ impl Machine for Control {
                     out.send(from, Endings { ban_messages: self.state.bans.messages_for(&ended), ended });
                 }
                 if let Some(leader_state) = leader_state {
+                    for session in ask.demoted {
+                        leader_state.session_manager.hear_demotion(session, from, &self.state);
+                    }
                     let unknown = ask.sessions.into_iter().filter(|&it| !self.state.has_decided(it));
                     unknown.for_each(|session| leader_state.session_manager.answer_later((session, from)));
                 }

@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quayside_cluster::protocol::calls::{
-    CALLS_REMEMBERED, CallError, CallId, CallRecord, Caller, OLDEST_CALL, OPERATOR, TokenHash,
+    Action, CALLS_REMEMBERED, CHANGE_THE_VENUE, CallError, CallId, CallRecord, Caller, OLDEST_CALL, OPERATOR,
+    TokenHash,
 };
 use quayside_wire::Time;
 use quayside_world::TICKS_PER_SECOND;
@@ -100,6 +101,17 @@ impl Staff {
             Some(&(before, _)) => self.latest().nth((self.index.calls - before - 1) as usize),
             None => self.calls.range(..self.calls.len() - self.index.before.len()).find(|call| call.id == id),
         }
+    }
+
+    /// Whether a call has changed the venue, or one that has been forgotten may have.
+    pub fn may_have_rebuilt(&self) -> bool {
+        let has_rebuilt = |call: &CallRecord| match &call.action {
+            Action::Abridged { text, .. } | Action::Note(text) => {
+                call.refused.is_none() && text == CHANGE_THE_VENUE
+            }
+            _ => false,
+        };
+        self.calls.len() >= CALLS_REMEMBERED || self.calls.iter().any(has_rebuilt)
     }
 
     pub fn latest(&self) -> impl Iterator<Item = &CallRecord> {

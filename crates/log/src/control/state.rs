@@ -48,6 +48,9 @@ pub struct ControlEntry {
     pub cursors: Vec<(Bounds, u64)>,
     /// These take effect after the tick events.
     pub leaving: BTreeMap<BodyId, Departure>,
+    /// The sessions for which those bodies make way.
+    #[serde(default)]
+    pub successors: Vec<SessionKey>,
     /// Each body with the session that has it from now on.
     pub takeovers: Vec<(BodyId, SessionId)>,
     /// Logged so that no copy of their requests, through another gate, is admitted after all. To a banned player the doors
@@ -86,6 +89,7 @@ impl ControlEntry {
             tick_events,
             sessions,
             leaving,
+            successors: _,
             takeovers,
             turned_away,
             calls,
@@ -124,6 +128,8 @@ pub enum Departure {
     OutOfNumbers,
     /// Its player has shown a ticket for another role, and is to get a new body.
     NewRole,
+    /// A performer's session was resumed with a lesser ticket. Its player may join again with that.
+    Demoted,
 }
 
 impl Departure {
@@ -131,7 +137,7 @@ impl Departure {
     fn end(self, body: BodyId, epoch: Epoch) -> Option<SessionEnd> {
         match self {
             Departure::Left => Some(SessionEnd::Left(body, epoch)),
-            Departure::ShownOut => Some(SessionEnd::ShownOut(body, epoch)),
+            Departure::ShownOut | Departure::Demoted => Some(SessionEnd::ShownOut(body, epoch)),
             Departure::NewRole => Some(SessionEnd::Replaced(body, epoch)),
             Departure::Removed => Some(SessionEnd::Removed(body, epoch)),
             Departure::Banned => Some(SessionEnd::Banned(Some((body, epoch)))),
@@ -202,6 +208,9 @@ pub struct ControlState {
     /// Players who are in, and whose body must make way for a new one. Each has so many ticks to take it once the old has gone.
     #[serde(default)]
     pub places_held: BTreeMap<PlayerId, u64>,
+    /// The session that has asked for such a place. Its player is inside, though it has no body yet.
+    #[serde(default)]
+    pub successors: BTreeMap<PlayerId, SessionId>,
     #[serde(default)]
     pub waitlist: Waitlist,
 }
@@ -294,16 +303,23 @@ impl ControlState {
 
     pub(super) fn begin_leaving(&mut self, body: BodyId, departure: Departure) {
         let Some(&Member { session, epoch, .. }) = self.members.get(&body) else { return };
-        match departure {
-            Departure::NewRole | Departure::OutOfNumbers if !self.leaving.contains(&body) => {
-                self.places_held.insert(session.player, PLACE_HELD_TICKS);
-            }
-            Departure::Removed | Departure::Banned => _ = self.places_held.remove(&session.player),
-            _ => {}
+        let makes_way =
+            matches!(departure, Departure::NewRole | Departure::OutOfNumbers | Departure::Demoted);
+        if makes_way && !self.leaving.contains(&body) {
+            self.places_held.insert(session.player, PLACE_HELD_TICKS);
         }
         if self.leaving.insert(body)
             && let Some(end) = departure.end(body, epoch)
         {
+            self.past.end(self.sealed, session, end);
+        }
+    }
+
+    /// For a player who is between two bodies: frees their place, and ends the session that waits for it.
+    pub(super) fn give_up_place(&mut self, player: PlayerId, end: SessionEnd) {
+        self.places_held.remove(&player);
+        let successor = self.successors.remove(&player).map(|id| SessionKey { player, id });
+        if let Some(session) = successor.filter(|&it| !self.has_decided(it)) {
             self.past.end(self.sealed, session, end);
         }
     }
@@ -317,6 +333,9 @@ impl ControlState {
 
     fn end_sessions(&mut self, control_entry: &ControlEntry) {
         control_entry.leaving.iter().for_each(|(&body, &departure)| self.begin_leaving(body, departure));
+        let successors =
+            control_entry.successors.iter().filter(|it| self.places_held.contains_key(&it.player));
+        self.successors.extend(successors.map(|it| (it.player, it.id)));
         for &(body, id) in &control_entry.takeovers {
             let member = self.members.get_mut(&body).expect("only members are taken over");
             self.past.end(self.sealed, member.session, SessionEnd::Replaced(body, member.epoch));
@@ -383,6 +402,7 @@ impl ControlState {
             Some(body) => self.leaving.contains(body),
             None => ticks.checked_sub(1).map(|left| *ticks = left).is_some(),
         });
+        self.successors.retain(|player, _| self.places_held.contains_key(player));
         self.staff.note_seal();
         self.past.forget_old(tick_events.tick);
         if let Some(cluster_state) = &self.cluster_state {

@@ -74,7 +74,7 @@ fn a_flood_of_stewards_calls_is_metered_and_leaves_room_for_the_operator() {
         let mut offer = |call| {
             let (now, out) = (LeaderTime { term: 1, time: Time(1 << 50) }, &mut Outbox::default());
             queue.take(now, from, CallAttempt { call, conditions: Conditions::default() }, &state, out);
-            let logged = queue.for_the_next_entry(now, &state).len();
+            let logged = queue.for_the_next_entry(now, &state, &[]).len();
             queue.committed(&state, out);
             logged
         };

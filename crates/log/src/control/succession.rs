@@ -161,6 +161,7 @@ impl ControlState {
             past: _,
             spectators: _,
             places_held: _,
+            successors: _,
             restored_through: _,
             // These follow from the rest, or from the bodies.
             bodies: _,
@@ -236,6 +237,7 @@ impl ControlState {
             spectators,
             mut waitlist,
             places_held,
+            successors,
             restored_through,
             staff,
             bans,
@@ -307,6 +309,7 @@ impl ControlState {
             spectators,
             waitlist,
             places_held,
+            successors,
             restored_through,
             pending: PendingChanges::default(),
             ground: None,

@@ -32,7 +32,7 @@ fn ban(id: u64) -> Call {
 /// Asks in every way in which a gate or a director can, and names the kinds of answer that come.
 fn answers(rig: &mut Rig) -> Vec<&'static str> {
     let questions: [Message; 4] = [
-        AskEndings { sessions: vec![rig.witness.sessions[&OFFENDER].0] }.into(),
+        AskEndings { sessions: vec![rig.witness.sessions[&OFFENDER].0], demoted: Vec::new() }.into(),
         AskPeople { bodies: Vec::new(), players: vec![OFFENDER] }.into(),
         PullControl { cluster_state: 0, from: None, cues: Some(0), receipt: None, modules: 0 }.into(),
         PullSanctions { heard: 0, asked: rig.now, pass_on: false }.into(),

@@ -9,7 +9,7 @@ use quayside_cluster::protocol::control::Proposal;
 use quayside_cluster::protocol::cue_sheet::PerformersCue;
 use quayside_cluster::protocol::ids::{Epoch, SessionKey};
 use quayside_cluster::protocol::message::{
-    Admitted, AskEndings, AskPeople, Findings, JoinRequest, SessionEnd, SessionRequest,
+    Admitted, AskEndings, AskPeople, Findings, JoinRequest, Places, SessionEnd, SessionRequest, WaitRequest,
 };
 use quayside_cluster::timeouts::RENEW_BAN_LEASE_EVERY;
 use quayside_cluster::{Address, Message};
@@ -238,6 +238,42 @@ fn a_new_name_gives_a_new_body_behind_closed_doors_only_if_the_ticket_asks_for_t
 }
 
 #[test]
+fn another_reward_is_no_new_style() {
+    let (mut rig, _) = quiet_venue(1);
+    rig.witness.sessions.remove(&PLAYER);
+    let profile = Profile { reward: 5, ..Profile::default() };
+    let ticket = Ticket { profile, restyle: true, ..Ticket::new(PLAYER, Area::Anywhere, Time::NEVER) };
+    rig.join_again(ON_STAGE, &issuer().issue(&ticket), rig.now);
+    rig.run_for(seconds(2));
+    assert_eq!((rig.resume(ON_STAGE), rig.witness.history.joined.len()), (Ok(()), 1));
+}
+
+#[test]
+fn one_who_has_hung_up_at_the_head_of_the_queue_is_given_no_body() {
+    for hangs_up in [false, true] {
+        let (mut rig, _) = quiet_venue(9);
+        rig.operate(Action::Doors { closed: true });
+        let (session, came) = (SessionKey { player: PlayerId(1), id: SessionId(1) }, rig.now);
+        for _ in 0..10 {
+            let (ticket, wait) = (
+                ticket(&issuer(), session.player).into(),
+                Some(WaitRequest { came, priority: 0, is_ready: true }),
+            );
+            let joins = vec![JoinRequest { session, ticket, asked: rig.now, beside: None, wait }];
+            rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
+            rig.run_for(ms(100));
+        }
+        let hung_up = Vec::from_iter(hangs_up.then_some(session));
+        rig.witness.session_request(SessionRequest { hung_up, ..SessionRequest::default() });
+        rig.witness.tell_all(Address::Director(DirectorId(0)), Group::Control, Places(9).into());
+        rig.run_for(ms(50));
+        rig.operate(Action::Doors { closed: false });
+        rig.run_for(seconds(2));
+        assert_eq!(rig.witness.history.joined.len(), if hangs_up { 1 } else { 2 });
+    }
+}
+
+#[test]
 fn a_place_that_is_held_for_a_change_of_role_is_given_up_if_its_player_stays_away() {
     let (mut rig, _) = quiet_venue(1);
     rig.witness.sessions.remove(&PLAYER);
@@ -278,6 +314,90 @@ fn a_change_of_role_that_is_turned_away_leaves_the_player_their_body() {
         assert_eq!(rig.witness.ends[&ON_STAGE], SessionEnd::TurnedAway(why));
         assert_eq!(rig.resume(fan.session), Ok(()));
     }
+}
+
+/// The fan has been told that their session is over. If `is_gone`, their body has gone too.
+fn between_two_bodies(is_gone: bool) -> Rig {
+    let (mut rig, fan) = quiet_venue(1);
+    rig.witness.sessions.remove(&PLAYER);
+    let ticket = performers_ticket(Area::Anywhere).into();
+    let joins = vec![JoinRequest { session: ON_STAGE, ticket, asked: rig.now, beside: None, wait: None }];
+    rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
+    rig.run_until("the fan was told", |rig| rig.witness.ends.contains_key(&fan.session));
+    if is_gone {
+        // Its successor has not heard the hello.
+        rig.kill(rig.leader(Group::Control).unwrap());
+        rig.run_for(seconds(2));
+    }
+    assert_eq!((rig.witness.history.joined.len(), rig.witness.history.left.len()), (1, usize::from(is_gone)));
+    rig
+}
+
+#[test]
+fn a_player_who_is_removed_or_banned_between_two_bodies_is_told_so_and_keeps_no_place() {
+    let (reason, message) = (String::new(), String::new());
+    for (action, end) in [
+        (Action::Remove { player: PLAYER, reason: reason.clone() }, SessionEnd::Removed(NO_BODY, Epoch(0))),
+        (Action::Ban { player: PLAYER, reason, message }, SessionEnd::Banned(None)),
+    ] {
+        for is_gone in [false, true] {
+            let mut rig = between_two_bodies(is_gone);
+            rig.operate(action.clone());
+            rig.operate(Action::Unban { player: PLAYER });
+            assert_eq!(rig.join_again(ON_STAGE, &performers_ticket(Area::Anywhere), rig.now), Some(end));
+            rig.run_for(seconds(1));
+            assert_eq!((rig.witness.history.joined.len(), rig.witness.history.left.len()), (1, 1));
+            assert!(matches!(rig.knock(1), Player::In(_)), "the venue's one place is free");
+        }
+    }
+}
+
+#[test]
+fn a_player_who_is_moved_between_two_bodies_is_moved_with_the_new_one() {
+    let mut rig = between_two_bodies(false);
+    let action = Action::Move { player: PLAYER, to: Area::Zone("west".into()) };
+    let call = Call { made: Some(rig.now), ..Call::by_operator(1, action) };
+    // As a director does.
+    for _ in 0..10 {
+        rig.witness.call(call.clone());
+        rig.run_for(ms(100));
+    }
+    let ticks = &rig.witness.history.tick_events;
+    let moved = Vec::from_iter(ticks.iter().flat_map(|it| &it.relocations).map(|it| it.role));
+    assert_eq!(moved, [PlayerRole::Performer]);
+}
+
+#[test]
+fn a_change_of_role_gives_a_new_body_though_more_are_inside_than_the_venue_now_holds() {
+    let (mut rig, _) = quiet_venue(2);
+    assert!(matches!(rig.knock(1), Player::In(_)));
+    rig.capacity = 1;
+    for replica in rig.addresses().into_iter().filter(|it| matches!(it, Address::Log(Group::Control, _))) {
+        rig.kill(replica);
+        rig.start(replica);
+        rig.run_for(seconds(2));
+    }
+    assert_eq!(rig.knock(2), Player::TurnedAway(Turnaway::Full));
+    rig.witness.sessions.remove(&PLAYER);
+    assert_eq!(rig.join_again(ON_STAGE, &performers_ticket(Area::Anywhere), rig.now), None);
+    rig.run_for(seconds(1));
+    assert_eq!(rig.resume(ON_STAGE), Ok(()));
+}
+
+#[test]
+fn a_performer_who_is_demoted_leaves_the_stage_and_may_come_back_as_a_fan_behind_closed_doors() {
+    let mut rig = between_two_bodies(false);
+    rig.run_for(seconds(1));
+    rig.operate(Action::Doors { closed: true });
+    let ask = AskEndings { sessions: vec![ON_STAGE], demoted: vec![ON_STAGE] };
+    rig.arrive(vec![(Address::Gate(GateId(0)), rig.leader(Group::Control).unwrap(), ask.into())]);
+    rig.run_for(seconds(1));
+    assert_eq!(rig.resume(ON_STAGE), Err(SessionEnd::ShownOut(BodyId(2), Epoch(0))));
+    assert_eq!(rig.witness.history.left.len(), 2);
+
+    let fan = SessionKey { player: PLAYER, id: SessionId(77) };
+    assert_eq!(rig.join_again(fan, &ticket(&issuer(), PLAYER), rig.now), None);
+    assert_eq!(rig.resume(fan), Ok(()));
 }
 
 /// The last roll to name them may be three seconds older than the moment at which their gate lost them.
@@ -680,7 +800,7 @@ fn any_replica_tells_how_a_session_ended_and_only_the_leader_that_it_is_unknown(
     {
         rig.run_for(ms(100));
         rig.witness.ends.clear();
-        let ask = AskEndings { sessions: vec![first.session, second, unknown] };
+        let ask = AskEndings { sessions: vec![first.session, second, unknown], demoted: Vec::new() };
         rig.arrive(vec![(Address::Gate(GateId(0)), replica, ask.into())]);
         rig.run_for(ms(100));
         assert_eq!(Vec::from_iter(rig.witness.ends.clone()), told);

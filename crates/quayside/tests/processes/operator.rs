@@ -85,10 +85,12 @@ fn a_barrier_moved_onto_a_player_is_in_the_log_and_the_replay_still_matches() {
 
         assert!(operate(&up.config, "move-barrier 1 1 1 2 2").unwrap_err().contains("no block 1"));
         assert!(operate(&up.config, "add-barrier 1 1 1.01 2").unwrap_err().contains("thick"));
+        assert!(operate(&up.config, "add-barrier 1 1 2 2 --height 0").unwrap_err().contains("above 0"));
+        let path = format!("venue?version={}", operator.venue().unwrap().1);
         assert!(
             operator
                 .api
-                .call::<()>("PUT", "venue", "size = [5, 5]")
+                .call::<()>("PUT", &path, "size = [5, 5]\nzones = {}\nblocks = []")
                 .unwrap_err()
                 .to_string()
                 .contains("another size or terrain")

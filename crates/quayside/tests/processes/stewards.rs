@@ -302,10 +302,12 @@ fn a_player_who_does_nothing_in_a_closed_zone_is_moved_out_and_the_replay_matche
         let said = operate(&up.config, "move 7 5 1").unwrap();
         let moved = Tick(said.split(' ').nth(1).unwrap().parse().unwrap());
         final_state(&mut client, body, moved).await;
-        let venue = "size = [200, 160]\n\
+        let venue = "size = [200, 160]\nblocks = []\n\
             [zones.corridor]\nrect = [0, 0, 200, 2]\nadmits = []\n\
             [zones.fence]\nrect = [0, 2, 20, 3]\nadmits = []";
-        Operator::new(up.config.clone()).unwrap().api.call::<Value>("PUT", "venue", venue).unwrap();
+        let operator = Operator::new(up.config.clone()).unwrap();
+        let path = format!("venue?version={}", operator.venue().unwrap().1);
+        operator.api.call::<Value>("PUT", &path, venue).unwrap();
         let waiting = final_state(&mut client, body, moved + 600).await.place();
         assert!(metres(waiting.y) < 2.0, "they found their own way to {waiting:?}");
         for seconds in 21.. {

@@ -276,14 +276,14 @@ paths:
       operationId: setVenue
       summary: Replace the venue with one of the same size
       description: |
-        Of two changes at the same time, one gets 412, also if neither names a version. One that names a version gives way for
-        0.4 s before it is logged. Any is confirmed 0.4 s after that.
+        Read it, change it, and send it back with the version that was read. If somebody else has changed it meanwhile, the
+        answer is 412. With no version it is 428, unless the log knows that no call has ever changed the venue.
       parameters:
         - $ref: "#/components/parameters/Key"
-        - { name: version, in: query, description: "Refuse it, with 412, unless the venue still has this version", schema: { type: string } }
+        - { name: version, in: query, description: "That of the venue which this one was made from", schema: { type: string } }
       requestBody:
         required: true
-        content: { application/toml: { schema: { type: string, description: A venue file } } }
+        content: { application/toml: { schema: { type: string, description: "A whole venue file in UTF-8. It is refused if leaving out `zones` or `blocks` would change them" } } }
       responses: *acted
   /ticket-keys:
     get:
@@ -440,7 +440,7 @@ components:
       description: |
         Nothing has changed, unless it is a 503. 400: the request is wrong. 401: the token is unknown. 403: it is not
         the operator's, or was sent without TLS. 404: no such call, player or steward. 409: a list is full, a token or
-        key is in use, or the call was held up and would undo a later one. 412: the venue has changed. 413: the body is too large. 503: the log did not answer in 3 s, or stewards are making too many calls.
+        key is in use, or the call was held up and would undo a later one. 412: the venue has changed. 413: the body is too large. 428: a venue names no version. 503: the log did not answer in 3 s, or stewards are making too many calls.
       content: { text/plain: { schema: { type: string, description: A sentence that says what to do } } }
   schemas:
     Doors:

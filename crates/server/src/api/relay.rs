@@ -158,18 +158,17 @@ impl Relay {
 impl Visit<'_> {
     /// Under an id of its own, so that no answer to an earlier question is taken for this one's.
     pub fn ask(&mut self, query: Query) -> Result<Result<Reply, CallError>, Silence> {
-        self.call(CallId(fastrand::u64(..)), calls::Request::Ask(query), None, Duration::ZERO)
+        self.call(CallId(fastrand::u64(..)), calls::Request::Ask(query), None)
     }
 
-    /// `venue` is as in [`Conditions`]. If it is done, that is told only `confirmed_after` so long.
+    /// `venue` is as in [`Conditions`].
     pub fn call(
         &mut self,
         id: CallId,
         request: calls::Request,
         venue: Option<u64>,
-        confirmed_after: Duration,
     ) -> Result<Result<Reply, CallError>, Silence> {
-        self.send(self.draft(id, request), venue, confirmed_after)
+        self.send(self.draft(id, request), venue)
     }
 
     /// Has the log record that it is refused, unless its key has an answer already.
@@ -179,7 +178,7 @@ impl Visit<'_> {
         request: calls::Request,
         why: CallError,
     ) -> Result<Result<Reply, CallError>, Silence> {
-        self.send(self.draft(id, request).refused_for(why), None, Duration::ZERO)
+        self.send(self.draft(id, request).refused_for(why), None)
     }
 
     fn draft(&self, id: CallId, request: calls::Request) -> Call {
@@ -193,12 +192,7 @@ impl Visit<'_> {
         }
     }
 
-    fn send(
-        &mut self,
-        call: Call,
-        venue: Option<u64>,
-        confirmed_after: Duration,
-    ) -> Result<Result<Reply, CallError>, Silence> {
+    fn send(&mut self, call: Call, venue: Option<u64>) -> Result<Result<Reply, CallError>, Silence> {
         let answered = self.relay.wait_for(&call)?;
         // From then on an answer will do though it is not confirmed. The log checks the caller again with each call.
         let settles = match call.request {
@@ -223,26 +217,9 @@ impl Visit<'_> {
                 }
             }
         }
-        let mut place = call.id;
-        if matches!(result, Ok(Ok(_))) && !confirmed_after.is_zero() {
-            // It keeps a place, as it does one of the server's turns. But not its own, for it may be repeated meanwhile.
-            place = CallId(fastrand::u64(..));
-            let mut waiting = lock(&self.relay.waiting);
-            let answer = waiting.remove(&call.id).expect("it has a place");
-            waiting.insert(place, answer);
-            drop(waiting);
-            self.relay.has_room.notify_all();
-            self.wait(confirmed_after);
-        }
-        lock(&self.relay.waiting).remove(&place);
+        lock(&self.relay.waiting).remove(&call.id);
         self.relay.has_room.notify_all();
         result
-    }
-
-    /// Not while an action may be on its way to the log: the director gives up so much later.
-    pub fn wait(&mut self, span: Duration) {
-        std::thread::sleep(span);
-        self.gives_up += span;
     }
 
     fn deadline(&self) -> LeaderTime {
@@ -264,42 +241,4 @@ impl Visit<'_> {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder panics")
-}
-
-#[cfg(test)]
-mod tests {
-    use std::thread;
-
-    use super::*;
-
-    /// Bug 182. Otherwise a steward's unbans could take every turn, and `/healthz` would get none.
-    #[test]
-    fn a_call_keeps_its_place_until_it_is_confirmed() {
-        let (send, attempts) = mpsc::channel();
-        let mut relay = Relay::new(move |attempt| _ = send.send(attempt));
-        relay.patience = Duration::from_secs(600);
-        let (request, id, span) = (Request::default(), CallId(7), Duration::from_millis(200));
-        thread::scope(|scope| {
-            scope.spawn(|| {
-                let mut visit = relay.visit(Caller::Operator, &request).unwrap().unwrap();
-                visit.call(id, calls::Request::Ask(Query::Me), None, span).unwrap().unwrap();
-            });
-            let mut answered = Instant::now();
-            for CallAttempt { call, .. } in &attempts {
-                answered = Instant::now();
-                relay.hear(&CallReply {
-                    id: call.id,
-                    result: Ok(Reply::Me(String::new())),
-                    at: Default::default(),
-                });
-                if call.id == id {
-                    break;
-                }
-            }
-            while !lock(&relay.waiting).is_empty() {
-                thread::sleep(Duration::from_millis(1));
-            }
-            assert!(answered.elapsed() >= span);
-        });
-    }
 }

@@ -153,6 +153,7 @@ pub(super) fn refusal(error: CallError) -> Reply {
         | CallError::Overtaken
         | CallError::HeldUp => 409,
         CallError::VenueChanged => 412,
+        CallError::NoVersion => 428,
         _ => 400,
     };
     Reply::text(status, &error.to_string())

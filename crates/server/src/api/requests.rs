@@ -101,6 +101,7 @@ pub fn read(
     numbering: Option<Numbering>,
     login: &mut Option<LoginId>,
 ) -> Result<calls::Request, Reply> {
+    percent_decode_str(&request.query).decode_utf8().map_err(|_| bad("its query must be in UTF-8"))?;
     let mut player = |segment: &str| {
         let known = Numbering::identify(numbering, player_id(segment, request)?);
         let (player, id) =
@@ -192,14 +193,19 @@ fn toml(
     if caller != Caller::Operator {
         return Ok(Action::Note(note.into()));
     }
+    let text = text(request)?;
     let _turn = ONE_AT_A_TIME.lock();
     thread::scope(|scope| {
         let reader = thread::Builder::new().stack_size(TOML_STACK_BYTES);
-        match reader.spawn_scoped(scope, || read(&String::from_utf8_lossy(&request.body))) {
+        match reader.spawn_scoped(scope, || read(text)) {
             Ok(reader) => reader.join().expect("reading does not panic").map_err(bad),
             Err(_) => Err(Reply::text(503, "this director is short of memory; try another")),
         }
     })
+}
+
+pub fn text(request: &Request) -> Result<&str, Reply> {
+    str::from_utf8(&request.body).map_err(|why| bad(format_args!("save it as UTF-8 ({why})")))
 }
 
 fn read_venue(text: &str) -> Result<Action, String> {

@@ -1,5 +1,5 @@
 use std::sync::{Mutex, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use quayside_cluster::protocol::calls::{CallAttempt, CallReply, LeaderTime};
 use quayside_wire::{TicketIssuer, Time};
@@ -13,8 +13,13 @@ const LEADERS_CLOCK: LeaderTime = LeaderTime { term: 5, time: Time(1 << 60) };
 /// Makes a call on a log that knows the stewards ada and eve, and refuses all actions but unbans and new ticket keys. Returns
 /// the status, and the action if the log was sent one.
 fn make(token: &str, method: &str, path: &str, body: &[u8]) -> (u16, Option<CallAttempt>) {
-    // A starved computer can take seconds to read a large body, and a director rightly gives up on that.
-    make_with(|relay| relay.patience = Duration::from_secs(600), token, method, path, body)
+    let (reply, sent) = make_with(be_patient, token, method, path, body);
+    (reply.status, sent)
+}
+
+/// A starved computer can take seconds to read a large body, and a director rightly gives up on that.
+fn be_patient(relay: &mut Relay) {
+    relay.patience = Duration::from_secs(600);
 }
 
 fn make_with(
@@ -23,7 +28,7 @@ fn make_with(
     method: &str,
     path: &str,
     body: &[u8],
-) -> (u16, Option<CallAttempt>) {
+) -> (Reply, Option<CallAttempt>) {
     let sent = Arc::new(Mutex::new(None));
     let relay = Arc::new_cyclic(|relay: &Weak<Relay>| {
         let (relay, sent) = (relay.clone(), sent.clone());
@@ -61,8 +66,8 @@ fn make_with(
     let mut request = Request { method, path, query: query.into(), body: body.into(), ..Request::default() };
     request.headers.insert("authorization", format!("Bearer {token}").parse().unwrap());
     request.headers.insert("idempotency-key", "1".parse().unwrap());
-    let status = Api { feed: None, verifier: Verifier::of(OPERATOR), relay }.answer(&request).unwrap().status;
-    (status, sent.lock().unwrap().take())
+    let reply = Api { feed: None, verifier: Verifier::of(OPERATOR), relay }.answer(&request).unwrap();
+    (reply, sent.lock().unwrap().take())
 }
 
 fn put(token: &str, path: &str, body: &str) -> CallAttempt {
@@ -74,7 +79,7 @@ fn only_the_operator_can_put_anything_large_before_the_log() {
     let zones = String::from_iter((0..12_000).map(|nth| format!("z{nth}=[0,0,9,9]\n")));
     let cue = format!("[[item.cues]]\ntopic='t'\ndata='{}'\n", "x".repeat(400));
     let items = format!("[[item]]\ntitle=''\nlength_s=9\n{cue}").repeat(100);
-    for (path, body) in [("venue", format!("[zones]\n{zones}")), ("set-list", items)] {
+    for (path, body) in [("venue?version=1", format!("blocks = []\n[zones]\n{zones}")), ("set-list", items)] {
         let bytes = |token| postcard::to_stdvec(&put(token, path, &body).call).unwrap().len();
         assert!(bytes(OPERATOR) > 40_000 && bytes("ada") < 100, "{}", bytes("ada"));
     }
@@ -82,19 +87,48 @@ fn only_the_operator_can_put_anything_large_before_the_log() {
 
 /// A venue with so many blocks on one spot.
 fn pile(count: usize) -> String {
-    format!("blocks = [{}]", "{ rect = [1, 1, 90, 90], height = 1 },".repeat(count))
+    format!("zones = {{}}\nblocks = [{}]", "{ rect = [1, 1, 90, 90], height = 1 },".repeat(count))
 }
 
 #[test]
 fn a_pile_of_blocks_that_would_make_ticks_late_never_reaches_the_log_but_a_world_may_keep_its_own() {
     let is_logged = |count| {
-        let (status, sent) = make(OPERATOR, "PUT", "venue", pile(count).as_bytes());
+        let (status, sent) = make(OPERATOR, "PUT", "venue?version=1", pile(count).as_bytes());
         let call = sent.expect("a refusal is recorded too").call;
         let has_the_pile = matches!(call.request, calls::Request::Act(Action::Venue(_)));
         assert_eq!([status == 400, call.refused.is_some()], [!has_the_pile; 2]);
         has_the_pile
     };
     assert_eq!([16, 20, 21, 500].map(is_logged), [true, true, false, false]);
+}
+
+#[test]
+fn a_venue_that_is_empty_or_has_lost_its_zones_or_its_blocks_is_refused() {
+    let whole = Venue::plaza().to_toml();
+    let without_line_ends = format!("# Tonight\n{whole}").replace('\n', "");
+    let without_blocks = &whole[..whole.find("[[blocks]]").unwrap()];
+    for body in ["", " \n", &without_line_ends, without_blocks, "size = [200, 160]", "blocks = []"] {
+        let (status, sent) = make(OPERATOR, "PUT", "venue?version=7", body.as_bytes());
+        assert_eq!((status, sent.unwrap().call.refused), (400, Some(CallError::PartOfAVenue)), "{body}");
+    }
+    let bare = Venue::hall(Venue::plaza().size, Vec::new());
+    assert_eq!(
+        put(OPERATOR, "venue", &bare.to_toml()).call.request,
+        calls::Request::Act(Action::Venue(bare))
+    );
+}
+
+#[test]
+fn text_that_is_not_utf_8_is_refused_and_a_mark_or_crlf_changes_nothing() {
+    let list = "[[item]]\ntitle = 'Café'\nlength_s = 9\n";
+    let venue = "blocks = []\n[zones]\n'café' = [0, 0, 9, 9]\n";
+    for (path, text) in [("set-list", list), ("venue?version=7", venue)] {
+        let latin_1 = Vec::from_iter(text.chars().map(|it| it as u8));
+        assert_eq!(make(OPERATOR, "PUT", path, &latin_1), (400, None));
+        let from_windows = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+        assert_eq!(put(OPERATOR, path, &from_windows).call.request, put(OPERATOR, path, text).call.request);
+    }
+    assert_eq!(make(OPERATOR, "PUT", "bans/-?player=caf%E9", &[]), (400, None));
 }
 
 #[test]
@@ -149,9 +183,8 @@ fn an_actions_deadline_is_on_the_leaders_clock_and_ends_before_the_director_give
 #[test]
 fn new_ticket_keys_are_confirmed_only_when_no_gate_can_have_a_lease_on_the_old() {
     let keys = serde_json::json!({ "keys": [TicketIssuer::from_secret([9; 32]).checker().to_pem()] });
-    let began = Instant::now();
-    assert_eq!(make(OPERATOR, "PUT", "ticket-keys", keys.to_string().as_bytes()).0, 200);
-    assert!(began.elapsed() >= OLD_LEASES_END_WITHIN);
+    let (reply, _) = make_with(be_patient, OPERATOR, "PUT", "ticket-keys", keys.to_string().as_bytes());
+    assert_eq!((reply.status, reply.held_for), (200, OLD_LEASES_END_WITHIN));
 }
 
 #[test]
@@ -176,9 +209,8 @@ fn a_key_that_is_not_ascii_names_one_call_also_when_the_console_has_passed_it_on
 
 #[test]
 fn an_unban_is_confirmed_only_when_no_gate_can_have_a_lease_on_the_ban() {
-    let began = Instant::now();
-    assert_eq!(make("ada", "DELETE", "bans/7", &[]).0, 200);
-    assert!(began.elapsed() >= OLD_LEASES_END_WITHIN);
+    let (reply, _) = make_with(be_patient, "ada", "DELETE", "bans/7", &[]);
+    assert_eq!((reply.status, reply.held_for), (200, OLD_LEASES_END_WITHIN));
 }
 
 #[test]

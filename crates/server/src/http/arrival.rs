@@ -1,16 +1,60 @@
-//! When a request began to reach this computer, by the kernel's stamp. If this process has stood still, it is read long after.
+//! When a request began to reach this computer. If this process has stood still, it is read long after.
+//!
+//! Linux joins the segments that wait in a socket, and keeps the stamp of the last. So bytes are dated by the last moment
+//! at which they are known not to have come, which is never too late.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixDatagram;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Mutex;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::{Interval, MissedTickBehavior, interval};
+
+/// A request may seem this much older than it is. That is well within the span in which the log takes calls as simultaneous.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// Looks at a socket again and again while it is waited for.
+pub struct Vigil {
+    /// Whatever the socket holds has come since.
+    pub empty_at: Instant,
+    looks: Interval,
+}
+
+impl Vigil {
+    pub fn since(empty_at: Instant) -> Vigil {
+        let mut looks = interval(LOOK_EVERY);
+        looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Vigil { empty_at, looks }
+    }
+
+    pub async fn over<T>(&mut self, socket: &impl AsFd, wait: impl Future<Output = T>) -> T {
+        let mut wait = pin!(wait);
+        std::future::poll_fn(|cx| {
+            let outcome = wait.as_mut().poll(cx);
+            if outcome.is_pending() {
+                self.look(socket, cx);
+            }
+            outcome
+        })
+        .await
+    }
+
+    /// It asks the kernel, as what the runtime knows may be from before a pause.
+    fn look(&mut self, socket: &impl AsFd, cx: &mut Context) {
+        let now = Instant::now();
+        if poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&Timespec::default())) == Ok(0) {
+            self.empty_at = now;
+        }
+        while self.looks.poll_tick(cx).is_ready() {}
+    }
+}
 
 /// Reads the clock that stamps are on, by having a byte stamped. This process's wall clock may be another, as under `faketime`.
 pub struct Stamps {
@@ -28,8 +72,8 @@ impl Stamps {
         Ok(Stamps { from, to })
     }
 
-    /// That of the next byte, if one is waiting. A pause in here can only make it seem later.
-    fn arrival(&self, stream: &impl AsRawFd) -> Option<Instant> {
+    /// That of the next byte, if one is waiting, or of any that were joined to it. A pause in here can only make it seem later.
+    pub fn arrival(&self, stream: &impl AsRawFd) -> Option<Instant> {
         let arrived = stamp(stream, MsgFlags::MSG_PEEK)?;
         self.from.send(&[0]).ok()?;
         let waited = stamp(&self.to, MsgFlags::empty())?.checked_sub(arrived)?;
@@ -57,29 +101,41 @@ fn stamp(socket: &impl AsRawFd, flags: MsgFlags) -> Option<Duration> {
 
 /// When the first byte of the request that is being read arrived. A connection's first request begins with its handshake.
 #[derive(Default)]
-pub struct FirstByte(Mutex<Option<Instant>>);
+pub struct FirstByte(Mutex<Reads>);
+
+#[derive(Default)]
+struct Reads {
+    /// The date of the first since the last request ended.
+    first: Option<Instant>,
+    last: Option<Instant>,
+}
 
 impl FirstByte {
-    /// The next byte begins another request.
+    /// The next byte begins another request. If nothing has been read for this one, it came with the one before.
     pub fn take(&self) -> Option<Instant> {
-        self.0.lock().expect("no holder panics").take()
+        let mut reads = self.0.lock().expect("no holder panics");
+        reads.first.take().or(reads.last)
     }
 }
 
 /// A connection that notes each request's [`FirstByte`].
 pub struct Stamped<'a> {
     pub stream: TcpStream,
-    pub stamps: &'a Stamps,
+    pub vigil: Vigil,
     pub first_byte: &'a FirstByte,
 }
 
 impl AsyncRead for Stamped<'_> {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let mut first_byte = self.first_byte.0.lock().expect("no holder panics");
-        let arrived = first_byte.or_else(|| self.stamps.arrival(&self.stream));
-        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
-        *first_byte = arrived.or_else(|| Some(Instant::now()));
-        Poll::Ready(Ok(()))
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Stamped { stream, vigil, first_byte } = self.get_mut();
+        let outcome = Pin::new(&mut *stream).poll_read(cx, buffer);
+        if outcome.is_pending() {
+            vigil.look(stream, cx);
+        } else {
+            let mut reads = first_byte.0.lock().expect("no holder panics");
+            *reads = Reads { first: reads.first.or(Some(vigil.empty_at)), last: Some(vigil.empty_at) };
+        }
+        outcome
     }
 }
 

@@ -8,7 +8,7 @@ mod places;
 mod server;
 
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 pub use hyper::{HeaderMap, Method};
 pub use rustls::ServerConfig as TlsConfig;
@@ -98,13 +98,16 @@ pub struct Reply {
     pub status: u16,
     pub headers: Vec<(&'static str, String)>,
     pub body: Vec<u8>,
+    /// It is sent so much later. That takes no thread, and none of the server's turns.
+    pub held_for: Duration,
     /// Done once the reply has been sent and its connection closed, such as ending the process.
     pub afterwards: Option<Box<dyn FnOnce() + Send>>,
 }
 
 impl Reply {
     pub fn content(kind: &str, body: Vec<u8>) -> Reply {
-        Reply { status: 200, headers: vec![("content-type", kind.into())], body, afterwards: None }
+        let headers = vec![("content-type", kind.into())];
+        Reply { status: 200, headers, body, held_for: Duration::ZERO, afterwards: None }
     }
 
     pub fn json(value: &impl Serialize) -> Reply {
@@ -112,7 +115,7 @@ impl Reply {
     }
 
     pub fn redirect(path: &str) -> Reply {
-        Reply { status: 302, headers: vec![("location", path.into())], body: Vec::new(), afterwards: None }
+        Reply { status: 302, headers: vec![("location", path.into())], ..Reply::content("", Vec::new()) }
     }
 
     /// For a refusal, `words` say what to do.

@@ -235,11 +235,14 @@ fn read_size(size: &Numbers) -> Result<Place, Flaw> {
     }
 }
 
+fn is_thick_enough(Bounds { min, max }: Bounds) -> bool {
+    (max.x - min.x).min(max.y - min.y) >= units(THINNEST_BLOCK_M - 2.0 * ROUNDING_M)
+}
+
 impl BlockSpec {
     fn read(&self, venue: &Venue) -> Result<Block, Flaw> {
         let rect = venue.read_rect(&self.rect)?;
-        let corners = self.rect.get_ref();
-        if (corners[2] - corners[0]).min(corners[3] - corners[1]) < THINNEST_BLOCK_M - ROUNDING_M {
+        if !is_thick_enough(rect) {
             return Err(Flaw::of(&self.rect, format!("a block must be at least {THINNEST_BLOCK_M} m thick")));
         }
         let height = *self.height.get_ref();
@@ -263,6 +266,22 @@ impl Venue {
         VenueFile::from_toml(file, text).map(|file| file.venue)
     }
 
+    /// For a venue that was read from `text`, and is to replace `now`. A text that has been cut short still reads as a
+    /// venue, since what is left out is as in the Plaza. Says what to change if that would lose anything.
+    pub fn check_is_whole(&self, text: &str, now: &Venue) -> Result<(), String> {
+        let VenueSpec { zones, blocks, .. } = Flaw::parse(text).map_err(|flaw| flaw.problem)?;
+        let lacks = match (zones, blocks) {
+            (None, None) => "neither `zones` nor `blocks`",
+            (None, _) if self.zones != now.zones => "no `zones`",
+            (_, None) if self.blocks != now.blocks => "no `blocks`",
+            _ => return Ok(()),
+        };
+        Err(format!(
+            "it replaces the whole venue, but has {lacks}; see that it is sent whole and with its line ends, or write \
+             `zones = {{}}` or `blocks = []` for none"
+        ))
+    }
+
     /// Whether a venue file could have described it. One that comes any other way must be asked.
     pub fn is_valid(&self) -> bool {
         let fits = |side| (units(SHORTEST_SIDE_M)..=units(LONGEST_SIDE_M)).contains(&side);
@@ -274,8 +293,7 @@ impl Venue {
         };
         let is_sound = |&Block { rect, height, underside }: &Block| {
             is_inside(rect)
-                && (rect.max.x - rect.min.x).min(rect.max.y - rect.min.y)
-                    >= units(THINNEST_BLOCK_M - 2.0 * ROUNDING_M)
+                && is_thick_enough(rect)
                 && (0..=units(TALLEST_BLOCK_M)).contains(&height)
                 && (0..=height).contains(&underside)
         };

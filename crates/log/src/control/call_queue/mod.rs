@@ -3,19 +3,17 @@
 //! Each waits for an entry that is proposed after it has come, even if it only reads. That entry's commit shows that
 //! this replica still led, and so that it knew of every call that had been confirmed.
 
-mod rebuilds;
-
 use std::time::Duration;
 
 use quayside_cluster::protocol::calls::{
     Action, Call, CallAttempt, CallError, CallReply, Caller, Conditions, LeaderTime, OLDEST_CALL, Obstacle,
     Query, QueueFigures, Reply, Request, Search, venue_version,
 };
+use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::token_bucket::TokenBucket;
 use quayside_cluster::{Address, Outbox};
 use quayside_wire::Time;
 
-use self::rebuilds::Rebuilds;
 use super::state::ControlState;
 use crate::Job;
 
@@ -29,6 +27,8 @@ const READS_EVERY: Duration = Duration::from_millis(4);
 const REFUSES_STRANGERS_FOR: Duration = Duration::from_millis(40);
 /// Calls that are made this close together may be logged in either order.
 const SIMULTANEOUS_WITHIN: Duration = Duration::from_millis(150);
+/// By a call that needs the body of a player who is between two. Its director still has time to hear a refusal.
+const NEW_BODY_AWAITED_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 struct Waiter {
@@ -37,7 +37,6 @@ struct Waiter {
     conditions: Conditions,
     /// Its deadline had passed when the entry on its way was made.
     has_expired: bool,
-    is_in_the_entry: bool,
 }
 
 /// A search by name that may be answered now. It reads every name, so it is left to the [shadow](super::shadow).
@@ -62,7 +61,6 @@ pub struct CallQueue {
     searches: TokenBucket<30, 5>,
     name_searches: Vec<NameSearch>,
     has_taken_over: bool,
-    rebuilds: Rebuilds,
     /// What kept newcomers out as the last entry was proposed, apart from what the log holds.
     pub obstacles: Vec<Obstacle>,
     pub queue: QueueFigures,
@@ -96,24 +94,16 @@ impl CallQueue {
             || state.staff.has_room_for(call.caller)
             || state.has_reply_to(&call);
         if is_paid && has_room && self.waiting.len() < MOST_WAITING {
-            self.waiting.push(Waiter {
-                director,
-                call,
-                conditions,
-                has_expired: false,
-                is_in_the_entry: false,
-            });
+            self.waiting.push(Waiter { director, call, conditions, has_expired: false });
         }
     }
 
     /// Call it in every turn in which this replica leads.
-    pub fn wake(&mut self, now: Time, state: &ControlState) {
+    pub fn wake(&mut self, now: Time) {
         if !std::mem::replace(&mut self.has_taken_over, true) {
             // Its predecessor may just have allowed stewards their burst.
             self.actions.spend(now, 195);
-            self.rebuilds.take_over(now, state);
         }
-        self.rebuilds.note_time(now);
     }
 
     /// When those who wait need an entry, if none has been proposed for another reason by then.
@@ -125,8 +115,21 @@ impl CallQueue {
         self.waiting.iter().map(due).min().unwrap_or(Time::NEVER)
     }
 
-    /// Call it for every entry. `state` has applied all that come before it.
-    pub fn for_the_next_entry(&mut self, now: LeaderTime, state: &ControlState) -> Vec<Call> {
+    /// Call it for every entry. `state` has applied all that come before it, and `successors` are its own.
+    pub fn for_the_next_entry(
+        &mut self,
+        now: LeaderTime,
+        state: &ControlState,
+        successors: &[SessionKey],
+    ) -> Vec<Call> {
+        let awaits_a_body = |call: &Call| match call.request {
+            Request::Act(Action::Move { player, .. }) | Request::Ask(Query::Find(Search::Player(player))) => {
+                call.made.is_some_and(|made| now.time < made + NEW_BODY_AWAITED_FOR)
+                    && (state.successors.contains_key(&player)
+                        || successors.iter().any(|it| it.player == player))
+            }
+            _ => false,
+        };
         let is_rebuilding = |call: &Call| matches!(call.request, Request::Act(Action::Venue(_)));
         let mut calls = Vec::new();
         self.proposed = now;
@@ -135,6 +138,10 @@ impl CallQueue {
         for mut waiter in std::mem::take(&mut self.waiting) {
             let call = &waiter.call;
             if call.request.to_log().is_some() && !state.has_reply_to(call) {
+                // Its director sends it again.
+                if awaits_a_body(call) {
+                    continue;
+                }
                 // The conditions of a second change to the venue can be checked only once the first has been applied.
                 if calls.len() == MOST_IN_AN_ENTRY || (is_rebuilding(call) && calls.iter().any(is_rebuilding))
                 {
@@ -142,14 +149,11 @@ impl CallQueue {
                     continue;
                 }
                 waiter.has_expired = waiter.conditions.deadline.is_some_and(|it| !now.is_before(it));
-                waiter.is_in_the_entry = !waiter.has_expired;
-                let made = if is_rebuilding(call) { Some(now.time) } else { call.made };
-                let logged = || match call.refused.or_else(|| waiter.check(now, state, &self.rebuilds).err())
-                {
+                let logged = || match call.refused.or_else(|| waiter.check(now, state).err()) {
                     Some(why) => call.refused_for(why),
-                    None => Call { made, ..call.clone() },
+                    None => call.clone(),
                 };
-                calls.extend(waiter.is_in_the_entry.then(logged));
+                calls.extend((!waiter.has_expired).then(logged));
             }
             self.in_flight.push(waiter);
         }
@@ -163,10 +167,7 @@ impl CallQueue {
     /// `state` has applied the entry that was on its way.
     pub fn committed(&mut self, state: &ControlState, out: &mut Outbox<Job>) {
         self.confirmed = self.proposed.time;
-        for Waiter { director, call, has_expired, is_in_the_entry, .. } in self.in_flight.drain(..) {
-            if is_in_the_entry {
-                self.rebuilds.note_commit(&call, state);
-            }
+        for Waiter { director, call, has_expired, .. } in self.in_flight.drain(..) {
             if matches!(call.request, Request::Ask(Query::Find(Search::Name(_)))) && state.has_reply_to(&call)
             {
                 self.name_searches.push(NameSearch { director, call, at: self.proposed });
@@ -187,7 +188,7 @@ impl CallQueue {
 }
 
 impl Waiter {
-    fn check(&self, now: LeaderTime, state: &ControlState, rebuilds: &Rebuilds) -> Result<(), CallError> {
+    fn check(&self, now: LeaderTime, state: &ControlState) -> Result<(), CallError> {
         let (venue, cluster_state) = (self.conditions.venue, state.open_cluster_state());
         if self.call.made.is_some_and(|made| now.time.since(made) > OLDEST_CALL) {
             return Err(CallError::HeldUp);
@@ -203,8 +204,13 @@ impl Waiter {
         let mut later = logged_later.chain(state.staff.made_in(made + SIMULTANEOUS_WITHIN..now.time));
         match later.any(|record| record.refused.is_none() && action.would_undo(&record.action)) {
             true => Err(CallError::Overtaken),
-            false if venue.is_none() && rebuilds.has_rival(now.time, &self.call, state) => {
-                Err(CallError::VenueChanged)
+            // Only a version shows that its caller knows of the changes that have been confirmed.
+            false
+                if venue.is_none()
+                    && matches!(action, Action::Venue(_))
+                    && state.staff.may_have_rebuilt() =>
+            {
+                Err(CallError::NoVersion)
             }
             false => Ok(()),
         }

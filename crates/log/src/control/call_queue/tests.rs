@@ -70,7 +70,7 @@ impl Leader {
     }
 
     fn commit(&mut self) -> Vec<Result<Reply, CallError>> {
-        let calls = self.queue.for_the_next_entry(self.now, &self.state);
+        let calls = self.queue.for_the_next_entry(self.now, &self.state, &[]);
         self.state.apply(&ControlEntry { calls, ..ControlEntry::default() });
         self.queue.committed(&self.state, &mut self.out);
         self.replies()
@@ -105,12 +105,10 @@ fn a_call_that_its_director_has_given_up_is_never_logged() {
 #[test]
 fn a_call_that_was_held_up_does_not_undo_one_that_was_confirmed_meanwhile() {
     let appoint = Action::Appoint { name: "ada".into(), token: TokenHash([9; 32]) };
-    let venue = |blocks| Action::Venue(Venue { blocks, ..Venue::plaza() });
     for (older, newer) in [
         (UNBAN, BAN),
         (appoint, Action::Dismiss { name: "ada".into() }),
         (Action::Doors { closed: false }, Action::Doors { closed: true }),
-        (venue(Venue::plaza().blocks), venue(Vec::new())),
     ] {
         let mut leader = Leader::new();
         let held_up = leader.now.time;
@@ -173,77 +171,44 @@ fn with_a_block_at(x: f64) -> Action {
 }
 
 #[test]
-fn of_two_changes_at_once_that_name_no_version_the_second_is_refused() {
-    // The first may have been slow to reach the log, and a new leader may have taken over since.
-    for (slow_ticks, is_new_leader) in [(0, false), (0, true), (30, false), (30, true)] {
+fn a_venue_that_names_no_version_replaces_only_the_one_that_the_world_opened_with() {
+    for (ticks, other_calls) in [(0, 0), (1, 0), (13, 0), (900, 0), (3000, 6000)] {
         let mut leader = Leader::new();
-        let made = leader.now.time;
-        leader.seal(slow_ticks);
-        assert!(leader.act_as_of(made, with_a_block_at(10.0))[0].is_ok());
-        if is_new_leader {
-            leader.queue = CallQueue::default();
-        }
-        leader.seal(1);
-        assert_eq!(leader.act_as_of(leader.now.time, with_a_block_at(20.0)), [Err(CallError::VenueChanged)]);
-        leader.seal(13);
-        assert!(leader.act_as_of(leader.now.time, with_a_block_at(20.0))[0].is_ok());
-        assert!(leader.act_as_of(leader.now.time, with_a_block_at(20.0))[0].is_ok(), "it changes nothing");
+        let first = leader.act_as_of(leader.now.time, with_a_block_at(10.0));
+        assert!(first[0].is_ok());
+        (0..other_calls).for_each(|_| _ = leader.act(Action::Note(String::new()), Conditions::default()));
+        leader.seal(ticks);
+        leader.queue = CallQueue::default();
+        assert_eq!(leader.act_as_of(leader.now.time, with_a_block_at(20.0)), [Err(CallError::NoVersion)]);
+        assert_eq!(
+            Action::Venue(leader.state.open_cluster_state().venue.without_terrain()),
+            with_a_block_at(10.0)
+        );
+
+        let venue = Some(venue_version(&leader.state.open_cluster_state().venue));
+        let call = Call { made: Some(leader.now.time), ..Call::by_operator(u64::MAX, with_a_block_at(20.0)) };
+        leader.take(CallAttempt { call, conditions: Conditions { venue, ..Conditions::default() } });
+        assert!(leader.commit()[0].is_ok());
     }
 }
 
 #[test]
 fn a_change_that_is_in_the_log_is_not_replaced_by_a_rival_and_no_leader_says_that_it_was_refused() {
-    for (ticks_to_the_log, is_new_leader) in [(1, false), (1, true), (13, false), (13, true)] {
+    for (ticks_to_the_log, is_new_leader) in [(1, false), (1, true), (13, false), (13, true), (900, true)] {
         let mut leader = Leader::new();
         let conditions = Conditions { venue: Some(venue_version(&Venue::plaza())), ..Conditions::default() };
         let first = leader.act(with_a_block_at(10.0), conditions);
-        let made = leader.now.time + TICK;
         leader.seal(ticks_to_the_log);
         if is_new_leader {
             leader.queue = CallQueue::default();
         }
-        assert_eq!(leader.act_as_of(made, with_a_block_at(20.0)), [Err(CallError::VenueChanged)]);
+        assert_eq!(leader.act(with_a_block_at(20.0), conditions), [Err(CallError::VenueChanged)]);
 
-        (leader.queue, leader.calls) = (CallQueue::default(), 0);
-        assert!(first[0].is_ok() && leader.act(with_a_block_at(10.0), conditions) == first);
-    }
-}
-
-#[test]
-fn a_change_that_a_slow_disk_or_an_election_has_held_up_is_a_rival_until_it_is_confirmed() {
-    for is_new_leader in [false, true] {
-        let mut leader = Leader::new();
-        leader.queue.wake(leader.now.time, &leader.state);
-        let made = leader.now.time + Duration::from_millis(600);
-        assert!(leader.act_as_of(leader.now.time, with_a_block_at(10.0))[0].is_ok());
-        if is_new_leader {
-            leader.queue = CallQueue::default();
-        }
-        // The turn in which it is committed.
-        leader.now = leader.now.after(Duration::from_secs(1));
-        leader.queue.wake(leader.now.time, &leader.state);
-        assert_eq!(leader.act_as_of(made, with_a_block_at(20.0)), [Err(CallError::VenueChanged)]);
-        leader.seal(13);
-        assert!(leader.act_as_of(leader.now.time, with_a_block_at(20.0))[0].is_ok());
-    }
-}
-
-#[test]
-fn a_change_that_is_made_after_the_last_was_confirmed_is_no_rival_through_a_retry_or_an_election() {
-    for is_new_leader in [false, true] {
-        let mut leader = Leader::new();
-        leader.queue.wake(leader.now.time, &leader.state);
-        assert!(leader.act_as_of(leader.now.time, with_a_block_at(10.0))[0].is_ok());
-        leader.queue.wake(leader.now.time, &leader.state);
-        leader.seal(13);
-        if is_new_leader {
-            leader.queue = CallQueue::default();
-        }
+        leader.queue = CallQueue::default();
+        leader.calls = 1;
+        assert_eq!(leader.act(with_a_block_at(20.0), Conditions::default()), [Err(CallError::VenueChanged)]);
         leader.calls = 0;
-        for x in [10.0, 20.0] {
-            leader.queue.wake(leader.now.time, &leader.state);
-            assert!(leader.act_as_of(leader.now.time, with_a_block_at(x))[0].is_ok());
-        }
+        assert!(first[0].is_ok() && leader.act(with_a_block_at(10.0), conditions) == first);
     }
 }
 
@@ -263,7 +228,8 @@ fn a_call_that_the_leader_refuses_is_recorded_and_its_retry_gets_that_answer_fro
     for (ticks_held, newer, older, why) in [
         (10, BAN, UNBAN, CallError::Overtaken),
         (26 * 30, BAN, UNBAN, CallError::HeldUp),
-        (0, with_a_block_at(10.0), with_a_block_at(20.0), CallError::VenueChanged),
+        (10, with_a_block_at(10.0), with_a_block_at(20.0), CallError::Overtaken),
+        (0, with_a_block_at(10.0), with_a_block_at(20.0), CallError::NoVersion),
     ] {
         let mut leader = Leader::new();
         let made = leader.now.time;
@@ -306,7 +272,7 @@ fn another_venue_under_a_key_that_has_been_used_is_not_confirmed() {
 fn a_leader_answers_no_read_until_it_has_shown_that_it_still_leads() {
     let mut leader = Leader::new();
     // This entry was on its way before the reads came, so its commit shows nothing about them.
-    leader.queue.for_the_next_entry(leader.now, &leader.state);
+    leader.queue.for_the_next_entry(leader.now, &leader.state, &[]);
     leader.seal(30);
     for caller in [Caller::Operator, Caller::Steward(TOKEN), Caller::Steward(TokenHash([9; 32]))] {
         leader.hear(caller, Request::Ask(Query::Bans { from: SEVEN }), Conditions::default());
@@ -368,7 +334,7 @@ fn an_election_earns_stewards_no_new_burst() {
     let mut leader = Leader::new();
     for (ticks, allowed) in [(0, 5), (30, 50)] {
         leader.seal(ticks);
-        leader.queue.wake(leader.now.time, &leader.state);
+        leader.queue.wake(leader.now.time);
         (0..64).for_each(|_| leader.hear(Caller::Steward(TOKEN), Request::Act(BAN), Conditions::default()));
         assert!(leader.commit().len().abs_diff(allowed) <= 1);
     }

@@ -202,14 +202,11 @@ impl Waiter {
         let its_own = schedule.tick_at(made + SIMULTANEOUS_WITHIN).max(schedule.tick);
         let logged_later = state.staff.latest().take_while(|record| record.tick > its_own);
         let mut later = logged_later.chain(state.staff.made_in(made + SIMULTANEOUS_WITHIN..now.time));
+        let rebuilds = matches!(action, Action::Venue(new) if *new != cluster_state.venue.without_terrain());
         match later.any(|record| record.refused.is_none() && action.would_undo(&record.action)) {
             true => Err(CallError::Overtaken),
             // Only a version shows that its caller knows of the changes that have been confirmed.
-            false
-                if venue.is_none()
-                    && matches!(action, Action::Venue(_))
-                    && state.staff.may_have_rebuilt() =>
-            {
+            false if venue.is_none() && rebuilds && state.staff.may_have_rebuilt() => {
                 Err(CallError::NoVersion)
             }
             false => Ok(()),

@@ -184,6 +184,7 @@ fn a_venue_that_names_no_version_replaces_only_the_one_that_the_world_opened_wit
             Action::Venue(leader.state.open_cluster_state().venue.without_terrain()),
             with_a_block_at(10.0)
         );
+        assert!(leader.act_as_of(leader.now.time, with_a_block_at(10.0))[0].is_ok(), "it changes nothing");
 
         let venue = Some(venue_version(&leader.state.open_cluster_state().venue));
         let call = Call { made: Some(leader.now.time), ..Call::by_operator(u64::MAX, with_a_block_at(20.0)) };

@@ -7,7 +7,7 @@ use quayside_cluster::protocol::message::{Submit, Submitted};
 use quayside_cluster::timeouts::BACKLOGGED_RESEND_AFTER;
 use quayside_cluster::token_bucket::TokenBucket;
 use quayside_cluster::{Address, Layout};
-use quayside_wire::{INPUT_WINDOW, Time};
+use quayside_wire::{INPUT_WINDOW, MAX_LEAD_TICKS, Refusal, TICK, Time};
 use quayside_world::{BodyId, Input, InputNumber};
 use rustc_hash::FxHashMap;
 
@@ -33,6 +33,9 @@ type Resends = TokenBucket<20, 8>;
 /// The log leaves some inputs of a hostile player unanswered, and those must not fill the room that others
 /// need. An honest player is still repeating theirs, and this far past its window nothing is lost with it.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+/// By then the window of any stamp has closed. Its tick is still open only in an outage, after which the schedule may
+/// start again and put it in the future. So an input that has been at its gate for longer is late.
+pub const STALE_AFTER: Duration = TICK.saturating_mul(MAX_LEAD_TICKS as u32).saturating_add(INPUT_WINDOW);
 /// Beyond this many unanswered, players are told to slow down. They keep their inputs and repeat them.
 const MOST_UNANSWERED: usize = 32_768;
 /// One body may hold this fraction of the places that are still free, so that the greedy always leave some.
@@ -164,6 +167,11 @@ impl Relay {
     }
 
     pub fn wake(&mut self, now: Time, out: &mut Out) {
+        if self.redirected || now >= self.next_check {
+            for stale in self.unanswered.values_mut().filter(|it| now > it.arrived + STALE_AFTER) {
+                stale.submitted.objection.get_or_insert(Refusal::Late);
+            }
+        }
         if self.redirected || !self.batch.is_empty() {
             if std::mem::take(&mut self.redirected) {
                 self.batch.clear();

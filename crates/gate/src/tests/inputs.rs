@@ -61,6 +61,33 @@ fn a_seat_that_has_left_is_answered_for_as_long_as_its_connection_stays_open() {
     }
 }
 
+/// The log may have stood still for as long, and still have its tick open.
+#[test]
+fn an_input_that_has_waited_seconds_for_its_gate_or_its_shard_is_submitted_as_late() {
+    for gate_is_paused in [true, false] {
+        let mut rig = small_venue();
+        rig.admit([1]);
+        let (arrived, mut packet) = (rig.now, Vec::new());
+        input(1, 1, rig.tick()).encode(Seat(0), &mut packet);
+        rig.lose = Box::new(|_, message| matches!(message, Message::Answers(_)));
+        if !gate_is_paused {
+            rig.gate.frontends[0].received(rig.now, arrived, ConnectionId(1), &packet);
+        }
+        rig.run(ms(1_400));
+        rig.to_log = Some(Vec::new());
+        if gate_is_paused {
+            rig.gate.frontends[0].received(rig.now, arrived, ConnectionId(1), &packet);
+        }
+        rig.run(ms(1_000));
+        let sent = rig.to_log.iter().flatten().filter_map(|(_, message)| match message {
+            Message::Submit(submit) => Some(submit.inputs[0].objection),
+            _ => None,
+        });
+        let sent = Vec::from_iter(sent);
+        assert!(!sent.is_empty() && sent.iter().all(|&it| it == Some(Refusal::Late)), "{sent:?}");
+    }
+}
+
 #[test]
 fn an_input_that_has_waited_through_a_long_pause_of_its_gate_is_answered_though_it_is_never_repeated() {
     let mut rig = small_venue();

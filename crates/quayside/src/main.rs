@@ -1,5 +1,9 @@
 //! The command line. Each command has a file of its own, with its options and a `run`.
 
+// First, as its macros take the place of the standard ones in all that follows.
+#[macro_use]
+mod output;
+
 mod admission;
 mod aftermovie;
 mod bench;
@@ -122,7 +126,7 @@ fn main() -> ExitCode {
         Command::Bench(options) => options.run(),
         Command::Bots(options) => options.run(),
     };
-    let code = outcome.unwrap_or_else(|error| {
+    let code = outcome.and_then(|code| output::check().map(|()| code)).unwrap_or_else(|error| {
         // Whoever closed our output, as `head` does, has heard enough.
         if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
             logging::say(&format!("error: {error:#}"));

@@ -67,6 +67,7 @@ impl Options {
                 self.listen
             )
         );
+        crate::logging::never_block()?;
         let home = Home(self.data.clone());
         let lock = home.changes().exists().then(|| home.occupy()).transpose()?;
         if let Some(program) = Agent::recover(&home, &home.config())? {
@@ -88,22 +89,23 @@ impl Options {
         // An operator with a login service of their own may have left no key here to issue tickets with.
         let issues_tickets = keys::ticket_issuer(&config).is_ok();
         if issues_tickets {
-            site = site.with(BoxOffice::new(&config)?);
+            site = site.with(BoxOffice::new(&config)?.only_for_the_operator(&operator.token));
         }
         let address = site.with(Scenery::in_world(&home.0)).with(console::pages(None)).open()?;
         let has_pages = console::pages(None).are_built();
         if !has_pages {
             eprintln!("{}", Pages::NOT_BUILT);
         }
-        let page = (issues_tickets && has_pages).then(|| format!("{address}/venue/"));
-        introduce(&config, &home, page, &console::link(&address, Some(&operator.token)))?;
+        let console = console::link(&address, Some(&operator.token));
+        let page = (issues_tickets && has_pages).then(|| console.replace("/console/", "/venue/"));
+        let mut progress = Progress::new();
+        progress.print(&introduction(&config, &home, page, &console)?);
 
         let interrupt = Interrupt::catch()?;
         let parts = Vec::from_iter(config.parts.keys().copied());
         let mut supervisor = Supervisor::new(Launcher::new(&std::env::current_exe()?, config, home), parts);
         let mut agent = Agent::start(&mut supervisor.launcher, None, crate::BUILD, false)?;
         supervisor.restarts_the_dead = !self.no_restart;
-        let mut progress = Progress::new();
         for round in (0..ROUNDS_PER_SURVEY).cycle().take_while(|_| !interrupt.has_come()) {
             supervisor.tend()?.iter().for_each(|news| progress.say(news));
             if let Some(program) = agent.attend(&mut supervisor, ROUND)? {
@@ -141,6 +143,15 @@ impl Options {
             return Err(misuse!(
                 "{} holds a world that opened in another venue; leave out --venue, or give a new --data",
                 home.0.display()
+            )
+            .into());
+        }
+        if config.parts.values().any(|post| post.host() != "127.0.0.1") {
+            let (file, data) = (config.path.display(), home.0.display());
+            return Err(misuse!(
+                "{file} has its parts on hosts of their own, and `up` would write this computer's addresses over \
+                 them. Start each machine with `quayside run --machine`, or give another --data. To have the \
+                 world in {data} on this computer from now on, write 127.0.0.1 for every host in that file"
             )
             .into());
         }
@@ -187,24 +198,25 @@ fn check_has_disks(config: &Config, home: &Home) -> anyhow::Result<()> {
     .into())
 }
 
-fn introduce(config: &Config, home: &Home, page: Option<String>, console: &str) -> anyhow::Result<()> {
-    println!("Starting {} parts on {} labelled machines.", config.parts.len(), config.machines().len());
+fn introduction(config: &Config, home: &Home, page: Option<String>, console: &str) -> anyhow::Result<String> {
+    let (parts, machines) = (config.parts.len(), config.machines().len());
+    let mut lines = vec![format!("Starting {parts} parts on {machines} labelled machines.")];
     for (gate, public) in config.gates() {
-        println!("  {gate}  {public}");
+        lines.push(format!("  {gate}  {public}"));
         if quayside_server::listen::public(public, &None)?.0.iter().any(IpAddr::is_unspecified) {
-            println!(
-                "          This computer does not have that address, so it must be forwarded here, as by NAT."
+            lines.push(
+                "          This computer does not have that address, so it must be forwarded here, as by NAT.".into(),
             );
         }
     }
     if let Trust::Pinned(hashes) = gate::trust(config)? {
-        hashes.iter().for_each(|hash| println!("  SHA-256 {hash} of the gates' certificate"));
+        lines.extend(hashes.iter().map(|hash| format!("  SHA-256 {hash} of the gates' certificate")));
     }
-    println!("  tickets quayside ticket --config {} --player 1", config.path.display());
-    page.inspect(|page| println!("  play    {page}"));
-    println!("  console {console}");
-    println!("  status  quayside status --config {}", config.path.display());
-    println!("  logs    {}", home.logs().display());
-    println!("Ctrl-C stops everything.");
-    Ok(())
+    lines.push(format!("  tickets quayside ticket --config {} --player 1", config.path.display()));
+    lines.extend(page.map(|page| format!("  play    {page}")));
+    lines.push(format!("  console {console}"));
+    lines.push(format!("  status  quayside status --config {}", config.path.display()));
+    lines.push(format!("  logs    {}", home.logs().display()));
+    lines.push("Ctrl-C stops everything.".into());
+    Ok(lines.join("\n"))
 }

@@ -10,6 +10,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use quayside_cluster::Address;
@@ -19,8 +20,9 @@ use quayside_wire::{BadKey, TicketChecker, TicketIssuer};
 use rcgen::KeyPair;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ServerConfig, version};
 
 use self::authority::{Authority, roots};
@@ -72,10 +74,7 @@ pub(crate) fn make_certificates(config: &Config, folder: &Path, parts: &[Address
             write_secret(&path, authority.issue(vec![host_name(name)], 1)?.as_bytes())?;
         }
     }
-    let edition_held = |part: Address| {
-        let text = read_text(&folder.join(format!("{part}.pem"))).ok()?;
-        pem::certificates(&text).ok()?.first().map(edition_of)
-    };
+    let edition_held = |part| edition_held(folder, part);
     if let Some(part) =
         parts.iter().find(|&&it| !config.parts.contains_key(&it) && edition_held(it).is_none())
     {
@@ -101,6 +100,12 @@ pub(crate) fn make_certificates(config: &Config, folder: &Path, parts: &[Address
         }
     }
     Ok(())
+}
+
+/// Of the part's key in this folder.
+pub(crate) fn edition_held(folder: &Path, part: Address) -> Option<u32> {
+    let text = read_text(&folder.join(format!("{part}.pem"))).ok()?;
+    pem::certificates(&text).ok()?.first().map(edition_of)
 }
 
 /// One that is there is not touched, as it may be mounted only for reading.
@@ -278,7 +283,7 @@ impl Credentials {
         let text = read_text(&folder.join(format!("{part}.pem")))?;
         let (chain, key) = (pem::certificates(&text)?, pem::private_key(&text)?);
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
             .with_protocol_versions(&[&version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
@@ -291,7 +296,7 @@ impl Credentials {
         monitor.send_tls13_tickets = 0;
 
         let members = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(Calendar))
             .with_protocol_versions(&[&version::TLS13])?
             .with_client_cert_verifier(members)
             .with_single_cert(chain, key)?;
@@ -313,9 +318,20 @@ pub(crate) fn client_trusting(folders: &[PathBuf]) -> anyhow::Result<Arc<ClientC
         let cannot = || misuse!("cannot use {AUTHORITY} in {}; copy the cluster's there", folder.display());
         roots.extend(self::roots(folder).with_context(cannot)?.roots.iter().cloned());
     }
-    let builder =
-        ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&version::TLS13])?;
+    let builder = ClientConfig::builder_with_details(provider(), Arc::new(Calendar))
+        .with_protocol_versions(&[&version::TLS13])?;
     Ok(builder.with_root_certificates(roots).with_no_client_auth().into())
+}
+
+/// Inner certificates are valid from 1975 on, and a machine whose clock has lost its battery wakes in 1970.
+#[derive(Debug)]
+struct Calendar;
+
+impl TimeProvider for Calendar {
+    fn current_time(&self) -> Option<UnixTime> {
+        const YEAR_1976: Duration = Duration::from_secs(189_302_400);
+        Some(UnixTime::since_unix_epoch(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().max(YEAR_1976)))
+    }
 }
 
 fn provider() -> Arc<CryptoProvider> {

@@ -11,6 +11,8 @@ const PARENT: &str = "QUAYSIDE_PARENT";
 const ROOM_FOR_FILES: u64 = 1 << 14;
 
 const TUNABLES: &str = "GLIBC_TUNABLES";
+/// The C library takes its own variable away from a program that has gained a capability, as by `setcap`.
+const HAS_STARTED_AGAIN: &str = "QUAYSIDE_HAS_STARTED_AGAIN";
 /// Huge pages for the heap, and a heap that holds the large buffers too and does not give them back at once.
 /// Only a heap that starts at its full size gets them in any thread but the first.
 const HUGE_HEAP: &str = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=16777216:\
@@ -63,11 +65,11 @@ pub fn die_with_parent() {
 /// library already. Gates, shards and bots touch a few pages for each player and packet, and the processor's TLB
 /// holds only about 2,000. The C library can ask for huge pages, but must be told before the program starts.
 pub fn start_again_with_huge_pages() {
-    if cfg!(not(target_env = "gnu")) || std::env::var_os(TUNABLES).is_some() {
+    let settings = [(TUNABLES, HUGE_HEAP), (HAS_STARTED_AGAIN, "1")];
+    if cfg!(not(target_env = "gnu")) || settings.iter().any(|(name, _)| std::env::var_os(name).is_some()) {
         return;
     }
-    let again =
-        |program| Command::new(program).args(std::env::args_os().skip(1)).env(TUNABLES, HUGE_HEAP).exec();
+    let again = |program| Command::new(program).args(std::env::args_os().skip(1)).envs(settings).exec();
     let error = std::env::current_exe().map_or_else(|error| error, again);
     tracing::warn!("cannot start again with huge pages, so each player will cost more: {error}");
 }

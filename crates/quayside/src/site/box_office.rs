@@ -1,4 +1,4 @@
-//! Stands in for an operator's login service: it gives anybody a ticket, and tells them the way in.
+//! Stands in for an operator's login service: it gives a visitor any ticket that they ask for, and tells them the way in.
 
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use quayside_wire::{
 use quayside_world::{Bounds, Place, PlayerRole};
 use serde::{Deserialize, Deserializer, de};
 use serde_json::Value;
+use subtle::ConstantTimeEq;
 
 use super::{Reply, Request, Route};
 use crate::admission::WayIn;
@@ -27,6 +28,8 @@ pub struct BoxOffice {
     stage_door: Bounds,
     /// The address of the page that plays the broadcast.
     broadcast: Option<&'static str>,
+    /// Without one it serves anybody.
+    token: Option<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -56,7 +59,7 @@ impl BoxOffice {
         let landing = config.venue.zone("pit").map_or(config.venue.bounds(), middle_third);
         let issuer = keys::ticket_issuer(config)?;
         let stage_door = config.venue.zone("stage").unwrap_or(landing);
-        Ok(BoxOffice { issuer, config: config.clone(), landing, stage_door, broadcast: None })
+        Ok(BoxOffice { issuer, config: config.clone(), landing, stage_door, broadcast: None, token: None })
     }
 
     pub fn with_entrances(self, landing: Bounds, stage_door: Bounds) -> BoxOffice {
@@ -65,6 +68,10 @@ impl BoxOffice {
 
     pub fn with_broadcast(self, page: &'static str) -> BoxOffice {
         BoxOffice { broadcast: Some(page), ..self }
+    }
+
+    pub fn only_for_the_operator(self, token: &str) -> BoxOffice {
+        BoxOffice { token: Some(token.into()), ..self }
     }
 
     fn admit(&self, request: &[u8]) -> Result<Reply, String> {
@@ -124,6 +131,10 @@ impl Route for BoxOffice {
     fn answer(&self, request: &Request) -> Option<Reply> {
         let refuse = |flaw| Reply::text(400, &format!("No ticket was given: {flaw}."));
         let is_ours = request.is_post() && request.path == "/api/admission";
-        is_ours.then(|| self.admit(&request.body).unwrap_or_else(refuse))
+        let is_shown = |token: &String| request.bearer().as_bytes().ct_eq(token.as_bytes()).into();
+        is_ours.then(|| match self.token.as_ref().is_none_or(is_shown) {
+            true => self.admit(&request.body).unwrap_or_else(refuse),
+            false => Reply::text(401, "A ticket takes the token in this world's keys/operator.token."),
+        })
     }
 }

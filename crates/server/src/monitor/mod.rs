@@ -6,6 +6,7 @@
 pub mod access;
 mod ask;
 mod console_cache;
+mod disk_watch;
 mod machine;
 mod metrics;
 mod routes;
@@ -29,6 +30,7 @@ pub(crate) use self::ask::Outgoing;
 pub use self::ask::{Monitors, Refused};
 use self::console_cache::ConsoleCache;
 pub use self::console_cache::StatusReport;
+pub(crate) use self::disk_watch::Watched;
 pub use self::machine::{Machine, Space};
 use self::metrics::Metrics;
 pub use self::routes::OPEN_METRICS;
@@ -260,6 +262,11 @@ impl Monitor {
             let lag = vitals.note(now.unwrap_or_default(), event);
             self.metrics.count(event, lag);
         }
+    }
+
+    /// For a worker whose every job is for the part's own disk.
+    pub fn watch_disk<W>(&self, worker: W) -> Watched<W> {
+        self.vitals().disk.watch(worker)
     }
 
     pub fn note_editions(&self, editions: &keys::Editions) {

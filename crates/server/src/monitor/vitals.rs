@@ -13,6 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::console_cache::ConsoleCache;
+use super::disk_watch::DiskWatch;
 use super::machine::Machine;
 use super::timings::Timings;
 use super::touch::{Connectivity, OUT_OF_TOUCH};
@@ -96,7 +97,7 @@ pub struct Status {
     pub copy_trouble: Option<String>,
     /// For an archive: why it cannot add to the broadcast.
     pub broadcast_trouble: Option<String>,
-    /// For a log replica or an archive: its disk is full or failing.
+    /// For a log replica or an archive: its disk is full or failing. So is a replica's that hangs.
     pub disk_refuses: bool,
     /// For a director: how the show's own rules do, if it has any.
     #[serde(default)]
@@ -135,6 +136,7 @@ impl Status {
 pub(super) struct Vitals {
     pub console_cache: ConsoleCache,
     pub status: Status,
+    pub disk: DiskWatch,
     /// For a gate.
     pub touch: Option<Connectivity>,
     /// When a control replica last told it the time, which every part asks each second.
@@ -229,8 +231,10 @@ impl Vitals {
         let ticket_time = time.map(|_| Time(now.0.saturating_add_signed(self.wall_offset.micros)));
         let has_expired = self.certificate_ends.is_some_and(|ends| ticket_time > Some(ends));
         let cluster_state = self.console_cache.cluster_state.as_deref();
+        let disk_refuses = self.status.disk_refuses || self.disk.longest_wait() > HUNG_AFTER;
         Status {
             healthy,
+            disk_refuses,
             going: self.status.going || self.claims.back().is_some_and(|&ends| Instant::now() < ends),
             awaited_ms: awaited.map(|awaited| awaited.as_micros() as f64 / 1000.0),
             cut_off: self.touch.as_ref().and_then(lack).or(has_expired.then(|| EXPIRED.into())),
@@ -252,7 +256,7 @@ impl Vitals {
             cpu_s: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))
                 .unwrap_or_default()
                 .as_secs_f64(),
-            ready: healthy && self.status.ready && !self.status.unproven && !self.status.disk_refuses,
+            ready: healthy && self.status.ready && !self.status.unproven && !disk_refuses,
             worst_lag_ms: worst.map(|worst| worst.as_micros() as f64 / 1000.0),
             bodies: owned.map(|(bodies, _)| bodies).sum(),
             ..self.status.clone()

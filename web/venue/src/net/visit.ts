@@ -29,13 +29,30 @@ function playerIn(text: string): number | string | undefined {
 /** The login service has said what is wrong with the visit, so asking again will not help. */
 export class Refusal extends Error {}
 
+/** The console, at the same site, keeps it under this name too. */
+const TOKEN = "quayside-operator-token";
+
+/** For a server that gives tickets only to its operator. A link may bring the token after its `#`. */
+function askForToken(why: string): void {
+  const token = location.hash.slice(1) || prompt(why);
+  history.replaceState(null, "", location.pathname + location.search);
+  if (!token) throw new Refusal(why);
+  // A header cannot hold every character, and a token has none that this changes.
+  sessionStorage.setItem(TOKEN, encodeURI(token.trim()));
+}
+
 /** Asks the server of this page. It may add the address of the page that plays the broadcast. */
 export async function askForAdmission(visit: Visit): Promise<Admission & { broadcast?: string }> {
   const number = recall("number") ?? keep("number", crypto.getRandomValues(new Uint32Array(1))[0]!);
-  const response = await fetch("/api/admission", {
-    method: "POST",
-    body: JSON.stringify({ number, ...visit }),
-  });
+  const ask = (headers = {}) =>
+    fetch("/api/admission", { method: "POST", headers, body: JSON.stringify({ number, ...visit }) });
+  const askWithToken = () => ask({ Authorization: `Bearer ${sessionStorage.getItem(TOKEN) ?? ""}` });
+  let response = await ask();
+  if (response.status === 401) response = await askWithToken();
+  while (response.status === 401) {
+    askForToken(await response.text());
+    response = await askWithToken();
+  }
   if (!response.ok) throw new (response.status === 400 ? Refusal : Error)(await response.text());
   return response.json();
 }

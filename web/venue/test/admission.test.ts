@@ -1,0 +1,37 @@
+import { afterEach, expect, test, vi } from "vitest";
+import { askForAdmission, Refusal, visitIn } from "../src/net/visit.js";
+
+afterEach(() => void vi.unstubAllGlobals());
+
+/** A page at a server that asks for `token`, if there is one. Its visitor types `answers`, and then cancels. */
+function open(token: string | undefined, hash: string, answers: string[]) {
+  const [kept, sent] = [new Map<string, string>(), [] as (string | undefined)[]];
+  const location = { hash, pathname: "/venue/", search: "?name=Ada" };
+  vi.stubGlobal("location", location);
+  vi.stubGlobal("history", { replaceState: () => (location.hash = "") });
+  vi.stubGlobal("sessionStorage", { getItem: kept.get.bind(kept), setItem: kept.set.bind(kept) });
+  vi.stubGlobal("prompt", () => answers.shift() ?? null);
+  vi.stubGlobal("fetch", async (_: string, { headers }: RequestInit) => {
+    const shown = new Headers(headers).get("Authorization") ?? undefined;
+    sent.push(shown);
+    const isLetIn = !token || shown === `Bearer ${token}`;
+    return isLetIn ? Response.json({ ticket: "t" }) : new Response("Show the token.", { status: 401 });
+  });
+  return { location, sent, ask: () => askForAdmission(visitIn(new URLSearchParams())) };
+}
+
+test("a token in the link gets tickets, and leaves the address", async () => {
+  const { location, ask } = open("abc", "#abc", []);
+  expect([await ask(), location.hash, await ask()]).toEqual([{ ticket: "t" }, "", { ticket: "t" }]);
+});
+
+test("a visitor is asked until the token is right, or they give up", async () => {
+  expect(await open("abc", "#old", ["“abc”", " abc\n"]).ask()).toEqual({ ticket: "t" });
+  await expect(open("abc", "", ["guess"]).ask()).rejects.toThrow(Refusal);
+});
+
+test("a login service that asks for no token is sent none", async () => {
+  const { sent, ask } = open(undefined, "#abc", []);
+  await ask();
+  expect(sent).toEqual([undefined]);
+});

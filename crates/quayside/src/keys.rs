@@ -20,6 +20,7 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        quayside_server::change::finish_earlier_change(&self.config)?;
         let config = Config::load(&self.config)?;
         bundles::check_holds_only_copies(&config)?;
         keys::replace(&config, &self.replace)?;

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -108,18 +109,22 @@ fn place_in_line(config: &Config, part: Address, me: &Spare) -> Option<u32> {
 pub struct Roster {
     /// Those that have moved, with their new posts.
     changes: Receiver<(Address, Post)>,
+    /// The launcher's, which a `change` may replace.
+    file: Arc<Mutex<Config>>,
     machine: MachineId,
 }
 
 impl Roster {
     /// `config` must be [at home](Config::at_home).
-    pub fn watch(mut config: Config, machine: MachineId) -> Roster {
-        let (tell, changes) = mpsc::channel();
+    pub fn watch(config: Config, machine: MachineId) -> Roster {
+        let ((tell, changes), file) = (mpsc::channel(), Arc::new(Mutex::new(config.clone())));
+        let latest = file.clone();
         let (mut vacancies, mut told) = (Vacancies::default(), config.moves());
         let home = config.home.clone().expect("it is at home");
         thread::spawn(move || {
             loop {
                 thread::sleep(LOOK_EVERY);
+                let mut config = latest.lock().expect("no holder panics").clone();
                 let mut look = || {
                     config.follow(&Moves::read(&home)?);
                     let me = config.spares.iter().find(|spare| spare.machine == machine);
@@ -147,11 +152,16 @@ impl Roster {
                 }
             }
         });
-        Roster { changes, machine }
+        Roster { changes, file, machine }
     }
 
     /// Says what has come or gone.
     pub fn tend(&self, supervisor: &mut Supervisor) -> Vec<String> {
+        let mut file = self.file.lock().expect("no holder panics");
+        if *file != supervisor.launcher.config {
+            file.clone_from(&supervisor.launcher.config);
+        }
+        drop(file);
         let apply = |(part, post): (Address, Post)| {
             // A part reads its post as it starts.
             let (ran, runs) = (supervisor.dismiss(part), post.machine == self.machine);
@@ -170,6 +180,7 @@ impl Roster {
 mod tests {
     use super::*;
     use crate::config::{Ports, Size};
+    use crate::launcher::{Home, Launcher};
 
     /// Three machines in the zones a, b and c, and spares in these.
     fn cluster(spares: &str) -> Config {
@@ -228,6 +239,25 @@ mod tests {
             config.parts[&part].is_pending
         });
         assert_eq!(is_pending, [true, true, false]);
+    }
+
+    #[test]
+    fn a_roster_goes_by_the_file_that_a_change_has_given_its_machine() {
+        let top = tempfile::tempdir().unwrap();
+        let home = Home(top.path().into());
+        takes_over(cluster("c"), 0, 2).unwrap().1.moves().save(&home.0).unwrap();
+        // The moves say nothing of parts at these addresses.
+        let mut earlier = cluster("");
+        earlier.parts.values_mut().for_each(|post| post.inner.insert_str(0, "earlier-"));
+        let roster = Roster::watch(earlier.at_home(&home.0).unwrap(), MachineId(2));
+        let later = Config { home: Some(home.0.clone()), ..cluster("") };
+        let parts = Vec::from_iter(later.parts_on(MachineId(2)));
+        let mut supervisor = Supervisor::new(Launcher::new("none".as_ref(), later, home.clone()), parts);
+        let hears = |_| {
+            thread::sleep(LOOK_EVERY / 10);
+            roster.tend(&mut supervisor).contains(&"control-2 has moved to machine 3.".into())
+        };
+        assert!((0..1200).any(hears));
     }
 
     #[test]

@@ -16,6 +16,9 @@ const PAGE_NUMBERS: u32 = 32;
 /// then waits for an answer until a page is forgotten.
 pub const MOST_PAGES: usize = 256;
 
+/// No gate lets a player make more inputs than this in the minute for which answers are promised.
+const MOST_IN_A_MINUTE: usize = 60 * 60 + 300;
+
 const UNANSWERED: u16 = 0;
 const REFUSALS: [Refusal; 3] = [Refusal::Late, Refusal::Early, Refusal::Absent];
 const FIRST_TICK_CODE: u16 = 1 + REFUSALS.len() as u16;
@@ -75,6 +78,25 @@ impl AnswerWindow {
             Some((page, code @ FIRST_TICK_CODE..)) => Some(Answer::Accepted(page.tick(code))),
             Some((_, code)) => Some(Answer::Refused(REFUSALS[usize::from(code) - 1])),
         }
+    }
+
+    /// For the next generation, which keeps every answer for a minute more. So this leaves out those that more than a
+    /// minute's worth have followed. Otherwise switches in a row would fill the window, and its player would get no answer.
+    pub fn handed_on(&self) -> AnswerWindow {
+        let mut window = self.clone();
+        if self.pages.len() * PAGE_NUMBERS as usize > MOST_IN_A_MINUTE {
+            let mut later = 0;
+            let last_stale = self.pages.iter().rposition(|page| {
+                let is_stale = later >= MOST_IN_A_MINUTE;
+                later += page.codes.iter().filter(|&&code| code != UNANSWERED).count();
+                is_stale
+            });
+            if let Some(at) = last_stale {
+                window.floor = self.floor.max(InputNumber((self.pages[at].key + 1) * PAGE_NUMBERS - 1));
+                window.pages.drain(..=at);
+            }
+        }
+        window
     }
 
     /// The same answers, as if a shard had given them all as it opened.

@@ -160,7 +160,7 @@ impl ShardState {
             summary_is_due: _,
         } = self;
         for (body, Account { answer_window, reach: _, closed: _, active: _, touched: _ }) in accounts.iter() {
-            answered.windows.insert(body, answer_window.clone());
+            answered.windows.insert(body, answer_window.handed_on());
         }
         answered.fences.extend(fences);
     }

@@ -148,3 +148,45 @@ impl Answered {
         )
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::Refusal;
+
+    use super::*;
+    use crate::encode;
+
+    #[test]
+    fn generations_in_a_row_keep_a_minutes_answers_and_leave_room_for_the_next_minutes() {
+        let layout = Layout { shards: 1, replicas: 3, directors: 3, archives: 3 };
+        let (body, shard, late) = (BodyId(1), ShardId(0), Answer::Refused(Refusal::Late));
+        let (mut answered, mut ahead, mut last) = (Answered::default(), Answered::default(), 0);
+        // Each runs for half a minute, at 60 inputs a second.
+        for _ in 0..10 {
+            let mut remains = ShardRemains::starting_at(None).unwrap();
+            let mut apply = |batch: Batch| {
+                remains.follow(&[Entry { index: 1, term: 1, data: encode(&batch).into() }]).unwrap();
+                let mut answered = Answered::default();
+                remains.hand_on(&mut answered);
+                answered
+            };
+            let inherited = ahead.ahead(layout, shard).into_iter();
+            inherited.chain(answered.batches_after(&ahead, layout, shard)).for_each(|it| _ = apply(it));
+            [ahead, answered] = [1700, 100].map(|count| {
+                let refused =
+                    (last + 1..=last + count).map(|it| (body, InputNumber(it), Refusal::Late)).collect();
+                last += count;
+                apply(Batch { refused, ..Batch::default() })
+            });
+
+            assert!(answered.windows[&body].pages_left() * 32 >= 70 * 60, "no room after {last} inputs");
+            for number in 1..=last {
+                let answer = answered.answer(body, InputNumber(number)).unwrap();
+                assert!(
+                    answer == late || answer == Answer::TooOldToTell && last - number >= 3900,
+                    "{number}"
+                );
+            }
+        }
+    }
+}

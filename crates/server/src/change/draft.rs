@@ -1,22 +1,30 @@
 //! The operator's own file and keys, as they are to be after a change. They are synced before any machine hears of it, so
 //! that a new authority's key outlives a command that is killed.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use super::orders::Change;
-use super::staging::{Staging, adopt, adopt_keys, is_a_members, unless_absent};
+use super::programs::sha256;
+use super::staging::{Staging, adopt, adopt_keys, is_a_members, unless_absent, unused};
 use crate::files::Files;
 use crate::launcher::Home;
 use crate::{Config, keys};
+
+/// The SHA-256 of each file that the draft is to replace, as it was when the draft was written, by its name in the draft.
+const ORIGINALS: &str = "originals.json";
+/// It is there once the operator's files have been brought up to date. They may have been edited since.
+const ADOPTED: &str = "adopted";
 
 pub struct Draft(Staging);
 
 /// Whether a `change` was begun from this file, and has not ended or was killed.
 pub fn has_unfinished_draft(config: &Path) -> bool {
-    Draft::beside(config).change().is_some()
+    let draft = Draft::beside(config);
+    draft.change().is_some() && !draft.path(ADOPTED).exists()
 }
 
 impl Draft {
@@ -29,7 +37,11 @@ impl Draft {
     }
 
     fn label(&self) -> PathBuf {
-        self.0.0.0.join("change.json")
+        self.path("change.json")
+    }
+
+    fn path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.0.0.0.join(name)
     }
 
     pub fn change(&self) -> Option<Change> {
@@ -45,28 +57,116 @@ impl Draft {
         new_authority: bool,
     ) -> anyhow::Result<()> {
         self.discard()?;
+        Files::real().create_dir(&self.0.0.0.with_file_name(""))?;
         DirBuilder::new().mode(0o700).recursive(true).create(self.keys())?;
-        let is_inner = |key: &Path| {
-            is_a_members(key) || [keys::AUTHORITY, keys::AUTHORITY_KEY].iter().any(|it| key.ends_with(it))
-        };
-        for key in
-            Files::real().list(&config.keys_folder())?.iter().filter(|key| is_inner(key) && !new_authority)
-        {
-            fs::copy(key, self.keys().join(key.file_name().expect("it was listed")))?;
+        let mut originals = BTreeMap::new();
+        for (name, file) in replaced(&config.path, &config.keys_folder())? {
+            originals.insert(name.clone(), sha256(&file)?);
+            if name.starts_with("keys") && !new_authority {
+                fs::copy(file, self.path(name))?;
+            }
         }
+        fs::write(self.path(ORIGINALS), serde_json::to_vec(&originals)?)?;
         keys::make_certificates(config, &self.keys(), &[])?;
         fs::write(self.0.0.config(), text)?;
         self.0.sync()?;
         Ok(Files::real().replace(&self.label(), &serde_json::to_vec(change)?)?)
     }
 
-    pub fn adopt(&self, config: &Path, keys: &Path) -> io::Result<()> {
+    /// Does nothing if that has been done. A file that was edited after the draft was written is kept under another name,
+    /// which this gives.
+    pub fn adopt(&self, config: &Path, keys: &Path) -> io::Result<Vec<PathBuf>> {
+        if self.path(ADOPTED).try_exists()? {
+            return Ok(Vec::new());
+        }
+        let originals: BTreeMap<PathBuf, String> = serde_json::from_slice(&fs::read(self.path(ORIGINALS))?)?;
+        let mut kept = Vec::new();
+        for (name, file) in replaced(config, keys)? {
+            // With `up`, the command and the supervisor both do this, and the other may have removed it.
+            let Ok(hash) = sha256(&file) else { continue };
+            if originals.get(&name) != Some(&hash) && sha256(&self.path(name)).ok() != Some(hash) {
+                let aside = unused(file.with_added_extension("edited"));
+                adopt(&file, &aside)?;
+                tracing::warn!(
+                    "{} was edited during a change, and is kept as {}",
+                    file.display(),
+                    aside.display()
+                );
+                kept.push(aside);
+            }
+        }
         adopt_keys(&self.keys(), keys)?;
-        adopt(&self.0.0.config(), config)
+        adopt(&self.0.0.config(), config)?;
+        unless_absent(Files::real().replace(&self.path(ADOPTED), &[])).map(|()| kept)
     }
 
     pub fn discard(&self) -> io::Result<()> {
         unless_absent(fs::remove_file(self.label()))?;
         self.0.discard()
+    }
+}
+
+/// The operator's files that a draft replaces, each after its name in the draft.
+fn replaced(config: &Path, keys: &Path) -> io::Result<Vec<(PathBuf, PathBuf)>> {
+    let is_inner = |key: &PathBuf| {
+        is_a_members(key) || [keys::AUTHORITY, keys::AUTHORITY_KEY].iter().any(|it| key.ends_with(it))
+    };
+    let named = |key: PathBuf| (Path::new("keys").join(key.file_name().expect("it was listed")), key);
+    let keys = Files::real().list(keys)?.into_iter().filter(is_inner).map(named);
+    Ok(keys.chain([("cluster.toml".into(), config.into())]).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::{Ports, Size};
+
+    /// For two shards in place of one.
+    fn drafted(folder: &Path) -> (Config, Draft) {
+        let size = Size { nodes: 3, gates: 2, gate_threads: None, shards: 1, machines: 3 };
+        let mut config = Config::new(folder.join("show.toml"), size.layout());
+        config.place(size, Ports::on_hosts(&["a", "b", "c"].map(String::from), 7000)).unwrap();
+        config.save().and_then(|()| keys::make_missing(&config)).unwrap();
+        let (mut new, draft) = (config.clone(), Draft::beside(&config.path));
+        new.lay_out_anew(Some(2), None).unwrap();
+        let (what, program, voters, longest_stop) = Default::default();
+        let change = Change { id: 1, what, switches: true, program, voters, longest_stop };
+        draft.write(&change, &new, &toml::to_string(&new).unwrap(), false).unwrap();
+        (config, draft)
+    }
+
+    /// Gives the file and the key as they then are.
+    fn edit(config: &Config) -> [Vec<u8>; 2] {
+        let config = Config { capacity: Some(50), ..Config::load(&config.path).unwrap() };
+        config.save().and_then(|()| keys::replace(&config, &["gate-0".parse().unwrap()])).unwrap();
+        read(&config, "")
+    }
+
+    fn read(config: &Config, ending: &str) -> [Vec<u8>; 2] {
+        ["show.toml", "keys/gate-0.pem"].map(|it| fs::read(config.beside(format!("{it}{ending}"))).unwrap())
+    }
+
+    #[test]
+    fn what_is_edited_after_a_draft_has_been_taken_up_stays() {
+        let top = tempfile::tempdir().unwrap();
+        let (config, draft) = drafted(top.path());
+        assert!(has_unfinished_draft(&config.path));
+        assert_eq!(draft.adopt(&config.path, &config.keys_folder()).unwrap().len(), 0);
+        let edited = edit(&config);
+        assert_eq!(draft.adopt(&config.path, &config.keys_folder()).unwrap().len(), 0);
+        assert!(read(&config, "") == edited && !has_unfinished_draft(&config.path));
+    }
+
+    #[test]
+    fn what_is_edited_before_that_is_kept_beside_it_and_named() {
+        let top = tempfile::tempdir().unwrap();
+        let (config, draft) = drafted(top.path());
+        let edited = edit(&config);
+        let mut kept = draft.adopt(&config.path, &config.keys_folder()).unwrap();
+        kept.sort();
+        let names = ["keys/authority.pem.edited", "keys/gate-0.pem.edited", "show.toml.edited"];
+        assert_eq!(kept, names.map(|it| config.beside(it)));
+        assert!(read(&config, ".edited") == edited);
+        assert_eq!(Config::load(&config.path).unwrap().layout.shards, 2);
     }
 }

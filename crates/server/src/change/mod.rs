@@ -17,9 +17,10 @@ mod staging;
 
 pub(crate) use self::agent::stand_while_halted;
 pub use self::agent::{Agent, SWITCHED, Turn};
-pub use self::conductor::{Conductor, LONGEST_STOP_S, Step, Wish};
+pub use self::conductor::{Conductor, LONGEST_STOP_S, Step, Wish, finish_earlier_change};
 pub use self::decision::Outcome;
 pub use self::draft::has_unfinished_draft;
 pub use self::ledger::{Account, last_change};
 pub use self::programs::start_again;
+pub(crate) use self::staging::adopt;
 pub use self::staging::check_here;

@@ -150,7 +150,7 @@ impl Staging {
     }
 }
 
-fn unused(mut path: PathBuf) -> PathBuf {
+pub fn unused(mut path: PathBuf) -> PathBuf {
     while path.exists() {
         path.as_mut_os_string().push("+");
     }

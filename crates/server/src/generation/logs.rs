@@ -1,4 +1,4 @@
-//! One replica's log, read from its folder without a change to it. The replica may be running.
+//! One replica's log, read from its folder without a change to it. The replica may be running: see [`Log::read_running`].
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::symlink;
@@ -42,6 +42,15 @@ impl Log {
     /// `view` is a folder for it to make and remove. The asker `has` a log that ends there, and gets only the rest if this
     /// one has that entry too, and nothing if this one is no longer.
     pub fn read(format: Format, folder: &Path, view: &Path, has: Option<End>) -> io::Result<Log> {
+        Log::read_as(format, folder, view, has, false)
+    }
+
+    /// The same, while its replica writes to it. Its last writes may be missing, and damage to those is not noticed.
+    pub fn read_running(folder: &Path, view: &Path, has: Option<End>) -> io::Result<Log> {
+        Log::read_as(Format::CURRENT, folder, view, has, true)
+    }
+
+    fn read_as(format: Format, folder: &Path, view: &Path, has: Option<End>, runs: bool) -> io::Result<Log> {
         if !folder.try_exists()? {
             return Ok(Log::default());
         }
@@ -52,7 +61,7 @@ impl Log {
             {
                 symlink(file, view.join(file.file_name().expect("it was listed")))?;
             }
-            Log::of(EngineDisk::open_as(format, view)?, has)
+            Log::of(EngineDisk::open_as(format, view, runs)?, has)
         };
         let log = read();
         fs::remove_dir_all(view).and(log)
@@ -99,6 +108,11 @@ impl Log {
         Ok(remains.read(Group::Control, self.snapshot.as_ref(), &self.entries)?)
     }
 
+    /// For a shard's: whether it ends before what has been read `so_far`.
+    pub fn is_behind(&self, so_far: &Option<ShardRemains>) -> bool {
+        so_far.as_ref().is_some_and(|it| self.end() < (it.end().term, it.end().index))
+    }
+
     /// For a shard's: brings what has been read `so_far` to this log's end. Two logs that share an entry are the same up to it.
     pub fn continuing<'a>(&self, so_far: &'a mut Option<ShardRemains>) -> anyhow::Result<&'a ShardRemains> {
         if self.after.is_none() {
@@ -140,5 +154,68 @@ impl Log {
             marks: marks.collect(),
             recovered,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+    use quayside_log::Write;
+
+    use super::*;
+    use crate::tests::storage::CHILDREN;
+
+    fn entry(index: u64) -> Entry {
+        Entry { index, term: 1, data: vec![index as u8 | 1; 100].into() }
+    }
+
+    fn append(disk: &mut EngineDisk, index: u64) {
+        disk.write(&Write { entries: vec![entry(index)], ..Write::default() }).unwrap()
+    }
+
+    #[test]
+    fn a_log_that_grows_while_it_is_read_is_not_taken_for_damaged() {
+        let (_no_children, top) = (CHILDREN.read(), tempfile::tempdir().unwrap());
+        let (folder, view, written) = (top.path().join("log"), top.path().join("view"), AtomicU64::new(0));
+        // All of it fits one file.
+        let mut disk = EngineDisk::with_files_of(16 << 20, &Files::unsynced(), &folder).unwrap();
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                for index in 1..=3000 {
+                    append(&mut disk, index);
+                    written.store(index, SeqCst);
+                    std::thread::sleep(std::time::Duration::from_micros(100));
+                }
+            });
+            while !writer.is_finished() {
+                let least = written.load(SeqCst);
+                let log = Log::read_running(&folder, &view, None).unwrap();
+                assert!(log.end().1 >= least);
+                assert_eq!(log.entries, Vec::from_iter((1..=log.end().1).map(entry)));
+            }
+        });
+    }
+
+    /// What a reader finds who comes to the log's end, and looks on after more writes.
+    #[test]
+    fn writes_beyond_the_end_are_damage_only_if_the_replica_is_halted_or_had_synced_them() {
+        let (_no_children, top) = (CHILDREN.read(), tempfile::tempdir().unwrap());
+        let (folder, view) = (top.path().join("log"), top.path().join("view"));
+        let mut disk = EngineDisk::open(&Files::unsynced(), &folder).unwrap();
+        let notes =
+            [1, 2, 3, 4].map(|index| (append(&mut disk, index), fs::read(folder.join("synced")).unwrap()).1);
+        let end = |nth: usize| u64::from_le_bytes(notes[nth][8..16].try_into().unwrap()) as usize;
+        let files = Files::real().list(&folder).unwrap();
+        let file = files.iter().find(|it| it.extension().is_some_and(|it| it == "raftlog")).unwrap();
+        let mut bytes = fs::read(file).unwrap();
+        bytes[end(0)..end(1)].fill(0);
+        fs::write(file, bytes).unwrap();
+
+        let error = |read: io::Result<Log>| read.err().map(|it| it.kind());
+        assert_eq!(error(Log::read_running(&folder, &view, None)), Some(io::ErrorKind::InvalidData));
+        fs::write(folder.join("synced"), &notes[0]).unwrap();
+        assert_eq!(Log::read_running(&folder, &view, None).unwrap().entries, [entry(1)]);
+        assert_eq!(error(Log::read(Format::CURRENT, &folder, &view, None)), Some(io::ErrorKind::InvalidData));
     }
 }

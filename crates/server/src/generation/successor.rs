@@ -76,6 +76,8 @@ impl Successor {
                 let read =
                     log.convert(format, group).map_err(anyhow::Error::from).and_then(|()| match group {
                         Group::Control => log.tell(&mut remains),
+                        // Its replica is behind the one that was read last time.
+                        Group::Shard(_) if log.is_behind(&shard) => Ok(()),
                         Group::Shard(_) => log.continuing(&mut shard).map(drop),
                     });
                 read.with_context(|| format!("cannot read the log of {group}"))
@@ -173,6 +175,30 @@ mod tests {
             (part, Log::read(quayside_formats::Format::CURRENT, &folder, &view, None).unwrap())
         };
         config.parts.keys().filter(|part| matches!(part, Address::Log(..))).map(read).collect()
+    }
+
+    #[test]
+    fn a_replica_that_is_behind_the_one_that_was_followed_so_far_changes_nothing() {
+        let (_no_children, scratch) = (CHILDREN.read(), tempfile::tempdir().unwrap());
+        let size = Size { nodes: 3, gates: 2, gate_threads: None, shards: 1, machines: 3 };
+        let mut config = Config::new("cluster.toml".into(), size.layout());
+        config.place(size, Ports::on_hosts(&["a", "b", "c"].map(String::from), 7000)).unwrap();
+        let (scratch, replica) = (scratch.path(), "shard0-0".parse().unwrap());
+        let Address::Log(shard, _) = replica else { unreachable!() };
+        let mut successor = Successor::new(scratch, config.layout, config.layout);
+        let halted = logs(&config, &scratch.join("old"), Tick(100));
+        let one_of_each = |name| {
+            let mut logs = logs(&config, &scratch.join(name), Tick(100));
+            logs.retain(|part, _| matches!(part, Address::Log(_, ReplicaId(0))));
+            logs
+        };
+        successor.follow(one_of_each("first")).unwrap();
+
+        let (mut next, (term, index)) = (one_of_each("next"), successor.has(shard).unwrap());
+        next.insert(replica, Log { after: Some((term, index - 1)), ..Log::default() });
+        successor.follow(next).unwrap();
+        assert_eq!(successor.has(shard), Some((term, index)));
+        successor.finish(halted, [""; 2]).unwrap();
     }
 
     #[test]

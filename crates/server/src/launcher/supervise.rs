@@ -10,6 +10,7 @@ use quayside_cluster::Address;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::{Launcher, STOP_WITHIN, Signal, sims_last};
+use crate::keys::{Editions, edition_held};
 use crate::misuse;
 use crate::shell::DRAIN_WITHIN;
 
@@ -45,6 +46,9 @@ pub struct Supervisor {
     /// None if a show was under way by then.
     began: Option<Instant>,
     next_start: BTreeMap<Address, Instant>,
+    /// Of the key with which each part last started.
+    editions: BTreeMap<Address, u32>,
+    keys_read: Instant,
 }
 
 impl Supervisor {
@@ -55,13 +59,15 @@ impl Supervisor {
             restarts_the_dead: true,
             began: Some(now),
             next_start: parts.into_iter().map(|part| (part, now)).collect(),
+            editions: BTreeMap::new(),
+            keys_read: now,
         }
     }
 
     /// Starts whatever is not running, and says what has died. It fails if a part finds fault with its
     /// configuration at the outset, as starting it again would not help.
     pub fn tend(&mut self) -> anyhow::Result<Vec<String>> {
-        let mut news = Vec::new();
+        let mut news = self.end_the_shut_out();
         for (part, status) in self.launcher.reap() {
             if !self.next_start.contains_key(&part) {
                 continue;
@@ -78,6 +84,8 @@ impl Supervisor {
         for (part, next_start) in sims_last(&mut self.next_start) {
             if *next_start <= now && self.launcher.child(part).is_none() {
                 *next_start = now + RESTART_EVERY;
+                self.editions
+                    .insert(part, edition_held(&self.launcher.config.keys_folder(), part).unwrap_or(1));
                 match self.launcher.start(part) {
                     // To give up would end the parts that still run.
                     Err(error) if !is_at_the_outset => news.push(format!("{error:#}")),
@@ -86,6 +94,25 @@ impl Supervisor {
             }
         }
         Ok(news)
+    }
+
+    /// A part takes up a new key only when it starts. Once its own machine shuts its old one out, it is of no use until then.
+    fn end_the_shut_out(&mut self) -> Vec<String> {
+        if !self.restarts_the_dead || self.keys_read.elapsed() < RESTART_EVERY {
+            return Vec::new();
+        }
+        self.keys_read = Instant::now();
+        let folder = self.launcher.config.keys_folder();
+        let latest = Editions::read(&folder).unwrap_or_default();
+        let is_replaced = |&part: &Address, used: &mut u32| {
+            *used < latest.of(part) && edition_held(&folder, part) >= Some(latest.of(part))
+        };
+        let replaced = self.editions.extract_if(.., is_replaced).map(|(part, _)| part);
+        let end = |part| {
+            self.launcher.signal(part, Signal::INT);
+            format!("{part} has a new key, and is started again")
+        };
+        replaced.filter(|&part| self.launcher.child(part).is_some()).map(end).collect()
     }
 
     pub fn add(&mut self, part: Address) {

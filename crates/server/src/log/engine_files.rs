@@ -49,6 +49,8 @@ pub struct EngineFiles {
     failed_read: Failure,
     /// How far the log is known to have been synced before this start.
     synced: Position,
+    /// Another process is appending to the log.
+    is_growing: bool,
     /// Where the last write ended.
     written: Arc<Mutex<Position>>,
     /// Where the space ends that was last taken in advance.
@@ -57,12 +59,16 @@ pub struct EngineFiles {
 
 impl EngineFiles {
     pub fn new(files: Files) -> EngineFiles {
-        let (failed_sync, failed_read, synced, written, allocated) = Default::default();
-        EngineFiles { files, failed_sync, failed_read, synced, written, allocated }
+        let (failed_sync, failed_read, synced, is_growing, written, allocated) = Default::default();
+        EngineFiles { files, failed_sync, failed_read, synced, is_growing, written, allocated }
     }
 
     pub fn synced_to(self, synced: Position) -> EngineFiles {
         EngineFiles { synced, ..self }
+    }
+
+    pub fn growing(self, is_growing: bool) -> EngineFiles {
+        EngineFiles { is_growing, ..self }
     }
 
     pub fn written(&self) -> Position {
@@ -150,11 +156,14 @@ impl Handle for EngineFile {
     /// Called only at a start, with the offset of a write that does not check out.
     fn truncate(&self, offset: usize) -> io::Result<()> {
         self.system.failed_read.check()?;
-        let mut tail = vec![0; self.file_size()?.saturating_sub(offset)];
-        self.file.read_at(&mut tail, offset as u64)?;
+        let is_torn = || {
+            let mut tail = vec![0; self.file_size()?.saturating_sub(offset)];
+            self.file.read_at(&mut tail, offset as u64).map(|()| may_be_torn(&tail, offset))
+        };
         let synced = self.system.synced;
         let was_synced = self.number == Some(synced.file) && (offset as u64) < synced.offset;
-        if !self.is_newest || was_synced || !may_be_torn(&tail, offset) {
+        // In a log that grows, whole writes may have come since the engine found its end here.
+        if !self.is_newest || was_synced || !(self.system.is_growing || is_torn()?) {
             let what = format!("a write at byte {offset} of a file is damaged, and it was once whole");
             return Err(io::Error::new(io::ErrorKind::InvalidData, what));
         }

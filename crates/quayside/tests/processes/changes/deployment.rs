@@ -20,6 +20,7 @@ use crate::show::{Player, assert_history_holds};
 use crate::{PROGRAM, Turn, processes_in, take_turn, wait_until};
 
 const CROWD: u64 = 40;
+const FAULTS: &str = "faults.so";
 
 /// Whether a change went back only because something was silent for 2 s, as anything may be on a busy computer.
 pub fn was_too_slow(said: &str) -> bool {
@@ -45,7 +46,21 @@ pub struct Deployment {
 impl Deployment {
     /// The last machine takes no program from the operator.
     pub fn open(machines: u16, more_options: &str) -> Deployment {
-        let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+        Deployment::open_in(tempfile::tempdir().unwrap(), machines, more_options)
+    }
+
+    /// With `nth_write.c` in its supervisors and commands, which heeds `operator.fault`, `machine-0.fault` and so on.
+    pub fn with_faults(machines: u16) -> Deployment {
+        let (top, mut compiler) = (tempfile::tempdir().unwrap(), Command::new("cc"));
+        compiler.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/nth_write.c"));
+        assert!(
+            compiler.args(["-shared", "-fPIC", "-o", FAULTS]).current_dir(&top).status().unwrap().success()
+        );
+        Deployment::open_in(top, machines, "")
+    }
+
+    fn open_in(top: TempDir, machines: u16, more_options: &str) -> Deployment {
+        let _turn = take_turn();
         let network = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
         let hosts = Vec::from_iter((1..=machines).map(|it| format!("{network}.{it}"))).join(",");
         let sizes = format!("--nodes {machines} --gates 2 --gate-threads 1 --players 100 --first-port 24400");
@@ -89,7 +104,7 @@ impl Deployment {
             fs::create_dir(log.parent().unwrap()).unwrap();
             fs::rename(self.path(&format!("show/machines/{machine}")), file.parent().unwrap()).unwrap();
         }
-        let mut command = process::child(Path::new(PROGRAM));
+        let mut command = self.child(Path::new(PROGRAM), &format!("machine-{machine}"));
         command
             .args(["run", "--machine", &machine.to_string(), "--config"])
             .arg(file)
@@ -101,6 +116,16 @@ impl Deployment {
         self.machines.insert(machine, Child::spawn(&mut command, &log).unwrap());
     }
 
+    fn child(&self, program: &Path, whose: &str) -> Command {
+        let mut command = process::child(program);
+        if self.path(FAULTS).exists() {
+            command.env("LD_PRELOAD", self.path(FAULTS));
+            command.env("FAULT", self.path(&format!("{whose}.fault")));
+            command.env("FAULT_COUNT", self.path(&format!("{whose}.count")));
+        }
+        command
+    }
+
     pub fn kill(&mut self, machine: u16) {
         drop(self.machines.remove(&machine));
         wait_until("its parts have ended", || processes_in(&self.home(machine).0) == 0);
@@ -109,7 +134,7 @@ impl Deployment {
     }
 
     pub fn command(&self, program: &Path, options: &str) -> Command {
-        let mut command = process::child(program);
+        let mut command = self.child(program, "operator");
         let line = format!("change --config show/cluster.toml --longest-stop-s 60 {options}");
         command.current_dir(self.top.path()).args(line.split_whitespace());
         command
@@ -139,13 +164,13 @@ impl Deployment {
     /// Two machines are enough to play, so the third may be ending a change, or starting. It listens before it starts its parts.
     pub fn await_supervisors(&self) {
         for &machine in self.machines.keys() {
-            wait_until("a machine has started its parts", || {
-                let parts =
-                    Config::load(&self.file_of(machine)).unwrap().parts_on(MachineId(machine)).count();
-                !self.home(machine).changes().join("staged").exists()
-                    && processes_in(&self.home(machine).0) > parts
-            });
+            wait_until(&format!("machine {machine} has started its parts"), || self.has_started(machine));
         }
+    }
+
+    fn has_started(&self, machine: u16) -> bool {
+        let parts = Config::load(&self.file_of(machine)).unwrap().parts_on(MachineId(machine)).count();
+        !self.home(machine).changes().join("staged").exists() && processes_in(&self.home(machine).0) > parts
     }
 
     /// A program that is this one, but for its SHA-256.
@@ -161,7 +186,13 @@ impl Deployment {
     pub fn play_on(&self) {
         let counts = || self.players.iter().map(|player| player.accepted.load(Relaxed));
         let counted = Vec::from_iter(counts());
-        wait_until("everyone has played on", || counts().zip(&counted).all(|(now, then)| now >= then + 10));
+        wait_until("everyone has played on", || {
+            assert!(
+                !self.players.iter().any(|it| it.playing.is_finished()),
+                "a player has failed, as told above"
+            );
+            counts().zip(&counted).all(|(now, then)| now >= then + 10)
+        });
     }
 
     /// Returns once no machine has a change open. All disks must then be of one generation, which this gives.
@@ -174,6 +205,20 @@ impl Deployment {
             BTreeSet::from_iter(disks.filter_map(|it| Some(Stamp::lineage_in(&it.path())?.generation)));
         assert_eq!(generations.len(), 1, "{generations:?}");
         generations.into_iter().sum()
+    }
+
+    /// The same, where a supervisor may end, and is then started again.
+    pub fn settle_restarting_the_dead(&mut self) -> u32 {
+        for machine in Vec::from_iter(self.machines.keys().copied()) {
+            wait_until("the machine has ended the change", || {
+                if self.machines.get_mut(&machine).unwrap().ended().is_some() {
+                    self.kill(machine);
+                    self.start(machine);
+                }
+                self.has_started(machine)
+            });
+        }
+        self.settle()
     }
 
     /// Each player must have kept one body, and history must hold exactly the inputs that they were told were accepted.
@@ -197,6 +242,15 @@ impl Deployment {
 impl Drop for Deployment {
     fn drop(&mut self) {
         self.over.store(true, Relaxed);
+        if std::thread::panicking() {
+            let counts = Vec::from_iter(self.players.iter().map(|it| it.accepted.load(Relaxed)));
+            eprintln!("Each player's accepted inputs: {counts:?}");
+            let story = r#""$0" status --config show/cluster.toml; df -h .; cat /proc/loadavg; tail -n 45 */data/change/ledger.json"#;
+            if let Ok(told) = Command::new("sh").args(["-c", story, PROGRAM]).current_dir(&self.top).output()
+            {
+                eprintln!("{}", String::from_utf8_lossy(&[told.stdout, told.stderr].concat()));
+            }
+        }
         for &machine in self.machines.keys() {
             crate::tell_logs_on_failure(&self.home(machine), self.path(&format!("machine-{machine}/log")));
         }

@@ -1,6 +1,7 @@
 //! One command changes a running cluster, or leaves it as it was.
 
 mod deployment;
+mod every_write;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -158,6 +159,34 @@ fn a_cluster_is_changed_after_a_repair_and_takes_replaced_keys() {
     assert!(cluster.change(program, "").contains("is as its file says"));
     assert_eq!(cluster.settle(), 2);
     cluster.close();
+}
+
+#[test]
+fn a_spare_that_is_off_is_not_left_behind() {
+    let (cluster, program) = (Deployment::open(3, "--spares 127.0.0.9"), Path::new(PROGRAM));
+    let (code, said) = cluster.try_change(program, "--shards 2");
+    assert!(code == Some(1) && said.contains("start this spare") && said.contains("machine 3"), "{said}");
+    assert_eq!(cluster.settle(), 1);
+    Config { spares: Vec::new(), ..cluster.config() }.save().unwrap();
+    cluster.change(program, "--shards 2");
+    cluster.close();
+}
+
+#[test]
+fn under_up_parts_whose_keys_are_replaced_start_again_with_them() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 3);
+    succeed(top.path(), "keys --config show/cluster.toml --replace control-0,control-1");
+    let operator = Operator::new(up.config.clone()).unwrap();
+    for name in ["control-0", "control-1"] {
+        let log = up.config.beside(format!("logs/{name}.log"));
+        wait_until("it has started again", || {
+            fs::read_to_string(&log).unwrap().matches(" started ").count() > 1
+        });
+        wait_until("it is ready", || operator.status(part(name)).is_ok_and(|it| it.ready));
+    }
+    run(async { act(&up.join().await.0).await });
+    up.stop(Signal::INT);
 }
 
 const STEPS: [(Step, &str); 10] = [

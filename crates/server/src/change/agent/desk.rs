@@ -253,8 +253,13 @@ impl Desk {
             Order::ReadFolder { part } => return self.reading(id, &part, read_folder),
             Order::ReadLog { part, has } => {
                 let view = Staging::of(&self.home).new_view()?;
+                let is_halted = self.being_staged(id)?.halted.is_some();
                 return self.reading(id, &part, |it| {
-                    Ok(Log::read(Format::CURRENT, &it.join("log"), &view, has)?.to_bytes())
+                    let log = match is_halted {
+                        true => Log::read(Format::CURRENT, &it.join("log"), &view, has),
+                        false => Log::read_running(&it.join("log"), &view, has),
+                    };
+                    Ok(log?.to_bytes())
                 });
             }
             Order::GetReady => {
@@ -312,12 +317,13 @@ impl Desk {
             None => {}
         }
         let (config, id) = (self.config(), change.id);
-        staging.begin(&self.home, &config, change.switches)?;
+        let (switches, discard) = (change.switches, || _ = staging.discard());
         let (ballot, keys) =
             (Ballot { is_needed, ..Ballot::default() }, std::path::absolute(config.keys_folder())?);
         let entry =
             Entry { change, ballot, keys, programs: None, halted: None, stop: None, is_measured: false };
-        ledger.amend(&self.home, |it| it.open = Some(entry))?;
+        staging.begin(&self.home, &config, switches).inspect_err(|_| discard())?;
+        ledger.amend(&self.home, |it| it.open = Some(entry)).inspect_err(|_| discard())?;
         self.memory().contact =
             Some(Contact { id, opened: Instant::now(), heard: Instant::now(), halted: None });
         Ok(())

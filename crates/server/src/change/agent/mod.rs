@@ -173,7 +173,7 @@ fn carry_out(ledger: &mut Ledger, home: &Home, config: &Path) -> anyhow::Result<
         // With `up` these are the operator's own keys, and must not be left with half of a new authority.
         let draft = Draft::beside(config);
         if draft.change().is_some_and(|it| it.id == entry.change.id) {
-            unless_absent(draft.adopt(config, &entry.keys))?;
+            unless_absent(draft.adopt(config, &entry.keys).map(drop))?;
         }
         staging.put_in_place(home, config, &entry.keys).context("cannot put the new files in place")?;
     }

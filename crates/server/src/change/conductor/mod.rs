@@ -13,7 +13,7 @@ use quayside_cluster::protocol::address::MachineId;
 
 pub use self::steps::Step;
 use super::decision::Outcome;
-use super::draft::Draft;
+use super::draft::{Draft, has_unfinished_draft};
 use super::ledger::{ask_voters, ballot_path};
 use super::line::{Line, Signed};
 use super::orders::{Build, Change, Description, Order};
@@ -95,13 +95,21 @@ impl Conductor {
             let line = Signed::open(Line::new(machine, address, &tls), &token, id);
             match line.and_then(|line| Ok((line.ask(&Order::Describe, PATIENCE)?, line))) {
                 Ok((description, line)) => Some(Ok(((machine, line), (machine, description)))),
+                // It would come back with a file and keys that no other machine has any more.
+                Err(error)
+                    if new.spares.iter().any(|it| it.machine == machine)
+                        && !with_parts.contains(&machine) =>
+                {
+                    Some(Err(error.context("start this spare, or take it out of the file's `spares`")))
+                }
                 Err(error) => with_parts.contains(&machine).then_some(Err(error)),
             }
         };
         let described: anyhow::Result<_> =
             at_once(&new.supervisors, describe).into_iter().flatten().collect();
-        let (lines, found) = described
-            .context("nothing has been changed, as every machine that is to have a part must answer")?;
+        let (lines, found) = described.context(
+            "nothing has been changed, as every spare, and every machine that is to have a part, must answer",
+        )?;
 
         let build = Build::this(&wish.build, sha256(&wish.program)?);
         let plan = Plan::new(&found, new, &build, wish.new_authority)?;
@@ -172,7 +180,6 @@ fn wanted(wish: &Wish) -> anyhow::Result<(Config, String)> {
     let mut new = written.clone();
     crate::repair::catch_up(&mut now)?;
     new.follow(&now.moves());
-    new.supervisors = now.supervisors.into_iter().chain(new.supervisors).collect();
     new.lay_out_anew(wish.shards, wish.replicas)?;
     let text = if new == written { fs::read_to_string(source)? } else { toml::to_string(&new)? };
     Ok((new, text))
@@ -197,21 +204,66 @@ fn finish_draft(config: &Config) -> anyhow::Result<()> {
     let outcome = watching::until(PATIENCE, || {
         ask_voters(&change, &tls).or_else(|| change.voters.iter().all(has_no_record).then_some(Outcome::Back))
     });
-    settle_draft(
-        config,
-        outcome.with_context(|| format!("an earlier change is undecided ({}): {UNDECIDED}", change.what))?,
-    )
+    let outcome =
+        outcome.with_context(|| format!("an earlier change is undecided ({}): {UNDECIDED}", change.what))?;
+    let kept = Vec::from_iter(settle_draft(config, outcome)?.iter().map(|it| it.display().to_string()));
+    ensure!(
+        kept.is_empty(),
+        misuse!(
+            "an earlier change went through after its command had ended ({}), and your file and keys now say so. What \
+             was edited meanwhile is kept in {}, and has no effect. Make those edits anew, and run this again",
+            change.what,
+            kept.join(" and ")
+        )
+    );
+    Ok(())
+}
+
+/// For a command that is about to edit the operator's keys, which a `change` that was killed may have left out of date.
+pub fn finish_earlier_change(config: &Path) -> anyhow::Result<()> {
+    if has_unfinished_draft(config) {
+        let config = Config::load(config)?;
+        let _lock = lock(&config)?;
+        finish_draft(&config)?;
+    }
+    Ok(())
 }
 
 const UNDECIDED: &str = "start the machines that had the control replicas, and they will settle it";
 
-fn settle_draft(config: &Config, outcome: Outcome) -> anyhow::Result<()> {
-    let draft = Draft::beside(&config.path);
+/// Gives what [`Draft::adopt`] has kept.
+fn settle_draft(config: &Config, outcome: Outcome) -> anyhow::Result<Vec<PathBuf>> {
+    let (draft, mut kept) = (Draft::beside(&config.path), Vec::new());
     if outcome == Outcome::Go {
-        draft.adopt(&config.path, &config.keys_folder())?;
+        kept = draft.adopt(&config.path, &config.keys_folder())?;
         if bundles::folder(config).exists() {
             bundles::write_all(&Config::load(&config.path)?)?;
         }
     }
-    Ok(draft.discard()?)
+    draft.discard()?;
+    Ok(kept)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::{Ports, Size};
+
+    #[test]
+    fn a_machine_that_an_edited_copy_leaves_out_is_not_in_the_change() {
+        let (top, hosts) = (tempfile::tempdir().unwrap(), [1, 2, 3, 4].map(|it| format!("127.0.0.{it}")));
+        let size = Size { nodes: 3, gates: 2, gate_threads: None, shards: 1, machines: 3 };
+        let mut now = Config::new(top.path().join("cluster.toml"), size.layout());
+        now.place(size, Ports::on_hosts(&hosts, 7000)).unwrap();
+        now.supervise(&hosts, 7000);
+        // So that nobody is asked whether parts have moved.
+        now.parts.values_mut().for_each(|post| post.monitor = None);
+        now.save().and_then(|()| keys::make_missing(&now)).unwrap();
+        let mut next = Config { path: top.path().join("next.toml"), ..now.clone() };
+        next.supervisors.remove(&MachineId(3));
+        next.save().unwrap();
+
+        let wish = Wish { to: Some(next.path.clone()), ..Wish::new(&now.path, "test").unwrap() };
+        assert_eq!(wanted(&wish).unwrap().0.supervisors, next.supervisors);
+    }
 }

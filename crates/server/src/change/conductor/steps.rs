@@ -236,8 +236,12 @@ impl Conductor {
         tell: &mut dyn FnMut(Step),
     ) -> anyhow::Result<Option<Duration>> {
         let (new, goes) = (&self.plan.new, outcome == Outcome::Go);
+        let stale = || match goes {
+            true => "the cluster has been changed, but not all of your own files; run `change` again",
+            false => "its draft cannot be removed",
+        };
         if goes {
-            Draft::beside(&new.path).adopt(&new.path, &new.keys_folder())?;
+            Draft::beside(&new.path).adopt(&new.path, &new.keys_folder()).with_context(stale)?;
             tell(Step::Starting);
         }
         let measure = |halted: Instant| {
@@ -254,7 +258,7 @@ impl Conductor {
             Ok(stop)
         };
         let stop = course.halted.map(measure).transpose();
-        settle_draft(new, outcome)?;
+        settle_draft(new, outcome).with_context(stale)?;
         if goes && !self.plan.switches {
             roll(&self.plan, |part| tell(Step::Restarting(part))).context(
                 "every machine has the new file, but not every part; run `change` again for the rest",

@@ -1,0 +1,60 @@
+# What a change undid, or left behind
+
+**Who found them.** An independent test of the operator's tools found the first five. The rest came from reading, and from `changes/every_write.rs`, which kills a change or fills its disk at each write, sync and rename in turn.
+
+## A killed change undid later edits
+
+**How it showed.** A `change` was killed after the vote. Later the operator replaced a stolen key, edited the file, and ran `change`. It put the stolen key and the old file back, and exited 0.
+
+**Cause.** The next command finishes a killed one by copying its draft over the operator's files. It did not look whether that had been done, or whether they had been edited since.
+
+**Fix.** A draft notes what it is to replace, and that it has been taken up. It is taken up once. A file that was edited before that is kept as `NAME.edited`, and the command names it and exits 2. `keys` first finishes a draft, as `change` does.
+Merging was rejected: an edit of the old file says that the old number of shards is wanted.
+
+**Tests.** `what_is_edited_after_a_draft_has_been_taken_up_stays`, and `what_is_edited_before_that_is_kept_beside_it_and_named`.
+
+**Cost.** `keys` is refused while a change runs or is undecided.
+
+## A spare that was off never worked again
+
+**How it showed.** It came back with the file and keys of the generation before. When a machine died, nothing replaced it.
+
+**Cause.** A machine with no part was passed over if it did not answer.
+
+**Fix.** A spare must answer. **Test:** `a_spare_that_is_off_is_not_left_behind`. **Cost:** a dead spare must be taken out of the file before a change.
+
+## A spare gave a replica a port that was taken
+
+**How it showed.** A change with no stop had put a sim node on the spare. The replica that later moved there could never listen.
+
+**Cause.** The thread that fills vacancies kept the file with which its supervisor had started.
+
+**Fix.** It goes by the supervisor's present file. **Test:** `a_roster_goes_by_the_file_that_a_change_has_given_its_machine`. **Cost:** none.
+
+## Under `up`, replaced keys stopped the show
+
+**How it showed.** After `keys --replace`, `change` said that all was well and restarted nothing. The named parts were shut out, and with two replicas of a group no tick was final.
+
+**Cause.** `change` compares the operator's `authority.pem` with each machine's. Under `up` they are one file, which the running parts read too. So it was on machines whose bundles had been copied first.
+
+**Fix.** A supervisor starts a part again once its own machine shuts out the key that it started with, and has its new one.
+To have `change` notice and switch was rejected: by then the parts are shut out, and a switch needs a show that runs.
+
+**Test.** `under_up_parts_whose_keys_are_replaced_start_again_with_them`. **Cost:** a supervisor reads `authority.pem` each second.
+
+## `--to` could not leave a machine out
+
+**How it showed.** A machine that the edited copy left out was sent a key of the new authority, and was put back in the file.
+
+**Cause.** The supervisors of the present file were added to those of the copy, so that a machine which loses its parts is told.
+
+**Fix.** The copy is taken as it is written. **Test:** `a_machine_that_an_edited_copy_leaves_out_is_not_in_the_change`. **Cost:** to retire a machine in good order, its line goes after its parts.
+
+## Smaller ones
+
+| Fault | Now | Test |
+|---|---|---|
+| Bringing bundles up to date removed all their keys first, though a machine may be starting from one just then | A key is replaced in one step, if it differs | `a_bundle_lacks_no_key_while_it_is_brought_up_to_date` |
+| A machine whose disk filled as it opened a change kept an empty `change/staged` | It is removed | `nor_does_a_machine_whose_disk_fills_at_any_write` |
+| If the operator's disk filled after the vote, the command said only "No space left on device" | It says that the cluster has been changed, and what to do | None checks the words |
+| The name of the draft's folder was not synced, so a power cut might take a new authority's only key | It is | None |

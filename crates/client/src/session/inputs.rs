@@ -75,6 +75,15 @@ struct Unanswered {
     last_chance: Duration,
     /// How often the partner has been sent it.
     copies: u8,
+    /// Its tick has been put off by a new schedule.
+    is_outdated: bool,
+}
+
+impl Unanswered {
+    /// An outdated one gets the answer that an earlier copy had. Otherwise it is late, whatever its stamp now seems.
+    fn to_send(self) -> Stamped {
+        if self.is_outdated { Stamped { tick: Tick(0), ..self.input } } else { self.input }
+    }
 }
 
 /// The player's latest intent.
@@ -150,6 +159,11 @@ impl Inputs {
     pub fn resume(&mut self, now: Duration) {
         self.unanswered.iter_mut().for_each(|it| it.again = Duration::ZERO);
         self.due = now;
+    }
+
+    /// The schedule has started again with this tick.
+    pub fn outdate_from(&mut self, tick: Tick) {
+        self.unanswered.iter_mut().for_each(|it| it.is_outdated |= it.input.tick >= tick);
     }
 
     /// Has the player's own gate sent a repeat of all that could still be in time.
@@ -230,6 +244,7 @@ impl Inputs {
             again: Duration::ZERO,
             last_chance,
             copies: 0,
+            is_outdated: false,
         });
         self.last_chance = self.last_chance.min(last_chance);
         self.patience = path.round_trip + OVERDUE_AFTER;
@@ -339,7 +354,7 @@ impl Inputs {
             let age = now.saturating_sub(it.acted);
             let asks_again = || (round_trip + backoff).min(ASK_AT_LEAST_EVERY);
             it.again = now + if age < INPUT_WINDOW { age.max(REPEAT_GAP) } else { asks_again() };
-            (age < INPUT_WINDOW || nth < most_asked).then_some(it.input)
+            (age < INPUT_WINDOW || nth < most_asked).then_some(it.to_send())
         };
         let due = self.unanswered.iter_mut().enumerate().filter(|(_, it)| is_due(it));
         let mut wanted = due.filter_map(send).peekable();
@@ -391,8 +406,9 @@ impl Inputs {
         for it in self.unanswered.iter_mut().rev().take_while(|it| it.copies < MOST_COPIES) {
             it.copies += 1;
             // Beyond that only its answer is at stake, and the player's own gate is asked for that.
-            copies
-                .extend((now < it.acted + INPUT_WINDOW && copies.len() < MAX_INPUTS / 2).then_some(it.input));
+            copies.extend(
+                (now < it.acted + INPUT_WINDOW && copies.len() < MAX_INPUTS / 2).then_some(it.to_send()),
+            );
         }
         if !copies.is_empty() {
             Up::encode_inputs(seat, self.body, copies.into_iter().rev(), out);

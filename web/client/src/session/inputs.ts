@@ -51,6 +51,8 @@ interface Unanswered {
   lastChance: number;
   /** How often the partner has been sent it. */
   copies: number;
+  /** Its tick has been put off by a new schedule. */
+  isOutdated?: boolean;
 }
 
 /** One body's inputs, from their stamping to their answers. */
@@ -145,6 +147,11 @@ export class Inputs {
   resume(now: number): void {
     this.#unanswered.forEach((it) => (it.again = 0));
     this.#due = now;
+  }
+
+  /** The schedule has started again with this tick. */
+  outdateFrom(tick: number): void {
+    for (const it of this.#unanswered) it.isOutdated ||= it.input.tick >= tick;
   }
 
   /** Has the player's own gate sent a repeat of all that could still be in time. */
@@ -296,7 +303,9 @@ export class Inputs {
   }
 
   #message(sent: Unanswered[]): Up[] {
-    return sent.length > 0 ? [{ kind: "Inputs", body: this.body, inputs: sent.map((it) => it.input) }] : [];
+    // An outdated one gets the answer that an earlier copy had. Otherwise it is late, whatever its stamp now seems.
+    const inputs = sent.map((it) => (it.isOutdated ? { ...it.input, tick: 0 } : it.input));
+    return sent.length > 0 ? [{ kind: "Inputs", body: this.body, inputs }] : [];
   }
 }
 

@@ -705,6 +705,8 @@ export class Session {
   /** Play starts once there is both a welcome and a reading of the clock. */
   #onTerms(now: number, terms: Terms): Event[] {
     if (!this.terms || this.terms.version < terms.version) {
+      if (this.terms && (this.terms.tick !== terms.tick || this.terms.starts !== terms.starts))
+        this.#inputs?.outdateFrom(terms.tick);
       this.terms = terms;
       this.venue.onTerms(terms);
     }

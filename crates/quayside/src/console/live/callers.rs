@@ -4,6 +4,7 @@ use anyhow::ensure;
 use quayside_server::Operator;
 use quayside_server::api::{self, ApiClient};
 use quayside_server::http::Method;
+use quayside_server::monitor::Refused;
 use subtle::ConstantTimeEq;
 
 use crate::site::{Reply, Request};
@@ -24,22 +25,42 @@ pub fn forward(operator: &Operator, request: &Request) -> anyhow::Result<Reply> 
         ensure!(request.is_wanted(), "the caller has hung up");
     }
     let path = format!("{}?{}", &request.path[api::PREFIX.len()..], request.query);
-    let (status, body) = api.as_of(request.made()).forward(
+    let answer = api.as_of(request.made()).forward(
         request.method.as_str(),
         &path,
         request.idempotency_key().as_deref(),
         &request.body,
-    )?;
-    Ok(Reply {
-        status,
-        ..Reply::content(
-            if request.path.ends_with(".yaml") { "application/yaml" } else { "application/json" },
-            body,
-        )
-    })
+    );
+    reply(&request.path, answer)
+}
+
+fn reply(path: &str, answer: anyhow::Result<(u16, Vec<u8>)>) -> anyhow::Result<Reply> {
+    let (status, body) = answer.or_else(|error| match error.downcast_ref() {
+        // The feed's gap is the one refusal that is JSON.
+        Some(Refused { status: 410, words }) if path.ends_with("/events") => {
+            Ok((410, words.clone().into_bytes()))
+        }
+        _ => Err(error),
+    })?;
+    let kind = if path.ends_with(".yaml") { "application/yaml" } else { "application/json" };
+    Ok(Reply { status, ..Reply::content(kind, body) })
 }
 
 /// It asks the log each time, so that a steward who has been dismissed sees nothing more.
 pub fn check_steward(operator: &Operator, token: &str) -> anyhow::Result<()> {
     ApiClient::with_token(&operator.config, token)?.forward("GET", "me", None, &[]).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_feeds_gap_is_passed_on_as_json() {
+        let refusal = |status| Err(Refused { status, words: r#"{"next":"1"}"#.into() }.into());
+        let gap = reply("/api/v1/events", refusal(410)).unwrap();
+        assert!(gap.status == 410 && gap.headers.iter().any(|(_, value)| value == "application/json"));
+        assert_eq!(&gap.body[..], br#"{"next":"1"}"#);
+        assert!(reply("/api/v1/events", refusal(400)).is_err());
+    }
 }

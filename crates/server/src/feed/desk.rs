@@ -9,7 +9,7 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::message::{AskFeed, FeedOutcome, FeedPage};
 use quayside_world::Tick;
 
-use super::{Feed, FeedError, MOST_EVENTS, follower};
+use super::{Feed, FeedError, MOST_EVENTS};
 use crate::Config;
 use crate::archive::{History, StorePlace};
 use crate::process::Priority;
@@ -54,9 +54,10 @@ pub(super) fn answer(feed: &mut Feed, history: &History, is_a_copy: bool, ask: &
         Ok(after) => after,
         Err(super::BadCursor) => return FeedOutcome::Refused(super::BadCursor.to_string()),
     };
+    feed.forget_all_before(ask.stored);
     if is_a_copy
         && after.is_none()
-        && let Ok(start) = follower::start(history)
+        && let Ok(start) = feed.start(history)
         && start.tick > Tick::OPENING
     {
         return FeedOutcome::Begins(start.to_string());

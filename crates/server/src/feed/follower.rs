@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quayside_archive::Replayer;
 use quayside_cluster::protocol::history::HISTORY_CHECKPOINT_EVERY;
@@ -11,6 +11,7 @@ use quayside_cluster::protocol::message::Stored;
 use quayside_world::Digest;
 
 use super::events::{Chronicler, Event};
+use super::listing::Listing;
 use super::{Cursor, FeedError};
 use crate::archive::{Entry, History, HistoryError, Stretch, unless_lost};
 
@@ -25,6 +26,10 @@ pub(super) struct Follower {
     ahead: std::vec::IntoIter<Entry>,
     ledger: Ledger,
     is_halted: bool,
+    /// Where the one before it failed, whose listing was older.
+    pub doubts: Option<Cursor>,
+    /// The time that it has been given.
+    pub spent: Duration,
 }
 
 struct Ledger {
@@ -37,12 +42,9 @@ struct Ledger {
 }
 
 impl Follower {
-    pub fn open(history: &History, after: Cursor) -> Result<Follower, FeedError> {
-        let (stretches, damage) = history.readable_stretches()?;
-        let start = Cursor::after(&stretches[0].header, stretches[0].start.0);
-        if let Some(damage) = damage.filter(|_| after < start) {
-            return Err(FeedError::Gap { why: damage.to_string(), next: start });
-        }
+    pub fn open(history: &History, listing: &Listing, after: Cursor) -> Result<Follower, FeedError> {
+        listing.place(Some(after))?;
+        let stretches = listing.stretches.clone();
         let mut nth = stretch_of(&stretches, after)?;
         let mut latest = after.tick - u64::from(after.is_within_its_tick());
         if latest < stretches[nth].start.0 {
@@ -50,17 +52,12 @@ impl Follower {
             latest = stretches[nth].last;
         }
         let first = stretches[nth].start.0;
-        let checkpoints = history.checkpoints()?.into_iter().rev().map(|(tick, _)| tick);
+        let checkpoints = listing.checkpoints.iter().rev().copied();
         let mut starts = checkpoints.filter(|&tick| first < tick && tick <= latest).chain([first]);
         let found = starts
             .find_map(|tick| unless_lost(Chronicler::at(history, &stretches[..=nth], tick)).transpose());
-        let Some(chronicler) = found.transpose()? else {
-            return Err(gap(
-                history,
-                after,
-                HistoryError::Hole(format!("a checkpoint before tick {}", latest.next())),
-            ));
-        };
+        let lost = || HistoryError::Hole(format!("a checkpoint before tick {}", latest.next()));
+        let chronicler = found.transpose()?.ok_or_else(lost)?;
         let ledger = Ledger {
             chronicler,
             unchecked: VecDeque::new(),
@@ -68,7 +65,13 @@ impl Follower {
             from: after,
             to: after,
         };
-        Ok(Follower { stretches, nth, ahead: Default::default(), ledger, is_halted: false })
+        let (ahead, doubts, spent) = Default::default();
+        Ok(Follower { stretches, nth, ahead, ledger, is_halted: false, doubts, spent })
+    }
+
+    /// How far it has stepped.
+    pub fn reached(&self) -> Cursor {
+        self.ledger.chronicler.cursor()
     }
 
     fn first(&self) -> Cursor {
@@ -184,13 +187,6 @@ impl Ledger {
             self.to = self.to.max(cursor);
         }
     }
-}
-
-/// Where a reader begins who has no cursor.
-pub(super) fn start(history: &History) -> Result<Cursor, FeedError> {
-    let (stretches, damage) = history.readable_stretches()?;
-    let start = Cursor::after(&stretches[0].header, stretches[0].start.0);
-    damage.map_or(Ok(start), |damage| Err(FeedError::Gap { why: damage.to_string(), next: start }))
 }
 
 /// Which of them the cursor lies in.

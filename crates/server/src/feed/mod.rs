@@ -5,12 +5,13 @@ mod cursor;
 mod desk;
 mod events;
 mod follower;
+mod listing;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quayside_cluster::protocol::message::Stored;
 use quayside_world::Tick;
@@ -20,6 +21,7 @@ pub use self::cursor::{BadCursor, Cursor};
 pub(crate) use self::desk::{ANSWERS_WITHIN, Desk};
 pub use self::events::{Event, Fact, Who};
 use self::follower::Follower;
+use self::listing::Listing;
 use crate::archive::{History, HistoryError};
 
 /// The events in one page.
@@ -38,6 +40,9 @@ pub enum FeedError {
     Foreign,
     #[error("this cursor is of a later generation than history has")]
     Ahead,
+    /// History is flawed here, and cannot be followed again anywhere later.
+    #[error("{0}")]
+    Ends(String),
     #[error(transparent)]
     History(#[from] HistoryError),
 }
@@ -67,6 +72,14 @@ struct Waiter {
     answer: Option<Result<Page, FeedError>>,
 }
 
+/// A flaw that was slow to find. Its reader has been told to ask again, and a gap is told only if several archives have it at hand.
+struct Flaw {
+    after: Cursor,
+    why: String,
+    next: Option<Cursor>,
+    until: Instant,
+}
+
 /// A follower may need many requests' time to get from a checkpoint to its reader. So only the reader who has waited longest
 /// may have one opened, and none is dropped for that before they have their page. Those behind lend them their time.
 #[derive(Default)]
@@ -75,6 +88,9 @@ pub struct Feed {
     followers: VecDeque<Follower>,
     /// Longest first.
     waiters: Vec<Waiter>,
+    listing: Option<Listing>,
+    /// Oldest first.
+    flaws: VecDeque<Flaw>,
 }
 
 fn is_stuck(answer: &Result<Page, FeedError>, after: Cursor) -> bool {
@@ -97,10 +113,9 @@ impl Feed {
                 let next = after.unwrap_or(Cursor::new(world, generation, through));
                 return Ok(Page { events: Vec::new(), next, more: false });
             }
-            // A generation runs for some seconds before its opening is stored. One opened meanwhile would never see it.
-            self.followers.retain(|it| it.knows_of(generation));
         }
-        let after = after.map_or_else(|| follower::start(history), Ok)?;
+        stored.into_iter().for_each(|stored| self.forget_all_before(stored));
+        let after = after.map_or_else(|| self.start(history), Ok)?;
         let is_ready = |it: &mut Waiter| it.ask.0 == after && it.answer.is_some();
         if let Some(answer) = self.waiters.extract_if(.., is_ready).find_map(|it| it.answer) {
             return answer.map(|page| Page { more: true, ..page.at_most(most) });
@@ -130,6 +145,17 @@ impl Feed {
         answer
     }
 
+    /// A generation runs for some seconds before its opening is stored. What was opened meanwhile would never see it.
+    fn forget_all_before(&mut self, stored: Stored) {
+        self.followers.retain(|it| it.knows_of(stored.generation));
+        self.listing.take_if(|it| !it.knows_of(stored));
+    }
+
+    /// Where a reader begins who has no cursor.
+    fn start(&mut self, history: &History) -> Result<Cursor, FeedError> {
+        Listing::of(history, &mut self.listing, None)?.place(None)
+    }
+
     fn near(&self, after: Cursor) -> Option<usize> {
         self.followers.iter().position(|it| it.is_near(after))
     }
@@ -141,28 +167,94 @@ impl Feed {
         (after, most): (Cursor, usize),
         until: Option<Instant>,
     ) -> Result<Page, FeedError> {
-        let near = self.near(after);
-        let kept = near.and_then(|nth| self.followers.remove(nth));
-        let mut follower = kept.map_or_else(|| Follower::open(history, after), Ok)?;
-        if stored.is_some_and(|it| it.world != after.world) {
-            return Err(HistoryError::Claimed("the store holds another world".into()).into());
+        let kept = self.near(after).and_then(|nth| self.followers.remove(nth));
+        self.flaws.retain(|flaw| Instant::now() < flaw.until);
+        if let Some(Flaw { why, next, .. }) = self.flaws.iter().find(|it| kept.is_none() && it.after == after)
+        {
+            let why = why.clone();
+            return Err(match *next {
+                Some(next) => FeedError::Gap { why, next },
+                None => FeedError::Ends(why),
+            });
         }
-        follower.trim(after);
-        let more = match follower.fill(history, stored, (after, most), until) {
-            Ok(more) => more,
-            // It may know too little: of a prune, or of the file that follows idle ticks.
-            Err(_) if near.is_some() => return self.serve(history, stored, (after, most), until),
-            // What comes before the flaw is given first.
-            Err(_) if follower.last() > after => {
-                follower.halt();
-                true
+        let began = Instant::now();
+        let mut follower = match kept.map_or_else(|| self.open(history, after), Ok) {
+            Err(FeedError::History(error)) if error.is_in_the_history() => {
+                self.open_afresh(history, after, (began, until))?
             }
-            Err(error) => return Err(follower::gap(history, after, error)),
+            opened => opened?,
         };
+        let more = loop {
+            if stored.is_some_and(|it| it.world != after.world) {
+                return Err(HistoryError::Claimed("the store holds another world".into()).into());
+            }
+            follower.trim(after);
+            match follower.fill(history, stored, (after, most), until) {
+                Ok(more) => break more,
+                // It may know too little: of a prune, or of the file that follows idle ticks.
+                Err(_) if follower.doubts < Some(follower.reached()) => {
+                    let doubts = Some(follower.reached());
+                    follower = self.open_afresh(history, after, (began, until))?;
+                    follower.doubts = doubts;
+                }
+                // What comes before the flaw is given first.
+                Err(_) if follower.last() > after => {
+                    follower.halt();
+                    break true;
+                }
+                Err(error) => return Err(self.flaw(history, after, error, (began, until), follower.spent)),
+            }
+        };
+        follower.spent += began.elapsed();
         let events = follower.events(after).take(most + 1).cloned().collect();
         let page = Page { events, next: follower.last().max(after), more }.at_most(most);
         self.followers.truncate(MOST_FOLLOWERS - 1);
         self.followers.push_front(follower);
         Ok(page)
+    }
+
+    fn open(&mut self, history: &History, after: Cursor) -> Result<Follower, FeedError> {
+        Follower::open(history, Listing::of(history, &mut self.listing, Some(after))?, after)
+    }
+
+    fn open_afresh(
+        &mut self,
+        history: &History,
+        after: Cursor,
+        turn: (Instant, Option<Instant>),
+    ) -> Result<Follower, FeedError> {
+        self.listing = None;
+        self.open(history, after).map_err(|error| match error {
+            FeedError::History(error) => self.flaw(history, after, error, turn, Duration::ZERO),
+            other => other,
+        })
+    }
+
+    /// History cannot be followed beyond `after`. That was found in this request, and the time `spent` in earlier ones.
+    fn flaw(
+        &mut self,
+        history: &History,
+        after: Cursor,
+        error: HistoryError,
+        (began, until): (Instant, Option<Instant>),
+        spent: Duration,
+    ) -> FeedError {
+        let error = follower::gap(history, after, error);
+        let next = match &error {
+            FeedError::Gap { next, .. } => Some(*next),
+            FeedError::History(cause) if cause.is_in_the_history() => None,
+            _ => return error,
+        };
+        let spent = spent + began.elapsed();
+        if until.is_some_and(|until| began + spent >= until) {
+            self.flaws.push_back(Flaw {
+                after,
+                why: error.to_string(),
+                next,
+                until: listing::trusted_until(spent),
+            });
+            self.flaws.drain(..self.flaws.len().saturating_sub(MOST_WAITERS));
+        }
+        error
     }
 }

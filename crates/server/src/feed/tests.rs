@@ -8,7 +8,7 @@ use quayside_cluster::protocol::message::{AskFeed, FeedOutcome};
 use quayside_cluster::protocol::tick_events::{Join, TickEvents};
 use quayside_log::Residents;
 use quayside_log::stored::REGISTER;
-use quayside_wire::{PlayerId, Schedule, Time};
+use quayside_wire::{Numbering, PlayerId, Schedule, Time};
 use quayside_world::{
     BodyId, Bounds, Digest, Input, InputNumber, Intent, Place, RULES_VERSION, Stance, Venue, Zone,
 };
@@ -25,7 +25,10 @@ fn show(misannounced: Option<Tick>) -> (TempDir, History, BTreeMap<u64, BTreeSet
     show_through(LAST, misannounced)
 }
 
-fn show_through(last: Tick, misannounced: Option<Tick>) -> (TempDir, History, BTreeMap<u64, BTreeSet<u32>>) {
+pub(crate) fn show_through(
+    last: Tick,
+    misannounced: Option<Tick>,
+) -> (TempDir, History, BTreeMap<u64, BTreeSet<u32>>) {
     let folder = tempfile::tempdir().unwrap();
     let history = History::in_folder(folder.path()).unwrap();
     let mut venue = Venue::hall(Place::from_metres(20.0, 20.0), Vec::new());
@@ -42,6 +45,7 @@ fn show_through(last: Tick, misannounced: Option<Tick>) -> (TempDir, History, BT
         let mut events = TickEvents { tick, ..TickEvents::default() };
         if tick == Tick(1) {
             (events.venue, events.schedule) = (Some(venue.clone()), Some(schedule));
+            events.numbering = Some(Numbering::new(b"secret", []));
         }
         if tick.0 % 10 == 0 {
             let (body, place) =
@@ -249,4 +253,59 @@ fn a_pruned_copy_gives_a_new_reader_no_page_but_says_where_it_begins() {
     assert!(matches!(outcome(true), FeedOutcome::Page(_)));
     crate::generation::prune(&history, Time::NEVER, None).unwrap();
     assert!(matches!([outcome(true), outcome(false)], [FeedOutcome::Begins(_), FeedOutcome::Page(_)]));
+}
+
+/// Any listing of this history's segments fails, and so shows. Gives the way to undo that.
+fn forbid_listing(folder: &TempDir) -> impl FnOnce() + use<> {
+    let (segments, aside) = (folder.path().join("segments"), folder.path().join("aside"));
+    std::fs::rename(&segments, &aside).unwrap();
+    std::os::unix::fs::symlink(&segments, &segments).unwrap();
+    move || std::fs::remove_file(&segments).and_then(|()| std::fs::rename(aside, segments)).unwrap()
+}
+
+#[test]
+fn a_new_reader_and_one_who_is_due_a_gap_are_placed_without_another_listing() {
+    let (folder, history, _) = show(None);
+    let stored = Stored { world: Default::default(), generation: 1, through: LAST };
+    let (mut feed, early) = (Feed::default(), Cursor::new(stored.world, 1, Tick(30)));
+    feed.page(&history, Some(stored), (Some(early), 1), None).unwrap();
+    let first = feed.page(&history, Some(stored), (None, 1), None).unwrap().next;
+    let allow = forbid_listing(&folder);
+    assert_eq!(feed.page(&history, Some(stored), (None, 1), None).unwrap().next, first);
+    allow();
+
+    let cut = crate::generation::prune(&history, Time::NEVER, None).unwrap().begins_after;
+    let mut outcomes = || {
+        feed.followers.clear();
+        let ask = |after| AskFeed { id: 1, after, most: 1, stored };
+        let start = Cursor::new(stored.world, 1, cut).to_string();
+        match [None, Some(early.to_string())]
+            .map(|after| desk::answer(&mut feed, &history, true, &ask(after)))
+        {
+            [FeedOutcome::Begins(begins), FeedOutcome::Gap { next, .. }] => {
+                assert!(begins == start && next == start)
+            }
+            other => panic!("{other:?}"),
+        }
+    };
+    outcomes();
+    let _ = forbid_listing(&folder);
+    outcomes();
+}
+
+#[test]
+fn a_hole_that_takes_many_requests_to_reach_is_told_and_is_then_at_hand_for_a_while() {
+    let (folder, history, _) = show(None);
+    let (file, aside) = (folder.path().join(Kind::Segment.name(Tick(420))), folder.path().join("lost"));
+    std::fs::rename(&file, &aside).unwrap();
+    let (mut feed, after) = (Feed::default(), Cursor::new(Default::default(), 1, Tick(340)));
+    let ask = |feed: &mut Feed| feed.page(&history, None, (Some(after), 9), Some(Instant::now()));
+    let told = (0..1000).find_map(|_| ask(&mut feed).err());
+    assert!(matches!(told, Some(FeedError::Gap { next, .. }) if next.tick == Tick(600)), "{told:?}");
+    feed.flaws[0].until += Duration::from_secs(3600);
+    assert!(matches!(ask(&mut feed), Err(FeedError::Gap { next, .. }) if next.tick == Tick(600)));
+
+    std::fs::rename(&aside, &file).unwrap();
+    feed.flaws[0].until = Instant::now();
+    assert!((0..1000).any(|_| !ask(&mut feed).unwrap().events.is_empty()));
 }

@@ -1,0 +1,71 @@
+//! What the feed remembers of a store. To list a long history takes longer than a director waits.
+
+use std::time::{Duration, Instant};
+
+use quayside_cluster::protocol::history::HISTORY_CHECKPOINT_EVERY;
+use quayside_cluster::protocol::message::Stored;
+use quayside_world::Tick;
+
+use super::{Cursor, FeedError};
+use crate::archive::{History, HistoryError, Kind, Stretch};
+
+/// A flaw may be mended, so it is looked for again: after this many times as long as it took to find.
+const REST_AFTER_A_FLAW: u32 = 10;
+
+pub(super) fn trusted_until(spent: Duration) -> Instant {
+    Instant::now() + spent * REST_AFTER_A_FLAW
+}
+
+/// It may lack the latest files, so a failure to follow it proves nothing.
+pub(super) struct Listing {
+    /// Every prune, upgrade and restore shows in these, and they are few.
+    openings: Vec<(Tick, u64)>,
+    pub stretches: Vec<Stretch>,
+    pub checkpoints: Vec<Tick>,
+    /// What is wrong with the opening before the first stretch, and until when that is believed.
+    damage: Option<(String, Instant)>,
+}
+
+impl Listing {
+    /// The `known` one if that will do for a reader at `after`, or else a new one in its place.
+    pub fn of<'a>(
+        history: &History,
+        known: &'a mut Option<Listing>,
+        after: Option<Cursor>,
+    ) -> Result<&'a Listing, HistoryError> {
+        let (began, openings) = (Instant::now(), history.ticks(Kind::Opening)?);
+        if let Some(listing) = known.take().filter(|it| it.openings == openings && it.will_do_for(after)) {
+            return Ok(known.insert(listing));
+        }
+        let (stretches, damage) = history.readable_stretches()?;
+        let checkpoints = history.checkpoints()?.into_iter().map(|(tick, _)| tick).collect();
+        let damage = damage.map(|damage| (damage.to_string(), trusted_until(began.elapsed())));
+        Ok(known.insert(Listing { openings, stretches, checkpoints, damage }))
+    }
+
+    fn will_do_for(&self, after: Option<Cursor>) -> bool {
+        let live = self.live();
+        let has_a_nearer_checkpoint = |after: Cursor| {
+            after.generation == live.header.generation && after.tick > live.last + HISTORY_CHECKPOINT_EVERY
+        };
+        !after.is_some_and(has_a_nearer_checkpoint)
+            && self.damage.as_ref().is_none_or(|&(_, until)| Instant::now() < until)
+    }
+
+    fn live(&self) -> &Stretch {
+        self.stretches.last().expect("a history has a stretch")
+    }
+
+    pub fn knows_of(&self, stored: Stored) -> bool {
+        self.live().header.world == stored.world && self.live().header.generation >= stored.generation
+    }
+
+    /// Where a reader at `after` goes on, or one who has no cursor begins.
+    pub fn place(&self, after: Option<Cursor>) -> Result<Cursor, FeedError> {
+        let start = Cursor::after(&self.stretches[0].header, self.stretches[0].start.0);
+        match self.damage.as_ref().filter(|_| after < Some(start)) {
+            Some((why, _)) => Err(FeedError::Gap { why: why.clone(), next: start }),
+            None => Ok(after.unwrap_or(start)),
+        }
+    }
+}

@@ -7,7 +7,7 @@
 **Cause.** Each request with no cursor listed every segment and kept nothing, and a director waits 3 s. So did each with a cursor that was due a 410.
 By reading, a hole was never told if the way to it took more than one request's 250 ms: a follower that failed in a later request was always opened anew.
 
-**Fix.** The feed keeps its listing for as long as the store's openings are the same. Where history begins, and what a prune or a restore has done, follow from those alone.
+**Fix.** The feed keeps its listing for as long as the store's openings are the same. That history lacks its beginning is believed for ten times as long as the listing took, as a backup may be copied in.
 A kept listing never proves a hole: a follower that fails is opened again from a new one, and is believed when it fails at the same place, in whichever request.
 A flaw that took more than one request's time to find is remembered for ten times as long, as a director needs it from several archives at once.
 
@@ -15,4 +15,4 @@ A flaw that took more than one request's time to find is remembered for ten time
 
 **Tests.** `a_new_reader_and_one_who_is_due_a_gap_are_placed_without_another_listing`, and `a_hole_that_takes_many_requests_to_reach_is_told_and_is_then_at_hand_for_a_while`.
 
-**Cost.** The way to a hole is stepped twice. An archive still answers nobody while it lists: at its first request, after a prune, at a hole, and after idle ticks.
+**Cost.** The way to a hole is stepped twice. An archive still answers nobody while it lists: at its first request, after a prune, for a reader from before that (at most a tenth of its time), at a hole, and after idle ticks.

@@ -22,8 +22,10 @@ pub(super) struct Listing {
     openings: Vec<(Tick, u64)>,
     pub stretches: Vec<Stretch>,
     pub checkpoints: Vec<Tick>,
-    /// What is wrong with the opening before the first stretch, and until when that is believed.
-    damage: Option<(String, Instant)>,
+    /// What is wrong with the opening before the first stretch.
+    damage: Option<String>,
+    /// After this, it is no longer believed that history lacks its beginning: the files may have been put back.
+    pub recent_until: Instant,
 }
 
 impl Listing {
@@ -39,8 +41,12 @@ impl Listing {
         }
         let (stretches, damage) = history.readable_stretches()?;
         let checkpoints = history.checkpoints()?.into_iter().map(|(tick, _)| tick).collect();
-        let damage = damage.map(|damage| (damage.to_string(), trusted_until(began.elapsed())));
-        Ok(known.insert(Listing { openings, stretches, checkpoints, damage }))
+        let (damage, recent_until) = (damage.map(|it| it.to_string()), trusted_until(began.elapsed()));
+        Ok(known.insert(Listing { openings, stretches, checkpoints, damage, recent_until }))
+    }
+
+    fn start(&self) -> Cursor {
+        Cursor::after(&self.stretches[0].header, self.stretches[0].start.0)
     }
 
     fn will_do_for(&self, after: Option<Cursor>) -> bool {
@@ -48,8 +54,9 @@ impl Listing {
         let has_a_nearer_checkpoint = |after: Cursor| {
             after.generation == live.header.generation && after.tick > live.last + HISTORY_CHECKPOINT_EVERY
         };
+        let misses_the_beginning = self.stretches[0].opening.is_some() && after < Some(self.start());
         !after.is_some_and(has_a_nearer_checkpoint)
-            && self.damage.as_ref().is_none_or(|&(_, until)| Instant::now() < until)
+            && (!misses_the_beginning || Instant::now() < self.recent_until)
     }
 
     fn live(&self) -> &Stretch {
@@ -62,9 +69,9 @@ impl Listing {
 
     /// Where a reader at `after` goes on, or one who has no cursor begins.
     pub fn place(&self, after: Option<Cursor>) -> Result<Cursor, FeedError> {
-        let start = Cursor::after(&self.stretches[0].header, self.stretches[0].start.0);
+        let start = self.start();
         match self.damage.as_ref().filter(|_| after < Some(start)) {
-            Some((why, _)) => Err(FeedError::Gap { why: why.clone(), next: start }),
+            Some(why) => Err(FeedError::Gap { why: why.clone(), next: start }),
             None => Ok(after.unwrap_or(start)),
         }
     }

@@ -275,22 +275,21 @@ fn a_new_reader_and_one_who_is_due_a_gap_are_placed_without_another_listing() {
     allow();
 
     let cut = crate::generation::prune(&history, Time::NEVER, None).unwrap().begins_after;
-    let mut outcomes = || {
+    let outcomes = |feed: &mut Feed| {
         feed.followers.clear();
         let ask = |after| AskFeed { id: 1, after, most: 1, stored };
         let start = Cursor::new(stored.world, 1, cut).to_string();
-        match [None, Some(early.to_string())]
-            .map(|after| desk::answer(&mut feed, &history, true, &ask(after)))
-        {
+        match [None, Some(early.to_string())].map(|after| desk::answer(feed, &history, true, &ask(after))) {
             [FeedOutcome::Begins(begins), FeedOutcome::Gap { next, .. }] => {
                 assert!(begins == start && next == start)
             }
             other => panic!("{other:?}"),
         }
     };
-    outcomes();
+    outcomes(&mut feed);
+    feed.listing.as_mut().unwrap().recent_until += Duration::from_secs(3600);
     let _ = forbid_listing(&folder);
-    outcomes();
+    outcomes(&mut feed);
 }
 
 #[test]

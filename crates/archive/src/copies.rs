@@ -115,6 +115,11 @@ impl Copies {
         2 * holders.count() > self.layout.archives.into()
     }
 
+    /// Whether another copy has files that this one should have by now.
+    pub fn is_behind(&self) -> bool {
+        matches!(self.told[0], Event::CopyLacks { files: 1.., .. })
+    }
+
     /// This archive has added to its copy from the log.
     pub fn has_grown(&mut self, now: Time) {
         self.next_round = now;

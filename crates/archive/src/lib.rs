@@ -219,6 +219,11 @@ impl Archive {
         self
     }
 
+    /// Whether it keeps a copy of the history, which the other archives have yet to fill.
+    pub fn copy_is_behind(&self) -> bool {
+        self.copies.as_ref().is_some_and(Copies::is_behind)
+    }
+
     /// Says whether its folder has been part of a world. If so, no new one may open with it.
     pub fn having_served(self, has_served: bool) -> Archive {
         if has_served { Archive { store: StoreSurvey::HasHistory(true), ..self } } else { self }

@@ -63,11 +63,8 @@ impl Index {
     /// What a writer goes on from, who finds `there` in its place. One that ends earlier is a slow twin's, unless it began
     /// elsewhere, as on a share that is mounted again. Then the clips that this one lists may not be there.
     pub fn merged_with(self, there: Index) -> anyhow::Result<Index> {
-        if there.through >= self.through {
-            return Ok(there);
-        }
         ensure!(there.after == self.after, "it has another index than the one that was written there");
-        Ok(self)
+        Ok(if there.through >= self.through { there } else { self })
     }
 
     /// Lists the other's clips too.

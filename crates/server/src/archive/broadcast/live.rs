@@ -3,6 +3,9 @@
 //! They keep nothing, and the log says since when they may publish. After any failure, as after a restart, they read the index, film history from there,
 //! and go on with the live log. So clips are published in order, and none is left out.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -27,10 +30,11 @@ use crate::process::Priority;
 
 const SWITCHED_OFF: &str = "it is switched off, as other archives were last started without it, or with another `to`; \
                             restart them all with the same";
+const REPLACED: &str = "its files have changed, as if a share had come or gone";
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A broadcast that is this far behind is reported. A writer that starts may go back almost as far.
 const STALE_TICKS: u64 = 2 * REEL_TICKS;
-/// An archive's copy of history may lack a file for a while. After so many tries, the broadcast goes on past the hole.
+/// A lost file may be put back. After so many tries in a row, the broadcast goes on past the hole.
 const TRIES_BEFORE_SKIPPING: u32 = 60;
 /// Each archive publishes this long after the one before it, so that it usually finds the work done.
 const RANK_GAP_TICKS: u32 = 4;
@@ -53,12 +57,20 @@ struct Papers {
     reached: Option<Tick>,
     /// What has failed since.
     failure: Option<String>,
+    /// The other archives have files that this one's copy of history lacks.
+    copy_is_behind: bool,
 }
 
 impl Desk {
     /// Gives what holds the broadcast up, if anything does.
-    pub fn exchange(&self, cluster_state: Option<&Arc<ClusterState>>, ticks: Vec<TickLog>) -> Option<String> {
+    pub fn exchange(
+        &self,
+        cluster_state: Option<&Arc<ClusterState>>,
+        ticks: Vec<TickLog>,
+        copy_is_behind: bool,
+    ) -> Option<String> {
         let mut papers = self.papers();
+        papers.copy_is_behind = copy_is_behind;
         let version = |of: Option<&Arc<ClusterState>>| of.map(|it| it.version);
         if !ticks.is_empty() || version(cluster_state) != version(papers.cluster_state.as_ref()) {
             papers.cluster_state = cluster_state.cloned();
@@ -159,13 +171,29 @@ impl Studio {
         let blank = Index::new(lineage.world, self.topics.clone(), archived.max(allowed_after));
         let mut stoppage = Stoppage::default();
         while self.on_after() == Some(allowed_after) {
-            let Err(error) = self.broadcast(&blank, allowed_after, &mut stoppage);
-            let is_a_hole = error.downcast_ref().is_some_and(HistoryError::is_in_the_history);
-            stoppage.holes += u32::from(is_a_hole);
+            let error = self.attempt(&blank, allowed_after, &mut stoppage);
             tracing::debug!("the broadcast starts again: {error:#}");
             self.desk.papers().failure = Some(format!("{error:#}"));
             thread::sleep(TRY_AGAIN_AFTER);
         }
+    }
+
+    /// Each attempt begins where the index ends, so nothing is left out for a hole that has been filled since the last.
+    fn attempt(&self, blank: &Index, allowed_after: Tick, stoppage: &mut Stoppage) -> anyhow::Error {
+        let Err(error) = self.broadcast(blank, allowed_after, stoppage, false);
+        stoppage.holes = if self.is_a_loss(&error) { stoppage.holes + 1 } else { 0 };
+        if stoppage.ticks_to_skip() == 0 {
+            return error;
+        }
+        let Err(error) = self.broadcast(blank, allowed_after, stoppage, true);
+        error
+    }
+
+    /// A store that is away has lost nothing, nor has a copy that is still being filled.
+    fn is_a_loss(&self, error: &anyhow::Error) -> bool {
+        error.downcast_ref().is_some_and(HistoryError::is_in_the_history)
+            && History::open(&self.history).and_then(|history| history.last_stretch()).is_ok()
+            && !self.desk.papers().copy_is_behind
     }
 
     /// Goes on until something fails.
@@ -174,6 +202,7 @@ impl Studio {
         blank: &Index,
         allowed_after: Tick,
         stoppage: &mut Stoppage,
+        may_skip: bool,
     ) -> anyhow::Result<Infallible> {
         let in_place = || format!("cannot broadcast to {}", self.place);
         let (outlet, mut index) = self.open(blank, stoppage.at.is_some()).with_context(in_place)?;
@@ -186,7 +215,8 @@ impl Studio {
             stoppage.holes = 0;
         }
         let history = History::open(&self.history)?;
-        let past_holes = (index.through + stoppage.ticks_to_skip()).min(self.desk.cluster_state().archived);
+        let skipped = if may_skip { stoppage.ticks_to_skip() } else { 0 };
+        let past_holes = (index.through + skipped).min(self.desk.cluster_state().archived);
         let start = Index { through: past_holes.max(index.through), ..index.clone() };
         let (takes, taken) = mpsc::sync_channel(Outlet::BATCH);
         thread::scope(|scope| {
@@ -279,12 +309,14 @@ impl Studio {
                 continue;
             }
             let there = self.adopt(outlet.index()?.context("its index has gone")?, &index)?;
-            let listed = there.through;
             index = index.merged_with(there)?;
             batch.retain(|take| take.last > index.through);
             outlet.put(&batch)?;
+            // A share may have come or gone meanwhile.
+            let there = self.adopt(outlet.index()?.context("its index has gone")?, &index)?;
             batch.iter().for_each(|take| index.add(take));
-            if index.through > listed {
+            if index.through > there.through {
+                ensure!(outlet.bears_out(&index, &there)?, REPLACED);
                 outlet.put_index(&index)?;
             }
             self.desk.reach(last);
@@ -298,7 +330,7 @@ impl Studio {
 struct Stoppage {
     /// Where the index ended when it was last opened.
     at: Option<Tick>,
-    /// The tries that have found a hole in history, while no other archive got further either.
+    /// The tries in a row that have found a hole in history, while no other archive got further either.
     holes: u32,
 }
 

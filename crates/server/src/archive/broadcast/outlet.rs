@@ -39,6 +39,20 @@ impl Outlet {
             .with_context(|| misuse!("its {INDEX} is not a broadcast's; give the broadcast an empty place"))
     }
 
+    /// Whether `ours` may take the place of `there`, which ends earlier. That is so if a slow twin has put an older index back,
+    /// and not if ours is of another folder, such as the one under a share's mount point.
+    pub(super) fn bears_out(&self, ours: &Index, there: &Index) -> anyhow::Result<bool> {
+        for show in ours.shows.iter().filter(|show| show.through > there.through) {
+            let first = show.after.max(there.through) + Clip::TICKS;
+            for last in first.through(show.through).step_by(Clip::TICKS as usize) {
+                if !self.store.wait(self.store.exists(&Clip::file_name(last)))? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(ours.after == there.after)
+    }
+
     pub(super) fn put_index(&self, index: &Index) -> anyhow::Result<()> {
         self.replace(INDEX, "application/json", &serde_json::to_vec(index)?)
     }

@@ -52,7 +52,7 @@ impl Part for OnAir {
         // The archive's pulls go last, as a replica keeps only the latest of each asker.
         let ticks = self.tail.wake(now, out);
         self.archive.wake(now, out);
-        let trouble = self.desk.exchange(self.tail.cluster_state(), ticks);
+        let trouble = self.desk.exchange(self.tail.cluster_state(), ticks, self.archive.copy_is_behind());
         if trouble != self.trouble {
             self.trouble.clone_from(&trouble);
             out.note(Event::BroadcastFails(trouble));

@@ -1,0 +1,157 @@
+use std::fs;
+
+use quayside_cluster::protocol::finality::Checkpoint;
+use quayside_cluster::protocol::history::Head;
+use quayside_wire::broadcast::{Clip, VenuePlan};
+use quayside_wire::{Schedule, Time};
+use quayside_world::Venue;
+use tempfile::TempDir;
+
+use super::*;
+use crate::archive::Kind;
+use crate::feed::tests::show_through;
+
+const LAST: Tick = Tick(1500);
+
+/// Its cluster is further on than its store, so each attempt ends where history does.
+struct Rig {
+    store: TempDir,
+    place: TempDir,
+    studio: Studio,
+    blank: Index,
+    stoppage: Stoppage,
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let (store, place) = (show_through(LAST, None).0, tempfile::tempdir().unwrap());
+        let (channel, archived) = (Channel::of("live"), Tick(3000));
+        let mut cluster_state = ClusterState {
+            lineage: Default::default(),
+            head: Head::at(archived, Default::default()),
+            version: 1,
+            rules: 1,
+            schedule: Schedule { tick: Tick::OPENING, starts: Time(0) },
+            venue: Venue::plaza().into(),
+            assignment: Default::default(),
+            director: Default::default(),
+            kept: Checkpoint { tick: archived, ..Checkpoint::opening(Venue::plaza()) }.into(),
+            kept_hashes: Default::default(),
+            archived,
+            overloaded: false,
+            closed: false,
+            airing: Default::default(),
+            admission: Default::default(),
+        };
+        let tuning =
+            quayside_cluster::protocol::airing::Tuning { channel: Some(channel), after: 0, archives: 1 };
+        cluster_state.airing.tune(ArchiveId(0), tuning, Tick::OPENING);
+        let blank = Index::new(cluster_state.lineage.world, BTreeSet::new(), Tick::OPENING);
+        let studio = Studio {
+            desk: Arc::default(),
+            id: ArchiveId(0),
+            channel,
+            history: StorePlace::Folder(store.path().into()),
+            place: StorePlace::Folder(place.path().join("live")),
+            is_copied_along: true,
+            topics: BTreeSet::new(),
+        };
+        studio.desk.papers().cluster_state = Some(cluster_state.into());
+        Rig { store, place, studio, blank, stoppage: Stoppage::default() }
+    }
+
+    fn attempt(&mut self, times: u32) {
+        (0..times).for_each(|_| _ = self.studio.attempt(&self.blank, Tick::OPENING, &mut self.stoppage));
+    }
+
+    fn outlet(&self) -> Outlet {
+        Outlet::open(&self.studio.place).unwrap()
+    }
+
+    fn shows(&self) -> Vec<(u64, u64)> {
+        self.outlet().index().unwrap().unwrap().shows.iter().map(|it| (it.after.0, it.through.0)).collect()
+    }
+
+    /// Takes a file or folder out of the store. Gives the way to put it back.
+    fn take_away(&self, name: &str) -> impl FnOnce() + use<> {
+        let path = self.store.path().join(name);
+        let aside = self.place.path().join(path.file_name().unwrap());
+        fs::rename(&path, &aside).unwrap();
+        move || fs::rename(aside, path).unwrap()
+    }
+
+    /// As an archive does that has published `ours` so far.
+    fn publish(&self, ours: &Index, last: u64) -> anyhow::Result<()> {
+        let (takes, taken) = mpsc::sync_channel(1);
+        takes.send(take(last)).unwrap();
+        drop(takes);
+        self.studio.publish(self.outlet(), ours.clone(), Tick::OPENING, taken)
+    }
+
+    /// Writes a broadcast into the place, as if that had just been mounted.
+    fn mount(&self, after: u64, through: u64) -> Index {
+        let live = self.place.path().join("live");
+        let _ = fs::remove_dir_all(live);
+        let takes = Vec::from_iter((after + 30..=through).step_by(30).map(take));
+        let mut index = Index { after: Tick(after), ..self.blank.clone() };
+        takes.iter().for_each(|take| index.add(take));
+        self.outlet().put(&takes).and_then(|()| self.outlet().put_index(&index)).unwrap();
+        index
+    }
+}
+
+fn take(last: u64) -> Take {
+    let files = Some((Clip::file_name(Tick(last)).into(), VenuePlan::of(&Venue::plaza()).into()));
+    Take { last: Tick(last), time: Time(0), is_in_a_break: false, files }
+}
+
+#[test]
+fn an_index_that_was_begun_under_a_mount_point_never_replaces_the_shares() {
+    let rig = Rig::new();
+    for after in [300, 0] {
+        let ours = rig.mount(after, after + 120);
+        rig.mount(0, 60);
+        assert!(rig.publish(&ours, after + 150).is_err());
+        assert_eq!(rig.shows(), [(0, 60)]);
+    }
+}
+
+#[test]
+fn an_older_index_that_a_slow_twin_has_put_back_is_put_right() {
+    let rig = Rig::new();
+    let (older, ours) = (rig.mount(0, 60), rig.mount(0, 120));
+    rig.outlet().put_index(&older).unwrap();
+    rig.publish(&ours, 150).unwrap();
+    assert_eq!(rig.shows(), [(0, 150)]);
+}
+
+#[test]
+fn nothing_is_left_out_for_a_store_that_was_away() {
+    let mut rig = Rig::new();
+    let put_back = rig.take_away("segments");
+    rig.attempt(TRIES_BEFORE_SKIPPING + 5);
+    assert_eq!(rig.stoppage.ticks_to_skip(), 0);
+    put_back();
+    rig.attempt(1);
+    assert_eq!(rig.shows(), [(0, 1470)]);
+}
+
+#[test]
+fn a_hole_is_passed_only_if_no_other_copy_can_fill_it_and_it_is_still_there() {
+    for (copy_is_behind, is_filled) in [(true, false), (false, true), (false, false)] {
+        let mut rig = Rig::new();
+        let put_back = rig.take_away(&Kind::Segment.name(Tick(60 * 7)));
+        rig.studio.desk.papers().copy_is_behind = copy_is_behind;
+        rig.attempt(2);
+        assert_eq!(rig.shows(), [(0, 330)]);
+        rig.stoppage.holes = TRIES_BEFORE_SKIPPING + 1;
+        is_filled.then(put_back);
+        rig.attempt(3);
+        let expected: &[_] = match (copy_is_behind, is_filled) {
+            (true, _) => &[(0, 330)],
+            (_, true) => &[(0, 1470)],
+            _ => &[(0, 330), (900, 1470)],
+        };
+        assert_eq!(rig.shows(), expected);
+    }
+}

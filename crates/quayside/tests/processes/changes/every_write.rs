@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use super::deployment::Deployment;
 use crate::PROGRAM;
@@ -21,13 +22,16 @@ fn strike_each_write(victim: &str, harm: &str) {
         let mut command = cluster.command(program, &format!("--shards {shards} --new-authority"));
         let mut command = command.spawn().unwrap();
         let is_struck = || count.metadata().unwrap().len() >= nth;
-        // A machine's disk has room again once the machine has ended, or has been refused for a while.
-        let is_a_machines = victim != "operator";
+        // A machine's disk has room again once the machine has ended, or after 5 s. A switch that is decided waits for that.
+        let mut spared = Instant::now();
         let status = loop {
             let ended = Vec::from_iter(
                 cluster.machines.iter_mut().filter_map(|(&it, child)| child.ended().map(|_| it)),
             );
-            if !ended.is_empty() || is_a_machines && count.metadata().unwrap().len() > nth + 40 {
+            if !is_struck() {
+                spared = Instant::now();
+            }
+            if !ended.is_empty() || victim != "operator" && spared.elapsed() > Duration::from_secs(5) {
                 _ = fs::remove_file(&fault);
             }
             for machine in ended {
@@ -36,7 +40,7 @@ fn strike_each_write(victim: &str, harm: &str) {
             }
             match command.try_wait().unwrap() {
                 Some(status) => break status,
-                None => std::thread::sleep(std::time::Duration::from_millis(50)),
+                None => std::thread::sleep(Duration::from_millis(50)),
             }
         };
         _ = fs::remove_file(&fault);

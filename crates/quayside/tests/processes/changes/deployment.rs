@@ -61,6 +61,7 @@ impl Deployment {
 
     fn open_in(top: TempDir, machines: u16, more_options: &str) -> Deployment {
         let _turn = take_turn();
+        fs::create_dir(top.path().join("store")).unwrap();
         let network = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
         let hosts = Vec::from_iter((1..=machines).map(|it| format!("{network}.{it}"))).join(",");
         let sizes = format!("--nodes {machines} --gates 2 --gate-threads 1 --players 100 --first-port 24400");

@@ -138,7 +138,7 @@ fn gates_and_sim_nodes_come_and_go_with_no_switch_and_a_file_that_cannot_work_ch
 
 #[test]
 fn a_cluster_is_changed_after_a_repair_and_takes_replaced_keys() {
-    let (mut cluster, program) = (Deployment::open(3, "--store ../../store"), Path::new(PROGRAM));
+    let (mut cluster, program) = (Deployment::open(3, "--store store"), Path::new(PROGRAM));
     let config = cluster.config();
     let has_no_gate = |&it: &u16| !config.parts_on(MachineId(it)).any(|it| matches!(it, Address::Gate(_)));
     let dead = (0..3).find(has_no_gate).unwrap();
@@ -231,7 +231,7 @@ fn a_command_that_is_killed_at_any_step_leaves_one_generation_running() {
 
 #[test]
 fn so_does_a_machine_that_is_killed_before_any_step() {
-    let mut cluster = Deployment::open(3, "--store ../../store");
+    let mut cluster = Deployment::open(3, "--store store");
     let mut generation = 1;
     for ((fatal, word), victim) in STEPS.into_iter().zip((0..3).cycle()) {
         let outcome = conduct(&mut cluster, fatal, |cluster| {

@@ -123,6 +123,7 @@ export class Client {
       received: (role, packet) => this.#receive(role, packet),
       closed: (role) => {
         if (role === "standby") (this.#board.hangUp(role), session.standby.hangUp());
+        if (role === "old") this.#board.hangUp(role);
         // One that ends before its welcome is left to its deadline, so that tries do not come in a rush.
         if (role === "present" && session.isSeated) session.disconnected();
       },

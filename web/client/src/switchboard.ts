@@ -58,10 +58,11 @@ export class Switchboard {
     if (connectionAction === "move") this.#changeRole("present", "old", now);
     if (connectionAction === "move" || connectionAction === "switch")
       this.#changeRole("standby", "present", now);
-    if (connectionAction === "dial") this.#call("present", { ...way, gate: this.#pick(gates) }, now);
+    if (connectionAction === "dial")
+      this.#call("present", { ...way, gate: this.#pick(gates, "present") }, now);
     if (connectionAction !== "dialStandby") return;
     const caution = partner && !isListed(admission, partner) && { mustPin: true, plainWebSocket: false };
-    this.#call("standby", { ...way, ...caution, gate: partner ?? this.#pick(gates) }, now);
+    this.#call("standby", { ...way, ...caution, gate: partner ?? this.#pick(gates, "standby") }, now);
   }
 
   /** All of them, unless some are named. */
@@ -87,9 +88,13 @@ export class Switchboard {
     delete this.calls[from];
   }
 
-  /** The next of the list that is not in use. If all are, one address may still be many gates'. */
-  #pick(gates: string[]): string {
-    const isUsed = (gate: string) => ROLES.some((role) => this.calls[role]?.gate === gate);
+  /**
+   * The next of the list that is not in use. If all are, one address may still be many gates'. The old connection is kept
+   * until a welcome, dead or not, so it does not keep the player from the only gate that could give one.
+   */
+  #pick(gates: string[], purpose: ConnectionRole): string {
+    const rivals = ROLES.filter((role) => role !== "old" || purpose !== "present");
+    const isUsed = (gate: string) => rivals.some((role) => this.calls[role]?.gate === gate);
     const inTurn = gates.map((_, nth) => gates[(this.#turn + 1 + nth) % gates.length]!);
     const free = Math.max(
       0,

@@ -263,7 +263,7 @@ impl Dialler {
     fn call(&mut self, now: Duration, role: ConnectionRole) {
         self.rests_until = now + REST;
         let Some(address) = self.named.take() else {
-            let routes = self.pick();
+            let routes = self.pick(role);
             return self.dial(now, role, routes);
         };
         self.names.ask(&address);
@@ -288,9 +288,12 @@ impl Dialler {
         self.calls[role as usize] = Some(Call { routes, line, untried, ..Call::new(now) });
     }
 
-    /// The next of the list that is not in use. If all are, one address may still be many gates'.
-    fn pick(&mut self) -> Vec<Route> {
-        let used = || self.calls.iter().flatten().flat_map(|call| &call.routes);
+    /// The next of the list that is not in use. If all are, one address may still be many gates'. The old connection is kept
+    /// until a welcome, dead or not, so it does not keep the player from the only gate that could give one.
+    fn pick(&mut self, purpose: ConnectionRole) -> Vec<Route> {
+        let is_rival = |&role: &_| role != ConnectionRole::Old || purpose != ConnectionRole::Present;
+        let rivals = || ConnectionRole::ALL.into_iter().filter(is_rival);
+        let used = || rivals().flat_map(|role| &self.calls[role as usize]).flat_map(|call| &call.routes);
         let is_used = |gate: &[Route]| used().any(|route| gate.iter().any(|it| it.address == route.address));
         let mut turns = (1..=self.gates.len()).map(|turn| (self.next_gate + turn) % self.gates.len());
         let next = (self.next_gate + 1) % self.gates.len();
@@ -341,6 +344,20 @@ mod tests {
             assert_eq!(lost.is_empty(), route.is_some());
             assert_eq!(dialler.calls[1].as_ref().and_then(|call| call.routes.first().cloned()), route);
         }
+    }
+
+    #[test]
+    fn the_gate_that_a_player_was_moving_from_is_dialled_again_when_no_other_answers() {
+        use ConnectionAction::{Dial, DialStandby, Move};
+        let silent = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let gates = Vec::from_iter(silent.iter().map(|it| vec![it.local_addr().unwrap().into()]));
+        let hub = Hub::dialling(&Trust::Pinned(Vec::new())).unwrap();
+        let mut dialler = Dialler::new(hub, gates, Hosts::Any, Names::new(look_up), 0);
+        let turns = [Dial, DialStandby, Move, Dial, Dial, Dial].map(|action| {
+            dialler.run(Duration::ZERO, action);
+            dialler.next_gate
+        });
+        assert_eq!(turns[3..], [0, 1, 2]);
     }
 
     #[test]

@@ -1,0 +1,11 @@
+# Bug G6: a cue's numbers were changed, and a name was not found
+
+**Who found them.** An independent test of the clients and the API. Its other two are [with the calls that never settled](bug-g3-calls-that-never-settled.md).
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `POST /cues` sent 100.63390285878907 as 100.63390285878909 | The data was parsed and written anew, and that parse is not exact | Numbers are passed on as they were written. Spaces and needless escapes still go, as they would count against 400 bytes | `a_cues_numbers_reach_players_as_they_were_written` |
+
+**Rejected.** An exact parser of doubles: an integer of over 64 bits would still be rounded.
+
+**Cost.** None.

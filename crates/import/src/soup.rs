@@ -166,6 +166,11 @@ impl<'a> Soup<'a> {
         Some(Hit { distance, normal: face.normal().normalize_or_zero(), node: face.node })
     }
 
+    /// Whether any face is met by looking level from a point.
+    pub fn is_blocked(&self, from: Vector3, toward: Vector2, reach: f64) -> bool {
+        [true, false].into_iter().any(|from_behind| self.look(from, toward, reach, from_behind).is_some())
+    }
+
     /// How many more faces are met from behind than from the front, on a level way from a point to the open air. If solids
     /// are closed, it is how many of them the point is in. The air is open under no more than so many `lids`: a fence or a
     /// hall's shell that lies further out holds no solid.

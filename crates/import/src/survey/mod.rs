@@ -123,7 +123,7 @@ impl Site<'_> {
     /// Of each cell's ledges, the lowest that is not inside something, and any higher that has a way up: from under
     /// itself, or from the largest floor.
     fn choose(&self, problems: &mut Problems) -> Floors {
-        let regions = Regions::of(self, |_| true);
+        let regions = Regions::of(self, |stretch, pair| !self.leaks(stretch, pair));
         let is_open = regions.open_air(self);
         sealed::find_solids(self, &regions, &is_open, problems);
         let cells = || self.partition.cells.iter().enumerate();
@@ -160,6 +160,20 @@ impl Site<'_> {
             *is_floor &= overhead[regions.name(ledge)] <= regions[ledge].area / 2.0;
         }
         floors
+    }
+
+    /// Whether one ledge is inside a solid and the other outside, though the side between them is not on their border. It
+    /// may only touch that, or run a hair's breadth beside it, and one such leak would let the air into all of the solid.
+    fn leaks(&self, stretch: &Stretch, pair: [usize; 2]) -> bool {
+        let ledges = pair.map(|it| &self.ledges[it]);
+        if ledges[0].winding.unwrap_or(0) == ledges[1].winding.unwrap_or(0) {
+            return false;
+        }
+        let middle = stretch.border.segment.at(0.5);
+        let [from, to] = ledges
+            .map(|it| middle + (self.partition.cells[it.cell].middle - middle).clamp_length_max(STRETCH));
+        let eye = from.extend(stretch.height(ledges[0]).max(stretch.height(ledges[1])) + HEADROOM / 2.0);
+        (to - from).try_normalize().is_some_and(|toward| self.soup.is_blocked(eye, toward, from.distance(to)))
     }
 
     fn sighting(&self, fault: Fault, ledge: usize, group: usize) -> Sighting {

@@ -1,12 +1,13 @@
 //! Sets of ledges that can be reached from each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
 
 use parry3d_f64::math::Vector2;
 
-use super::{Floors, Site};
+use super::{Floors, Ledge, Site, Stretch};
 use crate::partition::HEADROOM;
+use crate::soup::Surface;
 
 /// From so many of a sealed region's largest cells we look around, to tell a room from the inside of a solid.
 const LOOKOUTS: usize = 5;
@@ -73,14 +74,14 @@ impl Sets {
 }
 
 impl Regions {
-    /// Of the ledges that count.
-    pub fn of(site: &Site, counts: impl Fn(usize) -> bool) -> Regions {
+    /// Two ledges are joined only if the pair counts.
+    pub fn of(site: &Site, counts: impl Fn(&Stretch, [usize; 2]) -> bool) -> Regions {
         let (ledges, mut joins) = (&site.ledges, Vec::new());
         for stretch in &site.stretches {
-            let [ours, theirs] =
-                stretch.border.cells.map(|cell| ledges.of(cell).filter(|&ledge| counts(ledge)));
+            let [ours, theirs] = stretch.border.cells.map(|cell| ledges.of(cell));
             let pairs = ours.flat_map(|one| theirs.clone().map(move |other| [one, other]));
-            let joined = pairs.filter(|pair| stretch.joins(pair.map(|ledge| &ledges[ledge])));
+            let joined = pairs
+                .filter(|&pair| stretch.joins(pair.map(|ledge| &ledges[ledge])) && counts(stretch, pair));
             joins.extend(joined.map(|pair| (pair, stretch.border.segment.length())));
         }
         let sets = Sets::of(ledges.len(), joins.iter().map(|&(pair, _)| pair));
@@ -100,7 +101,7 @@ impl Regions {
     }
 
     pub fn of_floors(site: &Site, floors: &Floors) -> Regions {
-        Regions::of(site, |ledge| floors.0[ledge])
+        Regions::of(site, |_, pair| pair.iter().all(|&ledge| floors.0[ledge]))
     }
 
     /// The same for all the ledges of a region.
@@ -118,8 +119,9 @@ impl Regions {
             Vec::from_iter((0..site.partition.cells.len()).filter_map(|cell| site.ledges.of(cell).next()));
         let bottom = lowest.iter().map(|&it| site.ledges[it].height).fold(f64::MAX, f64::min);
         // Not the eaves, nor the tops of walls.
-        let all_ground: f64 =
-            lowest.iter().filter(|&&it| self[it].lowest < bottom + HEADROOM).map(area).sum();
+        let ground = Vec::from_iter(lowest.into_iter().filter(|&it| self[it].lowest < bottom + HEADROOM));
+        let all_ground: f64 = ground.iter().map(area).sum();
+        let mut may_be_hall = true;
         let mut is_open = vec![false; site.ledges.len()];
         let mut members = Vec::from_iter(members);
         members.sort_by(|a, b| self.regions[b.0].area.total_cmp(&self.regions[a.0].area));
@@ -134,7 +136,12 @@ impl Regions {
             });
             is_open[name] = in_air.map(area).sum::<f64>() > 0.05 * self.regions[name].area || {
                 ledges.sort_by(|a, b| area(b).total_cmp(&area(a)));
-                let share = self.regions[name].area / all_ground;
+                let mut share = self.regions[name].area / all_ground;
+                // Only the largest is looked at so, as that takes a pass over all the ground.
+                if std::mem::take(&mut may_be_hall) {
+                    share =
+                        share.max(under_roof_of(site, &ledges, &ground).map(area).sum::<f64>() / all_ground);
+                }
                 let is_room = is_room(site, &ledges[..ledges.len().min(LOOKOUTS)], share, hall);
                 if is_room && share > 0.5 {
                     hall = hall.or(Some(Hall::of(site, &ledges)));
@@ -155,13 +162,33 @@ impl Regions {
             for pair in pairs {
                 let [high, low] = pair.map(|ledge| &site.ledges[ledge]);
                 let overlooks = (low.height..low.ceiling - HEADROOM).contains(&high.height);
-                if overlooks && is_open[self.name(pair[1])] && stretch.bars([high, low]).is_none() {
+                let is_unbarred = || stretch.bars([high, low]).is_none() && !site.leaks(stretch, pair);
+                if overlooks && is_open[self.name(pair[1])] && is_unbarred() {
                     any |= !std::mem::replace(&mut is_open[self.name(pair[0])], true);
                 }
             }
         }
         any
     }
+}
+
+/// The `ground` under a region's ceiling: its own, and that of whatever stands in it. A solid that rises through the
+/// ceiling does not, or the lowest of some tiers would be a hall.
+fn under_roof_of<'a>(site: &Site, region: &[usize], ground: &'a [usize]) -> impl Iterator<Item = &'a usize> {
+    let key = |Surface { plane, node, .. }: &Surface| {
+        (*node, [plane.at(Vector2::ZERO), plane.slope.x, plane.slope.y].map(|it| (it * 100.0).round() as i64))
+    };
+    let over = |ledge: &Ledge| {
+        let ceiling = ledge.ceiling;
+        site.partition.cells[ledge.cell].surfaces.iter().filter(move |it| it.height >= ceiling)
+    };
+    let roof = BTreeSet::from_iter(region.iter().filter_map(|&it| over(&site.ledges[it]).next()).map(key));
+    let winding = site.ledges[region[0]].winding;
+    ground.iter().filter(move |&&it| {
+        let ledge = &site.ledges[it];
+        over(ledge)
+            .any(|it| roof.contains(&key(it)) && (it.height > ledge.ceiling || ledge.winding == winding))
+    })
 }
 
 /// For a region whose ceiling is a single skin. It is the inside of a solid if its walls face the same way as that

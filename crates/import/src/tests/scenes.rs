@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use quayside_world::VenueFile;
 use serde_json::{Value, json};
 
-use super::site::{Site, YARD, inside_out, yard};
+use super::site::{STAGE, Site, YARD, inside_out, yard};
 use crate::bake;
 use crate::model::{Model, Shape, turned};
 
@@ -480,4 +480,51 @@ fn every_sealed_place_is_named_whatever_it_is_taken_for_and_none_with_a_door() {
     let site = Site::yard([pen, cell, stall]);
     site.assert_floors(&[([4.0, 4.0], Some(0.0)), ([14.0, 4.0], Some(3.0))]);
     site.assert_problems(&[("is sealed", [4.0, 4.0]), ("inside out", [14.0, 4.0])]);
+}
+
+/// The floor that is left between them is less than nine tenths of the ground.
+#[test]
+fn a_hall_that_is_one_shell_keeps_its_floor_however_much_stands_in_it() {
+    let things = [(STAGE, 1.2), ([2.0, 10.0, 17.0, 28.0], 3.0), ([22.0, 10.0, 38.0, 28.0], 1.0)];
+    for count in 1..=things.len() {
+        let solids = things[..count].iter().map(|&(rect, top)| Shape::cuboid(rect, 0.0, top));
+        let site = Site::yard(solids.chain([Shape::cuboid(YARD, 0.0, 12.0)]));
+        site.assert_floors(&[([20.0, 8.0], Some(0.0)), ([20.0, 3.0], Some(1.2))]);
+    }
+}
+
+#[test]
+fn but_tiers_that_are_boxes_within_each_other_are_no_hall() {
+    let tier = |(inset, top)| Shape::cuboid([inset, inset, 40.0 - inset, 30.0 - inset], 0.0, top);
+    let site = Site::yard([(0.5, 2.0), (4.0, 4.0)].map(tier));
+    site.assert_floors(&[([2.0, 15.0], Some(2.0)), ([20.0, 15.0], Some(4.0))]);
+}
+
+/// Two cells, one in the tower and one outside, share a quarter of a millimetre of a border that is not along its side.
+#[test]
+fn the_air_does_not_get_into_a_solid_where_sides_nearly_meet() {
+    let turned = |[x, y]: [f64; 2], angle: f64, corners: Vec<[f64; 2]>, top| {
+        let (sine, cosine) = angle.sin_cos();
+        let corner = |[u, v]: [f64; 2]| [x + u * cosine - v * sine, y + u * sine + v * cosine, top];
+        Shape::prism(&Vec::from_iter(corners.into_iter().map(corner)), 0.0)
+    };
+    let sides = |u: f64, v: f64| vec![[-u, -v], [u, -v], [u, v], [-u, v]];
+    let round = |radius: f64| {
+        let angles = (0..16).map(|nth| std::f64::consts::TAU * f64::from(nth) / 16.0);
+        Vec::from_iter(angles.map(|angle| [radius * angle.cos(), radius * angle.sin()]))
+    };
+    let site = Site::yard([
+        Shape::cuboid(STAGE, 0.0, 1.2),
+        turned([20.4405, 17.4194], 0.8166, round(2.5135), 1.0),
+        turned([11.5663, 9.1057], 1.0968, sides(4.958, 3.774), 2.0),
+        turned([22.0019, 18.1932], 4.6902, round(2.6859), 2.0),
+        turned([22.5788, 10.3441], 0.4905, round(4.8562), 0.5),
+        turned([29.7486, 18.8619], 2.0279, round(1.8353), 2.0),
+        turned([29.1716, 11.2631], 1.8084, round(1.6722), 4.0),
+        turned([30.1326, 17.1583], 4.969, sides(3.7789, 4.3778), 6.0),
+        turned([16.2304, 18.9658], 4.4139, sides(3.1621, 1.933), 2.0),
+        turned([30.8572, 17.8395], 6.9651, sides(4.8934, 3.9505), 2.0),
+        turned([12.4599, 11.6778], 0.1021, sides(3.5872, 3.1728), 2.0),
+    ]);
+    site.assert_floors(&[([27.9, 15.1], Some(6.0)), ([32.7, 19.4], Some(6.0)), ([16.2, 19.0], Some(2.0))]);
 }

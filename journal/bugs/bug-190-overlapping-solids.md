@@ -31,12 +31,13 @@ solid that was taken to be inside out. The first list showed three patches of ou
 
 `or_under_a_ceiling_of_one_skin_that_faces_down` now passes, for four makes of room in four surroundings. The two tests after it are new.
 
-**Fourth fix.** A new sweep of 120 random scenes, of 4 to 12 turned boxes and drums, found two more causes.
+**Fourth fix.** A new sweep of 120 random scenes, of 4 to 12 turned boxes and drums, found two more causes, and one of 400 a third.
 
 | Scenes | How it showed | Cause | Fix |
 |---|---|---|---|
-| 2 of 80 in the open, or under a thick roof | A floor lay inside a tower, on top of a lower solid that overlaps it | Two cells, one in the tower and one outside, shared 0.3 mm or 3.5 cm of a border that the tower's side did not stand on. That one leak made all of the inside open air | Where the surfaces overhead say that one ledge is in a solid and the next is not, the way between them is looked along |
+| 1 of 80 in the open, or under a thick roof | A floor lay inside a tower, on top of a lower solid that overlaps it | Two cells, one in the tower and one outside, shared 0.3 mm or 3.5 cm of a border that the tower's side did not stand on. That one leak made all of the inside open air | Where the surfaces overhead say that one ledge is in a solid and the next is not, the way between them is looked along |
 | 39 of 40 in a hall that is one closed shell | The whole venue was the hall's roof, and no problem was listed | The shell counted as a hall only if its free floor was nine tenths of the ground, so a stage and one box made it a solid | The ground under whatever stands in it counts too |
+| 3 of 400, after those two fixes | A floor inside a tower again | The look around from a ledge was from exactly 1 m up, and grazed the top of a solid that was a metre taller | It is from a height that is not round |
 
 The first guess at the leak was a cell too small to be cut. A fix for only those changed nothing.
-`the_air_does_not_get_into_a_solid_where_sides_nearly_meet` and `a_hall_that_is_one_shell_keeps_its_floor_however_much_stands_in_it` fail without the fixes.
+`the_air_does_not_get_into_a_solid_where_sides_nearly_meet`, `nor_do_round_heights_make_a_room_of_its_inside` and `a_hall_that_is_one_shell_keeps_its_floor_however_much_stands_in_it` fail without the fixes.

@@ -26,6 +26,8 @@ const CLAMBER: f64 = 0.65;
 const HIGHEST_FLOOR: f64 = 30.05;
 /// A region with less than this share of the largest one's area is a [`Footing::Perch`].
 const PERCH_SHARE: f64 = 0.1;
+/// How far above a ledge one looks around. Makers like round heights, at which a look would graze the top of something.
+const EYE: f64 = 0.9873;
 /// Where a face stands on a border, the border is looked at in stretches of this length.
 const STRETCH: f64 = 0.05;
 
@@ -172,7 +174,7 @@ impl Site<'_> {
         let middle = stretch.border.segment.at(0.5);
         let [from, to] = ledges
             .map(|it| middle + (self.partition.cells[it.cell].middle - middle).clamp_length_max(STRETCH));
-        let eye = from.extend(stretch.height(ledges[0]).max(stretch.height(ledges[1])) + HEADROOM / 2.0);
+        let eye = from.extend(stretch.height(ledges[0]).max(stretch.height(ledges[1])) + EYE);
         (to - from).try_normalize().is_some_and(|toward| self.soup.is_blocked(eye, toward, from.distance(to)))
     }
 

@@ -5,7 +5,7 @@ use std::ops::Index;
 
 use parry3d_f64::math::Vector2;
 
-use super::{Floors, Ledge, Site, Stretch};
+use super::{EYE, Floors, Ledge, Site, Stretch};
 use crate::partition::HEADROOM;
 use crate::soup::Surface;
 
@@ -200,7 +200,7 @@ fn is_room(site: &Site, lookouts: &[usize], share_of_ground: f64, hall: Option<H
     let winding = largest.winding.unwrap_or(0);
     let mut solid_votes = 0;
     for ledge in lookouts.iter().map(|&ledge| &site.ledges[ledge]) {
-        let eye = site.partition.cells[ledge.cell].middle.extend(ledge.height + 1.0);
+        let eye = site.partition.cells[ledge.cell].middle.extend(ledge.height + EYE);
         let lids = hall.filter(|hall| hall.covers(eye.truncate())).map_or(0, |hall| hall.winding.max(0));
         for toward in
             (0..8).map(|nth| Vector2::from_angle(0.3 + f64::from(nth) * std::f64::consts::FRAC_PI_4))

@@ -500,31 +500,54 @@ fn but_tiers_that_are_boxes_within_each_other_are_no_hall() {
     site.assert_floors(&[([2.0, 15.0], Some(2.0)), ([20.0, 15.0], Some(4.0))]);
 }
 
+fn swivelled([x, y]: [f64; 2], angle: f64, corners: Vec<[f64; 2]>, top: f64) -> Shape {
+    let (sine, cosine) = angle.sin_cos();
+    let corner = |[u, v]: [f64; 2]| [x + u * cosine - v * sine, y + u * sine + v * cosine, top];
+    Shape::prism(&Vec::from_iter(corners.into_iter().map(corner)), 0.0)
+}
+
+fn sides(u: f64, v: f64) -> Vec<[f64; 2]> {
+    vec![[-u, -v], [u, -v], [u, v], [-u, v]]
+}
+
+fn round(radius: f64) -> Vec<[f64; 2]> {
+    let angles = (0..16).map(|nth| std::f64::consts::TAU * f64::from(nth) / 16.0);
+    Vec::from_iter(angles.map(|angle| [radius * angle.cos(), radius * angle.sin()]))
+}
+
 /// Two cells, one in the tower and one outside, share a quarter of a millimetre of a border that is not along its side.
 #[test]
 fn the_air_does_not_get_into_a_solid_where_sides_nearly_meet() {
-    let turned = |[x, y]: [f64; 2], angle: f64, corners: Vec<[f64; 2]>, top| {
-        let (sine, cosine) = angle.sin_cos();
-        let corner = |[u, v]: [f64; 2]| [x + u * cosine - v * sine, y + u * sine + v * cosine, top];
-        Shape::prism(&Vec::from_iter(corners.into_iter().map(corner)), 0.0)
-    };
-    let sides = |u: f64, v: f64| vec![[-u, -v], [u, -v], [u, v], [-u, v]];
-    let round = |radius: f64| {
-        let angles = (0..16).map(|nth| std::f64::consts::TAU * f64::from(nth) / 16.0);
-        Vec::from_iter(angles.map(|angle| [radius * angle.cos(), radius * angle.sin()]))
-    };
     let site = Site::yard([
         Shape::cuboid(STAGE, 0.0, 1.2),
-        turned([20.4405, 17.4194], 0.8166, round(2.5135), 1.0),
-        turned([11.5663, 9.1057], 1.0968, sides(4.958, 3.774), 2.0),
-        turned([22.0019, 18.1932], 4.6902, round(2.6859), 2.0),
-        turned([22.5788, 10.3441], 0.4905, round(4.8562), 0.5),
-        turned([29.7486, 18.8619], 2.0279, round(1.8353), 2.0),
-        turned([29.1716, 11.2631], 1.8084, round(1.6722), 4.0),
-        turned([30.1326, 17.1583], 4.969, sides(3.7789, 4.3778), 6.0),
-        turned([16.2304, 18.9658], 4.4139, sides(3.1621, 1.933), 2.0),
-        turned([30.8572, 17.8395], 6.9651, sides(4.8934, 3.9505), 2.0),
-        turned([12.4599, 11.6778], 0.1021, sides(3.5872, 3.1728), 2.0),
+        swivelled([20.4405, 17.4194], 0.8166, round(2.5135), 1.0),
+        swivelled([11.5663, 9.1057], 1.0968, sides(4.958, 3.774), 2.0),
+        swivelled([22.0019, 18.1932], 4.6902, round(2.6859), 2.0),
+        swivelled([22.5788, 10.3441], 0.4905, round(4.8562), 0.5),
+        swivelled([29.7486, 18.8619], 2.0279, round(1.8353), 2.0),
+        swivelled([29.1716, 11.2631], 1.8084, round(1.6722), 4.0),
+        swivelled([30.1326, 17.1583], 4.969, sides(3.7789, 4.3778), 6.0),
+        swivelled([16.2304, 18.9658], 4.4139, sides(3.1621, 1.933), 2.0),
+        swivelled([30.8572, 17.8395], 6.9651, sides(4.8934, 3.9505), 2.0),
+        swivelled([12.4599, 11.6778], 0.1021, sides(3.5872, 3.1728), 2.0),
     ]);
     site.assert_floors(&[([27.9, 15.1], Some(6.0)), ([32.7, 19.4], Some(6.0)), ([16.2, 19.0], Some(2.0))]);
+}
+
+/// From a ledge in the tower, a look at a round height would graze the top of the solid that is a metre taller.
+#[test]
+fn nor_do_round_heights_make_a_room_of_its_inside() {
+    let site = Site::yard([
+        Shape::cuboid(STAGE, 0.0, 1.2),
+        swivelled([28.0463, 19.2824], 5.4685, round(4.4927), 1.0),
+        swivelled([20.8513, 19.6846], 4.4412, sides(2.5846, 2.812), 4.0),
+        swivelled([22.5424, 10.8899], 0.105, sides(1.2382, 1.7608), 1.0),
+        swivelled([22.1916, 18.3373], 2.2841, sides(1.7813, 1.9346), 2.0),
+        swivelled([19.995, 16.9494], 3.2013, round(4.9918), 6.0),
+        swivelled([17.8088, 19.159], 2.7056, sides(4.3892, 1.0022), 1.0),
+        swivelled([29.3949, 9.6279], 2.6282, sides(2.6792, 3.265), 1.0),
+        swivelled([26.1272, 12.2373], 0.61, round(4.8743), 6.0),
+        swivelled([29.3026, 10.6152], 4.9491, round(3.1273), 2.0),
+    ]);
+    site.assert_floors(&[([29.7, 10.7], Some(6.0)), ([20.0, 17.0], Some(6.0))]);
 }

@@ -251,17 +251,45 @@ impl ControlState {
 
     /// The shortest names first, so that nobody can hide behind many who have longer ones.
     fn named_like(&self, part: &str) -> Vec<BodyId> {
-        let fold = |name: &str, folded: &mut String| {
-            folded.clear();
-            folded.extend(name.chars().flat_map(char::to_lowercase));
-        };
         let (mut wanted, mut name, mut matches) = (String::new(), String::new(), Vec::new());
-        fold(part, &mut wanted);
+        fold_case(part, &mut wanted);
         for (&body, profile) in &self.profiles {
-            fold(&profile.name, &mut name);
+            fold_case(&profile.name, &mut name);
             matches.extend(name.contains(&wanted).then_some((name.len(), body)));
         }
         matches.sort_unstable();
         matches.into_iter().map(|(_, body)| body).collect()
+    }
+}
+
+/// Some letters have two small forms, as sigma does, or two capitals, as sharp s does, so it takes both steps. The dot that
+/// Turkish has on a capital I is left out, so that all four of its forms are one.
+fn fold_case(name: &str, folded: &mut String) {
+    folded.clear();
+    if name.is_ascii() {
+        folded.push_str(name);
+        return folded.make_ascii_uppercase();
+    }
+    let small = name.chars().flat_map(char::to_lowercase).filter(|&it| it != '\u{307}');
+    folded.extend(small.flat_map(char::to_uppercase));
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_name_is_the_same_in_either_case_in_any_script() {
+        let pairs = [
+            ["Νίκος", "ΝΊΚΟΣ"],
+            ["Strauß", "STRAUSS"],
+            ["ẞ", "ß"],
+            ["İpek Işık", "ipek IŞIK"],
+            ["Ada", "aDA"],
+        ];
+        for pair in pairs {
+            let [mut one, mut other] = [String::new(), String::new()];
+            super::fold_case(pair[0], &mut one);
+            super::fold_case(pair[1], &mut other);
+            assert_eq!(one, other);
+        }
     }
 }

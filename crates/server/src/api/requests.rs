@@ -109,6 +109,10 @@ pub fn read(
         *login = id;
         Ok::<_, Reply>(player)
     };
+    // Or an id in another encoding would be garbled into somebody else's.
+    percent_decode_str(&request.query)
+        .decode_utf8()
+        .map_err(|why| bad(format_args!("write its query in UTF-8 ({why})")))?;
     let ask = |query| Ok(calls::Request::Ask(query));
     let action = match (request.method.as_str(), &Vec::from_iter(path.split('/'))[..]) {
         ("GET", ["me"]) => return ask(Query::Me),
@@ -292,6 +296,15 @@ mod tests {
         }
         let rows = include_str!("requests.rs").lines().filter(|line| line.starts_with("        (\""));
         assert_eq!(documented, rows.count());
+    }
+
+    #[test]
+    fn a_name_in_latin_1_is_refused_and_not_garbled() {
+        let status = |query: &str| {
+            let request = Request { query: query.into(), ..Request::default() };
+            read("players", &request, Caller::Operator, None, &mut None).err().map(|it| it.status)
+        };
+        assert_eq!(["name=Jos%C3%A9", "name=Jos%E9"].map(status), [None, Some(400)]);
     }
 
     #[test]

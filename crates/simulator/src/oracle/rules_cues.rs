@@ -18,6 +18,8 @@ pub struct RulesCues {
     over: BTreeSet<CueNumber>,
     /// The venue has had no rules since they were logged, so it need not have kept them.
     unkept: BTreeSet<CueNumber>,
+    /// When the module began by which the bodies go in the next tick, if there is one.
+    bodies_go_by: Option<Tick>,
     pub not_repeated: u64,
 }
 
@@ -47,11 +49,15 @@ impl RulesCues {
         }
         let stage = state.latest();
         let runs = stage.module != Default::default() && !stage.is_halted;
+        // After a swap, cues wait until the bodies have changed over too.
+        let is_swapping = self.bodies_go_by.is_some_and(|since| since != stage.since);
+        self.bodies_go_by =
+            state.stages.first().filter(|it| it.module != Default::default()).map(|it| it.since);
         if let Some(given) = show.cue() {
             promise!(2, self.over.insert(given), "the rules were given {given:?} again in tick {tick}");
             let due = self.owed.remove(&given);
             promise!(2, due.is_some_and(|due| due <= tick), "{given:?}, due in {due:?}, was given in {tick}");
-        } else if state.coming.is_empty() && !(runs && is_empty) {
+        } else if state.coming.is_empty() && !(runs && (is_empty || is_swapping)) {
             for (number, due) in self.owed.extract_if(.., |_, due| *due <= tick) {
                 let is_excused = !runs || self.unkept.contains(&number);
                 promise!(2, is_excused, "the rules were not given {number:?}, due in tick {due}");

@@ -57,6 +57,29 @@ pub struct Joiner {
     ticket: Arc<str>,
 }
 
+#[cfg(test)]
+impl Joiner {
+    pub fn willing_to_wait(session: SessionKey, came: Time) -> Joiner {
+        Joiner {
+            session,
+            area: Area::Anywhere,
+            profile: Profile::default(),
+            beside: None,
+            beside_anywhere: false,
+            restyle: false,
+            gates: BTreeSet::new(),
+            crowded: false,
+            priority: 0,
+            waits: true,
+            ready: Time(0),
+            came,
+            number: 0,
+            asked: came,
+            ticket: "".into(),
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct JoinQueue {
     requests: BTreeMap<Address, BTreeMap<SessionKey, Unchecked>>,
@@ -320,6 +343,26 @@ mod tests {
         let mut queue = queue_of((0..5000).map(|player| (player, 0)));
         let ticks = [(); 2].map(|()| offered(&mut queue, false));
         assert_eq!((ticks[0].len(), BTreeSet::from_iter(ticks.concat()).len()), (MOST_OFFERED, 5000));
+    }
+
+    #[test]
+    #[should_panic(expected = "the later came first")]
+    fn those_who_come_in_an_outage_keep_their_order() {
+        let (mut queue, now) = (JoinQueue::default(), Time(1 << 50));
+        for (player, waited_s) in [(2, 13), (1, 11)] {
+            let session = SessionKey { player: PlayerId(player), id: SessionId(1) };
+            let ticket = issuer().issue(&Ticket::new(session.player, Area::Anywhere, Time::NEVER)).into();
+            let wait = Some(quayside_cluster::protocol::message::WaitRequest {
+                came: now - Duration::from_secs(waited_s),
+                priority: 0,
+                is_ready: false,
+            });
+            let request = JoinRequest { session, ticket, asked: now, beside: None, wait };
+            queue.push(now, Address::Gate(GateId(0)), request, false);
+            queue.check(now, &issuer().checker());
+        }
+        let first = queue.joiners.values().min_by_key(|it| (it.came, it.session.player)).unwrap();
+        assert!(first.session.player == PlayerId(2), "the later came first");
     }
 
     #[test]

@@ -249,7 +249,10 @@ impl Queue {
         let came = joiner.came + self.lead.unwrap_or_default();
         let turn = entry.map_or((Reverse(joiner.priority), came, player), |it| it.turn(player));
         if joiner.waits && entry.is_none() {
-            if list.entry_count() + self.enrolled.len() >= self.limits.longest as usize + self.room.free {
+            // Those who are missed, or were overtaken, keep their turns. There is as much room again for them.
+            let (longest, free) = (self.limits.longest as usize, self.room.free);
+            let is_beyond = |others: usize, most: usize| others + self.enrolled.len() >= most + free;
+            if is_beyond(list.ahead_of(turn), longest) || is_beyond(list.entry_count(), 2 * longest) {
                 return Verdict::TooLong;
             }
             let (has_waited, whereabouts) =

@@ -169,3 +169,56 @@ fn the_operators_rate_holds_and_the_guess_of_the_wait_follows_it() {
     let Standing { place, wait_s, .. } = line.told[&399].1.unwrap();
     assert!(wait_s.abs_diff(place / 4) <= 1, "{wait_s} s for place {place}");
 }
+
+/// As after a cold start that takes the time from clocks that are an hour behind.
+fn set_the_clock_back(line: &mut Line) {
+    (line.queue, line.now) = (Queue::default(), line.now - Duration::from_secs(3600));
+    line.told.values_mut().for_each(|it| *it = (line.now, None));
+}
+
+#[test]
+fn newcomers_come_after_all_who_wait_though_the_venues_clock_has_gone_back() {
+    let mut line = Line::of(0);
+    for nth in (0..4).rev() {
+        line.run(1.0);
+        let session = SessionKey { player: PlayerId(nth), id: SessionId(1) };
+        line.queue.consider(&Joiner::willing_to_wait(session, line.now), &line.list);
+        line.told.insert(nth, (line.now, None));
+        line.run(1.0);
+        if nth != 1 {
+            set_the_clock_back(&mut line);
+        }
+    }
+    line.run(1.0);
+    line.free = 4;
+    line.run(5.0);
+    assert_eq!(line.entered, [3, 2, 1, 0]);
+}
+
+#[test]
+fn a_sleeper_who_has_gone_holds_nobody_up_for_as_long_as_the_clock_has_gone_back() {
+    let mut line = Line::of(1000);
+    line.told.remove(&900);
+    set_the_clock_back(&mut line);
+    line.free = 1000;
+    line.run(330.0);
+    assert_eq!(line.entered.len(), 999);
+}
+
+#[test]
+fn only_one_whose_place_would_be_beyond_the_longest_is_turned_away() {
+    let is_turned_away = |line: &mut Line, priority| {
+        let session = SessionKey { player: PlayerId(100 + u64::from(priority)), id: SessionId(1) };
+        let mut joiner = Joiner::willing_to_wait(session, line.now);
+        (joiner.priority, line.queue.limits.longest) = (priority, 5);
+        line.queue.consider(&joiner, &line.list) == Verdict::TooLong
+    };
+    let mut line = Line::of(5);
+    assert_eq!([0, 255].map(|priority| is_turned_away(&mut line, priority)), [true, false]);
+    assert!(is_turned_away(&mut Line::of(10), 255), "the queue grows without a bound");
+
+    let mut line = Line::of(5);
+    line.told.clear();
+    line.run(25.0);
+    assert_eq!((line.list.waiting().len(), is_turned_away(&mut line, 0)), (0, false));
+}

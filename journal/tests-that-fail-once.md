@@ -76,5 +76,7 @@ and every copy of a fixture names the same ones. They also shared a process, so 
 | `cargo nextest` | A process for each test, but one more thing to install, and the ports are still shared |
 | **A process, a network namespace and a temporary folder for each: `tools/each-alone`** | Chosen. It also counts the tests that run `upgrade` among the four at once, names a test that hangs, and prints each failure's output whole |
 
+One test was wrong. `a_show_outlives_the_loss_of_every_checkpoint…` looked once for a rebuilt checkpoint, after a wait that could end before any archive had started. It now waits for the rebuild, and then for play to go on.
+
 Disks stay real, and four clusters still run at once. Property tests and the audit drew new cases in every run, so a run could fail for a bug that had nothing to do with the change. `./test` now fixes their seeds.
 `.ci/run` goes on after the lints have failed, and ends with every failure's name and first lines.

@@ -114,6 +114,12 @@ test("Escape calls off a move", async () => {
   expect(await page.getAttribute("#player-move", "aria-pressed")).toBe("false");
 });
 
+test("a set list goes to the cluster as the bytes that were saved", async () => {
+  const [page, buffer] = [await openConsole(), Buffer.from(setList(1).replace("Song", "Café"), "latin1")];
+  await page.setInputFiles("#set-file", { name: "set.toml", mimeType: "text/plain", buffer });
+  await page.getByText(/Not done: .*UTF-8/).waitFor();
+});
+
 test("a fan who has left is not said to have been removed", async () => {
   const [{ client, player }, page] = await Promise.all([fan(10, { name: "Cy" }), openConsole()]);
   await page.fill("#search", "cy");

@@ -217,7 +217,10 @@ fn a_show_outlives_the_loss_of_every_checkpoint_and_a_store_that_vanishes_or_is_
     holders.iter().for_each(|&part| show.launcher.kill(part));
     holders.iter().for_each(|&part| fs::remove_dir_all(show.launcher.home.disk(part)).unwrap());
     holders.iter().for_each(|&part| show.launcher.start(part).unwrap());
+    // Inputs are accepted while the venue waits, and word of a kept checkpoint may have been on its way at the kill.
+    wait_until("the kept checkpoint is rebuilt", || {
+        holders.iter().any(|&part| show.log_of(part).contains("rebuilt the kept checkpoint"))
+    });
     show.play_on();
-    assert!(holders.iter().any(|&part| show.log_of(part).contains("rebuilt the kept checkpoint")));
     show.close();
 }

@@ -34,5 +34,6 @@ On real processes 14 players each jumped once in an outage of 4.5 s:
 
 **Cost.** In an outage of 1.3 to 3.5 s, some inputs that used to be accepted are refused. Clients make the latest again.
 
-**Left.** The last three rows. Those inputs reached a gate in their window and were sent on at once, and nobody could yet know that their ticks would be put off. An answer cannot be taken back, so they act after the outage.
+**Left.** The last three rows. Those inputs reached a gate in their window and were sent on at once, and nobody could yet know that their ticks would be put off. An answer cannot be taken back, so they act after the outage. `no_input_that_is_made_in_an_outage_acts_seconds_later` is expected to fail.
 A client that resends its old stamps, as it was told to before, has only the gate's rules.
+With the earlier TypeScript client and everything killed, 4 of the 14 were still accepted.

@@ -407,3 +407,22 @@ fn a_far_player_who_has_long_been_quiet_is_not_stopped_before_a_gate_can_tell_of
     rig.hear_for(seconds(2), ms(200), 0, body);
     assert_eq!(rig.lapses(), []);
 }
+
+/// Its shard takes it before anyone can know that the schedule will start again.
+#[test]
+#[should_panic(expected = "was put off by")]
+fn no_input_that_is_made_in_an_outage_acts_seconds_later() {
+    let (mut rig, body) = running_player();
+    let control = Vec::from_iter(rig.layout.replicas_of(Group::Control));
+    control.iter().for_each(|&replica| rig.node(replica).paused = true);
+    rig.hear_for(seconds(1), ms(200), 0, body);
+    let (made, tick) = (rig.now, rig.witness.cluster_state().schedule.tick_at(rig.now));
+    rig.witness.submit(body, InputNumber(2), tick);
+    rig.hear_for(seconds(4), ms(200), 0, body);
+    control.iter().for_each(|&replica| rig.heal(replica));
+    rig.hear_for(seconds(3), ms(200), 0, body);
+
+    let is_accepted = rig.witness.sendings.values().any(|it| it.last_answer == Some(Answer::Accepted(tick)));
+    let delay = rig.witness.cluster_state().schedule.start_of(tick).since(made);
+    assert!(!is_accepted || delay < seconds(1), "an input was put off by {delay:?}");
+}

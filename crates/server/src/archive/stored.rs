@@ -166,6 +166,10 @@ pub struct Opening {
 pub struct Cut {
     pub schedule: Schedule,
     pub assignment: Assignment,
+    /// Each generation that the deleted history had, with the tick before its first, and its last. So a reader of the feed
+    /// can still be told that a restore has undone what they have read.
+    #[serde(default)]
+    pub spans: Vec<(u32, Tick, Tick)>,
 }
 
 /// A file that is ready to be stored.

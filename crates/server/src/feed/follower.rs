@@ -192,7 +192,17 @@ impl Ledger {
 /// Which of them the cursor lies in.
 fn stretch_of(stretches: &[Stretch], after: Cursor) -> Result<usize, FeedError> {
     let span = |it: &Stretch| [it.start.0, it.last].map(|tick| Cursor::after(&it.header, tick));
-    span_of(&Vec::from_iter(stretches.iter().map(span)), after)
+    let kept = Vec::from_iter(stretches.iter().map(span));
+    let cuts = stretches[0].opening.iter().filter_map(|opening| opening.pruned.as_ref());
+    let pruned = cuts.flat_map(|cut| &cut.spans).map(|&(generation, start, last)| {
+        [start, last].map(|tick| Cursor::new(stretches[0].header.world, generation, tick))
+    });
+    // What is undone is told first, as the reader must act on that too.
+    let all = Vec::from_iter(pruned.chain(kept.iter().copied()));
+    if after >= all[0][0] {
+        span_of(&all, after)?;
+    }
+    span_of(&kept, after)
 }
 
 /// Each generation has its first and last cursor. A restore gives the lost generations' numbers again, but not their ticks.

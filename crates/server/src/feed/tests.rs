@@ -308,3 +308,38 @@ fn a_hole_that_takes_many_requests_to_reach_is_told_and_is_then_at_hand_for_a_wh
     feed.flaws[0].until = Instant::now();
     assert!((0..1000).any(|_| !ask(&mut feed).unwrap().events.is_empty()));
 }
+
+#[test]
+fn a_reader_is_told_what_a_restore_has_undone_though_that_has_been_pruned_since() {
+    let (folder, history, _) = show(None);
+    // The ticks after 900 become a second generation, which was restored from tick 300.
+    let earlier = history.last_stretch().unwrap().header;
+    let after = (Tick(300), history.read(Kind::Segment, Tick(300), |file| Ok(file.link())).unwrap());
+    let header = Header { generation: 2, ..earlier.clone() };
+    let opening = crate::archive::Opening { tick: Tick(900), after, earlier, ..Default::default() };
+    let (file, link) = StoredFile::opening(&header, &opening);
+    let (mut files, mut head) = (vec![file], Head::at(Tick(900), link));
+    for last in Tick(360).through(LAST).step_by(SEGMENT_TICKS as usize) {
+        let mut segment = history.segment(last).unwrap();
+        std::fs::remove_file(folder.path().join(Kind::Segment.name(last))).unwrap();
+        if last > opening.tick {
+            let first = Arc::make_mut(&mut segment.entries[0].tick_events);
+            first.schedule = Some(Schedule { tick: first.tick, starts: Time(last.0 * 1_000_000) });
+            let (file, next) = StoredFile::segment(&header, head, &segment);
+            files.push(file);
+            head = next;
+        }
+    }
+    history.put(&files).unwrap();
+    let at = |generation, tick| Cursor::new(header.world, generation, Tick(tick));
+    assert_eq!(crate::generation::prune(&history, Time::NEVER, None).unwrap().begins_after, Tick(1200));
+    for (cursor, told, words) in [
+        (at(1, 400), at(1, 300), "undone"),
+        (at(1, 300), at(2, 1200), "no longer kept"),
+        (at(2, 1000), at(2, 1200), "no longer kept"),
+    ] {
+        let Some(FeedError::Gap { why, next }) = read(&history, Some(cursor), 9).1 else { panic!("no gap") };
+        assert!(next == told && why.contains(words), "{cursor}: {why}");
+    }
+    assert!(read(&history, Some(at(2, 1300)), 1000).1.is_none());
+}

@@ -55,7 +55,8 @@ fn prune_before(
             chosen => chosen?,
         };
         let Some(tick) = chosen else { continue };
-        let opening = [StoredFile::opening(&stretch.header, &opening_at(history, stretch, tick)?).0];
+        let opening =
+            [StoredFile::opening(&stretch.header, &opening_at(history, &stretches, stretch, tick)?).0];
         let cut = || answers::set_aside(history, &stretches, tick).and_then(|()| history.put(&opening));
         match cut() {
             Err(HistoryError::Store(_)) => {
@@ -191,7 +192,23 @@ fn choose_cut(
     read.find_map(Result::transpose).transpose()
 }
 
-fn opening_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<Opening, HistoryError> {
+fn spans_through(stretches: &[Stretch], tick: Tick) -> Vec<(u32, Tick, Tick)> {
+    let earlier_cut = stretches[0].opening.as_ref().and_then(|it| it.pruned.as_ref());
+    let mut spans = earlier_cut.map_or_else(Vec::new, |cut| cut.spans.clone());
+    for stretch in stretches.iter().filter(|it| it.start.0 < tick) {
+        let (generation, start) = (stretch.header.generation, stretch.start.0);
+        let start = spans.pop_if(|span| span.0 == generation).map_or(start, |span| span.1);
+        spans.push((generation, start, stretch.last.min(tick)));
+    }
+    spans
+}
+
+fn opening_at(
+    history: &History,
+    stretches: &[Stretch],
+    stretch: &Stretch,
+    tick: Tick,
+) -> Result<Opening, HistoryError> {
     let (mut register, mut link) = (Register::at_start_of(stretch), Link::default());
     for read in history.follow(stretch, stretch.start.0) {
         let (segment, its_link) = read?;
@@ -217,6 +234,10 @@ fn opening_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<Openin
         numbering: residents.numbering,
         is_off_air: residents.is_off_air,
         programme: residents.programme,
-        pruned: Some(Cut { schedule: schedule.expect("the cut was dated by it"), assignment }),
+        pruned: Some(Cut {
+            schedule: schedule.expect("the cut was dated by it"),
+            assignment,
+            spans: spans_through(stretches, tick),
+        }),
     })
 }

@@ -1,7 +1,8 @@
 # Bugs W1 and W2: two stories of `change` failed in one run of CI
 
 **Who found it.** CI, in `a_command_that_is_killed_at_any_step_leaves_one_generation_running` and `a_show_goes_on_through_other_shards_five_replicas_a_new_authority_and_a_new_program`.
-Only their names were kept. So we hunted, and found three faults of the product, each of which fails these stories. **Which of them CI met is not known.** None lost an input.
+Only their names were kept. So we hunted, and found three faults of the product, each of which can fail these stories. A fourth was found by an independent test: [a supervisor could die of SIGPIPE in a switch](bug-what-a-change-left-behind.md#a-supervisor-died-of-sigpipe-as-it-became-its-next-program),
+when it answered a caller who had gone, as a killed command has. **Which of them CI met is not known.** None lost an input.
 
 ## The hunt
 
@@ -53,7 +54,7 @@ So while switches came under 65 s apart, none was ever forgotten. At 60 inputs a
 | Go by the tick in which an answer was given | Ticks jump by up to 300 in a switch, so answers would go too soon |
 | **Leave out answers that 3,900 later ones have followed** | Chosen. No gate lets a player make more in a minute, so P2's 60 s hold. No stored type changes |
 
-**Test.** `generations_in_a_row_keep_a_minutes_answers_and_leave_room_for_the_next_minutes`.
+**Test.** `generations_in_a_row_keep_a_minutes_answers_and_leave_room_for_the_next_minutes`. The two runs that had failed now each went through 74 switches.
 
 **Cost.** A player who keeps up 60 inputs a second gets the original answer for 65 s and not for 70, if a switch comes between.
 

@@ -1,6 +1,6 @@
 # What a change undid, or left behind
 
-**Who found them.** An independent test of the operator's tools found the first five. The rest came from reading, and from `changes/every_write.rs`, which kills a change or fills its disk at each write, sync and rename in turn.
+**Who found them.** An independent test of the operator's tools found the first seven. The rest came from reading, and from `changes/every_write.rs`, which kills a change or fills its disk at each write, sync and rename in turn.
 
 ## A killed change undid later edits
 
@@ -49,6 +49,38 @@ To have `change` notice and switch was rejected: by then the parts are shut out,
 **Cause.** The supervisors of the present file were added to those of the copy, so that a machine which loses its parts is told.
 
 **Fix.** The copy is taken as it is written. **Test:** `a_machine_that_an_edited_copy_leaves_out_is_not_in_the_change`. **Cost:** to retire a machine in good order, its line goes after its parts.
+
+## A supervisor died of SIGPIPE as it became its next program
+
+**How it showed.** A machine that had been cut off at the end of a switch learned the outcome, ended its parts, and died. The venue waited for it. With `execve` delayed by a second, 2 switches of 8 did so.
+
+**Cause.** The standard library's `exec` first sets SIGPIPE back to its default. The supervisor's other threads were still answering callers who had gone.
+
+**Fix.** It calls `execve` itself. To write without raising the signal was rejected: every writer, in every library, would have to.
+
+**Test.** `a_broken_pipe_does_not_kill_a_supervisor_that_is_becoming_its_next_program`. **Cost:** none.
+
+## A moved part's name could not be used again
+
+**How it showed.** `repair` had moved a gate, and a change had removed it. A new gate of that name was refused by every peer, and a second `change` said that all was well.
+
+**Cause.** A running part never forgets a move, which is what keeps the old process out.
+
+**Fix.** Such a change takes a switch, after which parts know only the file's moves. To have running parts forget was rejected, as it weakens that rule for a rare case.
+
+**Test.** `a_new_part_with_the_name_of_one_that_was_moved_takes_a_switch`. **Cost:** a stop, which another name avoids.
+
+## A kill or a full disk at each write
+
+After each, all disks were of one generation, and the operator's file agreed. At the end of a run that passed, history held exactly the accepted inputs.
+
+| Struck | Writes tried | Outcome |
+|---|---|---|
+| A supervisor is killed | All of about 245 | Passed |
+| Its disk fills | All of about 240, in three runs | The empty folder below. After the vote the venue waits until that machine has room, as it does for one that has died |
+| The command is killed, or its disk fills | Of about 430, every fourth, and every second from the 250th on | Passed, once [switches in a row](bug-w1-w2-changes-that-failed-now-and-then.md) were mended |
+
+Renames that `tempfile` makes are not struck, but the syncs on either side are. Power cuts were not tried.
 
 ## Smaller ones
 

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use quayside_cluster::Address;
@@ -20,14 +20,19 @@ use crate::{PROGRAM, quayside, take_turn, wait_until};
 
 const SMALL: Size = Size { nodes: 2, gates: 1, gate_threads: Some(1), shards: 1, machines: 3 };
 
-/// Starts a part again with one `setting` of `surroundings.c`, and waits until it is ready.
-fn start_in(show: &mut Show, part: Address, setting: &str) -> Child {
-    let home = show.launcher.home.clone();
+fn build_library(folder: &Path) -> PathBuf {
     let (source, library) =
-        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/surroundings.c"), home.0.join("odd.so"));
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/surroundings.c"), folder.join("odd.so"));
     assert!(
         Command::new("cc").args([source, "-shared", "-fPIC", "-o"]).arg(&library).status().unwrap().success()
     );
+    library
+}
+
+/// Starts a part again with one `setting` of `surroundings.c`, and waits until it is ready.
+fn start_in(show: &mut Show, part: Address, setting: &str) -> Child {
+    let home = show.launcher.home.clone();
+    let library = build_library(&home.0);
     show.launcher.kill(part);
     let mut command = process::child(Path::new(PROGRAM));
     command.args(["run", &part.to_string(), "--config"]).arg(home.config()).arg("--data").arg(&home.0);
@@ -139,4 +144,23 @@ fn a_command_whose_output_is_lost_does_its_work_and_exits_1() {
             quayside(top.path(), &format!("ticket --config {out}/cluster.toml --player 1")).status.success()
         );
     }
+}
+
+/// It becomes that program at its start, just as it does in a switch.
+#[test]
+fn a_broken_pipe_does_not_kill_a_supervisor_that_is_becoming_its_next_program() {
+    let (top, hash) =
+        (tempfile::tempdir().unwrap(), Command::new("sha256sum").arg(PROGRAM).output().unwrap().stdout);
+    let hash = str::from_utf8(&hash[..64]).unwrap();
+    let ledger = serde_json::json!({ "ended": [], "program": "/bin/echo", "superseded": { hash: PROGRAM } });
+    fs::create_dir(top.path().join("change")).unwrap();
+    fs::write(top.path().join("change/ledger.json"), ledger.to_string()).unwrap();
+
+    let mut command = process::child(Path::new(PROGRAM));
+    command.args(["up", "--data", "."]).current_dir(&top);
+    command.env("LD_PRELOAD", build_library(top.path())).env("BROKEN_PIPE", "1");
+    let mut up = Child::spawn(&mut command, &top.path().join("up.log")).unwrap();
+    wait_until("it has ended", || up.ended().is_some());
+    assert!(up.ended().unwrap().success(), "{:?}", up.ended());
+    assert_eq!(fs::read_to_string(top.path().join("up.log")).unwrap(), "up --data .\n");
 }

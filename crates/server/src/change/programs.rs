@@ -2,12 +2,12 @@
 //! put there, unless they have said that it may bring its own. See SECURITY.md.
 
 use std::collections::BTreeMap;
+use std::ffi::{CString, OsStr, OsString};
 use std::fs::{File, Permissions};
 use std::io::{self, Read};
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use ring::digest::{Context, SHA256};
 
@@ -48,9 +48,16 @@ pub fn install(home: &Home, from: &Path, hash: &str) -> io::Result<()> {
 }
 
 /// Turns this process into `program`, with the same command line. It returns only if that fails.
+///
+/// `Command::exec` would first make SIGPIPE deadly again, while other threads may still write to callers who have gone.
 pub fn start_again(program: &Path, environment: &[(&str, String)]) -> anyhow::Error {
-    let error =
-        Command::new(program).args(std::env::args_os().skip(1)).envs(environment.iter().cloned()).exec();
-    anyhow::Error::from(error)
+    let text =
+        |it: OsString| CString::new(it.into_vec()).expect("no path, argument or variable holds a zero");
+    let words = Vec::from_iter([program.into()].into_iter().chain(std::env::args_os().skip(1)).map(text));
+    let given = environment.iter().map(|(name, value)| (name.into(), value.into()));
+    let variables = BTreeMap::<OsString, OsString>::from_iter(std::env::vars_os().chain(given));
+    let variables = variables.into_iter().map(|(name, value)| text([name, value].join(OsStr::new("="))));
+    let Err(error) = nix::unistd::execve(&words[0], &words, &Vec::from_iter(variables));
+    anyhow::Error::from(io::Error::from(error))
         .context(format!("cannot run {}, to which this machine was changed", program.display()))
 }

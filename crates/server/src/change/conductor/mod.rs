@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
 
 pub use self::steps::Step;
@@ -19,6 +20,7 @@ use super::line::{Line, Signed};
 use super::orders::{Build, Change, Description, Order};
 use super::plan::{Plan, supervisor_of};
 use super::programs::sha256;
+use crate::config::Moves;
 use crate::launcher::Home;
 use crate::process::at_once;
 use crate::{Config, bundles, keys, misuse};
@@ -82,7 +84,7 @@ impl Conductor {
     pub fn survey(wish: Wish) -> anyhow::Result<Conductor> {
         let _lock = lock(&Config::load(&wish.config)?)?;
         finish_draft(&Config::load(&wish.config)?)?;
-        let (new, text) = wanted(&wish)?;
+        let (new, text, moves) = wanted(&wish)?;
         let (token, tls, id) = (keys::operator_token(&new)?, keys::monitor_client(&new)?, getrandom::u64()?);
         let with_parts = Vec::from_iter(new.machines().into_iter().map(|it| supervisor_of(&new, it)));
         if let Some(MachineId(machine)) = with_parts.iter().find(|it| !new.supervisors.contains_key(it)) {
@@ -112,7 +114,8 @@ impl Conductor {
         )?;
 
         let build = Build::this(&wish.build, sha256(&wish.program)?);
-        let plan = Plan::new(&found, new, &build, wish.new_authority)?;
+        let mut plan = Plan::new(&found, new, &build, wish.new_authority)?;
+        plan.forget_moves(&moves);
         let change = Change {
             id,
             what: plan.differences.join(", "),
@@ -170,7 +173,8 @@ impl Conductor {
 }
 
 /// The file that is wanted, and its text. That keeps the operator's comments, unless the options have changed it.
-fn wanted(wish: &Wish) -> anyhow::Result<(Config, String)> {
+/// Last come the moves that the replicas know of.
+fn wanted(wish: &Wish) -> anyhow::Result<(Config, String, Moves)> {
     let (mut now, source) = (Config::load(&wish.config)?, wish.to.as_ref().unwrap_or(&wish.config));
     let written = Config { path: now.path.clone(), ..Config::load(source)? };
     ensure!(
@@ -178,11 +182,14 @@ fn wanted(wish: &Wish) -> anyhow::Result<(Config, String)> {
         misuse!("leave `keys` as {:?}; --new-authority makes new ones there", now.keys)
     );
     let mut new = written.clone();
-    crate::repair::catch_up(&mut now)?;
+    let (answers, mut moves) = (crate::repair::catch_up(&mut now)?, Moves::default());
+    for (_, answer) in answers.into_iter().filter(|(part, _)| matches!(part, Address::Log(..))) {
+        moves.merge(answer.moves);
+    }
     new.follow(&now.moves());
     new.lay_out_anew(wish.shards, wish.replicas)?;
     let text = if new == written { fs::read_to_string(source)? } else { toml::to_string(&new)? };
-    Ok((new, text))
+    Ok((new, text, moves))
 }
 
 fn lock(config: &Config) -> anyhow::Result<File> {

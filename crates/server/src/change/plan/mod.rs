@@ -11,6 +11,7 @@ use quayside_cluster::{Address, Layout};
 use super::orders::{Build, Description};
 use super::programs::sha256;
 use crate::archive::{Sharing, StorePlace};
+use crate::config::Moves;
 use crate::operator::has_a_stand_in;
 use crate::{Config, Misuse, keys, misuse};
 
@@ -87,6 +88,18 @@ impl Plan {
             plan.differences.push(format!("restart {} with no other part to take over", list(&alone)));
         }
         plan.check().map(|()| plan)
+    }
+
+    /// `known` is what the running replicas say. Until they start again, they refuse any other part that takes a moved one's name.
+    pub fn forget_moves(&mut self, known: &Moves) {
+        let is_anothers = |part: &Address| {
+            self.new.parts.get(part).is_some_and(|post| post.origin() != known.0[part].origin())
+        };
+        let renamed = Vec::from_iter(known.0.keys().copied().filter(is_anothers));
+        if !(self.switches || renamed.is_empty()) {
+            self.switches = true;
+            self.differences.push(format!("forget where {} was once moved to", list(&renamed)));
+        }
     }
 
     /// The parts that start when their machines get the new file. They must be ready before any other is restarted.

@@ -97,3 +97,20 @@ fn the_restarts_that_a_killed_command_left_are_made_by_the_next() {
     assert_eq!(plan.differences, ["an earlier change's settings for archive-2"]);
     assert!(!plan.switches && names(plan.restarts) == ["archive-2"]);
 }
+
+#[test]
+fn a_new_part_with_the_name_of_one_that_was_moved_takes_a_switch() {
+    let (old, name) = (cluster(2, 3), "sim-9".parse().unwrap());
+    let at = |inner: &str, replaces: &[&str]| Post {
+        inner: inner.into(),
+        monitor: None,
+        replaces: replaces.iter().map(ToString::to_string).collect(),
+        ..old.parts[&"sim-0".parse().unwrap()].clone()
+    };
+    let moved = at("d:9000", &["c:9000"]);
+    for (added, switches) in [(None, false), (Some(moved.clone()), false), (Some(at("a:9000", &[])), true)] {
+        let mut plan = plan(&old, &[], |new| new.parts.extend(added.map(|post| (name, post))));
+        plan.forget_moves(&Moves([(name, moved.clone())].into()));
+        assert_eq!(plan.switches, switches, "{:?}", plan.differences);
+    }
+}

@@ -15,6 +15,11 @@ A failure to sync the exchange undoes it, and a failure to print no longer makes
 
 **Rejected.** Writing to the store before the exchange: the old generation could not go on past an opening. Telling sure refusals from unsure ones by their status: the client retries, so a 403 may follow a 504.
 
-**Tests.** `a_second_upgrade_delivers_what_a_bucket_has_failed_to_take_and_nothing_is_taken_back`, and `a_second_restore_finishes_one_that_failed_after_its_disks_were_in_place`.
+**Tests.** `nothing_is_taken_back_from_a_bucket_as_the_write_that_failed_may_yet_land`, `a_second_upgrade_delivers_what_the_first_has_left_in_the_archives_folders` and `a_second_restore_finishes_one_that_failed_after_its_disks_were_in_place`.
 
 **Cost.** If a bucket fails between the trial and the last file, `upgrade` exits 0 with a warning, where it was undone. Until the second run or the first start, the end of history is then only in the archives' folders.
+
+## Two small faults of the same tools (R12)
+
+`restore --take-over` into a folder whose empty `parts/` was a link took the store, and then failed at its last rename. It now refuses first. And `upgrade --data .` left the shell in a deleted folder with no word.
+No program can move its shell, so it now says to `cd` again. The tests are `a_restore_whose_disks_cannot_be_put_in_place_does_not_take_the_store` and `upgrade_tells_a_shell_in_its_folder_to_enter_the_new_one`.

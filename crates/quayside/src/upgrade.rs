@@ -37,6 +37,9 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Options { data, shards, replicas, anew, take_over } = self;
+        let here = std::env::current_dir()
+            .ok()
+            .filter(|it| data.canonicalize().is_ok_and(|data| it.starts_with(data)));
         let upgrade = Upgrade { folder: &data, shards, replicas, anew, take_over, build: crate::BUILD };
         let Some(Upgraded { lineage, opens_after, bodies, account, earlier_build, old_parts }) =
             upgrade.run()?
@@ -53,6 +56,12 @@ impl Options {
         if shards.or(replicas).is_some() {
             report +=
                 "On several machines, each needs the new cluster.toml and its keys too, as in its bundle.\n";
+        }
+        if let Some(here) = here {
+            crate::logging::say(&format!(
+                "Your shell is still in the folder that was replaced. Run `cd {}`.",
+                here.display()
+            ));
         }
         // It has been done, even if that cannot be said.
         let _ = writeln!(io::stdout(), "{report}The old disks are kept in {}.", old_parts.display());

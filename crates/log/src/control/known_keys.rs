@@ -10,20 +10,26 @@ const MOST_KNOWN: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KnownKeys {
-    /// First the key that was last seen in `tickets.pub`, and then the others, oldest first. None until a call has set any.
+    /// In the order in which they were first seen, in `tickets.pub` or in a call.
     keys: Vec<TicketKey>,
-    /// Whether this record began with the first such call. One that began at an upgrade lacks the keys put away before.
+    /// Whether this record began before any key was set. One that began later, at an upgrade, lacks the keys put away before.
     is_complete: bool,
-    /// Those in force that `tickets.pub` has been seen with since they came into force.
+    /// Those in force that `tickets.pub` has been seen with since they came into force. While no call's are, that is the
+    /// one that it was last seen with.
     seen_in_file: Vec<TicketKey>,
 }
 
 impl KnownKeys {
     /// Has a tick in which a call sets the keys also record which key the file had. So does the first tick of a generation
     /// that opens with keys which have no such record, and the first after the file has been given another key in force.
+    /// While no call's keys are, that is the file's, and its record is by nobody, so that no list of calls shows it.
     pub(super) fn record_in(&self, tick_events: &mut TickEvents, in_force: &[TicketKey], in_file: TicketKey) {
         let is_news = in_force.contains(&in_file) && !self.seen_in_file.contains(&in_file);
-        if is_news
+        if in_force.is_empty() && set_in(tick_events).next().is_none() {
+            let record =
+                || plain_record(CallId(0), tick_events.tick, String::new(), Action::KeyInFile(in_file));
+            tick_events.calls.extend((self.seen_in_file != [in_file]).then(record));
+        } else if is_news
             || set_in(tick_events).next().is_some()
             || in_force.iter().any(|key| !self.keys.contains(key))
         {
@@ -40,33 +46,44 @@ impl KnownKeys {
         else {
             return;
         };
-        self.is_complete |= self.keys.is_empty() && set_in(tick_events).next().is_some();
-        self.seen_in_file.retain(|&key| key != in_file);
-        self.seen_in_file.push(in_file);
-        self.seen_in_file.retain(|key| in_force.contains(key));
-        self.keys.retain(|&key| key != in_file);
-        self.keys.insert(0, in_file);
-        for key in set_in(tick_events).chain(in_force) {
+        let is_first = self.keys.is_empty() && self.seen_in_file.is_empty();
+        self.is_complete |= is_first && (in_force.is_empty() || set_in(tick_events).next().is_some());
+        self.seen_in_file.retain(|key| *key != in_file && in_force.contains(key));
+        self.seen_in_file.extend((in_force.is_empty() || in_force.contains(&in_file)).then_some(in_file));
+        for key in [&in_file].into_iter().chain(set_in(tick_events)).chain(in_force) {
             if !self.keys.contains(key) {
                 self.keys.push(*key);
             }
         }
-        self.keys.drain(1..1 + self.keys.len().saturating_sub(MOST_KNOWN));
+        self.is_complete &= self.keys.len() <= MOST_KNOWN;
+        self.keys.drain(..self.keys.len().saturating_sub(MOST_KNOWN));
     }
 
-    /// Whether all is as a lost last call of a rotation leaves it, and also as it is while both keys are meant to hold.
+    /// A restore has put all others away for this one, which it has made.
+    pub fn give_way_to(&mut self, made: TicketKey) {
+        self.seen_in_file.push(made);
+    }
+
+    /// For a history that ends with no call's keys in force, so that the file's would hold.
+    pub fn may_have_put_away(&self, in_file: TicketKey) -> bool {
+        !self.seen_in_file.contains(&in_file)
+            && (self.keys.contains(&in_file) || (!self.is_complete && !self.seen_in_file.is_empty()))
+    }
+
+    /// Whether all is as a lost last call of a rotation leaves it, and also as it is while both keys are meant to hold, or
+    /// after the rotation has been called off.
     pub fn is_in_doubt(&self, in_force: &[TicketKey], in_file: TicketKey) -> bool {
-        in_force.contains(&in_file) && self.are_behind(in_force, in_file) == Some(true)
+        self.keys.contains(&in_file) && self.are_behind(in_force, in_file) == Some(true)
     }
 
-    /// Whether the file has been given a key since history ended, or the newer of the two `in_force`. That is the last step of a
-    /// rotation, so the call that put the other keys away has been lost. None if history cannot tell.
+    /// Whether the file has a newer key than one of those `in_force`, and has not been seen with it in force. That is the last
+    /// step of a rotation, so the call that put the other keys away has been lost. None if history cannot tell.
     pub fn are_behind(&self, in_force: &[TicketKey], in_file: TicketKey) -> Option<bool> {
         let rank = |key| self.keys.iter().position(|&known| known == key);
         match rank(in_file) {
             _ if in_force.is_empty() || self.seen_in_file.contains(&in_file) => Some(false),
-            _ if in_force.contains(&in_file) => Some(in_force.iter().any(|&key| rank(key) < rank(in_file))),
-            Some(_) => Some(false),
+            Some(own) => Some(in_force.iter().any(|&key| rank(key).is_some_and(|it| it < own))),
+            None if in_force.contains(&in_file) => Some(false),
             None => self.is_complete.then_some(true),
         }
     }
@@ -128,6 +145,25 @@ mod tests {
         assert_eq!(by_file(2), [false, false, true]);
         assert_eq!(by_file(3), [false, false, true]);
         assert_eq!(by_file(4), [false, false, false]);
+    }
+
+    #[test]
+    fn a_key_of_a_rotation_that_was_called_off_is_still_the_newer() {
+        assert_eq!([0, 1].map(|in_file| are_behind(&[&[0, 1], &[0]], in_file).unwrap()), [false, true]);
+    }
+
+    #[test]
+    fn a_key_that_was_replaced_in_the_file_alone_is_known_to_have_been_put_away() {
+        let mut known = KnownKeys::default();
+        let records = [0, 0, 1, 1].map(|in_file| {
+            let mut tick_events = TickEvents::default();
+            known.record_in(&mut tick_events, &[], key(in_file));
+            known.follow(&tick_events, &[]);
+            tick_events.calls.len()
+        });
+        assert_eq!(records, [1, 0, 1, 0]);
+        assert_eq!([0, 1, 2].map(|it| known.may_have_put_away(key(it))), [true, false, false]);
+        assert_eq!(known.are_behind(&[key(1)], key(0)), Some(false));
     }
 
     #[test]

@@ -124,7 +124,7 @@ impl Index {
     fn note(&mut self, tick_events: &TickEvents) {
         let (tick, mut news) = (tick_events.tick, Vec::new());
         self.last = tick;
-        news.extend(tick_events.calls.iter().map(ToString::to_string));
+        news.extend(tick_events.calls.iter().filter(|call| !call.by.is_empty()).map(ToString::to_string));
         self.digests.extend(tick_events.announced.iter().copied());
         news.extend(
             tick_events

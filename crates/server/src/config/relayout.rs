@@ -119,6 +119,19 @@ mod tests {
     }
 
     #[test]
+    fn new_shards_on_one_computer_get_no_port_that_is_busy() {
+        let size = Size::for_this_computer(4, 100);
+        let mut config = Config::new("cluster.toml".into(), size.layout());
+        config.place(size, Ports::local()).unwrap();
+        let hold = |port: u16| Some((port, std::net::TcpListener::bind(("127.0.0.1", port)).ok()?));
+        let busy = (62_000..).find_map(hold).unwrap();
+        // It is the one after the highest in the file.
+        config.parts.values_mut().next().unwrap().inner = format!("127.0.0.1:{}", busy.0 - 1);
+        config.lay_out_anew(Some(2), None).unwrap();
+        assert!(config.parts.values().all(|post| post.inner != format!("127.0.0.1:{}", busy.0)));
+    }
+
+    #[test]
     fn five_replicas_are_refused_on_four_machines() {
         let refusal = on(4).lay_out_anew(None, Some(5)).unwrap_err().to_string();
         assert!(refusal.contains("5 replicas need as many machines"), "{refusal}");

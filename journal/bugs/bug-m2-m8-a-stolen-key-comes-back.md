@@ -1,0 +1,20 @@
+# Bugs M2, M8 and U10: `restore` brought back a stolen ticket key
+
+**Found by** an independent test of the operator's tools, and a reading of [bug 53](bug-53-a-restore-revives-a-key.md).
+
+**How they showed.** A rotation was begun and called off. Later the old key was stolen, and rotated out in the seconds that a restore lost. `restore` let only the stolen key hold, though `keys/` had the new one (M2).
+A world whose stolen key had been rotated out was restored without `keys/`, ran, and was restored again with its first `keys/`. The stolen key held, with no word (M8).
+A key that had been replaced in the file alone was unknown to history, so it counted as the newest (U10).
+
+**Cause.** Any key that history knew, and that was not in force, counted as older than those that were. And where no call's keys were in force, history was not asked at all, and recorded nothing.
+
+**Fix.** History keeps its keys in the order in which it first saw them, and the file's is judged by that, in force or not. If it is known and newer, `restore` names both sides and asks.
+History also records the file's key while no call's are in force, at a world's first tick and whenever a leader has another. Where the file's key would hold, `restore` refuses any other that it knows.
+
+**Rejected.** Taking the newer key unasked: a rotation may have been called off because that key was the stolen one. Asking about every known key that is not in force: an old `keys/` is common, and history is sure of it.
+
+**What is left.** A key that was replaced in the file alone under an earlier release is still unknown. And `restore` cannot see a `keys/` that is put in place after it has run.
+
+**Tests.** `a_key_of_a_rotation_that_was_called_off_is_still_the_newer`, `a_key_that_was_replaced_in_the_file_alone_is_known_to_have_been_put_away` and `a_ticket_key_that_was_put_away_stays_so_through_a_restore_without_keys`.
+
+**Cost.** One more record in a world's first tick. `restore` needs `--older-key` in more cases. A history of d39c311a has its keys in the order in which the file last had them, so it may be asked about an old key.

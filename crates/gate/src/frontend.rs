@@ -172,7 +172,13 @@ impl Frontend {
             (Ok(Up::Inputs { body, inputs }), None) => {
                 connections.answer_if_forgotten(connection, seat, body, &inputs);
                 if let Some(entry) = connections.entry(connection, seat) {
-                    ingress.take_retired_inputs(now, entry, body, inputs, &mut sessions.retired);
+                    ingress.take_retired_inputs(
+                        now,
+                        (entry, (outlet, seat)),
+                        body,
+                        inputs,
+                        &mut sessions.retired,
+                    );
                 }
                 connections.repeat_ending(connection, seat);
             }
@@ -228,7 +234,14 @@ impl Frontend {
             Update::Answers { from, came, answers } => {
                 self.ingress.hear_leader(came, from);
                 let retired = &mut self.sessions.retired;
-                self.ingress.hear_answers(now, from.0, answers.each(), retired, &mut self.connections);
+                let lost = self.ingress.answers_to_the_lost(from.0, &answers.disowned, retired);
+                self.ingress.hear_answers(
+                    now,
+                    from.0,
+                    lost.into_iter().chain(answers.each()),
+                    retired,
+                    &mut self.connections,
+                );
             }
             Update::Announcement(came, announcement) => {
                 let due = self

@@ -34,13 +34,16 @@ impl Routes {
     /// The share of each of so many threads.
     pub fn deal(&self, answers: Answers, threads: usize) -> Vec<Answers> {
         let room = 2 * answers.singles.len() / threads;
-        let empty = |_| Answers { singles: Vec::with_capacity(room), runs: Vec::new() };
+        let empty = |_| Answers { singles: Vec::with_capacity(room), ..Answers::default() };
         let mut shares = Vec::from_iter((0..threads).map(empty));
         for single @ (body, ..) in answers.singles {
             self.senders_of(body, threads).for_each(|thread| shares[thread].singles.push(single));
         }
         for run in answers.runs {
             self.senders_of(run.body, threads).for_each(|thread| shares[thread].runs.push(run));
+        }
+        for disowned @ (body, _) in answers.disowned {
+            self.senders_of(body, threads).for_each(|thread| shares[thread].disowned.push(disowned));
         }
         shares
     }
@@ -71,7 +74,11 @@ mod tests {
     fn told(routes: &Routes, body: u32, threads: usize) -> Vec<usize> {
         let (body, first) = (BodyId(body), InputNumber(1));
         let runs = vec![Run { body, first, and_next: 3, is_early: false }];
-        let answers = Answers { singles: vec![(body, first, Answer::TooOldToTell)], runs };
+        let answers = Answers {
+            singles: vec![(body, first, Answer::TooOldToTell)],
+            runs,
+            disowned: vec![(body, first)],
+        };
         let shares = routes.deal(answers.clone(), threads);
         assert!(shares.iter().all(|share| [&answers, &Answers::default()].contains(&share)));
         (0..threads).filter(|&thread| shares[thread] == answers).collect()

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
+use quayside_cluster::protocol::ids::Epoch;
 use quayside_cluster::protocol::message::{Submit, Submitted};
 use quayside_cluster::timeouts::BACKLOGGED_RESEND_AFTER;
 use quayside_cluster::token_bucket::TokenBucket;
@@ -96,6 +97,11 @@ impl Relay {
 
     pub fn awaits(&self, body: BodyId, number: InputNumber) -> bool {
         self.unanswered.contains_key(&(body, number))
+    }
+
+    /// That of the session whose input it awaits under this number.
+    pub fn epoch_of(&self, body: BodyId, number: InputNumber) -> Option<Epoch> {
+        self.unanswered.get(&(body, number)).map(|input| input.submitted.epoch)
     }
 
     pub fn is_full_for(&self, body: BodyId) -> bool {

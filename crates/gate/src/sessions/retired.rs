@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use quayside_cluster::protocol::ids::Epoch;
 use quayside_cluster::token_bucket::TokenBucket;
 use quayside_wire::{Answer, Down, MAX_ANSWERS, PlayerId, Seat, Time};
-use quayside_world::{BodyId, InputNumber};
+use quayside_world::{BodyId, InputNumber, Tick};
 
 use crate::connections::RETIRED_KEPT;
 use crate::outgoing::{Outgoing, Outlet};
@@ -15,6 +15,9 @@ pub struct Retired {
     sessions: BTreeMap<(BodyId, Epoch), Session>,
     /// Those that are owed answers.
     owed: BTreeMap<(BodyId, Epoch), Vec<(InputNumber, Answer)>>,
+    /// Where each input of a lost session came from, and how many seconds ago. All of a body's lost sessions have one epoch.
+    askers: BTreeMap<(BodyId, InputNumber), (Outlet, Seat, u8)>,
+    owed_to_askers: Vec<(Outlet, Seat, BodyId, (InputNumber, Answer))>,
     /// By player, as one ticket can end ten sessions a second.
     allowances: BTreeMap<PlayerId, TokenBucket<60, 300>>,
 }
@@ -53,15 +56,34 @@ impl Retired {
         is_paid
     }
 
-    pub fn owe(&mut self, session: (BodyId, Epoch), number: InputNumber, answer: Answer) {
-        if let Some(&Session { is_lost, .. }) = self.sessions.get(&session) {
-            let answer =
-                if is_lost && matches!(answer, Answer::Refused(_)) { Answer::TooOldToTell } else { answer };
-            self.owed.entry(session).or_default().push((number, answer));
+    /// One of its inputs has been passed on to the log.
+    pub fn asks(&mut self, session: (BodyId, Epoch), number: InputNumber, (outlet, seat): (Outlet, Seat)) {
+        if self.is_lost(session) {
+            self.askers.insert((session.0, number), (outlet, seat, 0));
+        }
+    }
+
+    pub fn is_lost(&self, session: (BodyId, Epoch)) -> bool {
+        self.sessions.get(&session).is_some_and(|it| it.is_lost)
+    }
+
+    /// A lost session's number may have been another's too. An input is accepted for the tick that it is `stamped` with,
+    /// and no two generations have the same ticks, so that tells whose answer this is.
+    pub fn owe(&mut self, session: (BodyId, Epoch), (number, stamped): (InputNumber, Tick), answer: Answer) {
+        if !self.is_lost(session) {
+            if self.sessions.contains_key(&session) {
+                self.owed.entry(session).or_default().push((number, answer));
+            }
+        } else if let Some((outlet, seat, _)) = self.askers.remove(&(session.0, number)) {
+            let answer = if answer == Answer::Accepted(stamped) { answer } else { Answer::TooOldToTell };
+            self.owed_to_askers.push((outlet, seat, session.0, (number, answer)));
         }
     }
 
     pub fn send_answers(&mut self, outgoing: &mut Outgoing) {
+        for (outlet, seat, body, answer) in self.owed_to_askers.drain(..) {
+            outgoing.write(outlet, |out| Down::encode_answers(seat, body, &[answer], out));
+        }
         while let Some((session @ (body, _), answers)) = self.owed.pop_first() {
             let Session { outlet, seat, .. } = self.sessions[&session];
             for some in answers.chunks(MAX_ANSWERS) {
@@ -73,6 +95,10 @@ impl Retired {
     /// Called once a second.
     pub fn sweep(&mut self, now: Time) {
         self.allowances.retain(|_, allowance| !allowance.is_full(now));
+        self.askers.retain(|_, (.., age)| {
+            *age += 1;
+            *age <= RETIRED_KEPT
+        });
         self.sessions.retain(|_, session| {
             session.silent += 1;
             session.silent <= RETIRED_KEPT

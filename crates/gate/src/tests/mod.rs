@@ -12,6 +12,7 @@ mod frames;
 mod friends;
 mod inputs;
 mod keys;
+mod lost;
 mod memory;
 mod overload;
 mod partners;

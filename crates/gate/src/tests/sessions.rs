@@ -15,7 +15,7 @@ use crate::{Carrier, ConnectionId};
 
 impl Rig {
     /// Player 1 says hello on a new connection.
-    fn connect(&mut self, connection: u32, session: u64, attempt: u32, purpose: Purpose) {
+    pub(super) fn connect(&mut self, connection: u32, session: u64, attempt: u32, purpose: Purpose) {
         self.gate.frontends[0].opened(self.now, ConnectionId(connection.into()), Carrier::Datagrams);
         let (session, ticket) = (SessionId(session), &ticket(1));
         self.say(connection, Seat(0), Up::Hello { version: VERSION, attempt, session, purpose, ticket });
@@ -36,7 +36,7 @@ impl Rig {
         self.tell(Address::Log(Group::Control, ReplicaId(0)), news.into());
     }
 
-    fn answers_on(&self, connection: u32) -> Vec<(u32, Answer)> {
+    pub(super) fn answers_on(&self, connection: u32) -> Vec<(u32, Answer)> {
         let answers = self.heard(connection).flat_map(|(_, message)| match message {
             Down::Answers(_, answers) => answers,
             _ => Vec::new(),

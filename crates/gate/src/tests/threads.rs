@@ -88,7 +88,7 @@ fn only_its_own_thread_gets_an_answer_and_all_learn_that_the_leader_is_alive() {
     rig.say(2, Seat(0), input(2, 1, rig.tick()));
     rig.run(ms(20));
     let singles = Vec::from_iter(rig.answered.iter().map(|(&(body, number), &it)| (body, number, it)));
-    let (leader, answers) = (ReplicaId(1), Answers { singles, runs: Vec::new() });
+    let (leader, answers) = (ReplicaId(1), Answers { singles, ..Answers::default() });
     let from = Address::Log(Group::Shard(ShardId(0)), leader);
     rig.gate.backend.handle(rig.now, from, answers.into(), &mut Outbox::default());
     let shares = [0, 1, 2].map(|nth| match &Vec::from_iter(rig.gate.backend.updates(nth))[..] {

@@ -226,6 +226,9 @@ impl Shard {
                 for mut submitted in submitted.each() {
                     let number = submitted.input.number;
                     if is_anothers(number) || (account.is_none() && body > self.last_body) {
+                        answers
+                            .disowned
+                            .extend((is_replaced && submitted.epoch == Epoch(0)).then_some((body, number)));
                         continue;
                     } else if is_replaced {
                         submitted.objection = Some(Refusal::Absent);

@@ -52,4 +52,5 @@ impl Repeats {
 fn append(answers: &mut Answers, more: &mut Answers) {
     answers.singles.append(&mut more.singles);
     answers.runs.append(&mut more.runs);
+    answers.disowned.append(&mut more.disowned);
 }

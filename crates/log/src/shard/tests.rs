@@ -512,3 +512,21 @@ impl Shard {
         self.repeats.send(0, out);
     }
 }
+
+/// A session that a restore has lost may have had any number, and must not wait for ever.
+#[test]
+fn a_first_session_is_told_which_of_its_numbers_are_a_later_ones() {
+    let (mut search, body) = (Search::new(0), BodyId(2));
+    search.tell(Inquiry { fence: vec![(body, Epoch(1))], ..Inquiry::default() }.into());
+    search.propose(1, 0);
+    search.commit();
+    let number = InputNumber(search.fences[&body].1.0 + 1);
+    let (shard, mut out) = (&mut search.replicas[search.leader].0, Outbox::default());
+    let input = Input { body, number, intent: Intent::default() };
+    let inputs = vec![Submitted { tick: Tick(1), input, epoch: Epoch(0), objection: None, and_next: 0 }];
+    shard.handle(Time(0), Address::Gate(GateId(0)), Submit { inputs }.into(), &search.consensus, &mut out);
+    shard.answer_intake(Time(0), &mut out);
+    shard.repeats.send(0, &mut out);
+    let told = Message::Answers(Answers { disowned: vec![(body, number)], ..Answers::default() });
+    assert!(out.messages.iter().any(|(_, message)| *message == told));
+}

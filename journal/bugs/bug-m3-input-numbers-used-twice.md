@@ -1,0 +1,18 @@
+# Bug M3: after a second `restore`, a lost input got no answer, or another's
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A player came back after a restore, and their first input was accepted in the seconds that a second restore lost. A new tab was then given the same number. The old tab got no answer and no ending.
+After a third restore its lost jump was answered `Accepted`, at the tick of the other tab's wave.
+
+**Cause.** A restore skips 2^24 numbers after a body's last applied input, which comes out the same twice. The shard is silent on a number that is another session's, and a gate passed any `Accepted` on to a lost session.
+
+**Fix.** A lost session's answers no longer depend on its numbers being its own. An input is accepted for the tick that it is stamped with, and no two generations have the same ticks. So a gate passes `Accepted` on only if its tick is the stamp, and otherwise says `TooOldToTell`.
+And the shard names the numbers that it will not answer for a body's first session, apart from its answers. A gate uses that only if it is a lost session that waits under that number.
+Two lost sessions of one body were also one to a gate, so the later got both their answers. Each now goes to the seat that asked.
+
+**Rejected.** Storing each body's floor in the opening. It needs a new stored field with an entry for each body, and two restores from one store would still agree. A plain `TooOldToTell` from the shard: the new tab could have taken it for its own.
+
+**Tests.** `crates/gate/src/tests/lost.rs`, and `a_first_session_is_told_which_of_its_numbers_are_a_later_ones`.
+
+**Cost.** One more list in a shard's answers to a gate, which is a byte when it is empty.

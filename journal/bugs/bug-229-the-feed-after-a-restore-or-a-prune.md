@@ -25,3 +25,10 @@ It rests on a restore jumping past the lost cluster's ticks.
 **Tests.** `a_new_reader_begins_where_the_longest_copy_does`, `no_gap_is_told_while_a_copy_that_may_fill_it_is_away`, and `a_pruned_copy_gives_a_new_reader_no_page_but_says_where_it_begins`.
 
 **Cost.** With copies, a reader at a gap, or a new one of a pruned history, gets 503 while an archive is away. Readers who keep up wait for nobody.
+
+## What a test of the fixes found
+
+The first fix took every relative folder for a copy, so under `up` one dead archive stopped new readers of a pruned history. Only a folder on each of several hosts is one now.
+
+Since [a store is held to the device that it was opened on](bug-r2-stores-in-folders.md), the feed answered 503 for good after a share was mounted late or again, as it never opened its store anew. It now does after any failure:
+`the_feed_goes_on_once_a_share_that_was_late_is_mounted`.

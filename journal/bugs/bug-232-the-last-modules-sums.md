@@ -15,3 +15,4 @@
 **Test.** `a_module_that_clears_its_board_when_it_begins_keeps_nothing_of_the_last_ones_sums`.
 
 **Cost.** After a swap `isFirst` holds in four calls, and cues wait for three ticks more. A first module is as it was.
+The simulator's oracle took that wait for a lost cue. It now allows those three ticks, and the cue is still owed after them.

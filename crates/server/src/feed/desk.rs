@@ -1,6 +1,5 @@
 //! An archive's thread that answers directors' requests for the feed.
 
-use std::path::Path;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,7 +10,7 @@ use quayside_world::Tick;
 
 use super::{Feed, FeedError, MOST_EVENTS};
 use crate::Config;
-use crate::archive::{History, StorePlace};
+use crate::archive::{History, Sharing, StorePlace};
 use crate::process::Priority;
 
 /// After this long a director asks the next archive too. A quarter of it goes to stepping, as others may be waiting.
@@ -25,19 +24,11 @@ impl Desk {
     pub fn open(config: &Config, send: impl Fn(Address, FeedPage) + Send + 'static) -> anyhow::Result<Desk> {
         let (desk, asked) = mpsc::sync_channel::<(Address, AskFeed)>(MOST_WAITING);
         let place = StorePlace::of(config)?;
-        let is_a_copy = matches!(place, StorePlace::Folder(_)) && Path::new(&config.store).is_relative();
+        let mut clerk = Clerk::new(Sharing::of(config, &place) == Sharing::Scattered, place);
         thread::Builder::new().name("feed".into()).spawn(move || {
             Priority::Spare.assume();
-            let (mut feed, mut reached) = (Feed::default(), None);
             for (director, ask) in asked {
-                let outcome = match reached.take().map_or_else(|| History::open(&place), Ok) {
-                    Ok(history) => answer(&mut feed, reached.insert(history), is_a_copy, &ask),
-                    Err(_) if ask.stored.through == Tick::OPENING => {
-                        FeedOutcome::Failed("no history has been stored yet".into())
-                    }
-                    Err(error) => FeedOutcome::Failed(error.to_string()),
-                };
-                send(director, FeedPage { id: ask.id, outcome });
+                send(director, FeedPage { id: ask.id, outcome: clerk.serve(&ask) });
             }
         })?;
         Ok(Desk(desk))
@@ -46,6 +37,34 @@ impl Desk {
     /// If too many wait, the director goes to another archive.
     pub fn hear(&self, director: Address, ask: &AskFeed) {
         let _ = self.0.try_send((director, ask.clone()));
+    }
+}
+
+pub(super) struct Clerk {
+    is_a_copy: bool,
+    place: StorePlace,
+    feed: Feed,
+    reached: Option<History>,
+}
+
+impl Clerk {
+    pub fn new(is_a_copy: bool, place: StorePlace) -> Clerk {
+        Clerk { is_a_copy, place, feed: Feed::default(), reached: None }
+    }
+
+    /// After a failure the store is opened anew, as a share may have been mounted meanwhile.
+    pub fn serve(&mut self, ask: &AskFeed) -> FeedOutcome {
+        match self.reached.take().map_or_else(|| History::open(&self.place), Ok) {
+            Ok(history) => {
+                let outcome = answer(&mut self.feed, &history, self.is_a_copy, ask);
+                self.reached = Some(history).filter(|_| !matches!(outcome, FeedOutcome::Failed(_)));
+                outcome
+            }
+            Err(_) if ask.stored.through == Tick::OPENING => {
+                FeedOutcome::Failed("no history has been stored yet".into())
+            }
+            Err(error) => FeedOutcome::Failed(error.to_string()),
+        }
     }
 }
 

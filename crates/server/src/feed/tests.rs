@@ -343,3 +343,18 @@ fn a_reader_is_told_what_a_restore_has_undone_though_that_has_been_pruned_since(
     }
     assert!(read(&history, Some(at(2, 1300)), 1000).1.is_none());
 }
+
+/// A link that is moved from one file system to another stands for the mount.
+#[test]
+fn the_feed_goes_on_once_a_share_that_was_late_is_mounted() {
+    let ((share, ..), bare) = (show(None), tempfile::tempdir_in("/dev/shm").unwrap());
+    let link = bare.path().join("link");
+    std::os::unix::fs::symlink(bare.path(), &link).unwrap();
+    let stored = Stored { world: Default::default(), generation: 1, through: LAST };
+    let ask = AskFeed { id: 1, after: None, most: 1, stored };
+    let mut clerk = desk::Clerk::new(false, crate::archive::StorePlace::Folder(link.clone()));
+    assert!(matches!(clerk.serve(&ask), FeedOutcome::Failed(_)));
+    std::fs::remove_file(&link).unwrap();
+    std::os::unix::fs::symlink(share.path(), &link).unwrap();
+    assert!(matches!(clerk.serve(&ask), FeedOutcome::Page(_)));
+}

@@ -23,3 +23,8 @@ A failure to sync the exchange undoes it, and a failure to print no longer makes
 
 `restore --take-over` into a folder whose empty `parts/` was a link took the store, and then failed at its last rename. It now refuses first. And `upgrade --data .` left the shell in a deleted folder with no word.
 No program can move its shell, so it now says to `cd` again. The tests are `a_restore_whose_disks_cannot_be_put_in_place_does_not_take_the_store` and `upgrade_tells_a_shell_in_its_folder_to_enter_the_new_one`.
+
+## What a test of these fixes found
+
+A shell that was in the folder when `upgrade --data .` was killed is in the old one, under the draft's name. A cluster ran there, and the next `upgrade` removed it with its calls. Nothing now starts in a folder of that name:
+`nothing_runs_from_the_folder_that_a_killed_upgrade_has_left_and_the_next_will_remove`. And a second run delivered nothing unless the folders had a location, or it had `--take-over`. It now goes by the first run's rule.

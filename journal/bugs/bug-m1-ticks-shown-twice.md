@@ -11,7 +11,7 @@ That sum no longer falls as the wall clock passes the end of history.
 
 **Rejected.** A range of ticks for each generation's number: two restores from one store have the same number. A random range: there are only about a thousand of a year each below 10^12, where file names grow.
 
-**What is left.** `restore` only reads its store, so nothing but a clock orders two restores from it. If the clock is set back between them they may share ticks, and a branch that was restored twice is ahead of one that was restored once.
+**What is left.** `restore` only reads its store, so nothing but a clock orders two restores from it. If the clock is wrong, or the store has grown between them, the later may start first and they may share ticks, and a branch that was restored twice is ahead of one that was restored once.
 They never share a cluster's name, and each restore ends every session, so no one client is sent a tick twice. The same holds if a cluster has run for over 30 days without its store, and a clock is wrong by as much.
 
 **Test.** `and_so_it_does_however_wrong_the_venues_clock_was`.

@@ -12,6 +12,7 @@ That claim also fixes which holes the new generation accepts, so a file that is 
 A log whose folder has no sound stamp counts as an empty one. A group survives one such, as every committed entry is in another log too.
 
 **What is left.** Folders that `restore` has made, or that were gathered from several machines, must be free to move. Nothing tells a move from a copy.
+And if `upgrade` is killed between its exchange and its claim, a copy that runs first still takes the store. A test of this fix found that, and also that one empty folder turned the fix off, which is mended.
 
 **Tests.** `a_copy_of_folders_that_were_upgraded_where_they_ran_is_known_for_one_and_cannot_claim_their_store` and `upgrade_does_not_count_a_log_whose_folder_does_not_say_whose_it_is`.
 

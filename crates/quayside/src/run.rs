@@ -54,6 +54,7 @@ impl Options {
         logging::never_block()?;
         let home = Home(data);
         let _in_use = part.and_then(|_| home.enter());
+        home.check_is_not_set_aside()?;
         match (part, machine) {
             (Some(me), _) => quayside_server::run(Launch {
                 config: Config::load(&config)?.at_home_as(&home.0, me)?,

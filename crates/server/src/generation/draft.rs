@@ -23,10 +23,9 @@ pub(super) struct Draft {
 
 impl Draft {
     /// Removes what an earlier upgrade has left there.
-    pub fn beside(old: &Home) -> io::Result<Draft> {
-        let name = format!(".{}.upgrading", old.0.file_name().unwrap_or_default().display());
-        let draft =
-            Draft { old: old.clone(), new: Home(old.0.with_file_name(name)), linked: BTreeSet::new() };
+    pub fn beside(old: &Home) -> anyhow::Result<Draft> {
+        old.check_is_not_set_aside()?;
+        let draft = Draft { old: old.clone(), new: old.beside_for_upgrade(), linked: BTreeSet::new() };
         if draft.new.0.try_exists()? {
             draft.remove()?;
         }

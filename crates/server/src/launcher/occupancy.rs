@@ -18,11 +18,13 @@ use crate::misuse;
 
 /// Those of a launcher that has been killed outlive it for a moment.
 const DEAD_PARTS_LET_GO_WITHIN: Duration = Duration::from_secs(3);
+const UPGRADING: &str = ".upgrading";
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 impl Home {
     /// Makes the folder if need be, and keeps other launchers out of it for as long as the file is open.
     pub fn occupy(&self) -> anyhow::Result<File> {
+        self.check_is_not_set_aside()?;
         Files::real().create_dir_all(&self.logs()).with_context(|| self.unusable())?;
         self.lock()
     }
@@ -62,6 +64,23 @@ impl Home {
                 return Some(lock);
             }
         }
+    }
+
+    /// Where an upgrade builds the new folder, and then has the old one until it is removed.
+    pub(crate) fn beside_for_upgrade(&self) -> Home {
+        Home(
+            self.0
+                .with_file_name(format!(".{}{UPGRADING}", self.0.file_name().unwrap_or_default().display())),
+        )
+    }
+
+    /// A shell that was in a folder when its upgrade was killed is in the old one, which the next upgrade removes.
+    pub fn check_is_not_set_aside(&self) -> anyhow::Result<()> {
+        let Ok(path) = self.0.canonicalize() else { return Ok(()) };
+        let name = path.file_name().and_then(|it| it.to_str()?.strip_prefix('.')?.strip_suffix(UPGRADING));
+        let Some(name) = name else { return Ok(()) };
+        let (path, own) = (path.display(), path.with_file_name(name));
+        Err(misuse!("{path} is left from an `upgrade` that was cut short; go on in {}", own.display()).into())
     }
 
     fn in_use(&self) -> PathBuf {

@@ -1,6 +1,6 @@
 # Bugs
 
-A review of e83258b ranked 96 bugs, worst first. Later ones have the next numbers. Each has a page: how it showed, who found it if that was not that review, its cause, the fix, its test, and what a review of the fix found.
+A review of e83258b ranked 96 bugs, worst first. Later ones have the next numbers, or the label that their finder gave them. Each has a page: how it showed, who found it if that was not that review, its cause, the fix, its test, and what a review of the fix found.
 A page with no review has had none yet. [Known issues](../../docs/known-issues.md) lists those that are open, in whole or in part.
 
 ## Open bugs and their tests
@@ -9,6 +9,11 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 
 | The line | Crate | Test |
 |---|---|---|
+| An input acts seconds after it was made | `log` | `no_input_that_is_made_in_an_outage_acts_seconds_later` |
+| The rules get only 128 cues | `rules` | `every_cue_that_falls_due_in_an_empty_venue_is_given_later` |
+| The queue's order in an outage | `log` | `those_who_come_in_an_outage_keep_their_order` |
+| An id that begins with `173` | `wire` | `an_id_that_looks_like_a_hashed_number_means_the_same_player_in_beside` |
+| The other lines of "Something is lost", those of "Joining and leaving", a hung archive, SIGTERM, and the feed's listing | | **None** |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | ... or if a gate's machine loses most of its time | | **None.** It has shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
 | A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
@@ -359,3 +364,61 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [226](bug-226-an-empty-venue-stays-shut.md): a venue that emptied in overload never opened again
 - [227](bug-227-no-room-for-a-welcome.md): on a low budget, no welcome fitted after a change of gate
 - [228](bug-228-a-gate-that-knows-too-soon.md): a new world's leader panicked if a gate heard of the opening first
+- [229](bug-229-the-feed-after-a-restore-or-a-prune.md): the feed lost events after a restore from an old backup, or a prune of one copy
+- [230](bug-230-the-queue-and-a-clock-that-went-back.md): newcomers went before the whole queue after the venue's clock had gone back
+- [231](bug-231-cues-that-the-rules-never-got.md): confirmed cues were never given to a show's rules (partly open)
+- [232](bug-232-the-last-modules-sums.md): a new module of rules took the last one's sums for its own
+- [233](bug-233-the-queues-places.md): `QueueFull` from an empty queue, and places given in an outage (partly open)
+- [240](bug-240-the-broadcast-skips-what-history-has.md): the broadcast left out time that history still had
+- [241](bug-241-an-index-from-under-a-mount-point.md): an index from under a mount point could still replace the share's
+- [242](bug-242-a-long-history-starves-the-feed.md): with a long history a new reader of the feed got 503 for ever, and starved the others
+- [243](bug-243-a-console-gives-the-feeds-gap-as-text.md): a console gave the feed's 410 as plain text
+- [244](bug-244-a-prune-hides-a-restore-from-the-feed.md): a prune hid a restore from a reader of the feed
+- [245 (open)](bug-245-an-id-that-looks-like-a-number.md): a friend whose id has 20 digits and begins with 173 cannot be named by id
+- [G2](bug-g2-a-backlog-never-answered.md): after an outage, a game that acts in every frame never got its answers
+- [G3 and G4, and two of G6](bug-g3-calls-that-never-settled.md): joins that never settled, and renewals
+- [G5](bug-g5-unbans-make-bans-fail.md): one steward's unbans made another's bans fail
+- [G6](bug-g6-small-wrong-answers.md): a cue's numbers were changed, and a name was not found
+- [G7 and G8](bug-g7-cues-and-a-clock-that-runs-on.md): TypeScript lost cues to a clock that had run on
+- [H1, N6, N1 and Q3](bug-h1-between-two-bodies.md): a player who changed role was not treated as one who is inside
+- [L1](bug-l1-prune-with-a-clock-ahead.md): in a bucket, `prune` deleted new history if its machine's clock was ahead
+- [L2](bug-l2-a-held-up-unban.md): a held-up unban undid a ban that was confirmed after it
+- [L3](bug-l3-one-commit-point.md): `upgrade` undid a write that then landed; and `restore` had no one commit point
+- [L8](bug-l8-a-clock-in-1970.md): a machine whose clock said 1970 could not come back
+- [M1](bug-m1-ticks-shown-twice.md): after `restore`, final ticks came again with another state
+- [M2, M8 and U10](bug-m2-m8-a-stolen-key-comes-back.md): `restore` brought back a stolen ticket key
+- [M3](bug-m3-input-numbers-used-twice.md): after a second `restore`, a lost input got no answer, or another's
+- [M4](bug-m4-restore-leaves-a-segment-out.md): `restore` called history whole, and left its last segment out of the copy
+- [M5](bug-m5-upgrade-deletes-scratch.md): `upgrade` deleted the operator's folder called `scratch`
+- [M6 and M7](bug-m6-m7-running-parts-stamp-new-folders.md): parts that ran beside `upgrade` or `restore` spoilt the new folders
+- [M9 and U20](bug-m9-an-upgrade-away-from-the-store.md): `upgrade` took a folder for the store, and a failed lock for a lock
+- [N2 and N3](bug-n2-landings.md): a joiner landed outside their empty area, on a tower, or never
+- [N4](bug-n4-resuming-undoes-a-cue.md): resuming a set list undid what the operator had done before the pause
+- [N5](bug-n5-a-sliver-of-a-zone.md): after a sliver of a zone, the venue could not be edited and a restored world did not start
+- [OPS-5](bug-ops-5-the-gate-that-was-never-dialled.md): clients never dialled the one gate that was left
+- [Q10](bug-q10-ready-with-a-disk-that-hangs.md): a replica whose syncs hung said that it was ready
+- [Q2](bug-q2-old-inputs-after-an-outage.md): after an outage, inputs that were seconds old were accepted
+- [Q4 and Q5](bug-q4-q5-a-trials-copy.md): a trial's copy took the real store, and its log was taken for the real one
+- [Q6, L6, L7 and L10](bug-q6-a-proxy-answers-for-the-store.md): answers from S3 that were misread
+- [Q7 and U25](bug-q7-a-short-list-of-calls.md): `replay --calls` exited 0 with a short list
+- [Q9](bug-q9-up-overwrites-hosts.md): `up` wrote loopback over the hosts of a cluster's file
+- [R1 and R8](bug-r1-a-backup-is-pruned-by-anothers-cut.md): `prune` deleted a backup's new history, and `replay --calls` left its calls out
+- [R11, Q1, U1 and M10](bug-r11-a-relative-store.md): a store on each machine
+- [R2, R10 and L9](bug-r2-stores-in-folders.md): stores on a hung share, of another user, and in an image
+- [R3 (also L4 and G1)](bug-r3-sigpipe-ends-a-game.md): a gate's death ended games that use the C library
+- [R4 and H2](bug-r4-two-tabs-at-one-gate.md): two tabs of one player fought for one place at a gate
+- [R5 and L5](bug-r5-setcap.md): after `setcap`, gates and replicas started themselves for ever
+- [R6](bug-r6-a-stray-file-in-a-log.md): a stray `._*.raftlog` had every sound log set aside
+- [R7, U2 and Q8](bug-r7-an-empty-venue.md): a venue that was empty, stale or in another encoding was confirmed
+- [R9 and R12](bug-r9-r12-output-that-is-held-or-lost.md): output that was held stopped `up`, and output that was lost aborted a command
+- [record-2](bug-record-2-a-reward-is-no-style.md): a reload with another reward took the player's body
+- [SDK-1](bug-sdk-1-two-words-in-one-tick.md): words that were accepted were never heard
+- [sdk-3](bug-sdk-3-a-body-after-leaving-the-queue.md): a player who had left the queue was given a body
+- [SDK-3, the clients' half](bug-sdk-3-a-leave-from-the-queue.md): a player who had left the queue was given a body
+- [sdk-5 and sdk-6](bug-sdk-5-the-broadcast-after-a-fault.md): the broadcast after a restart, and after a lost mount
+- [U11](bug-u11-up-gives-anybody-a-ticket.md): `up` gave anybody on its computer any ticket
+- [U26](bug-u26-a-lease-outlasts-a-suspend.md): a gate's lease on bans and keys outlasted a suspend
+- [W1 and W2](bug-w1-w2-changes-that-failed-now-and-then.md): two stories of `change` failed in one run of CI
+- [W4](bug-w4-a-takeover-that-never-came.md): a busy connection could stay on quinn for good
+- [W5](bug-w5-the-consoles-map-jumps.md): the console's map jumped under the pointer, and other things that it showed were not so
+- [Change](bug-what-a-change-left-behind.md): what a change undid, or left behind

@@ -80,3 +80,11 @@ One test was wrong. `a_show_outlives_the_loss_of_every_checkpoint…` looked onc
 
 Disks stay real, and four clusters still run at once. Property tests and the audit drew new cases in every run, so a run could fail for a bug that had nothing to do with the change. `./test` now fixes their seeds.
 `.ci/run` goes on after the lints have failed, and ends with every failure's name and first lines.
+
+Three tests still failed on a computer that many builds shared, at loads of 300 to 900, where syncs took seconds. Nothing was changed for them.
+
+| Test | How | What is known |
+|---|---|---|
+| `faults::a_crash_or_a_pause_in_a_handoff…`, twice | The doors shut at 534 players, so no handoff came to strike in. And six intents ended while their players were heard | The first needs cores. In the second players' frames were 5 s late. It looks like [a starved gate's](a-starved-gate.md), which is a known issue, and was not traced |
+| `broadcast::the_time_in_which_a_broadcast_was_switched_off…` | Not everyone had played on after 60 s | Not traced. Starved gates have kept the doors shut so before |
+| `continuity::a_restore_just_after_an_upgrade…` | Its first call had no answer in 3 s | It tries once |

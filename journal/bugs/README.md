@@ -49,6 +49,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Overlap along cuts | | **None.** It was seen once |
 | Islands are split after several faults | `placement` | `islands_are_whole_as_soon_as_a_fault_is_over` |
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
+| No answers for a busy player, after a switch and an outage | | **None** |
 | A ban as a switch begins | `simulator` | `an_answer_is_remembered_through_a_change_and_a_stewards_calls` |
 | A machine that dies just after a switch's vote | `log` | The same wait as in `after_a_power_cut_the_venue_goes_on_though_one_machine_does_not_boot`. **None** with a switch |
 | A ticket's seats, and a stolen gate key | | **None** |

@@ -58,6 +58,9 @@ So while switches came under 65 s apart, none was ever forgotten. At 60 inputs a
 
 **Cost.** A player who keeps up 60 inputs a second gets the original answer for 65 s and not for 70, if a switch comes between.
 
+**Still open.** An independent test of the fix had players act 59.5 times a second through a switch and then an outage of 8 s. About 70 s after the switch they had no answer for 3.5 s, and lost those inputs as late.
+By reading, what is handed on leaves under 2 s to spare at that rate, and an outage delays the forgetting. More pages would give room, and have not been tried.
+
 ## Wrong guesses
 
 That the stories raced with their own waits for the supervisors: reading found no such race. That they starved beside the browsers: they passed on far busier cores.

@@ -90,3 +90,8 @@ Renames that `tempfile` makes are not struck, but the syncs on either side are. 
 | A machine whose disk filled as it opened a change kept an empty `change/staged` | It is removed | `nor_does_a_machine_whose_disk_fills_at_any_write` |
 | If the operator's disk filled after the vote, the command said only "No space left on device" | It says that the cluster has been changed, and what to do | None checks the words |
 | The name of the draft's folder was not synced, so a power cut might take a new authority's only key | It is | None |
+
+## An edit while the command asked "Go on?"
+
+An independent test of these fixes edited the file while the question stood. The change then overwrote that, with no copy and no word, as the draft took the edited file for the original.
+The files are now hashed when the change is planned, and it is refused if they differ when it begins: `an_edit_after_the_plan_was_made_calls_the_change_off`. That costs nothing.

@@ -12,7 +12,7 @@ use super::programs::sha256;
 use super::staging::{Staging, adopt, adopt_keys, is_a_members, unless_absent, unused};
 use crate::files::Files;
 use crate::launcher::Home;
-use crate::{Config, keys};
+use crate::{Config, keys, misuse};
 
 /// The SHA-256 of each file that the draft is to replace, as it was when the draft was written, by its name in the draft.
 const ORIGINALS: &str = "originals.json";
@@ -20,6 +20,21 @@ const ORIGINALS: &str = "originals.json";
 const ADOPTED: &str = "adopted";
 
 pub struct Draft(Staging);
+
+/// What is in [`ORIGINALS`].
+#[derive(PartialEq)]
+pub struct Originals(BTreeMap<PathBuf, String>);
+
+impl Originals {
+    pub fn of(config: &Config) -> io::Result<Originals> {
+        let hashed = |(name, file): (PathBuf, PathBuf)| Ok((name, sha256(&file)?));
+        replaced(&config.path, &config.keys_folder())?
+            .into_iter()
+            .map(hashed)
+            .collect::<io::Result<_>>()
+            .map(Originals)
+    }
+}
 
 /// Whether a `change` was begun from this file, and has not ended or was killed.
 pub fn has_unfinished_draft(config: &Path) -> bool {
@@ -48,25 +63,28 @@ impl Draft {
         serde_json::from_slice(&fs::read(self.label()).ok()?).ok()
     }
 
-    /// `text` is that of the file.
+    /// `text` is that of the file, and `surveyed` is what the change was planned from.
     pub fn write(
         &self,
         change: &Change,
         config: &Config,
         text: &str,
+        surveyed: &Originals,
         new_authority: bool,
     ) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            Originals::of(config)? == *surveyed,
+            misuse!("the file or the keys have been edited since this change was planned; run it again")
+        );
         self.discard()?;
         Files::real().create_dir(&self.0.0.0.with_file_name(""))?;
         DirBuilder::new().mode(0o700).recursive(true).create(self.keys())?;
-        let mut originals = BTreeMap::new();
         for (name, file) in replaced(&config.path, &config.keys_folder())? {
-            originals.insert(name.clone(), sha256(&file)?);
             if name.starts_with("keys") && !new_authority {
                 fs::copy(file, self.path(name))?;
             }
         }
-        fs::write(self.path(ORIGINALS), serde_json::to_vec(&originals)?)?;
+        fs::write(self.path(ORIGINALS), serde_json::to_vec(&surveyed.0)?)?;
         keys::make_certificates(config, &self.keys(), &[])?;
         fs::write(self.0.0.config(), text)?;
         self.0.sync()?;
@@ -131,7 +149,9 @@ mod tests {
         new.lay_out_anew(Some(2), None).unwrap();
         let (what, program, voters, longest_stop) = Default::default();
         let change = Change { id: 1, what, switches: true, program, voters, longest_stop };
-        draft.write(&change, &new, &toml::to_string(&new).unwrap(), false).unwrap();
+        draft
+            .write(&change, &new, &toml::to_string(&new).unwrap(), &Originals::of(&new).unwrap(), false)
+            .unwrap();
         (config, draft)
     }
 
@@ -155,6 +175,18 @@ mod tests {
         let edited = edit(&config);
         assert_eq!(draft.adopt(&config.path, &config.keys_folder()).unwrap().len(), 0);
         assert!(read(&config, "") == edited && !has_unfinished_draft(&config.path));
+    }
+
+    #[test]
+    fn an_edit_after_the_plan_was_made_calls_the_change_off() {
+        let top = tempfile::tempdir().unwrap();
+        let (config, draft) = drafted(top.path());
+        let (change, surveyed) = (draft.change().unwrap(), Originals::of(&config).unwrap());
+        draft.discard().unwrap();
+        let edited = edit(&config);
+        let refusal = draft.write(&change, &config, "", &surveyed, false).unwrap_err();
+        assert!(refusal.to_string().contains("edited since"), "{refusal}");
+        assert!(read(&config, "") == edited && draft.change().is_none());
     }
 
     #[test]

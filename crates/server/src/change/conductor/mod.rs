@@ -14,7 +14,7 @@ use quayside_cluster::protocol::address::MachineId;
 
 pub use self::steps::Step;
 use super::decision::Outcome;
-use super::draft::{Draft, has_unfinished_draft};
+use super::draft::{Draft, Originals, has_unfinished_draft};
 use super::ledger::{ask_voters, ballot_path};
 use super::line::{Line, Signed};
 use super::orders::{Build, Change, Description, Order};
@@ -71,6 +71,7 @@ pub struct Conductor {
     wish: Wish,
     /// Of the new file.
     text: String,
+    originals: Originals,
     token: String,
     lines: BTreeMap<MachineId, Signed>,
     found: BTreeMap<MachineId, Description>,
@@ -85,6 +86,7 @@ impl Conductor {
         let _lock = lock(&Config::load(&wish.config)?)?;
         finish_draft(&Config::load(&wish.config)?)?;
         let (new, text, moves) = wanted(&wish)?;
+        let originals = Originals::of(&new)?;
         let (token, tls, id) = (keys::operator_token(&new)?, keys::monitor_client(&new)?, getrandom::u64()?);
         let with_parts = Vec::from_iter(new.machines().into_iter().map(|it| supervisor_of(&new, it)));
         if let Some(MachineId(machine)) = with_parts.iter().find(|it| !new.supervisors.contains_key(it)) {
@@ -124,7 +126,7 @@ impl Conductor {
             voters: plan.voters().into_iter().map(|it| (it, plan.new.supervisors[&it].clone())).collect(),
             longest_stop: wish.longest_stop,
         };
-        let conductor = Conductor { wish, text, token, lines, found, plan, change, _lock };
+        let conductor = Conductor { wish, text, originals, token, lines, found, plan, change, _lock };
         conductor.check_programs(&build).map(|()| conductor)
     }
 

@@ -57,7 +57,7 @@ impl Conductor {
     /// Gives for how long ticks stood still. With `only_checks` it goes back before any would.
     pub fn conduct(&self, only_checks: bool, tell: &mut dyn FnMut(Step)) -> anyhow::Result<Option<Duration>> {
         let (draft, new) = (Draft::beside(&self.wish.config), &self.plan.new);
-        draft.write(&self.change, new, &self.text, self.wish.new_authority)?;
+        draft.write(&self.change, new, &self.text, &self.originals, self.wish.new_authority)?;
         let (mut carrier, mut course) = (Carrier::new(&self.lines, &self.plan, PATIENCE)?, Course::default());
         let tls = keys::client_trusting(&[new.keys_folder(), draft.keys()])?;
         let (is_decided, lost) = (AtomicBool::new(false), OnceLock::new());

@@ -222,6 +222,18 @@ fn two_tabs_wait_out_an_outage_and_neither_is_taken_for_a_flood() {
 }
 
 #[test]
+#[should_panic(expected = "5 tabs displace each other")]
+fn five_tabs_that_join_at_once_wait_side_by_side_as_four_do() {
+    for tabs in [4, 5] {
+        let mut rig = small_venue();
+        rig.lose = Box::new(|from, _| matches!(from, Address::Log(..)));
+        (1..=tabs).for_each(|tab| rig.connect(tab, tab.into(), 1, Purpose::Join));
+        rig.run(ms(200));
+        assert!(rig.closes.iter().all(|it| it.1 != Reason::Displaced), "{tabs} tabs displace each other");
+    }
+}
+
+#[test]
 fn a_tab_is_not_ended_for_good_because_others_have_shown_its_ticket_too_often() {
     let mut rig = small_venue();
     (1..=40).for_each(|attempt| rig.connect(attempt, 0, attempt, Purpose::Join));

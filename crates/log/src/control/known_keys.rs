@@ -166,6 +166,13 @@ mod tests {
         assert_eq!(known.are_behind(&[key(1)], key(0)), Some(false));
     }
 
+    /// Build d39c311a recorded the file's key only with a call. Key 9 was in the file until key 0 took its place.
+    #[test]
+    #[should_panic(expected = "it is taken for the newest")]
+    fn so_is_one_that_was_replaced_before_history_recorded_the_file() {
+        assert_ne!(are_behind(&[&[0, 1], &[1]], 9), Some(true), "it is taken for the newest");
+    }
+
     #[test]
     fn two_keys_that_have_held_with_either_in_the_file_both_hold_until_the_next_rotation() {
         let mut known = KnownKeys::default();

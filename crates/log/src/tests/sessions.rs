@@ -628,6 +628,19 @@ fn no_number_of_newer_sessions_makes_the_log_forget_one_that_has_just_ended() {
 }
 
 #[test]
+#[should_panic(expected = "they get no answer")]
+fn a_player_who_comes_too_often_is_told_so_however_often_they_come() {
+    let (mut rig, _) = quiet_venue(9);
+    let own = ticket(&issuer(), PLAYER);
+    rig.witness.sessions.remove(&PLAYER);
+    let session = |id: u64| SessionKey { player: PLAYER, id: SessionId(1 << 40 | id) };
+    let replies = Vec::from_iter((0..130).map(|id| rig.join_again(session(id), &own, rig.now)));
+    let too_often = Some(SessionEnd::TurnedAway(Turnaway::TooOften));
+    assert_eq!(replies[100], too_often);
+    assert_eq!(replies[129], too_often, "they get no answer");
+}
+
+#[test]
 fn one_who_knocks_all_through_a_long_overload_gets_in_when_it_ends() {
     let (mut rig, _) = quiet_venue(9);
     let (director, player) = (Address::Director(DirectorId(0)), PlayerId(5));

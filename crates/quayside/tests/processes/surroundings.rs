@@ -66,6 +66,21 @@ fn a_replica_is_not_ready_while_its_syncs_hang() {
     wait_until("it is ready again", || show.status(part).ready);
 }
 
+/// It saves a checkpoint several times in the time that it is given.
+#[test]
+#[should_panic(expected = "it does not say that its disk fails")]
+fn nor_is_an_archive() {
+    let ((mut show, _), part) = (Show::without_a_crowd(SMALL, &[]), "archive-1".parse().unwrap());
+    let (_archive, hangs) = (start_in(&mut show, part, "HANGS"), show.launcher.home.0.join("HANGS"));
+    File::create(&hangs).unwrap();
+    let says_so = (0..15).any(|_| {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        show.operator().status(part).is_ok_and(|it| it.disk_refuses && !it.ready)
+    });
+    fs::remove_file(hangs).unwrap();
+    assert!(says_so, "it does not say that its disk fails");
+}
+
 #[test]
 fn up_starts_restarts_and_stops_its_parts_though_nobody_reads_its_output() {
     let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());

@@ -618,4 +618,41 @@ mod tests {
             }
         }
     }
+
+    /// The first restore finds a history that ended a minute ago, in an empty venue. Then somebody comes, and more is stored.
+    #[test]
+    #[should_panic(expected = "the later restore starts among or before the earlier one's ticks")]
+    fn a_later_restore_starts_beyond_an_earlier_though_the_store_has_grown_in_between() {
+        let opens_after = |stored_s: u64, now_s: u64| {
+            let [ended, now] = [stored_s, now_s].map(|it| ENDED + Duration::from_secs(it));
+            stored_s * TICKS_PER_SECOND + skipped_ticks(Some(ended), now)
+        };
+        let shown = opens_after(0, 60) + 20 * TICKS_PER_SECOND;
+        assert!(opens_after(0, 80) > shown);
+        assert!(
+            opens_after(76, 80) > shown,
+            "the later restore starts among or before the earlier one's ticks"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "sound segments are dropped")]
+    fn a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint() {
+        let folder = tempfile::tempdir().unwrap();
+        let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
+        (0..2).for_each(|_| play(&history, &mut head));
+        history.delete(vec![Kind::Checkpoint.name(head.stored())]).unwrap();
+        let read_through = || {
+            let mut archived = Archived::open(&history).unwrap();
+            archived.read(&history).unwrap();
+            archived.last
+        };
+        assert_eq!(read_through(), head.stored());
+
+        let segment = folder.path().join(Kind::Segment.name(Tick(HISTORY_CHECKPOINT_EVERY + SEGMENT_TICKS)));
+        let mut bytes = std::fs::read(&segment).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        std::fs::write(segment, bytes).unwrap();
+        assert_eq!(read_through(), head.stored(), "sound segments are dropped");
+    }
 }

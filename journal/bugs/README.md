@@ -14,6 +14,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | The end of the old history is lost | `-p quayside` | `and_so_it_does_if_every_archives_folder_has_been_replaced` |
 | A file that is lost before the first upload | `server` | `a_file_that_is_lost_between_an_opening_and_the_first_upload_is_told_of` |
 | Damage after the last sound checkpoint | `server` | `a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint` |
+| `TooOldToTell` after an outage and a restore | `gate` | `it_gets_its_own_answer_though_a_new_schedule_has_made_it_resend_with_no_stamp` |
 | Two restores use the same tick numbers | `server` | `a_later_restore_starts_beyond_an_earlier_though_the_store_has_grown_in_between` |
 | An old ticket key is taken for a new one | `log` | `so_is_one_that_was_replaced_before_history_recorded_the_file` |
 | A performer keeps the stage | | **None.** The renewed ticket is shown to no gate until they reconnect |

@@ -79,3 +79,15 @@ fn of_two_that_had_one_body_each_gets_its_own_answer() {
         [[(7, Answer::Accepted(tick))], [(7, Answer::TooOldToTell)]]
     );
 }
+
+#[test]
+#[should_panic(expected = "its own answer is withheld")]
+fn it_gets_its_own_answer_though_a_new_schedule_has_made_it_resend_with_no_stamp() {
+    let mut rig = with_a_lost_session();
+    let accepted = Answer::Accepted(rig.tick() - 100);
+    rig.answered.insert((BodyId(1), InputNumber(6)), accepted);
+    rig.say(9, Seat(0), input(1, 6, quayside_world::Tick(0)));
+    rig.run(ms(100));
+    assert_eq!(rig.answers_on(9).len(), 1);
+    assert!(rig.answers_on(9) == [(6, accepted)], "its own answer is withheld");
+}

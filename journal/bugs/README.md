@@ -438,3 +438,4 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [W4](bug-w4-a-takeover-that-never-came.md): a busy connection could stay on quinn for good
 - [W5](bug-w5-the-consoles-map-jumps.md): the console's map jumped under the pointer, and other things that it showed were not so
 - [Change](bug-what-a-change-left-behind.md): what a change undid, or left behind
+- [A thin link](bug-thin-link-to-the-store.md): after an outage, history never caught up

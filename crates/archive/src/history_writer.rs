@@ -41,7 +41,7 @@ pub(crate) const PROPOSE_EVERY: Duration = Duration::from_millis(200);
 pub(super) struct HistoryWriter {
     layout: Layout,
     id: ArchiveId,
-    /// What the cluster state says, and since when.
+    /// What the cluster state says, and when this archive starts to write if it still does.
     archived: Option<(Tick, Time)>,
     /// Every tick up to here is in the store. It can be ahead of the cluster state.
     shipped: (Tick, Head),
@@ -117,9 +117,14 @@ impl HistoryWriter {
             Shipping::Arrived { head, segments, hole } => {
                 self.unlogged.extend(segments);
                 let last = upload.last();
+                let is_overtaken = last <= self.shipped.0;
                 self.reach(last, head, hole, out);
                 self.propose_at = now;
-                self.state = self.gather();
+                self.state = match is_overtaken {
+                    true => WriterState::Standby,
+                    // All who go on aim for the same tick, or each would pass the others in turn.
+                    false => self.gather(MOST_SEGMENTS - last.0 / SEGMENT_TICKS % MOST_SEGMENTS),
+                };
             }
         }
     }
@@ -218,12 +223,15 @@ impl HistoryWriter {
 
     fn update_state(&mut self, now: Time, archived: Tick) {
         let first_look = self.archived.is_none();
-        let since = self.archived.filter(|&(known, _)| known == archived).map_or(now, |(_, since)| since);
-        self.archived = Some((archived, since));
-        let stalled_at = since + TICK * SEGMENT_TICKS as u32 * (2 + u32::from(self.id.0));
+        // A writer that keeps pace with the show is left alone, as a second would share its link.
+        let under_way = if first_look { 1 } else { self.segments_due() };
+        let patience = TICK * (SEGMENT_TICKS * (under_way + 1 + u64::from(self.id.0))) as u32;
+        let stalled_at =
+            self.archived.filter(|&(known, _)| known == archived).map_or(now + patience, |(_, at)| at);
+        self.archived = Some((archived, stalled_at));
         match &self.state {
             WriterState::Standby if now >= stalled_at || (first_look && self.id.0 == 0) => {
-                self.state = self.gather()
+                self.state = self.gather(MOST_SEGMENTS)
             }
             WriterState::Standby => self.next_wake = stalled_at,
             WriterState::Gathering(gathering) if gathering.first <= archived => {
@@ -239,9 +247,13 @@ impl HistoryWriter {
         }
     }
 
-    fn gather(&self) -> WriterState {
+    fn segments_due(&self) -> u64 {
+        (self.kept.since(self.shipped.0) / SEGMENT_TICKS).clamp(1, MOST_SEGMENTS)
+    }
+
+    fn gather(&self, most_segments: u64) -> WriterState {
         let (first, after) = (self.shipped.0.next(), self.shipped.1);
-        let segments = (self.kept.since(self.shipped.0) / SEGMENT_TICKS).clamp(1, MOST_SEGMENTS);
+        let segments = self.segments_due().min(most_segments);
         let ticks = PendingUpload::of(first, segments * SEGMENT_TICKS, self.layout.shards.into());
         WriterState::Gathering(PendingUpload { after, ..ticks })
     }

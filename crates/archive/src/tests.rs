@@ -32,6 +32,8 @@ struct Machine {
     disk: BTreeMap<Tick, FullCheckpoint>,
     full: bool,
     upload: Option<Arc<Upload>>,
+    /// How much of it has yet to cross the link, in milliseconds of the show.
+    unsent: f64,
     pulls: usize,
     says_store_is_away: bool,
     /// Its own copy of the history, if it keeps one.
@@ -51,6 +53,8 @@ struct Rig {
     store: BTreeMap<Tick, TickLog>,
     /// What the store does with an upload.
     shipping: Shipping,
+    /// How many times faster than the show the link to the store is. Uploads share it evenly.
+    link: Option<f64>,
     /// What the store's history comes to.
     rebuilt: Option<FullCheckpoint>,
     sent: usize,
@@ -133,6 +137,7 @@ impl Rig {
             heard,
             store,
             shipping: arrived(),
+            link: None,
             rebuilt: None,
             sent: 0,
             shard_pause: 1,
@@ -182,6 +187,9 @@ impl Rig {
             if (self.now.0 / 1000).is_multiple_of(self.shard_pause) {
                 self.mail.extend(self.held.drain(..));
             }
+            let senders = Vec::from_iter(self.machines.iter_mut().filter(|it| it.unsent > 0.0));
+            let share = self.link.unwrap_or(f64::MAX) / senders.len() as f64;
+            senders.into_iter().for_each(|it| it.unsent -= share);
             let mail = std::mem::take(&mut self.mail);
             (0..3).for_each(|at| self.turn(at, mail.iter().filter(|(_, to, _)| *to == at)));
         }
@@ -228,6 +236,7 @@ impl Rig {
                 Done::Discarded
             }
             Job::Ship(upload) => {
+                machine.unsent = upload.tick_logs.len() as f64 * 1000.0 / 30.0;
                 machine.upload = Some(upload);
                 Done::Shipping(Shipping::UnderWay)
             }
@@ -243,6 +252,7 @@ impl Rig {
                 Done::Tending(Some(Tended { catalogue: copy.clone().into(), trouble, hole: None, read }))
             }
             Job::TrackTending => unreachable!("it is done at once"),
+            Job::Track if machine.unsent > 0.0 => Done::Shipping(Shipping::UnderWay),
             Job::Track if machine.full && machine.copy.is_some() => Done::Shipping(Shipping::Failed),
             Job::Track => {
                 let tick_logs = &machine.upload.as_ref().unwrap().tick_logs;
@@ -461,6 +471,23 @@ fn a_store_that_is_away_delays_no_checkpoint_and_loses_no_history() {
         rig.run(4_000);
         let on_duty = rig.machines.iter().zip(before).filter(|(machine, before)| machine.pulls > *before);
         assert_eq!(on_duty.count(), 1);
+    }
+}
+
+#[test]
+fn history_catches_up_over_a_link_that_carries_only_one_archives_uploads() {
+    for link in [1.5, 2.0, 2.5, 2.9] {
+        let mut rig = Rig { link: Some(link), shipping: Shipping::Failed, ..Rig::new() };
+        for second in 1..=200 {
+            rig.run(1000);
+            rig.log_kept(second * 30 - 15);
+            if second == 40 {
+                rig.shipping = arrived();
+            }
+        }
+        let behind = rig.cluster_state.kept.tick.since(rig.cluster_state.archived);
+        assert!(behind <= 2 * SEGMENT_TICKS, "{behind} ticks behind, on a link of {link} times the show");
+        rig.assert_history_is_whole_and_fresh();
     }
 }
 

@@ -19,6 +19,8 @@ struct Bucket {
     files: Arc<Mutex<BTreeMap<String, Vec<u8>>>>,
     /// Requests whose address has this in it get that status, and a page.
     amiss: Arc<Mutex<Option<(&'static str, u16)>>>,
+    /// How many writes have begun, and how many have ended, if the link is so thin that those which share it fail.
+    thin_link: Option<Arc<Mutex<(u32, u32)>>>,
 }
 
 impl Bucket {
@@ -34,6 +36,16 @@ impl Bucket {
     fn open(&self, prefix: &str) -> History {
         let s3 = AmazonS3Builder::new().with_access_key_id("test").with_secret_access_key("test");
         History::in_s3_by(self.clone(), s3.with_endpoint("https://store.invalid"), "bucket", prefix).unwrap()
+    }
+
+    async fn carries_a_write(&self) -> bool {
+        let Some(writes) = &self.thin_link else { return true };
+        let (begun, ended) = *writes.lock().unwrap();
+        writes.lock().unwrap().0 += 1;
+        tokio::task::yield_now().await;
+        let mut writes = writes.lock().unwrap();
+        writes.1 = writes.0;
+        begun == ended && writes.0 == begun + 1
     }
 
     fn answers(&self, to: &'static str, status: u16) {
@@ -61,6 +73,9 @@ impl HttpService for Bucket {
             BTreeMap::from_iter(url::form_urlencoded::parse(address.query().unwrap_or("").as_bytes()));
         let name = percent_decode_str(address.path()).decode_utf8().unwrap().replace("/bucket/", "");
         if request.method() == Method::PUT {
+            if !self.carries_a_write().await {
+                return reply(status(400), b"<Error><Code>RequestTimeout</Code></Error>");
+            }
             let body = http_body_util::BodyExt::collect(request.into_body()).await.unwrap().to_bytes();
             self.files.lock().unwrap().insert(name, body.into());
             return reply(status(200).header("etag", "1"), &[]);
@@ -134,4 +149,18 @@ fn a_prefix_is_used_as_it_is_written_unless_history_was_begun_under_its_escaped_
         .unwrap()
         .extend(files.into_iter().map(|(name, it)| (name.replace('ü', "%C3%BC"), it)));
     assert_eq!(bucket.open("bühne/1").checkpoint(Tick(300)).unwrap(), full_checkpoint(300));
+}
+
+#[test]
+fn files_that_have_failed_together_are_sent_one_at_a_time() {
+    let history = Bucket { thin_link: Some(Arc::default()), ..Bucket::default() }.open("show");
+    let mut upload = Upload::clone(&first_upload(1));
+    upload.tick_logs.extend((2..=3).flat_map(|seed| noisy_pages(1, 10, seed)));
+    for (tick_log, tick) in upload.tick_logs.iter_mut().zip(1..) {
+        Arc::make_mut(&mut tick_log.tick_events).tick = Tick(tick);
+    }
+    let mut uploader = Uploader::new(Sharing::Shared, "test");
+    assert!(is_out_of_reach(uploader.ship(&history, &upload)));
+    uploader.ship(&history, &upload).unwrap();
+    assert_eq!(history.segments().unwrap().len(), 3);
 }

@@ -93,7 +93,7 @@ impl Options {
     fn round(&self, plays: bool) -> anyhow::Result<Outcomes> {
         let config = Config::load(&self.config)?;
         let (trust, gates) =
-            (&gate::trust(&config)?, &Vec::from_iter(config.gates().map(|(_, address)| address)));
+            (&gate::players_trust(&config)?, &Vec::from_iter(config.gates().map(|(_, address)| address)));
         thread::scope(|scope| {
             let mut visits = Vec::new();
             for (gate, address) in config.gates() {

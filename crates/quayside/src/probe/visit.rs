@@ -52,8 +52,10 @@ fn visit(
 ) -> Outcome {
     let began = Instant::now();
     let whole = async {
-        let mut client = within("no gate let it in", Client::join(gates, trust, ticket)).await??;
-        let served = within("it was let in, but not served", async {
+        // The client gives up sooner, and says why.
+        let mut client =
+            within(2 * PATIENCE, "no gate let it in", Client::join(gates, trust, ticket)).await??;
+        let served = within(PATIENCE, "it was let in, but not served", async {
             let transport = loop {
                 if let Update::Connected { transport, .. } = client.next().await? {
                     break transport;
@@ -77,8 +79,8 @@ fn visit(
     })
 }
 
-async fn within<T>(otherwise: &str, step: impl Future<Output = T>) -> anyhow::Result<T> {
-    tokio::time::timeout(PATIENCE, step).await.with_context(|| format!("{otherwise} within {PATIENCE:?}"))
+async fn within<T>(limit: Duration, otherwise: &str, step: impl Future<Output = T>) -> anyhow::Result<T> {
+    tokio::time::timeout(limit, step).await.with_context(|| format!("{otherwise} within {limit:?}"))
 }
 
 impl Outcome {

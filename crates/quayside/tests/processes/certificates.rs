@@ -78,6 +78,48 @@ fn the_hook_installs_a_real_certificate_however_the_file_is_written_and_it_is_no
 }
 
 #[test]
+fn the_probe_refuses_a_certificate_that_players_would_refuse() {
+    let size = Size { nodes: 3, gates: 2, gate_threads: Some(1), shards: 1, machines: 3 };
+    let (mut show, config) = Show::without_a_crowd(size, &[]);
+    let authority = |name: &str| {
+        let mut params = rcgen::CertificateParams::default();
+        params.distinguished_name.push(rcgen::DnType::CommonName, name);
+        params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        let key = rcgen::KeyPair::generate().unwrap();
+        fs::write(config.beside(name), params.self_signed(&key).unwrap().pem()).unwrap();
+        rcgen::Issuer::new(params, key)
+    };
+    let ([issuer, _], key) =
+        (["ours.pem", "another.pem"].map(authority), rcgen::KeyPair::generate().unwrap());
+    let own = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap().signed_by(&key, &issuer).unwrap();
+    fs::write(config.keys_folder().join("public.key"), key.serialize_pem()).unwrap();
+    fs::write(config.keys_folder().join("public.pem"), own.pem()).unwrap();
+    let mut renamed = Config { path: config.beside("renamed.toml"), ..config.clone() };
+    for (gate, address) in config.gates() {
+        renamed.parts.get_mut(&gate).unwrap().public = Some(address.replace("127.0.0.1", "localhost"));
+        show.drain(gate);
+        show.start(gate);
+    }
+    renamed.save().unwrap();
+
+    for (file, trusted, code, words) in [
+        (&config.path, "ours.pem", 0, "served"),
+        (&renamed.path, "ours.pem", 1, "not valid for name"),
+        (&config.path, "another.pem", 1, "UnknownIssuer"),
+    ] {
+        wait_until(&format!("the probe says {words:?}"), || {
+            let mut probe = Command::new(PROGRAM);
+            probe.env("SSL_CERT_FILE", config.beside(trusted)).args(["probe", "--config"]).arg(file);
+            let output = probe.output().unwrap();
+            let said = String::from_utf8_lossy(&output.stdout);
+            println!("{said}");
+            assert!(code == 0 || !said.contains("served"), "no player could have connected");
+            output.status.code() == Some(code) && said.contains(words)
+        });
+    }
+}
+
+#[test]
 fn a_parts_old_certificate_is_shut_out_in_mid_show_and_its_new_one_is_let_in() {
     let size = Size { nodes: 4, gates: 2, gate_threads: Some(1), shards: 1, machines: 4 };
     let (mut show, config) = Show::without_a_crowd(size, &[]);

@@ -91,6 +91,17 @@ pub fn trust(config: &Config) -> anyhow::Result<Trust> {
     })
 }
 
+/// As admissions have players trust the gates. Unlike [`trust`], it refuses an authority's certificate that is for another
+/// name, has expired or lacks a part of its chain.
+pub fn players_trust(config: &Config) -> anyhow::Result<Trust> {
+    match operators_own(&config.keys_folder())? {
+        Some(own) => {
+            Ok(CertificateHash::to_pin(&own).map_or(Trust::Authorities, |pin| Trust::Pinned(vec![pin])))
+        }
+        None => trust(config),
+    }
+}
+
 /// Its key need not be here.
 fn operators_own(folder: &Path) -> anyhow::Result<Option<CertificateDer<'static>>> {
     if !folder.join(CHAIN).exists() {

@@ -433,6 +433,10 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [SDK-3, the clients' half](bug-sdk-3-a-leave-from-the-queue.md): a player who had left the queue was given a body
 - [sdk-5 and sdk-6](bug-sdk-5-the-broadcast-after-a-fault.md): the broadcast after a restart, and after a lost mount
 - [U11](bug-u11-up-gives-anybody-a-ticket.md): `up` gave anybody on its computer any ticket
+- [An empty `operator.token`](bug-an-empty-operators-token.md) made anybody the operator
+- [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect
+- [`venue import`](bug-an-import-over-its-scene.md) wrote over the scene
+- [Slips in typed files](bug-slips-in-typed-files.md) and arguments went untold
 - [U26](bug-u26-a-lease-outlasts-a-suspend.md): a gate's lease on bans and keys outlasted a suspend
 - [W1 and W2](bug-w1-w2-changes-that-failed-now-and-then.md): two stories of `change` failed in one run of CI
 - [W4](bug-w4-a-takeover-that-never-came.md): a busy connection could stay on quinn for good

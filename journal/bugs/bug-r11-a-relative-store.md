@@ -12,4 +12,6 @@ Worse, a store whose parent folder was not there yet was judged to be shared, so
 
 **Tests.** `a_store_is_the_folder_that_its_name_means_here_and_not_one_in_each_bundle`, and `whether_a_store_is_beside_the_clusters_file_is_told_without_a_look_at_a_share`.
 
-**Cost.** `init --store history` no longer means a copy on each machine. Leaving the flag out does.
+**What failed.** That also refused `--store history`, which only spells out the default, and so broke a script that was written for d39c311a. It is taken again: `init_takes_the_default_store_by_its_name_unless_that_is_a_folder_here`.
+
+**Cost.** Where the working directory has a `history`, `--store history` means that folder. `init` prints which it took.

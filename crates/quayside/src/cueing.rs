@@ -75,8 +75,8 @@ impl Call {
             Call::Cues => return api.call("GET", "cues", "").map(describe),
             Call::SetList { what: SetCall::Run, file } => {
                 let file = file.unwrap_or_default();
-                let list = std::fs::read_to_string(&file)
-                    .with_context(|| misuse!("cannot read {}", file.display()))?;
+                let list = quayside_server::typed::text(&file)
+                    .map_err(|why| misuse!("cannot read {}: {why}", file.display()))?;
                 ("PUT", "set-list", list)
             }
             Call::SetList { what: SetCall::Pause, .. } => ("POST", "set-list/pause", String::new()),

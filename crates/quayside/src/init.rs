@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -5,7 +6,7 @@ use anyhow::Context;
 use quayside_cluster::protocol::address::MachineId;
 use quayside_rehearsal::scenario::Scenario;
 use quayside_server::archive::StorePlace;
-use quayside_server::config::{Ports, Size, Spare, address};
+use quayside_server::config::{DEFAULT_STORE, Ports, Size, Spare, address};
 use quayside_server::files::Files;
 use quayside_server::launcher::Home;
 use quayside_server::{Config, Misuse, bundles, keys, misuse};
@@ -39,7 +40,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE", conflicts_with = "players")]
     scenario: Option<PathBuf>,
     /// Each machine's parts take ports from this one up, and its supervisor the one below
-    #[arg(long, value_name = "PORT", default_value_t = 7400)]
+    #[arg(long, value_name = "PORT", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(2..))]
     first_port: u16,
     /// Where the archives put history: a URL such as s3://bucket/prefix, or a folder that they all have at that path [default: a copy on each archive's machine]
     #[arg(long, value_name = "URL")]
@@ -67,7 +68,7 @@ impl Options {
             "Keep {} off those machines: it can add parts, issue tickets and stop the show.",
             keys.display()
         );
-        if self.store.is_none() {
+        if config.store == DEFAULT_STORE {
             println!("Each archive keeps a whole copy of the history, in NUMBER/history on its machine.");
         } else {
             println!("History goes to {}, which every archive's machine must reach.", config.store);
@@ -90,13 +91,21 @@ impl Options {
         ));
 
         let mut config = Config::new(Home(self.out.clone()).config(), size.layout());
-        let zones = zone_of_each(&[&self.hosts[..], &self.spares].concat(), &self.zones)?;
+        let hosts = [&self.hosts[..], &self.spares].concat();
+        let mut seen = BTreeSet::new();
+        if let Some(host) = hosts.iter().find(|host| !seen.insert(host.to_ascii_lowercase())) {
+            return Err(misuse!(
+                "{host} is named twice, and its parts would share ports; on one computer use `quayside up`, or \
+                 127.0.0.1, 127.0.0.2 and so on"
+            ));
+        }
+        let zones = zone_of_each(&hosts, &self.zones)?;
         config.place_in_zones(size, Ports::on_hosts(&self.hosts, self.first_port), &zones)?;
         for (host, number) in self.spares.iter().cloned().zip(machines..) {
             let (machine, zone) = (MachineId(number), zones.get(usize::from(number)).cloned());
             config.spares.push(Spare { machine, zone, host, first_port: self.first_port });
         }
-        config.supervise(&[&self.hosts[..], &self.spares].concat(), self.first_port);
+        config.supervise(&hosts, self.first_port);
         config.store = self.store.as_deref().map(shared_store).transpose()?.unwrap_or(config.store);
         if let Some(scenario) = scenario {
             (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
@@ -108,6 +117,10 @@ impl Options {
 /// In the cluster's file a folder that is not given from the root would count from each machine's own bundle.
 fn shared_store(typed: &str) -> Result<String, Misuse> {
     match StorePlace::parse(typed, Path::new(""))? {
+        // The default, spelt out.
+        StorePlace::Folder(folder) if typed == DEFAULT_STORE && folder.symlink_metadata().is_err() => {
+            Ok(typed.into())
+        }
         StorePlace::Folder(folder) if folder.is_relative() => {
             let found = folder.canonicalize().ok().filter(|it| it.is_dir());
             found.and_then(|it| it.into_os_string().into_string().ok()).ok_or_else(|| {

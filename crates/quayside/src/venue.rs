@@ -8,7 +8,7 @@ use std::{fs, thread};
 
 use anyhow::Context;
 use quayside_import::{Baked, Unusable};
-use quayside_server::misuse;
+use quayside_server::{misuse, typed};
 use quayside_world::{Ground, Place, PlayerRole, VenueFile, metres};
 use serde_json::json;
 
@@ -36,7 +36,7 @@ enum Step {
     Import {
         /// The scene: a .glb or a .gltf, in metres
         file: PathBuf,
-        /// Where to write the venue
+        /// Where to write the venue. One that is there is replaced, but never a scene
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
@@ -80,17 +80,7 @@ impl Options {
 
 pub fn read(path: &Path) -> anyhow::Result<VenueFile> {
     let name = path.display().to_string();
-    let bytes = fs::read(path).with_context(|| misuse!("cannot read {name}"))?;
-    let (text, _, is_garbled) = encoding_rs::UTF_8.decode(&bytes);
-    if text.starts_with("glTF") || text.trim_start().starts_with('{') {
-        Err(misuse!(
-            "{name} is not a venue's TOML; a glTF scene must first go through `quayside venue import`"
-        ))?;
-    } else if text.trim().is_empty() {
-        Err(misuse!("{name} is empty; a venue begins with a line like `size = [40, 30]`"))?;
-    } else if is_garbled {
-        Err(misuse!("cannot read {name} as a venue: it is not UTF-8 text; save it as UTF-8"))?;
-    }
+    let text = typed::venue_text(path).map_err(|why| misuse!("cannot read {name}: {why}"))?;
     Ok(VenueFile::from_toml(&name, &text).map_err(|error| misuse!("{error}"))?)
 }
 
@@ -111,6 +101,10 @@ fn bake(bytes: &[u8], folder: &Path) -> Result<Baked, Unusable> {
 
 fn import(file: &Path, out: &Path) -> anyhow::Result<()> {
     let name = file.display();
+    // A scene, its buffers and its textures cannot be made again from the venue.
+    if fs::metadata(out).is_ok_and(|it| it.is_file() && it.len() > 0) && typed::venue_text(out).is_err() {
+        Err(misuse!("{} is no venue, and would be lost; give --out another name", out.display()))?;
+    }
     // One byte more than is allowed is enough to have it refused.
     let mut bytes = Vec::new();
     fs::File::open(file)

@@ -162,7 +162,15 @@ pub(crate) fn operator_verifier(config: &Config) -> anyhow::Result<Verifier> {
 }
 
 pub fn operator_token(config: &Config) -> anyhow::Result<String> {
-    Ok(read_key(config, OPERATOR_TOKEN)?.trim().to_owned())
+    match read_key(config, OPERATOR_TOKEN)?.trim() {
+        // A request with no token would match it.
+        "" => anyhow::bail!(misuse!(
+            "{} is empty; put the token back, or for a new one remove this file, {OPERATOR_VERIFIER} and \
+             {VIEWER_TOKEN}, and run `quayside keys`",
+            config.keys_folder().join(OPERATOR_TOKEN).display()
+        )),
+        token => Ok(token.to_owned()),
+    }
 }
 
 /// An operator whose login service has a key of its own puts the public half there first.

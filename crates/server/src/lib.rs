@@ -34,6 +34,7 @@ pub mod shell;
 mod signals;
 #[cfg(test)]
 mod tests;
+pub mod typed;
 mod uptime;
 
 pub use config::Config;

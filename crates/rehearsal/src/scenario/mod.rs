@@ -66,14 +66,14 @@ impl Scenario {
     }
 
     pub fn load(path: &Path) -> Result<Scenario> {
-        let text = std::fs::read_to_string(path)
+        let text = quayside_server::typed::text(path)
             .map_err(|cause| ScenarioError::Unreadable { file: path.to_owned(), cause })?;
         Scenario::parse(path, &text)
     }
 
     /// The text of a scenario that can be kept in another folder: with any venue or rules that it names written into it.
     pub fn standalone(path: &Path) -> anyhow::Result<String> {
-        let text = std::fs::read_to_string(path)?;
+        let text = quayside_server::typed::text(path)?;
         let mut top: toml::Table = text.parse()?;
         let names_a_venue = top.get("venue").is_some_and(|venue| venue.get("file").is_some());
         if !names_a_venue && !top.contains_key("rules") {

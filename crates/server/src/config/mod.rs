@@ -10,6 +10,7 @@ mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::num::{NonZeroU8, NonZeroU16};
 use std::path::{Path, PathBuf};
@@ -24,7 +25,10 @@ pub use self::plan::{Ports, Size, threads_for_cores};
 pub use self::zones::{Dealer, numbered_zones};
 use crate::archive::StorePlace;
 use crate::files::Files;
-use crate::{Misuse, misuse};
+use crate::{Misuse, misuse, typed};
+
+/// It is beside the cluster's file, so each machine has its own.
+pub const DEFAULT_STORE: &str = "history";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -116,8 +120,11 @@ impl Listen {
 impl Config {
     pub fn load(path: &Path) -> Result<Config, Misuse> {
         let name = path.display();
-        let text = fs::read_to_string(path).map_err(|error| {
-            misuse!("cannot read {name}: {error}; name the cluster.toml that `quayside up` or `quayside init` wrote")
+        let text = typed::text(path).map_err(|error| match error.kind() {
+            ErrorKind::InvalidData => misuse!("cannot read {name}: {error}"),
+            _ => misuse!(
+                "cannot read {name}: {error}; name the cluster.toml that `quayside up` or `quayside init` wrote"
+            ),
         })?;
         let mut config: Config = toml::from_str(&text).map_err(|error| misuse!("{name}: {error}"))?;
         config.path = path.to_owned();
@@ -135,7 +142,7 @@ impl Config {
 
     /// A cluster in Quayside Plaza with no parts yet, whose keys and history are beside its file.
     pub fn new(path: PathBuf, layout: Layout) -> Config {
-        let (keys, store) = ("keys".into(), "history".into());
+        let (keys, store) = ("keys".into(), DEFAULT_STORE.into());
         Config {
             path,
             keys,
@@ -329,7 +336,15 @@ pub mod by_name {
     pub fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
         from: D,
     ) -> Result<BTreeMap<Address, T>, D::Error> {
-        let named = BTreeMap::<String, T>::deserialize(from)?.into_iter();
-        named.map(|(name, value)| Ok((name.parse().map_err(de::Error::custom)?, value))).collect()
+        let mut parts = BTreeMap::new();
+        for (name, value) in BTreeMap::<String, T>::deserialize(from)? {
+            let part: Address = name.parse().map_err(de::Error::custom)?;
+            if parts.insert(part, value).is_some() {
+                return Err(de::Error::custom(format!(
+                    "`{part}` is there twice, in two spellings; renumber one"
+                )));
+            }
+        }
+        Ok(parts)
     }
 }

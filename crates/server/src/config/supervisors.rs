@@ -40,9 +40,15 @@ pub fn serialize<S: Serializer>(map: &BTreeMap<MachineId, String>, to: S) -> Res
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<MachineId, String>, D::Error> {
-    let numbered = |(number, address): (String, String)| match number.parse() {
-        Ok(number) => Ok((MachineId(number), address)),
-        Err(_) => Err(de::Error::custom(format!("`{number}` is no machine's number"))),
-    };
-    BTreeMap::deserialize(from)?.into_iter().map(numbered).collect()
+    let mut supervisors = BTreeMap::new();
+    for (typed, address) in BTreeMap::<String, String>::deserialize(from)? {
+        let number =
+            typed.parse().map_err(|_| de::Error::custom(format!("`{typed}` is no machine's number")))?;
+        if supervisors.insert(MachineId(number), address).is_some() {
+            return Err(de::Error::custom(format!(
+                "{number} is there twice, in two spellings; renumber one"
+            )));
+        }
+    }
+    Ok(supervisors)
 }

@@ -4,7 +4,7 @@ mod steps;
 mod watching;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -190,7 +190,7 @@ fn wanted(wish: &Wish) -> anyhow::Result<(Config, String, Moves)> {
     }
     new.follow(&now.moves());
     new.lay_out_anew(wish.shards, wish.replicas)?;
-    let text = if new == written { fs::read_to_string(source)? } else { toml::to_string(&new)? };
+    let text = if new == written { crate::typed::text(source)? } else { toml::to_string(&new)? };
     Ok((new, text, moves))
 }
 

@@ -48,3 +48,26 @@ Reports on what Safari needs disagree. [One](https://github.com/quic-go/webtrans
 
 Our HTTP/3 library stops at a `:protocol` of `webtransport-h3`, and keeps its header decoder private. We take that one error as a yes, and so do not see
 the path of such a request. A second QPACK decoder seemed worse, on a port that serves one thing.
+
+## Which test guards what
+
+An independent test beside other people's tools found these on d39c311a.
+
+| What failed | Test |
+|---|---|
+| A zone lost its rule | `a_stage_is_closed_however_its_name_is_spelt`, `rules_are_read_wherever_an_exporter_puts_them`, `the_children_that_a_converter_makes_of_one_object_are_one_zone` |
+| Instances were unseen | `every_instance_is_drawn_where_it_is_solid`, `web/test/scenery.test.ts` |
+| A KTX2 texture cost all scenery | `a_texture_that_the_page_cannot_show_costs_only_itself_and_is_named` |
+| A real certificate was pinned, and the hook misread TOML | `the_hook_installs_a_real_certificate_however_the_file_is_written_and_it_is_not_pinned` |
+| IPv6 | `one_port_takes_players_over_ipv4_and_ipv6`, `a_typed_host_becomes_an_address_that_clients_can_dial` |
+| Only one address of a name was dialled | `a_gate_is_reached_at_the_last_of_its_addresses_when_the_others_are_silent` |
+| NAT | `a_gate_listens_everywhere_unless_its_address_is_one_of_the_machines_own` |
+| S3 at `http://` | `a_server_at_an_http_endpoint_is_asked` |
+| Strict TLS clients | `certificates_have_the_extensions_that_strict_clients_demand` |
+| Pasted keys | `a_pasted_key_is_the_same_key_and_a_wrong_one_says_what_it_is`, `a_pasted_chain_and_key_read_as_the_clean_ones_do` |
+| `alg` and `crit` | `a_ticket_is_good_as_any_standard_library_writes_it`, `a_header_that_is_not_understood_is_refused_by_name` |
+| An escaped buffer name | `a_buffer_is_found_however_its_name_is_written_and_goes_into_the_scenery` |
+| A hash as tools print it | `a_hash_is_read_as_tools_print_it`, `web/client/test/pins.test.ts` |
+| A refused ticket gave no reason | `a_refusal_names_the_claim_and_what_it_should_be`, `web/test/ids.test.ts` |
+| A small scene took 17 GiB | `too_many_instances_are_refused_by_name_unless_they_are_decor` |
+| `bearer`, `HEAD`, `webtransport-h3`, UTF-16 | `nothing_that_a_part_is_sent_lets_it_make_a_call`, `a_page_is_found_as_probes_and_proxies_ask_for_it`, `a_session_is_opened_under_either_name_of_the_protocol`, `a_venue_is_read_as_editors_save_it` |

@@ -29,6 +29,14 @@ A second trial, with 26 other scenes of zones, found four that still lost `admit
 The first two are now read. Inheriting would mend the others, but would close a pit that is a stage's child only so that they move together. So a problem names the zone instead.
 Its test found one more: a zone under a nameless node under another zone was taken for a converter's part of that one, and vanished.
 
+## A hall from Blender
+
+We scripted a hall in Blender 3.4, with a doorway cut by a modifier, stairs from an array, a balcony, a mirrored box, instanced collections, a texture and two zones.
+As a `.glb`, an embedded `.gltf` and one with separate files, it gave the right floor at ten places, and both zones' rules.
+With the exporter's defaults it lost the doorway, the stairs and one zone's rules. The file then holds no trace of them, so the manual names the options.
+
+Of the 66 scenes in `tests/roundtrip` of Khronos' glTF-Blender-IO, 60 baked. Six were refused with a reason: no triangles, no floor, too small, or too many triangles.
+
 ## Memory
 
 Triangles are counted, instances included, before any is placed. The limit was 8 million, and a mesh past it was left out, which could open a wall. It is now 2 million, and the scene is refused.

@@ -1,8 +1,8 @@
 # The probe was served where no player could connect
 
-**Who found it.** A reading of how each tool trusts the gates.
+**Who found it.** An independent test of the operator's tools, and a reading of how each tool trusts the gates.
 
-**How it showed.** With a `public.pem` for another name, `probe` said "served" of gates that players would refuse.
+**How it showed.** With a `public.pem` for another name, or one that had expired, `probe` said "served" of gates that players would refuse.
 
 **Cause.** It shared the bots' trust, which pins `public.pem`. A pin skips the names, the dates and the chain. Admissions pin no certificate that an authority has signed.
 

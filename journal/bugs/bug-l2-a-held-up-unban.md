@@ -15,4 +15,15 @@ A request for which nothing was read has the date of the read that brought it. T
 
 **Cost.** An idle connection wakes the server 20 times a second, and there are at most 704. A call that comes on a kept connection during a pause counts from the pause's start, so it may get a needless 409.
 
-**Left.** If a pipelined request's first part is read with the request before, and its rest comes later, it is dated by the rest. The HTTP library does not tell what it has buffered.
+## A request that begins in the read of the one before
+
+Such a request was still dated by its rest, if that came later. The first fix's author found that by reading. Neither the HTTP library nor the TLS library tells what it has buffered.
+
+**Fix.** The burden of proof is turned round. The next request is taken to have begun with the read that completed this one's head, unless both buffers are seen to be empty.
+Before it has a reply, hyper reads only if it holds no byte, so a read that finds nothing then shows that for HTTP. For TLS the server follows the lengths of the records.
+
+**Not chosen.** Handing hyper a line at a time: a chunked body could then take a frame for each byte. Dating every request by the one before: a call on a connection that had lain idle would get a needless 409.
+
+**Tests.** `a_request_whose_first_part_was_read_with_the_one_before_is_as_old_as_that_part`, and `so_is_one_over_tls_wherever_its_record_is_cut`. They also fail if hyper comes to read otherwise.
+
+**Cost.** One more turn of the runtime for each request. A pipelined call counts from the one before it.

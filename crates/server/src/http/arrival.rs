@@ -7,7 +7,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixDatagram;
 use std::pin::{Pin, pin};
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -100,21 +100,65 @@ fn stamp(socket: &impl AsRawFd, flags: MsgFlags) -> Option<Duration> {
 }
 
 /// When the first byte of the request that is being read arrived. A connection's first request begins with its handshake.
+///
+/// Part of the next request may be read with this one, and lie in a library's buffer. So it is taken to have begun then,
+/// unless those buffers are seen to be empty.
 #[derive(Default)]
 pub struct FirstByte(Mutex<Reads>);
 
 #[derive(Default)]
 struct Reads {
-    /// The date of the first since the last request ended.
+    /// The date of the first that may have brought some of the next request.
     first: Option<Instant>,
     last: Option<Instant>,
+    /// A request has been read whole, and is not yet answered.
+    is_between_requests: bool,
 }
 
 impl FirstByte {
-    /// The next byte begins another request. If nothing has been read for this one, it came with the one before.
+    /// Call it as soon as a head is parsed, before anything more is read.
     pub fn take(&self) -> Option<Instant> {
-        let mut reads = self.0.lock().expect("no holder panics");
-        reads.first.take().or(reads.last)
+        let reads = &mut *self.reads();
+        std::mem::replace(&mut reads.first, reads.last)
+    }
+
+    /// Call it once the body has been read. Until it has a reply, hyper reads only to notice a hang-up, and only if it holds
+    /// no byte. So a read that finds nothing in the turn that this gives it shows that no other request has begun.
+    pub async fn end_request(&self) {
+        self.reads().is_between_requests = true;
+        tokio::task::yield_now().await;
+        self.reads().is_between_requests = false;
+    }
+
+    fn reads(&self) -> MutexGuard<'_, Reads> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+/// Follows TLS's records, as its library does not tell whether it holds part of one.
+#[derive(Default)]
+pub struct Records {
+    header: Vec<u8>,
+    rest: usize,
+}
+
+impl Records {
+    fn follow(&mut self, mut bytes: &[u8]) {
+        loop {
+            let skipped = self.rest.min(bytes.len());
+            self.rest -= skipped;
+            let Some((&byte, later)) = bytes[skipped..].split_first() else { return };
+            bytes = later;
+            self.header.push(byte);
+            if let [_, _, _, high, low] = self.header[..] {
+                self.rest = u16::from_be_bytes([high, low]).into();
+                self.header.clear();
+            }
+        }
+    }
+
+    fn are_whole(&self) -> bool {
+        self.header.is_empty() && self.rest == 0
     }
 }
 
@@ -123,17 +167,25 @@ pub struct Stamped<'a> {
     pub stream: TcpStream,
     pub vigil: Vigil,
     pub first_byte: &'a FirstByte,
+    /// If it speaks TLS.
+    pub records: Option<Records>,
 }
 
 impl AsyncRead for Stamped<'_> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Stamped { stream, vigil, first_byte } = self.get_mut();
+        let Stamped { stream, vigil, first_byte, records } = self.get_mut();
+        let before = buffer.filled().len();
         let outcome = Pin::new(&mut *stream).poll_read(cx, buffer);
+        let mut reads = first_byte.reads();
         if outcome.is_pending() {
             vigil.look(stream, cx);
+            if reads.is_between_requests && records.as_ref().is_none_or(Records::are_whole) {
+                reads.first = None;
+            }
         } else {
-            let mut reads = first_byte.0.lock().expect("no holder panics");
-            *reads = Reads { first: reads.first.or(Some(vigil.empty_at)), last: Some(vigil.empty_at) };
+            records.iter_mut().for_each(|records| records.follow(&buffer.filled()[before..]));
+            reads.first.get_or_insert(vigil.empty_at);
+            reads.last = Some(vigil.empty_at);
         }
         outcome
     }

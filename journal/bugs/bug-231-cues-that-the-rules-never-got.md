@@ -1,4 +1,4 @@
-# Bug 231: confirmed cues were never given to a show's rules (partly open)
+# Bug 231: confirmed cues were never given to a show's rules
 
 **Who found it.** An independent check of clients' records.
 
@@ -12,8 +12,19 @@
 
 **Cost.** None. No release has had rules, so no stored history changes its meaning.
 
-## Still open
+## More cues than may wait
 
-Of 140 cues that fell due in an empty venue, the rules got the latest 128. They stand still while nobody is in, so that such ticks need no files, and a checkpoint must stay small.
-Refusing the cue would need the log to know what the rules still hold, and a set list's cues cannot be refused. Calling the rules in an empty venue changes which ticks are idle. Neither has been tried.
-`every_cue_that_falls_due_in_an_empty_venue_is_given_later` is expected to fail.
+Of 140 cues that fell due in an empty venue, the rules got the latest 128. The same cut dropped cues in a full venue, if they came faster than one a tick for long enough.
+
+**Fix.** No cue is cut. One that has no room to wait is given at once, in a call of its own with no sums. A checkpoint stays as small, and an empty venue's digests are as they were, so the same ticks are idle.
+While cues wait for a module that is about to take over, all are kept.
+
+| Not chosen | Why |
+|---|---|
+| Refuse the cue | The log does not know what the rules still hold, and a set list's cues cannot be refused |
+| Give every cue when it is due, in an empty venue too | A match that is cued before the doors open would begin with nobody there |
+| Keep them all | A checkpoint would grow without bound |
+
+**Tests.** `every_cue_that_falls_due_in_an_empty_venue_is_given_later`, and `cues_that_come_faster_than_ticks_are_all_given_in_order_and_few_are_kept`.
+
+**Cost.** In that case `show` is called more than once in a tick, and perhaps with no bodies.

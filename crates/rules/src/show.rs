@@ -1,5 +1,6 @@
 //! The rules' part in the whole venue's tick: swapping modules, giving cues, and making the next board.
 
+use std::iter::repeat_n;
 use std::sync::Arc;
 
 use quayside_cluster::protocol::finality::HORIZON;
@@ -17,7 +18,8 @@ use crate::guest::{Guest, Outcome, prepare, with_guest};
 pub const LEAD_TICKS: u64 = 2 * TICKS_PER_SECOND;
 /// The rules are given the cues whose topics start with this.
 const TOPICS: &str = "rules.";
-/// As many as the log lets be open, and as many again that have come due in an empty venue.
+/// As many as the log lets be open, and as many again that have come due. Beyond that the oldest wait no longer for a
+/// tick of their own, nor for anybody to come in.
 const MOST_CUES: usize = 128;
 
 /// What a tick's end came to.
@@ -27,7 +29,7 @@ pub struct Followed {
     pub sum: StateSum,
     /// Of `body` and `show` together.
     pub usage: Usage,
-    pub(crate) cue: Option<CueNumber>,
+    pub(crate) cues: Vec<CueNumber>,
     pub(crate) trapped: Option<ShowCall>,
 }
 
@@ -48,7 +50,8 @@ impl ShowCall {
 
 /// Takes `show` through the end of a tick, in which all bodies together have come to `takings`.
 ///
-/// The rules stand still while the venue is empty, and leave its digests alone. So its ticks stay idle, and need no files.
+/// While the venue is empty the rules are called only for cues that have no room to wait, and leave its digests alone. So its
+/// ticks stay idle, and need no files.
 pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> Followed {
     if show.is_none() && tick_events.modules.is_empty() {
         return Followed::default();
@@ -68,23 +71,29 @@ pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> F
     let mut followed = Followed { usage: takings.usage, ..Followed::default() };
     if stage.module == Default::default() || stage.is_halted {
         state.cues.retain(|cue| cue.says.tick > tick || !state.coming.is_empty());
-    } else if bodies > 0 {
+    } else {
         // A module is told that a call is its first until the sums are its own, so that it can drop those of the one before.
         let has_old_sums =
             state.stages[0].since != stage.since && state.stages[0].module != Default::default();
-        let turn = Turn {
-            tick: tick.0 as u32,
-            bodies,
-            is_first: (!stage.has_begun).into(),
-            ..bytemuck::Zeroable::zeroed()
-        };
         // A cue that follows a load is meant for the new module, and waits for it.
         let waits = has_old_sums || state.coming.iter().any(|&(_, module)| module != Default::default());
-        let cue = state.cues.extract_if(.., |cue| cue.says.tick <= tick && !waits).next();
-        followed.cue = cue.as_ref().map(|cue| cue.number);
-        let call = ShowCall { ruling: Ruling::of(state, &stage), turn, sums: takings.sums.clone(), cue };
-        call_show(call, &mut stage, &mut followed);
-        stage.has_begun &= !has_old_sums;
+        let due = if waits { 0 } else { state.cues.partition_point(|cue| cue.says.tick <= tick) };
+        let crowded_out = due.min(state.cues.len().saturating_sub(MOST_CUES));
+        // Each of those has a call of its own. The tick's sums are given once.
+        let calls = repeat_n(Vec::new(), crowded_out).chain((bodies > 0).then(|| takings.sums.clone()));
+        for (nth, sums) in calls.enumerate() {
+            let turn = Turn {
+                tick: tick.0 as u32,
+                bodies,
+                is_first: (!stage.has_begun).into(),
+                ..bytemuck::Zeroable::zeroed()
+            };
+            let cue = (nth < due).then(|| state.cues.remove(0));
+            followed.cues.extend(cue.as_ref().map(|cue| cue.number));
+            let call = ShowCall { ruling: Ruling::of(state, &stage), turn, sums, cue };
+            call_show(call, &mut stage, &mut followed);
+            stage.has_begun &= !has_old_sums;
+        }
     }
     if bodies > 0 {
         let Usage { calls, traps, events, fuel } = followed.usage;
@@ -125,7 +134,6 @@ fn take_in(state: &mut ShowState, tick_events: &TickEvents) {
         }
     }
     state.cues.sort_by_key(|cue| cue.says.tick);
-    state.cues.drain(..state.cues.len().saturating_sub(MOST_CUES));
 }
 
 /// A call that traps leaves the board as it was.

@@ -416,7 +416,7 @@ fn a_cue_is_given_once_though_a_new_generation_logs_it_again() {
         Vec::from_iter(ticks.map(Tick).filter_map(|tick| {
             let rest = if tick == logged.tick { logged.clone() } else { TickEvents::default() };
             let tick_events = TickEvents { tick, member_hashes: vec![MemberHash::of([BodyId(1)])], ..rest };
-            Some((follow(&mut show.state, &tick_events, &Default::default()).cue?.0, tick.0))
+            Some((follow(&mut show.state, &tick_events, &Default::default()).cues.first()?.0, tick.0))
         }))
     };
     let (mut show, modules) = (WholeShow::default(), vec![untried("", "")]);
@@ -434,7 +434,7 @@ fn a_cue_is_given_once_though_a_new_generation_logs_it_again() {
 /// The numbers of the cues that the rules are given. Each cue is due in the tick of its number.
 fn cues_given(cues: std::ops::Range<u64>, unloaded_at: u64, empty_until: u64) -> Vec<u64> {
     let mut show = WholeShow::default();
-    Vec::from_iter((1..=600).filter_map(|tick| {
+    Vec::from_iter((1..=600).flat_map(|tick| {
         let mut tick_events = TickEvents { tick: Tick(tick), ..TickEvents::default() };
         tick_events.modules.extend((tick == 1).then(|| untried("", "")));
         tick_events.modules.extend((tick == unloaded_at).then(Module::default));
@@ -442,7 +442,7 @@ fn cues_given(cues: std::ops::Range<u64>, unloaded_at: u64, empty_until: u64) ->
         let says = CueDraft { tick: Tick(tick + 60), topic: "rules.a".into(), ..CueDraft::default() };
         let cue = Cue { number: CueNumber(tick + 60), by: None, says };
         tick_events.cues.extend(cues.contains(&cue.number.0).then_some(cue));
-        Some(follow(&mut show.state, &tick_events, &Default::default()).cue?.0)
+        follow(&mut show.state, &tick_events, &Default::default()).cues.into_iter().map(|number| number.0)
     }))
 }
 
@@ -452,9 +452,40 @@ fn a_cue_that_is_due_before_an_unload_takes_effect_is_given() {
 }
 
 #[test]
-#[should_panic(expected = "cues were dropped")]
 fn every_cue_that_falls_due_in_an_empty_venue_is_given_later() {
     assert!(cues_given(100..240, 0, 300).len() == 140, "cues were dropped");
+}
+
+#[test]
+fn cues_that_come_faster_than_ticks_are_all_given_in_order_and_few_are_kept() {
+    use crate::abi::{BOARD, SUMS};
+    let text = format!(
+        r#"(module (memory 1) (func (export "body")) (func (export "show")
+             (i32.store (i32.const {BOARD}) (i32.add (i32.load (i32.const {BOARD})) (i32.load (i32.const {SUMS}))))))"#
+    );
+    let adds_up = Module::new(wat::parse_str(text).unwrap().into());
+    for has_a_body in [false, true] {
+        let (mut show, mut given) = (WholeShow::default(), Vec::new());
+        for tick in 1..=500 {
+            let mut tick_events = TickEvents { tick: Tick(tick), ..TickEvents::default() };
+            tick_events.modules.extend((tick == 1).then(|| adds_up.clone()));
+            tick_events.member_hashes.extend((has_a_body || tick > 300).then(|| MemberHash::of([BodyId(1)])));
+            let says = CueDraft { tick: Tick(tick + 30), topic: "rules.a".into(), ..CueDraft::default() };
+            let numbers = (2 * tick..2 * tick + 2).filter(|number| (200..600).contains(number));
+            tick_events.cues.extend(numbers.map(|it| Cue {
+                number: CueNumber(it),
+                by: None,
+                says: says.clone(),
+            }));
+            let takings = quayside_cluster::protocol::show::Takings { sums: vec![1], ..Default::default() };
+            given.extend(follow(&mut show.state, &tick_events, &takings).cues.iter().map(|it| it.0));
+            assert!(show.state.as_ref().unwrap().cues.len() <= 128);
+        }
+        assert_eq!(given, Vec::from_iter(200..600));
+        let ticks: u16 = if has_a_body { 440 } else { 200 };
+        let board = &show.state.as_ref().unwrap().latest().board;
+        assert_eq!(board.iter().rfold(0, |all, &byte| all << 8 | u16::from(byte)), ticks, "sums count once");
+    }
 }
 
 #[test]

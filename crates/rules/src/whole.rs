@@ -55,9 +55,9 @@ impl WholeShow {
         Some(state.into())
     }
 
-    /// The one that the rules were given in the last tick.
-    pub fn cue(&self) -> Option<CueNumber> {
-        self.followed.cue
+    /// Those that the rules were given in the last tick.
+    pub fn cues(&self) -> &[CueNumber] {
+        &self.followed.cues
     }
 
     /// Of the last tick, by body.

@@ -53,11 +53,12 @@ impl RulesCues {
         let is_swapping = self.bodies_go_by.is_some_and(|since| since != stage.since);
         self.bodies_go_by =
             state.stages.first().filter(|it| it.module != Default::default()).map(|it| it.since);
-        if let Some(given) = show.cue() {
+        for &given in show.cues() {
             promise!(2, self.over.insert(given), "the rules were given {given:?} again in tick {tick}");
             let due = self.owed.remove(&given);
             promise!(2, due.is_some_and(|due| due <= tick), "{given:?}, due in {due:?}, was given in {tick}");
-        } else if state.coming.is_empty() && !(runs && (is_empty || is_swapping)) {
+        }
+        if show.cues().is_empty() && state.coming.is_empty() && !(runs && (is_empty || is_swapping)) {
             for (number, due) in self.owed.extract_if(.., |_, due| *due <= tick) {
                 let is_excused = !runs || self.unkept.contains(&number);
                 promise!(2, is_excused, "the rules were not given {number:?}, due in tick {due}");

@@ -15,4 +15,15 @@ A flaw that took more than one request's time to find is remembered for ten time
 
 **Tests.** `a_new_reader_and_one_who_is_due_a_gap_are_placed_without_another_listing`, and `a_hole_that_takes_many_requests_to_reach_is_told_and_is_then_at_hand_for_a_while`.
 
-**Cost.** The way to a hole is stepped twice. An archive still answers nobody while it lists: at its first request, after a prune, for a reader from before that (at most a tenth of its time), at a hole, and after idle ticks.
+**Cost.** The way to a hole is stepped twice.
+
+## While it lists
+
+An archive still answered nobody while it listed: at its first request, after a prune or an upgrade, at a hole, and after idle ticks.
+
+**Fix.** A thread of its own lists the store. Readers who have a follower go on. One who needs the listing waits for it for a request's 250 ms, and is then given an empty page with `more`.
+The archive remembers when each such need arose, so a flaw is still believed only by a listing that was begun after the failure. The way past a hole is found in that listing, and no longer in yet another.
+
+**Test.** `every_reader_is_answered_while_the_store_is_being_listed`.
+
+**Cost.** Such a reader gets their events no sooner than before. A new reader's `next` can be empty.

@@ -1,5 +1,6 @@
 //! An archive's thread that answers directors' requests for the feed.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -8,6 +9,7 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::message::{AskFeed, FeedOutcome, FeedPage};
 use quayside_world::Tick;
 
+use super::lister::Lister;
 use super::{Feed, FeedError, MOST_EVENTS};
 use crate::Config;
 use crate::archive::{History, Sharing, StorePlace};
@@ -49,7 +51,9 @@ pub(super) struct Clerk {
 
 impl Clerk {
     pub fn new(is_a_copy: bool, place: StorePlace) -> Clerk {
-        Clerk { is_a_copy, place, feed: Feed::default(), reached: None }
+        let store = place.clone();
+        let lister = Lister::apart(Arc::new(move || History::open(&store)));
+        Clerk { is_a_copy, place, feed: Feed { lister, ..Feed::default() }, reached: None }
     }
 
     /// After a failure the store is opened anew, as a share may have been mounted meanwhile.
@@ -74,18 +78,25 @@ pub(super) fn answer(feed: &mut Feed, history: &History, is_a_copy: bool, ask: &
         Err(super::BadCursor) => return FeedOutcome::Refused(super::BadCursor.to_string()),
     };
     feed.forget_all_before(ask.stored);
-    if is_a_copy
-        && after.is_none()
-        && let Ok(start) = feed.start(history)
-        && start.tick > Tick::OPENING
-    {
-        return FeedOutcome::Begins(start.to_string());
-    }
     let (most, until) = (ask.most.clamp(1, MOST_EVENTS) as usize, Instant::now() + ANSWERS_WITHIN / 4);
+    if is_a_copy && after.is_none() {
+        match feed.start(history, Some(until)) {
+            Ok(start) if start.tick > Tick::OPENING => return FeedOutcome::Begins(start.to_string()),
+            Err(FeedError::Listing) => return nothing_yet(ask),
+            _ => {}
+        }
+    }
     match feed.page(history, Some(ask.stored), (after, most), Some(until)) {
         Ok(page) => FeedOutcome::Page(serde_json::to_vec(&page).expect("it is plain data").into()),
         Err(FeedError::Gap { why, next }) => FeedOutcome::Gap { why, next: next.to_string(), is_a_copy },
+        Err(FeedError::Listing) => nothing_yet(ask),
         Err(error @ FeedError::Foreign) => FeedOutcome::Refused(error.to_string()),
         Err(error) => FeedOutcome::Failed(error.to_string()),
     }
+}
+
+/// The reader is to ask the same again. An empty cursor is as good as none.
+fn nothing_yet(ask: &AskFeed) -> FeedOutcome {
+    let page = serde_json::json!({ "events": [], "next": ask.after.as_deref().unwrap_or(""), "more": true });
+    FeedOutcome::Page(page.to_string().into())
 }

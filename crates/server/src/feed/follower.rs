@@ -28,6 +28,8 @@ pub(super) struct Follower {
     is_halted: bool,
     /// Where the one before it failed, whose listing was older.
     pub doubts: Option<Cursor>,
+    /// Why it goes no further, while it waits for a new listing.
+    pub failure: Option<HistoryError>,
     /// The time that it has been given.
     pub spent: Duration,
 }
@@ -66,7 +68,7 @@ impl Follower {
             to: after,
         };
         let (ahead, doubts, spent) = Default::default();
-        Ok(Follower { stretches, nth, ahead, ledger, is_halted: false, doubts, spent })
+        Ok(Follower { stretches, nth, ahead, ledger, is_halted: false, doubts, failure: None, spent })
     }
 
     /// How far it has stepped.
@@ -90,6 +92,7 @@ impl Follower {
     pub fn is_near(&self, after: Cursor) -> bool {
         !self.is_halted
             && self.first() <= after
+            && (self.failure.is_none() || after <= self.last())
             && after.tick <= self.last().tick + HISTORY_CHECKPOINT_EVERY
             && stretch_of(&self.stretches, after).is_ok()
     }
@@ -106,6 +109,7 @@ impl Follower {
         (after, most): (Cursor, usize),
         until: Option<Instant>,
     ) -> Result<bool, HistoryError> {
+        self.failure.take().map_or(Ok(()), Err)?;
         let Follower { stretches, nth, ahead, ledger, .. } = self;
         let live = stretches.last_mut().expect("a history has a stretch");
         // Later files may be on their way, in any order, or be on this one disk only.
@@ -231,10 +235,15 @@ pub(super) fn span_of(spans: &[[Cursor; 2]], after: Cursor) -> Result<usize, Fee
 }
 
 /// History cannot be followed beyond `after`. Finds the first checkpoint from which it can be again.
-pub(super) fn gap(history: &History, after: Cursor, error: HistoryError) -> FeedError {
+pub(super) fn gap(
+    history: &History,
+    listing: Option<&Listing>,
+    after: Cursor,
+    error: HistoryError,
+) -> FeedError {
     let next = || {
-        let (stretches, _) = history.readable_stretches()?;
-        for (tick, _) in history.checkpoints()?.into_iter().filter(|&(tick, _)| tick > after.tick) {
+        let Some(Listing { stretches, checkpoints, .. }) = listing else { return Ok(None) };
+        for &tick in checkpoints.iter().filter(|&&tick| tick > after.tick) {
             if let Some(stretch) = stretches.iter().rfind(|it| (it.start.0..=it.last).contains(&tick))
                 && unless_lost(history.state(stretch, tick))?.is_some()
                 && unless_lost(history.follow(stretch, tick).next().transpose())?.is_some()

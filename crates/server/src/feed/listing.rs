@@ -19,7 +19,7 @@ pub(super) fn trusted_until(spent: Duration) -> Instant {
 /// It may lack the latest files, so a failure to follow it proves nothing.
 pub(super) struct Listing {
     /// Every prune, upgrade and restore shows in these, and they are few.
-    openings: Vec<(Tick, u64)>,
+    pub openings: Vec<(Tick, u64)>,
     pub stretches: Vec<Stretch>,
     pub checkpoints: Vec<Tick>,
     /// What is wrong with the opening before the first stretch.
@@ -29,27 +29,19 @@ pub(super) struct Listing {
 }
 
 impl Listing {
-    /// The `known` one if that will do for a reader at `after`, or else a new one in its place.
-    pub fn of<'a>(
-        history: &History,
-        known: &'a mut Option<Listing>,
-        after: Option<Cursor>,
-    ) -> Result<&'a Listing, HistoryError> {
+    pub fn of(history: &History) -> Result<Listing, HistoryError> {
         let (began, openings) = (Instant::now(), history.ticks(Kind::Opening)?);
-        if let Some(listing) = known.take().filter(|it| it.openings == openings && it.will_do_for(after)) {
-            return Ok(known.insert(listing));
-        }
         let (stretches, damage) = history.readable_stretches()?;
         let checkpoints = history.checkpoints()?.into_iter().map(|(tick, _)| tick).collect();
         let (damage, recent_until) = (damage.map(|it| it.to_string()), trusted_until(began.elapsed()));
-        Ok(known.insert(Listing { openings, stretches, checkpoints, damage, recent_until }))
+        Ok(Listing { openings, stretches, checkpoints, damage, recent_until })
     }
 
     fn start(&self) -> Cursor {
         Cursor::after(&self.stretches[0].header, self.stretches[0].start.0)
     }
 
-    fn will_do_for(&self, after: Option<Cursor>) -> bool {
+    pub fn will_do_for(&self, after: Option<Cursor>) -> bool {
         let live = self.live();
         let has_a_nearer_checkpoint = |after: Cursor| {
             after.generation == live.header.generation && after.tick > live.last + HISTORY_CHECKPOINT_EVERY

@@ -5,6 +5,7 @@ mod cursor;
 mod desk;
 mod events;
 mod follower;
+mod lister;
 mod listing;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -21,7 +22,7 @@ pub use self::cursor::{BadCursor, Cursor};
 pub(crate) use self::desk::{ANSWERS_WITHIN, Desk};
 pub use self::events::{Event, Fact, Who};
 use self::follower::Follower;
-use self::listing::Listing;
+use self::lister::{Lister, Need};
 use crate::archive::{History, HistoryError};
 
 /// The events in one page.
@@ -43,6 +44,8 @@ pub enum FeedError {
     /// History is flawed here, and cannot be followed again anywhere later.
     #[error("{0}")]
     Ends(String),
+    #[error("the store is still being listed")]
+    Listing,
     #[error(transparent)]
     History(#[from] HistoryError),
 }
@@ -88,13 +91,14 @@ pub struct Feed {
     followers: VecDeque<Follower>,
     /// Longest first.
     waiters: Vec<Waiter>,
-    listing: Option<Listing>,
+    lister: Lister,
     /// Oldest first.
     flaws: VecDeque<Flaw>,
 }
 
 fn is_stuck(answer: &Result<Page, FeedError>, after: Cursor) -> bool {
-    answer.as_ref().is_ok_and(|page| page.more && page.next == after)
+    matches!(answer, Err(FeedError::Listing))
+        || answer.as_ref().is_ok_and(|page| page.more && page.next == after)
 }
 
 impl Feed {
@@ -115,7 +119,7 @@ impl Feed {
             }
         }
         stored.into_iter().for_each(|stored| self.forget_all_before(stored));
-        let after = after.map_or_else(|| self.start(history), Ok)?;
+        let after = after.map_or_else(|| self.start(history, until), Ok)?;
         let is_ready = |it: &mut Waiter| it.ask.0 == after && it.answer.is_some();
         if let Some(answer) = self.waiters.extract_if(.., is_ready).find_map(|it| it.answer) {
             return answer.map(|page| Page { more: true, ..page.at_most(most) });
@@ -148,12 +152,12 @@ impl Feed {
     /// A generation runs for some seconds before its opening is stored. What was opened meanwhile would never see it.
     fn forget_all_before(&mut self, stored: Stored) {
         self.followers.retain(|it| it.knows_of(stored.generation));
-        self.listing.take_if(|it| !it.knows_of(stored));
+        self.lister.forget_all_before(stored);
     }
 
     /// Where a reader begins who has no cursor.
-    fn start(&mut self, history: &History) -> Result<Cursor, FeedError> {
-        Listing::of(history, &mut self.listing, None)?.place(None)
+    fn start(&mut self, history: &History, until: Option<Instant>) -> Result<Cursor, FeedError> {
+        self.lister.meet(history, Need::Placing(None), until)?.place(None)
     }
 
     fn near(&self, after: Cursor) -> Option<usize> {
@@ -178,12 +182,13 @@ impl Feed {
             });
         }
         let began = Instant::now();
-        let mut follower = match kept.map_or_else(|| self.open(history, after), Ok) {
-            Err(FeedError::History(error)) if error.is_in_the_history() => {
-                self.open_afresh(history, after, (began, until))?
-            }
-            opened => opened?,
-        };
+        let mut follower =
+            match kept.map_or_else(|| self.open(history, after, Need::Placing(Some(after)), until), Ok) {
+                Err(FeedError::History(error)) if error.is_in_the_history() => {
+                    self.open_afresh(history, [after; 2], (began, until))?
+                }
+                opened => opened?,
+            };
         let more = loop {
             if stored.is_some_and(|it| it.world != after.world) {
                 return Err(HistoryError::Claimed("the store holds another world".into()).into());
@@ -192,10 +197,16 @@ impl Feed {
             match follower.fill(history, stored, (after, most), until) {
                 Ok(more) => break more,
                 // It may know too little: of a prune, or of the file that follows idle ticks.
-                Err(_) if follower.doubts < Some(follower.reached()) => {
-                    let doubts = Some(follower.reached());
-                    follower = self.open_afresh(history, after, (began, until))?;
-                    follower.doubts = doubts;
+                Err(error) if follower.doubts < Some(follower.reached()) => {
+                    let failed_at = follower.reached();
+                    follower = match self.open_afresh(history, [after, failed_at], (began, until)) {
+                        Err(FeedError::Listing) => {
+                            follower.failure = Some(error);
+                            break true;
+                        }
+                        opened => opened?,
+                    };
+                    follower.doubts = Some(failed_at);
                 }
                 // What comes before the flaw is given first.
                 Err(_) if follower.last() > after => {
@@ -213,18 +224,23 @@ impl Feed {
         Ok(page)
     }
 
-    fn open(&mut self, history: &History, after: Cursor) -> Result<Follower, FeedError> {
-        Follower::open(history, Listing::of(history, &mut self.listing, Some(after))?, after)
+    fn open(
+        &mut self,
+        history: &History,
+        after: Cursor,
+        need: Need,
+        until: Option<Instant>,
+    ) -> Result<Follower, FeedError> {
+        Follower::open(history, self.lister.meet(history, need, until)?, after)
     }
 
     fn open_afresh(
         &mut self,
         history: &History,
-        after: Cursor,
+        [after, failed_at]: [Cursor; 2],
         turn: (Instant, Option<Instant>),
     ) -> Result<Follower, FeedError> {
-        self.listing = None;
-        self.open(history, after).map_err(|error| match error {
+        self.open(history, after, Need::Proving(failed_at), turn.1).map_err(|error| match error {
             FeedError::History(error) => self.flaw(history, after, error, turn, Duration::ZERO),
             other => other,
         })
@@ -239,7 +255,7 @@ impl Feed {
         (began, until): (Instant, Option<Instant>),
         spent: Duration,
     ) -> FeedError {
-        let error = follower::gap(history, after, error);
+        let error = follower::gap(history, self.lister.known(), after, error);
         let next = match &error {
             FeedError::Gap { next, .. } => Some(*next),
             FeedError::History(cause) if cause.is_in_the_history() => None,

@@ -287,7 +287,7 @@ fn a_new_reader_and_one_who_is_due_a_gap_are_placed_without_another_listing() {
         }
     };
     outcomes(&mut feed);
-    feed.listing.as_mut().unwrap().recent_until += Duration::from_secs(3600);
+    feed.lister.known.as_mut().unwrap().1.recent_until += Duration::from_secs(3600);
     let _ = forbid_listing(&folder);
     outcomes(&mut feed);
 }
@@ -353,8 +353,55 @@ fn the_feed_goes_on_once_a_share_that_was_late_is_mounted() {
     let stored = Stored { world: Default::default(), generation: 1, through: LAST };
     let ask = AskFeed { id: 1, after: None, most: 1, stored };
     let mut clerk = desk::Clerk::new(false, crate::archive::StorePlace::Folder(link.clone()));
-    assert!(matches!(clerk.serve(&ask), FeedOutcome::Failed(_)));
+    assert!(matches!(until_told(|| clerk.serve(&ask)), FeedOutcome::Failed(_)));
     std::fs::remove_file(&link).unwrap();
     std::os::unix::fs::symlink(share.path(), &link).unwrap();
-    assert!(matches!(clerk.serve(&ask), FeedOutcome::Page(_)));
+    assert!(matches!(until_told(|| clerk.serve(&ask)), FeedOutcome::Page(_)));
+}
+
+fn page_of(outcome: &FeedOutcome) -> Option<Value> {
+    let FeedOutcome::Page(page) = outcome else { return None };
+    serde_json::from_slice(page).ok()
+}
+
+/// Asks again for as long as the answer is an empty page with more to come.
+fn until_told(ask: impl FnMut() -> FeedOutcome) -> FeedOutcome {
+    let is_told = |page: Value| page["events"].get(0).is_some() || page["more"] == false;
+    std::iter::repeat_with(ask).take(400).find(|it| page_of(it).is_none_or(is_told)).unwrap()
+}
+
+#[test]
+fn every_reader_is_answered_while_the_store_is_being_listed() {
+    let (folder, history, _) = show(None);
+    std::fs::remove_file(folder.path().join(Kind::Segment.name(Tick(420)))).unwrap();
+    // Each listing lasts until it is allowed to end.
+    let ((allow, allowed), store) = (std::sync::mpsc::channel(), folder.path().to_owned());
+    let allowed = std::sync::Mutex::new(allowed);
+    let lister = Lister::apart(Arc::new(move || {
+        allowed.lock().unwrap().recv().unwrap_or(());
+        History::open(&crate::archive::StorePlace::Folder(store.clone()))
+    }));
+    let mut feed = Feed { lister, ..Feed::default() };
+    let stored = Stored { world: Default::default(), generation: 1, through: LAST };
+    let at = |tick| Cursor::new(stored.world, 1, Tick(tick)).to_string();
+    let mut ask = |after: Option<u64>| {
+        desk::answer(&mut feed, &history, false, &AskFeed { id: 1, after: after.map(at), most: 1, stored })
+    };
+    let nothing_yet = |next: &str| Some(serde_json::json!({ "events": [], "next": next, "more": true }));
+    let has_events = |outcome| page_of(&outcome).is_some_and(|page| page["events"].get(0).is_some());
+
+    assert_eq!(page_of(&ask(None)), nothing_yet(""));
+    assert_eq!(page_of(&ask(Some(600))), nothing_yet(&at(600)));
+    allow.send(()).unwrap();
+    assert!(has_events(until_told(|| ask(Some(600)))));
+
+    // The hole is believed only after another listing, which holds up no other reader.
+    for _ in 0..3 {
+        assert!(page_of(&ask(Some(390))).is_some_and(|page| page["more"] == true));
+        assert!(has_events(until_told(|| ask(Some(600)))));
+    }
+    drop(allow);
+    let told = until_told(|| ask(Some(390)));
+    assert!(matches!(&told, FeedOutcome::Gap { next, .. } if *next == at(600)), "{told:?}");
+    assert!(has_events(until_told(|| ask(None))));
 }

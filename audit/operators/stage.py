@@ -110,7 +110,7 @@ class Stage:
         return cluster
 
     async def crowded(self):
-        return (await self.cluster.status()).get("bodies", 0) >= 30
+        return ((await self.cluster.status()).get("bodies") or 0) >= 30
 
     async def get_pass(self):
         self.tokens["operator"] = (await self.cluster.operate("pass")).out.strip()

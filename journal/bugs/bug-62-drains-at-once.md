@@ -10,7 +10,7 @@ A restart is refused for the last gate, sim node or director that is ready, and 
 
 **Test.** `drains_and_restarts_that_would_stop_the_show_are_refused_also_when_they_come_at_once`.
 
-**Cost.** Two new signed calls, `/claim` and `/release`, and a field in a part's status. A cluster's only gate can no longer be restarted by `operate`. SIGTERM, and a POST straight to `/drain` or `/leave`, are not checked.
+**Cost.** Two new signed calls, `/claim` and `/release`, and a field in a part's status. A cluster's only gate can no longer be restarted by `operate`.
 
 **Review.** A review drained all three gates at once, three times. Each time two were drained and one was refused.
 
@@ -34,3 +34,15 @@ its peer had only an old tick, as a sound node has that has become a spare, so n
 **Review** of that, on real processes. A drain was refused 0, 0.5, 1.5 and 2.5 s after the other sim nodes were cut off, and allowed once they were back. Twenty sound drains and restarts of sim nodes and archives were allowed, half of them in a cluster of f0d449a:
 with nothing wrong, with an archive or the control leader paused, and with one, two or three control replicas dead. They took 0.1 to 6.1 s. The story `drains-at-once` passes.
 The rewritten test tries only the rule, and would pass if nothing waited for it. The case on real processes tries that, so the two together are as strict.
+
+## A POST straight to a part, and SIGTERM
+
+A review of the journal found that neither was checked, so a script could drain every gate.
+
+**Fix.** A script's POST carries the operator's token, so the part has all that `operate` has, and runs the same code: it claims itself, counts its peers, and answers 409 if too few are left.
+A signed call comes from `operate` or the console, which have done that. The test is `a_post_straight_to_a_part_takes_neither_the_last_gate_nor_a_groups_majority`.
+
+**Cost.** Such a POST takes as long as `operate` does, and the part must be able to reach its peers' monitors.
+
+**SIGTERM cannot be checked.** It has no answer in which to refuse, and systemd and Kubernetes follow it with SIGKILL, so a part that refused would only lose its hand-over.
+It is also how a whole cluster is stopped, and the last gate sees the same then as when it is signalled by mistake. The Kubernetes manifests have disruption budgets, which act before the signal.

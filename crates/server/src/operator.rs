@@ -22,7 +22,7 @@ use serde_json::json;
 
 use crate::api::replies::{CurrentVenue, DoorsSet, Record};
 use crate::api::{ApiClient, is_unconfirmed};
-use crate::monitor::access::viewer_token;
+use crate::monitor::access::{api_pass, viewer_token};
 use crate::monitor::{CLAIM_LASTS, Monitors, OUT_OF_TOUCH, Refused, Status, StatusReport};
 use crate::{Config, Misuse, keys};
 
@@ -56,15 +56,18 @@ pub enum Rebuild {
 }
 
 impl Operator {
-    pub fn new(mut config: Config) -> anyhow::Result<Operator> {
-        let token = keys::operator_token(&config)?;
+    pub fn new(config: Config) -> anyhow::Result<Operator> {
+        Operator::with_token(keys::operator_token(&config)?, config)
+    }
+
+    pub(crate) fn with_token(token: String, mut config: Config) -> anyhow::Result<Operator> {
         if !config.spares.is_empty() {
             crate::repair::catch_up(&mut config)?;
         }
         Ok(Operator {
-            token,
             monitors: Monitors::new(&config)?,
-            api: ApiClient::as_operator(&config)?,
+            api: ApiClient::with_token(&config, &api_pass(&token))?,
+            token,
             config,
         })
     }
@@ -191,20 +194,24 @@ impl Operator {
         self.take_out(part, Deed::Restart)
     }
 
+    fn take_out(&self, part: Address, deed: Deed) -> anyhow::Result<()> {
+        self.make_way(part, deed)?;
+        self.call(part, if deed == Deed::Drain { "/drain" } else { "/leave" })
+    }
+
+    fn call(&self, part: Address, path: &str) -> anyhow::Result<()> {
+        self.monitors.call(part, &self.token, path).with_context(|| format!("{part} did not take the call"))
+    }
+
     /// Refuses if the show would stop. Several operators may do this at once, so each first claims their part, and only
     /// then counts the others that nobody has claimed. Of any two, at least one sees the other's claim.
-    fn take_out(&self, part: Address, deed: Deed) -> anyhow::Result<()> {
+    pub(crate) fn make_way(&self, part: Address, deed: Deed) -> anyhow::Result<()> {
         self.config.post(part)?;
-        let call = |path| {
-            self.monitors
-                .call(part, &self.token, path)
-                .with_context(|| format!("{part} did not take the call"))
-        };
         let stranded = self.stranded_peers(part);
         let began = Instant::now();
         let claimed = loop {
             let claimed = Instant::now();
-            call("/claim")?;
+            self.call(part, "/claim")?;
             let peers = self.ask_peers(part);
             let in_touch = peers.iter().filter(|(other, _)| !stranded.contains(other));
             let all = Vec::from_iter(in_touch.filter_map(|(&other, status)| {
@@ -228,7 +235,7 @@ impl Operator {
             }
             thread::sleep(LOOK_EVERY * fastrand::u32(1..6));
         };
-        let (words, path) = if deed == Deed::Drain { ("drain", "/drain") } else { ("restart", "/leave") };
+        let words = if deed == Deed::Drain { "drain" } else { "restart" };
         // The call is made even if the log cannot record it, as it may be what mends the log.
         let note = json!({ "text": format!("{words} {part}") }).to_string();
         if let Err(error) = self.api.call::<Record>("POST", "notes", &note) {
@@ -238,7 +245,7 @@ impl Operator {
             claimed.elapsed() < CLAIM_LASTS - SETTLES_WITHIN,
             not_done("the other parts were too slow to answer; try again".into())
         );
-        call(path)
+        Ok(())
     }
 
     /// Of every part. Only its peers are asked, and it is one of them.
@@ -302,7 +309,7 @@ impl Operator {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Deed {
+pub(crate) enum Deed {
     Drain,
     Restart,
 }

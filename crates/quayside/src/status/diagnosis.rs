@@ -44,7 +44,7 @@ impl Diagnosis<'_> {
         }
         problems.extend(self.none_runs("sim node", |part| matches!(part, Address::Sim(_))));
         problems.extend(finality.iter().filter_map(|_| self.one_machine()));
-        problems.extend(finality.iter().filter_map(|_| self.checkpoint()));
+        problems.extend(self.checkpoint(finality.is_some()));
         problems.extend(self.clock());
         // While finality is stopped the gates hear of no tick and the doors are shut, which is no news.
         problems.extend(
@@ -107,9 +107,8 @@ impl Diagnosis<'_> {
             .collect()
     }
 
-    /// Archives that are down are seen to be, but those that are cut off from a shard seem well.
+    /// Archives that are down say nothing, and those that are cut off from a shard seem well.
     fn history(&self) -> Option<String> {
-        self.running(|part| matches!(part, Address::Archive(_))).next()?;
         let archived = self.running(|_| true).filter_map(|(_, status)| status.archived_tick).max()?;
         let directors = self.running(|part| matches!(part, Address::Director(_)));
         let last_final = directors.filter_map(|(_, status)| status.tick).max()?;
@@ -249,7 +248,7 @@ impl Diagnosis<'_> {
         })
     }
 
-    fn checkpoint(&self) -> Option<String> {
+    fn checkpoint(&self, finality_fails: bool) -> Option<String> {
         let layout = self.config.layout;
         let kept = self.running(|_| true).filter_map(|(_, status)| status.kept_tick).max()?;
         let sealed =
@@ -260,7 +259,9 @@ impl Diagnosis<'_> {
         let last_final =
             self.running(|part| matches!(part, Address::Director(_))).filter_map(|(_, it)| it.tick).max();
         let is_stale = last_final.is_some_and(|tick| tick.since(kept) > STALE_CHECKPOINT_TICKS);
-        (is_stale || 2 * running <= layout.archives.into()).then(|| {
+        let are_too_few = 2 * running <= layout.archives.into();
+        let is_a_problem = if finality_fails { is_stale || are_too_few } else { is_stale && are_too_few };
+        is_a_problem.then(|| {
             let since = sealed.map(|sealed| format!(", and the log is at {sealed}")).unwrap_or_default();
             format!(
                 "no checkpoint has been kept since tick {kept}{since}; {running} of {} archives run",
@@ -284,7 +285,8 @@ impl Diagnosis<'_> {
         let directors = self.running(|part| matches!(part, Address::Director(_))).map(|(_, status)| status);
         let informed = directors.max_by_key(|status| status.tick)?;
         let bodies = Status::bodies_in_venue(self.running(|_| true).map(|(_, status)| status));
-        let is_meant = informed.closed || self.config.capacity.is_some_and(|capacity| bodies >= capacity);
+        let is_meant =
+            informed.closed || self.config.capacity.is_some_and(|capacity| bodies >= Some(capacity));
         let refusals = self.config.gates().map(|(gate, _)| {
             let why = match *self.parts.get(&gate)? {
                 None => "does not answer",
@@ -372,7 +374,9 @@ mod tests {
         );
         let refusing: [Change; 2] =
             [("gate", |it| it.strained = true), ("director", |it| it.overloaded = true)];
-        for meant in [("sim", |it| it.bodies = 50), ("director", |it| it.closed = true)] as [Change; 2] {
+        for meant in [("director", |it| it.final_bodies = Some(100)), ("director", |it| it.closed = true)]
+            as [Change; 2]
+        {
             assert_eq!(problems(&[refusing[0], refusing[1], meant]), "");
         }
     }
@@ -411,6 +415,14 @@ mod tests {
             problems(&[stored, ("director", |it| it.tick = Some(Tick(2800)))])
                 .contains("only up to tick 900")
         );
+    }
+
+    #[test]
+    fn so_is_the_loss_of_most_archives_though_ticks_are_still_final() {
+        let stale: Change = ("", |it| (it.kept_tick, it.archived_tick) = (Some(Tick(600)), Some(Tick(600))));
+        assert!(problems(&[stale, gone("archive-0"), gone("archive-2")]).contains("1 of 3 archives run"));
+        let later: Change = ("director", |it| it.tick = Some(Tick(2800)));
+        assert!(problems(&[stale, later, gone("archive")]).contains("history only up to tick 600"));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 mod diagnosis;
 mod hardware;
 mod headroom;
+mod knocking;
 mod losses;
 mod stops;
 
@@ -72,7 +73,10 @@ impl Options {
         let deadline = Instant::now() + Duration::from_secs(self.wait_s.into());
         let ask = || -> anyhow::Result<_> {
             let operator = Operator::new(Config::load(&self.config)?)?;
-            Ok((operator.config.clone(), Survey::take(&operator).with_last_change(&operator)))
+            Ok((
+                operator.config.clone(),
+                Survey::take(&operator).with_last_change(&operator).with_a_knock(&operator.config),
+            ))
         };
         loop {
             let asked = ask();
@@ -91,7 +95,8 @@ pub struct Survey {
     final_tick: Option<u64>,
     /// Of the last few seconds, at the director that did best.
     worst_lag_ms: Option<f64>,
-    bodies: u32,
+    /// Unknown, as the final tick is, while no director tells of one.
+    bodies: Option<u32>,
     queued: u32,
     /// The show's own, as the director that has counted longest has them.
     rules: Option<ShowHealth>,
@@ -147,13 +152,22 @@ impl Survey {
         }
     }
 
+    /// Players who are in show that gates can be reached, even if this computer has no way to them.
+    fn with_a_knock(mut self, config: &Config) -> Survey {
+        let has_players = self.parts.values().filter_map(Answer::status).any(|it| it.players > 0);
+        if self.problems.is_empty() && !has_players {
+            self.problems.extend(knocking::no_gate_answers(config));
+        }
+        self
+    }
+
     pub fn summary(&self) -> String {
         let ready = self.parts.values().filter_map(Answer::status).filter(|status| status.ready).count();
-        let finality = match self.final_tick.zip(self.worst_lag_ms) {
-            Some((tick, lag)) => {
-                format!("tick {tick} is final, worst lag lately {lag:.0} ms, {} bodies", self.bodies)
+        let finality = match self.final_tick.zip(self.worst_lag_ms).zip(self.bodies) {
+            Some(((tick, lag), bodies)) => {
+                format!("tick {tick} is final, worst lag lately {lag:.0} ms, {bodies} bodies")
             }
-            None => "no tick is final yet".to_owned(),
+            None => "no director tells of a final tick".to_owned(),
         };
         let queue = if self.queued > 0 { format!(", {} in the queue", self.queued) } else { String::new() };
         format!("{ready} of {} parts ready; {finality}{queue}", self.parts.len())

@@ -28,7 +28,7 @@ fn lean_on(show: &mut Show, replica: Address) {
     let others = Vec::from_iter(show.launcher.config.layout.replicas_of(group).filter(|&it| it != replica));
     let operator = show.operator();
     for other in &others {
-        let drain = || operator.monitors.ask(*other, &operator.token, "POST /drain").is_ok();
+        let drain = || operator.monitors.call(*other, &operator.token, "/drain").is_ok();
         wait_until("it has taken the call", drain);
     }
     wait_until(&format!("{replica} leads"), || show.status(replica).leads);
@@ -211,4 +211,33 @@ fn a_process_of_other_rules_is_refused_and_the_log_says_why() {
     assert!(!is_answered(&whole, theirs, || show.log_of(part("control-0")).contains(&complaint)));
     assert!(is_answered(&whole, ours, || false), "only its rules were at fault");
     show.close();
+}
+
+#[test]
+fn a_post_straight_to_a_part_takes_neither_the_last_gate_nor_a_groups_majority() {
+    let (mut show, _) = Show::without_a_crowd(Size { gate_threads: Some(1), ..SIZE }, &[]);
+    let operator = show.operator();
+    let post = |name: &str, path: &str| {
+        let port = operator.config.parts[&part(name)].monitor.as_ref().unwrap().rsplit_once(':').unwrap().1;
+        let mut curl = std::process::Command::new("curl");
+        curl.args(["-s", "--noproxy", "*", "-X", "POST", "-w", "%{http_code}", "--cacert"]);
+        curl.arg(operator.config.keys_folder().join("authority.pem"));
+        curl.args(["-H", &format!("Authorization: Bearer {}", operator.token)]);
+        let host = format!("{name}.quayside.internal:{port}");
+        curl.args(["--resolve", &format!("{host}:127.0.0.1"), &format!("https://{host}{path}")]);
+        String::from_utf8(curl.output().unwrap().stdout).unwrap()
+    };
+    wait_until("one gate of two is drained", || post("gate-0", "/drain").ends_with("202"));
+    wait_until("it is no longer claimed", || {
+        operator.status(part("gate-0")).is_ok_and(|it| it.draining && !it.going)
+    });
+    wait_until("shard0-1 votes", || show.status(part("shard0-1")).ready);
+    show.launcher.kill(part("shard0-0"));
+    for (name, path) in [("gate-1", "/drain"), ("shard0-1", "/leave")] {
+        wait_until(&format!("{name} refuses {path}"), || {
+            let said = post(name, path);
+            assert!(!said.ends_with("202"), "{name} has accepted {path}");
+            said.ends_with("409") && said.contains("too few other parts")
+        });
+    }
 }

@@ -68,7 +68,6 @@ fn a_replica_is_not_ready_while_its_syncs_hang() {
 
 /// It saves a checkpoint several times in the time that it is given.
 #[test]
-#[should_panic(expected = "it does not say that its disk fails")]
 fn nor_is_an_archive() {
     let ((mut show, _), part) = (Show::without_a_crowd(SMALL, &[]), "archive-1".parse().unwrap());
     let (_archive, hangs) = (start_in(&mut show, part, "HANGS"), show.launcher.home.0.join("HANGS"));

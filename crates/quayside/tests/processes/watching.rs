@@ -58,6 +58,21 @@ fn a_probe_finds_a_gate_that_players_cannot_reach_and_tickets_that_are_refused()
 }
 
 #[test]
+fn status_says_so_if_no_gate_can_be_reached() {
+    let (show, config) = Show::without_a_crowd(SIZE, &[]);
+    let mut outside = config.clone();
+    outside.path = config.beside("outside.toml");
+    for (gate, port, code) in [("gate-0", 1, 0), ("gate-1", 2, 1)] {
+        outside.parts.get_mut(&gate.parse().unwrap()).unwrap().public = Some(format!("127.0.0.1:{port}"));
+        outside.save().unwrap();
+        wait_until(&format!("status exits {code}"), || {
+            let (exit, said) = said(&show, "status --config outside.toml");
+            exit == Some(code) && said.contains("none answers this computer") == (code == 1)
+        });
+    }
+}
+
+#[test]
 fn status_names_a_slow_disk_and_a_slow_link_and_the_metrics_show_them() {
     let (show, config) = Show::without_a_crowd(SIZE, &[]);
     let (replica, delay) = ("control-2".parse().unwrap(), Duration::from_millis(60));

@@ -46,6 +46,7 @@ use quayside_world::Tick;
 
 use crate::files::Files;
 use crate::generation::Derivation;
+use crate::monitor::DiskTimer;
 use crate::process::Priority;
 use crate::{Launch, Shell, drive};
 pub use chain::Stretch;
@@ -80,7 +81,8 @@ pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let new = if uploader.keeps_a_copy() { Archive::with_own_copy } else { Archive::new };
     let archive = new(config.layout, id, machine).having_served(shell.knows_of_a_world());
     let reach = move |may_create| if may_create { History::create(&place) } else { History::open(&place) };
-    let worker = ArchiveWorker::open(&data, uploader, reach)?;
+    let worker =
+        ArchiveWorker { disk: shell.monitor.disk_timer(), ..ArchiveWorker::open(&data, uploader, reach)? };
     let archive = archive.with_mark(worker.mark.load());
     match &config.broadcast {
         Some(to) => drive(
@@ -105,6 +107,7 @@ enum StoreWrite {
 pub struct ArchiveWorker {
     checkpoints: Checkpoints,
     mark: MarkFile,
+    disk: DiskTimer,
     writes: SyncSender<StoreWrite>,
     shippings: Receiver<Shipping>,
     tendings: Receiver<Tended>,
@@ -142,6 +145,7 @@ impl ArchiveWorker {
         Ok(ArchiveWorker {
             checkpoints,
             mark: MarkFile::in_folder(Files::real(), folder),
+            disk: DiskTimer::default(),
             writes,
             shippings,
             tendings,
@@ -198,7 +202,7 @@ impl ArchiveWorker {
         match Derivation::read(self.checkpoints.folder(), tick)
             .and_then(|it| it.map(|it| it.compute()).transpose())
         {
-            Ok(None) => Done::Loaded(tick, self.checkpoints.load(tick)),
+            Ok(None) => Done::Loaded(tick, self.disk.time(|| self.checkpoints.load(tick))),
             Ok(Some(derived)) => Done::Derived(derived),
             Err(error) => {
                 tracing::warn!(%tick, %error, "cannot compute this generation's first state again");
@@ -247,7 +251,7 @@ impl Worker<Archive> for ArchiveWorker {
         match job {
             Job::Save(full_checkpoint, receipt) => {
                 let tick = full_checkpoint.checkpoint.tick;
-                let saved = self.checkpoints.save(&full_checkpoint, receipt);
+                let saved = self.disk.time(|| self.checkpoints.save(&full_checkpoint, receipt));
                 let saved =
                     saved.inspect_err(|error| tracing::warn!(%tick, %error, "cannot save a checkpoint"));
                 Done::Saved { tick, synced: saved.is_ok() }
@@ -257,7 +261,7 @@ impl Worker<Archive> for ArchiveWorker {
                 self.rebuild(checkpoint.clone()).unwrap_or(Done::Loaded(checkpoint.tick, None))
             }
             Job::DiscardBefore(tick) => {
-                if let Err(error) = self.checkpoints.discard_before(tick) {
+                if let Err(error) = self.disk.time(|| self.checkpoints.discard_before(tick)) {
                     tracing::warn!(%error, "cannot delete old checkpoints");
                 }
                 Done::Discarded
@@ -272,7 +276,9 @@ impl Worker<Archive> for ArchiveWorker {
             }
             Job::TrackTending => Done::Tending(self.tendings.try_recv().ok()),
             Job::SeekHistory => Done::HistorySought(self.seek_history()),
-            Job::SaveMark(mark) => Done::MarkSaved(self.mark.save(mark).is_ok().then_some(mark)),
+            Job::SaveMark(mark) => {
+                Done::MarkSaved(self.disk.time(|| self.mark.save(mark)).is_ok().then_some(mark))
+            }
             Job::SeekReceipts => {
                 Done::ReceiptsSought { on_disk: self.receipt_on_disk, in_store: self.seek_stored_receipt() }
             }

@@ -30,7 +30,7 @@ pub(crate) use self::ask::Outgoing;
 pub use self::ask::{Monitors, Refused};
 use self::console_cache::ConsoleCache;
 pub use self::console_cache::StatusReport;
-pub(crate) use self::disk_watch::Watched;
+pub(crate) use self::disk_watch::{DiskTimer, Watched};
 pub use self::machine::{Machine, Space};
 use self::metrics::Metrics;
 pub use self::routes::OPEN_METRICS;
@@ -126,7 +126,11 @@ impl Monitor {
         if let Some(address) = &post.monitor {
             let listeners =
                 crate::listen::inner(address, &post.listen.monitor, &format!("parts.{me}.monitor"))?;
-            let routes = Arc::new(routes::Routes::new(monitor.clone(), keys::operator_verifier(config)?)?);
+            let routes = Arc::new(routes::Routes::new(
+                monitor.clone(),
+                keys::operator_verifier(config)?,
+                config.path.clone(),
+            )?);
             let tls = keys::Credentials::load(&config.keys_folder(), *me)?.monitor;
             for listener in listeners {
                 http::serve(listener, Some(tls.clone()), None, routes.clone())?;
@@ -254,6 +258,10 @@ impl Monitor {
         vitals.turned = Some((Instant::now(), now));
         vitals.status.ready = now.is_some() && !draining;
         vitals.status.draining = draining;
+        if draining {
+            let ended = std::mem::take(&mut vitals.claims_until_draining).min(vitals.claims.len());
+            vitals.claims.drain(..ended);
+        }
         for event in events {
             if let Event::Misses(misses) = event {
                 self.whereabouts().misses.clone_from(misses);
@@ -267,6 +275,11 @@ impl Monitor {
     /// For a worker whose every job is for the part's own disk.
     pub fn watch_disk<W>(&self, worker: W) -> Watched<W> {
         self.vitals().disk.watch(worker)
+    }
+
+    /// For a worker that has other jobs too.
+    pub fn disk_timer(&self) -> DiskTimer {
+        self.vitals().disk.timer()
     }
 
     pub fn note_editions(&self, editions: &keys::Editions) {
@@ -294,6 +307,11 @@ impl Monitor {
     /// The oldest goes, so that every other operator's lasts at least as long as they think.
     fn release(&self) {
         self.vitals().claims.pop_front();
+    }
+
+    /// Until then, nothing but the claim keeps another operator from counting on this part.
+    fn release_once_draining(&self) {
+        self.vitals().claims_until_draining += 1;
     }
 
     fn status(&self) -> Status {

@@ -1,6 +1,7 @@
 //! What a monitor answers. Health and readiness are open to anyone, and need no TLS. For the rest, see
 //! [`super::access`].
 
+use std::path::PathBuf;
 use std::sync::Mutex;
 
 use quayside_wire::Time;
@@ -11,7 +12,9 @@ use super::access::{SignedCall, Verifier};
 use super::{Call, Monitor};
 use crate::api::{self, Api};
 use crate::http::{Reply, Request, Route};
+use crate::operator::{Deed, is_not_done};
 use crate::repair::Whereabouts;
+use crate::{Config, Operator};
 
 pub const NOT_THE_OPERATOR: &str = "use `quayside operate`, with the cluster's keys/operator.token";
 const NOT_A_VIEWER: &str = "send keys/viewer.token as a bearer token; it is made from keys/operator.token";
@@ -22,6 +25,8 @@ pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; cha
 pub struct Routes {
     monitor: Monitor,
     verifier: Verifier,
+    /// The cluster's, which may have gained parts since this one started.
+    file: PathBuf,
     /// A director's.
     api: Option<Api>,
     /// It starts at random and moves on with each signed call, so that none can be played again.
@@ -56,21 +61,27 @@ impl Route for Routes {
                 self.monitor.release();
                 verdict(true)
             }
-            "/drain" if request.is_post() => self.pass_on(Call::Drain),
-            "/leave" if request.is_post() => self.pass_on(Call::Leave),
+            "/drain" if request.is_post() => self.take_out(request, Deed::Drain),
+            "/leave" if request.is_post() => self.take_out(request, Deed::Restart),
             _ => tell(request, &self.monitor),
         })
     }
 }
 
 impl Routes {
-    pub fn new(monitor: Monitor, verifier: Verifier) -> anyhow::Result<Routes> {
+    pub fn new(monitor: Monitor, verifier: Verifier, file: PathBuf) -> anyhow::Result<Routes> {
         let api = monitor.relay.clone().map(|relay| Api {
             verifier: verifier.clone(),
             relay,
             feed: monitor.feed_relay.clone(),
         });
-        Ok(Routes { monitor, verifier, api, challenge: Mutex::new(u128::from(getrandom::u64()?) << 64) })
+        Ok(Routes {
+            monitor,
+            verifier,
+            file,
+            api,
+            challenge: Mutex::new(u128::from(getrandom::u64()?) << 64),
+        })
     }
 
     fn is_allowed(&self, request: &Request) -> bool {
@@ -93,10 +104,30 @@ impl Routes {
         }
     }
 
-    /// Only after the reply has left, or a part that leaves might take it along.
-    fn pass_on(&self, call: Call) -> Reply {
-        let calls = self.monitor.calls.clone();
-        Reply { afterwards: Some(Box::new(move || calls.pass_on(call))), ..Reply::text(202, "accepted") }
+    /// A signed call is an [`Operator`]'s, who has made sure that the show goes on. For a caller who sends the token itself,
+    /// this part does the same.
+    fn take_out(&self, request: &Request, deed: Deed) -> Reply {
+        let (monitor, token) = (self.monitor.clone(), request.credentials("Bearer").map(String::from));
+        let make_way =
+            |token| Operator::with_token(token, Config::load(&self.file)?)?.make_way(monitor.me, deed);
+        let holds_a_claim = match token.map(make_way) {
+            Some(Err(error)) => {
+                return Reply::text(if is_not_done(&error) { 409 } else { 503 }, &format!("{error:#}"));
+            }
+            Some(Ok(())) if !request.is_wanted() => {
+                monitor.release();
+                return Reply::text(400, "Keep the connection open until the request has been answered.");
+            }
+            made => made.is_some(),
+        };
+        // Only after the reply has left, or a part that leaves might take it along.
+        let pass_on = move || {
+            monitor.calls.pass_on(if deed == Deed::Drain { Call::Drain } else { Call::Leave });
+            if holds_a_claim && deed == Deed::Drain {
+                monitor.release_once_draining();
+            }
+        };
+        Reply { afterwards: Some(Box::new(pass_on)), ..Reply::text(202, "accepted") }
     }
 }
 
@@ -147,7 +178,13 @@ mod tests {
         let [gate, director] = ["gate-0", "director-0"].map(|name| {
             let monitor =
                 Monitor::new(name.parse().unwrap(), Calls { queue: queue.clone(), waker: waker.clone() });
-            Routes { monitor, verifier: Verifier::of("secret"), api: None, challenge: 7.into() }
+            Routes {
+                monitor,
+                verifier: Verifier::of("secret"),
+                file: "".into(),
+                api: None,
+                challenge: 7.into(),
+            }
         });
         let ask = |routes: &Routes, method: &str, path: &str, authorization: &str| {
             let mut request =

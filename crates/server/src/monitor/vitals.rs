@@ -97,7 +97,7 @@ pub struct Status {
     pub copy_trouble: Option<String>,
     /// For an archive: why it cannot add to the broadcast.
     pub broadcast_trouble: Option<String>,
-    /// For a log replica or an archive: its disk is full or failing. So is a replica's that hangs.
+    /// For a log replica or an archive: its disk is full, fails or hangs.
     pub disk_refuses: bool,
     /// For a director: how the show's own rules do, if it has any.
     #[serde(default)]
@@ -123,12 +123,10 @@ pub struct Status {
 }
 
 impl Status {
-    /// How many bodies the last final tick has. What sim nodes own adds up to that only while they all answer and keep up,
-    /// so it serves only if no director tells of a tick.
-    pub fn bodies_in_venue<'a>(parts: impl IntoIterator<Item = &'a Status>) -> u32 {
-        let parts = Vec::from_iter(parts);
-        let latest = parts.iter().filter_map(|it| it.tick.zip(it.final_bodies)).max();
-        latest.map_or_else(|| parts.iter().map(|it| it.bodies).sum(), |(_, bodies)| bodies)
+    /// How many bodies the last final tick has, if a director tells of one. What sim nodes own adds up to that only while
+    /// they all answer and keep up.
+    pub fn bodies_in_venue<'a>(parts: impl IntoIterator<Item = &'a Status>) -> Option<u32> {
+        parts.into_iter().filter_map(|it| it.tick.zip(it.final_bodies)).max().map(|(_, bodies)| bodies)
     }
 }
 
@@ -151,6 +149,7 @@ pub(super) struct Vitals {
     pub turned: Option<(Instant, Option<Time>)>,
     /// For each operator who is about to drain or restart it, when their claim runs out.
     pub claims: VecDeque<Instant>,
+    pub claims_until_draining: usize,
     /// For a gate: for how many seconds in a row it has been a second short of the ticks that it knows to be final.
     seconds_without_scenes: u32,
     /// For a gate, in each of the last two seconds: the age of the first tick that it could not yet send.
@@ -324,8 +323,9 @@ mod tests {
                 events.iter().for_each(|event| _ = vitals.note(then, event));
                 vitals.status()
             });
-            assert_eq!(Status::bodies_in_venue(&parts), 2098);
-            assert_eq!(Status::bodies_in_venue(&parts[..2]), 2098, "their owner does not answer");
+            assert_eq!(Status::bodies_in_venue(&parts), Some(2098));
+            assert_eq!(Status::bodies_in_venue(&parts[..2]), Some(2098), "their owner does not answer");
+            assert_eq!(Status::bodies_in_venue(&parts[2..]), None, "no director answers");
         }
     }
 

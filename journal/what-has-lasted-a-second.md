@@ -1,7 +1,7 @@
 # What has lasted a second
 
-**The reading of this guard was changed after it had been missed,** three times in all. Every report gives the first
-reading beside the one that is judged, and by the first a packing pit still misses it.
+**The reading of this guard was changed after it had been missed,** three times in all. The first and the fourth are
+[both judged](bugs/bug-u50-u53-what-check-waived.md), and by the first a packing pit still misses it.
 
 ## The problem
 

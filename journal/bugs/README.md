@@ -18,13 +18,11 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Two restores use the same tick numbers | `server` | `a_later_restore_starts_beyond_an_earlier_though_the_store_has_grown_in_between` |
 | An old ticket key is taken for a new one | `log` | `so_is_one_that_was_replaced_before_history_recorded_the_file` |
 | A performer keeps the stage | | **None.** The renewed ticket is shown to no gate until they reconnect |
-| A pipelined call undoes a later one | `server` | `a_request_whose_first_part_was_read_with_the_one_before_is_as_old_as_that_part` |
 | A new session's word is not heard | `client` | `nor_for_that_of_a_word_of_the_last_session` |
-| The rules get only 128 cues | `rules` | `every_cue_that_falls_due_in_an_empty_venue_is_given_later` |
 | The queue's order in an outage | `log` | `those_who_come_in_an_outage_keep_their_order` |
 | `replay --calls` on a bare store | `server` | `so_does_a_reader_who_has_only_the_store` |
 | An id that begins with `173` | `wire` | `an_id_that_looks_like_a_hashed_number_means_the_same_player_in_beside` |
-| A retry or a cue around an upgrade from e83258b; the bodies that `status` counts; SIGTERM; the feed's listing | | **None** |
+| A retry or a cue around an upgrade from e83258b | | **None** |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | ... or if a gate's machine loses most of its time | | **None.** It has shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
 | A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
@@ -62,10 +60,10 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Built on, up to a ceiling | `world` | `whoever_is_built_on_from_wall_to_wall_and_up_to_the_ceiling_gets_out` |
 | Overlap along cuts | | **None.** It was seen once |
 | Islands are split after several faults | `placement` | `islands_are_whole_as_soon_as_a_fault_is_over` |
+| A thick crowd's islands have newcomers on other nodes | `placement` | `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd` |
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
 | No answers for a busy player, after a switch and an outage | | **None** |
 | A ban as a switch begins | `simulator` | `an_answer_is_remembered_through_a_change_and_a_stewards_calls` |
-| An archive whose disk hangs is ready | `-p quayside` | `surroundings::nor_is_an_archive` |
 | A machine that dies just after a switch's vote | `log` | The same wait as in `after_a_power_cut_the_venue_goes_on_though_one_machine_does_not_boot`. **None** with a switch |
 | A ticket's seats, and a stolen gate key | | **None** |
 
@@ -382,7 +380,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [228](bug-228-a-gate-that-knows-too-soon.md): a new world's leader panicked if a gate heard of the opening first
 - [229](bug-229-the-feed-after-a-restore-or-a-prune.md): the feed lost events after a restore from an old backup, or a prune of one copy
 - [230](bug-230-the-queue-and-a-clock-that-went-back.md): newcomers went before the whole queue after the venue's clock had gone back
-- [231](bug-231-cues-that-the-rules-never-got.md): confirmed cues were never given to a show's rules (partly open)
+- [231](bug-231-cues-that-the-rules-never-got.md): confirmed cues were never given to a show's rules
 - [232](bug-232-the-last-modules-sums.md): a new module of rules took the last one's sums for its own
 - [233](bug-233-the-queues-places.md): `QueueFull` from an empty queue, and places given in an outage (partly open)
 - [240](bug-240-the-broadcast-skips-what-history-has.md): the broadcast left out time that history still had
@@ -412,6 +410,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [N4](bug-n4-resuming-undoes-a-cue.md): resuming a set list undid what the operator had done before the pause
 - [N5](bug-n5-a-sliver-of-a-zone.md): after a sliver of a zone, the venue could not be edited and a restored world did not start
 - [OPS-5](bug-ops-5-the-gate-that-was-never-dialled.md): clients never dialled the one gate that was left
+- [OPS-6](bug-ops-6-what-status-could-not-know.md): `status` guessed at bodies, and was content while no gate could be reached
 - [Q10](bug-q10-ready-with-a-disk-that-hangs.md): a replica whose syncs hung said that it was ready
 - [Q2](bug-q2-old-inputs-after-an-outage.md): after an outage, inputs that were seconds old were accepted
 - [Q4 and Q5](bug-q4-q5-a-trials-copy.md): a trial's copy took the real store, and its log was taken for the real one
@@ -434,6 +433,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [sdk-5 and sdk-6](bug-sdk-5-the-broadcast-after-a-fault.md): the broadcast after a restart, and after a lost mount
 - [U11](bug-u11-up-gives-anybody-a-ticket.md): `up` gave anybody on its computer any ticket
 - [U26](bug-u26-a-lease-outlasts-a-suspend.md): a gate's lease on bans and keys outlasted a suspend
+- [U50 to U53](bug-u50-u53-what-check-waived.md): `check` waived more than the promises do
 - [W1 and W2](bug-w1-w2-changes-that-failed-now-and-then.md): two stories of `change` failed in one run of CI
 - [W4](bug-w4-a-takeover-that-never-came.md): a busy connection could stay on quinn for good
 - [W5](bug-w5-the-consoles-map-jumps.md): the console's map jumped under the pointer, and other things that it showed were not so

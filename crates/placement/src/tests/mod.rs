@@ -122,6 +122,16 @@ fn a_pit_whose_size_flickers_about_the_budget_is_whole_whenever_it_fits() {
     assert!(wholeness.share() >= Some(0.95), "{wholeness:?}");
 }
 
+/// An island that has lasted a second has strangers in it, whom no plan can have foreseen.
+#[test]
+#[should_panic(expected = "islands were split by those who had just touched them")]
+fn all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd() {
+    let wholeness = played("brink", 36).wholeness;
+    assert!(wholeness.by_contact.share() >= Some(0.95), "{wholeness:?}");
+    let whole = wholeness.by_heir.share();
+    assert!(whole >= Some(0.95), "islands were split by those who had just touched them: {whole:?}");
+}
+
 /// What is left of bug 94. The guard is waived for the 2 s that a fault may take, and no longer.
 #[test]
 #[should_panic(expected = "islands were left split")]

@@ -153,24 +153,42 @@ fn gate_stalls(evidence: &Evidence, walk: &Walk) -> impl Iterator<Item = Range<T
     sendings.filter(|span| span.end.since(span.start) >= Silence::LEAST)
 }
 
-fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &mut Violations) {
-    // A venue that stands still has broken P4 or is recovering, and is not held to P6's 2 s as well.
-    let slow = Spans::from_iter(troubles.slow_spells());
-    // A fault may cost time. And a packet to a gate that is out of action has not been heard.
-    let recovering = waived(evidence, troubles, Subject::AcceptingInputs);
+/// A packet to a gate that is out of action has not been heard. Nor has one to a gate that a busy computer held up for as
+/// long as a silence. Within the script, that has broken P4 already.
+fn unheard(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Spans {
     let gate_faults =
         failures(evidence).filter(|(it, _)| it.victims.iter().any(|part| matches!(part, Address::Gate(_))));
-    // Nor has one to a gate that a busy computer held up for as long as a silence. Within the script, that has broken P4 already.
-    let stalls = gate_stalls(evidence, walk);
-    let unheard = Spans::from_iter(
-        gate_faults
-            .map(|(_, span)| span)
-            .chain(troubles.majority_lost())
-            .chain(troubles.stops())
-            .chain(stalls),
-    );
-    let before = |at: Time| -> Range<Time> { at - INTENT_ENDS_WITHIN - IN_FLIGHT..at };
+    let spans = gate_faults.map(|(_, span)| span).chain(troubles.majority_lost()).chain(troubles.stops());
+    spans.chain(gate_stalls(evidence, walk)).collect()
+}
 
+fn before(at: Time) -> Range<Time> {
+    at - INTENT_ENDS_WITHIN - IN_FLIGHT..at
+}
+
+fn ended_while_heard(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Vec<(Time, BodyId)> {
+    let unheard = unheard(evidence, walk, troubles);
+    let lives = FxHashMap::from_iter(evidence.record.lives.iter().map(|life| (life.body, life)));
+    let was_heard = |&(at, body): &(Time, BodyId)| {
+        let was_silent = |silence: &Silence| {
+            silence.from + Silence::LEAST <= at + IN_FLIGHT && at < silence.until + IN_FLIGHT
+        };
+        !unheard.touch(&before(at))
+            && lives.get(&body).is_some_and(|life| life.is_honest() && !life.silences.iter().any(was_silent))
+    };
+    walk.intents.ended.iter().copied().filter(was_heard).collect()
+}
+
+/// When an intent outlasted its 2 s, or was ended while its player was heard, however slow the venue was then.
+pub fn mistimed_intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Vec<Time> {
+    let ended = ended_while_heard(evidence, walk, troubles);
+    walk.intents.outlasted.iter().chain(&ended).map(|&(at, _)| at).collect()
+}
+
+/// Where the venue was slow or recovering, that is a missed deadline and no wrong answer. A guard counts those.
+fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &mut Violations) {
+    let slow = Spans::from_iter(troubles.slow_spells());
+    let recovering = waived(evidence, troubles, Subject::AcceptingInputs);
     for &(at, body) in walk
         .intents
         .outlasted
@@ -184,16 +202,8 @@ fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &m
             )
         });
     }
-    let lives = FxHashMap::from_iter(evidence.record.lives.iter().map(|life| (life.body, life)));
-    for &(at, body) in
-        walk.intents.ended.iter().filter(|(at, _)| !unheard.touch(&before(*at)) && !slow.touch(&before(*at)))
-    {
-        let was_silent = |silence: &Silence| {
-            silence.from + Silence::LEAST <= at + IN_FLIGHT && at < silence.until + IN_FLIGHT
-        };
-        let was_heard =
-            lives.get(&body).is_some_and(|life| life.is_honest() && !life.silences.iter().any(was_silent));
-        violations.note(6, was_heard.into(), || {
+    for (at, body) in ended_while_heard(evidence, walk, troubles) {
+        violations.note(6, (!slow.touch(&before(at))).into(), || {
             format!(
                 "the intent of body {body} was ended at {:.1} s, while its player was heard",
                 evidence.seconds(at)

@@ -16,6 +16,8 @@ pub struct Contacts {
     /// others whatever their lot, which says nothing about cuts.
     pub within: Depths,
     pub across: Depths,
+    /// Of every body in every measured tick: their radii's squares, summed, and their number.
+    sizes: [f64; 2],
     pub trespasses: u64,
     pub first_trespass: Option<String>,
     /// Going through someone may take many ticks, so these are judged only as they are joined to the ticks before.
@@ -37,6 +39,12 @@ impl Contacts {
             contacts.all.add(touch.depth);
             if tick.since(a.joined.max(b.joined)) > TICKS_PER_SECOND {
                 if a.lot == b.lot { &mut contacts.within } else { &mut contacts.across }.add(touch.depth);
+            }
+        }
+        for (body, owned) in frame.before.bodies.iter().zip(&frame.before.owned_bodies) {
+            if measured && tick.since(owned.joined) > TICKS_PER_SECOND {
+                contacts.sizes[0] += f64::from(body.radius()).powi(2);
+                contacts.sizes[1] += 1.0;
             }
         }
         let moves = frame.before.bodies.iter().filter_map(|old| Some((old, frame.after.body(old.id)?)));
@@ -61,6 +69,12 @@ impl Contacts {
         contacts
     }
 
+    /// The radius of a disc that has the bodies' mean area. A newcomer lands as a speck, and counts after a second, however small it is.
+    pub fn mean_radius_cm(&self) -> Option<f64> {
+        let [squares, count] = self.sizes;
+        (count > 0.0).then(|| 100.0 * (squares / count).sqrt() / f64::from(UNITS_PER_METRE))
+    }
+
     fn trespass(&mut self, what: impl FnOnce() -> String) {
         self.trespasses += 1;
         self.first_trespass.get_or_insert_with(what);
@@ -71,6 +85,7 @@ impl Contacts {
         self.all.join(&other.all);
         self.within.join(&other.within);
         self.across.join(&other.across);
+        self.sizes = [self.sizes[0] + other.sizes[0], self.sizes[1] + other.sizes[1]];
         self.trespasses += other.trespasses;
         self.first_trespass = self.first_trespass.take().or(other.first_trespass);
         for (tick, encounter @ Encounter { pair: [a, b], .. }) in other.encounters {

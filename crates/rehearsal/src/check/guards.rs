@@ -135,6 +135,10 @@ pub fn guards(
     judge.concert(evidence, walk);
     judge.whole_crowd(&walk.whole_crowd.frames);
     judge.crowd(walk);
+    let mistimed = super::bodies::mistimed_intents(evidence, walk, troubles);
+    judge.about(Subject::Other, "intents that ended too late or too soon", "", AtMost(0.0), |it| {
+        (!walk.digests.is_empty()).then(|| mistimed.iter().filter(|&&at| it.has_moment(at)).count() as f64)
+    });
     judge.doors(evidence, troubles);
 
     let judged_s = judge.unwaived[Subject::ProvisionalState as usize].seconds();
@@ -146,6 +150,9 @@ impl Judge<'_> {
         let accepted = |counts: InputCounts| percent([counts.in_window_accepted, counts.in_window]);
         self.about(Subject::AcceptingInputs, "in-window inputs accepted", "%", AtLeast(99.9), |it| {
             accepted(it.bots.all_inputs())
+        });
+        self.about(Subject::Other, "inputs accepted past their window", "", AtMost(0.0), |it| {
+            Some(it.bots.all_inputs()).filter(|all| all.sent > 0).map(|all| all.accepted_past_window as f64)
         });
         for band in Band::all() {
             let to = band.below_ms().map_or("ms and more".to_owned(), |ms| format!("to {ms} ms"));
@@ -220,13 +227,20 @@ impl Judge<'_> {
             let counts = neighbours.iter().filter(|it| period.has_moment(it.at)).map(tier);
             percent(counts.fold([0, 0], |sum, counts| [sum[0] + counts[0], sum[1] + counts[1]]))
         };
-        self.provisional("true 30 nearest shown, provisional", "%", AtLeast(95.0), |it| {
+        self.provisional("true 30 nearest shown, provisional", "%", AtLeast(99.0), |it| {
             shown(it, |n| n.nearest_provisional)
         });
         self.about(Subject::FinalState, "true 30 nearest shown, final", "%", AtLeast(99.0), |it| {
             shown(it, |n| n.nearest_final)
         });
-        self.provisional("true next 200 shown at 5 Hz", "%", AtLeast(95.0), |it| shown(it, |n| n.next));
+        let left_out = neighbours.iter().filter_map(|it| it.left_out).reduce(|a, b| a + b);
+        self.always(
+            "of the 30 nearest, left out of a final scene",
+            "",
+            AtMost(0.0),
+            left_out.map(|it| it as f64),
+        );
+        self.provisional("true next 200 shown at 5 Hz", "%", AtLeast(99.0), |it| shown(it, |n| n.next));
         self.provisional("between coarse grids, at worst", "ms", AtMost(2000.0), |it| {
             it.bots.grid_gap_ms.max()
         });
@@ -304,7 +318,7 @@ impl Judge<'_> {
             (false, "playing again after a lost connection, at worst", 2000.0),
             (true, "playing again after over 10 s without a line, at worst", 5000.0),
         ] {
-            let outages = record.outages.iter().filter(|it| it.was_long == was_long && !it.on_a_bad_line);
+            let outages = record.outages.iter().filter(|it| it.was_long == was_long);
             let spans = outages.map(|outage| away(evidence, outage));
             let all = spans.clone().map(|span| millis(span.start, span.end)).reduce(f64::max);
             let judged =
@@ -330,7 +344,18 @@ impl Judge<'_> {
             let wholeness = walk.islands.wholeness(|at| period.has_moment(at)).by_contact;
             percent([wholeness.whole, wholeness.counted])
         });
+        self.about(
+            Subject::Accuracy,
+            "bodies on one node with all of their island",
+            "%",
+            AtLeast(95.0),
+            |period| {
+                let wholeness = walk.islands.wholeness(|at| period.has_moment(at)).by_heir;
+                percent([wholeness.whole, wholeness.counted])
+            },
+        );
         let contacts = &walk.contacts;
+        self.always("radius of the bodies' mean area", "cm", AtLeast(17.0), contacts.mean_radius_cm());
         self.always("overlap, p99", "cm", AtMost(8.0), contacts.all.centimetres().p99);
         // Cuts run through the densest part of a crowd, so they are a little worse with no seam at all.
         let elsewhere = contacts.within.centimetres().p99.unwrap_or(0.0);

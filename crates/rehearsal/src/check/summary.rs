@@ -172,7 +172,7 @@ fn bad_lines(evidence: &Evidence) -> Option<String> {
     let outages = &evidence.record.outages;
     let (bad, all) = (outages.iter().filter(|outage| outage.on_a_bad_line).count(), outages.len());
     (bad > 0).then(|| {
-        format!("{bad} of {all} lost connections are left out of their guard: the link lost a packet, or took over 300 ms")
+        format!("{bad} of {all} lost connections were made again on a bad line: the link lost a packet, or took over 300 ms")
     })
 }
 

@@ -35,6 +35,8 @@ pub struct Neighbours {
     pub at: Time,
     pub nearest_provisional: [u64; 2],
     pub nearest_final: [u64; 2],
+    /// Those whom a final scene lacked, though by their views they were nearer than the 31st.
+    pub left_out: Option<u64>,
     /// Shown at any time in the view sample. Counted for its middle tick only.
     pub next: [u64; 2],
 }
@@ -89,7 +91,8 @@ impl<'a> ViewAudit<'a> {
 }
 
 fn neighbours(frame: &Frame, view_sample: &ViewSample, index: usize) -> Option<Neighbours> {
-    let by_distance = nearest_first(&frame.after, frame.after.body(view_sample.body)?);
+    let player = frame.after.body(view_sample.body)?;
+    let by_distance = nearest_first(&frame.after, player);
     let (nearest, next) = by_distance.split_at(NEAREST.min(by_distance.len()));
     let next = if view_sample.is_owed_farther && index == view_sample.frames.len() / 2 { next } else { &[] };
     let count = |due: &[BodyId], shown: &dyn Fn(&BodyId) -> bool| {
@@ -103,6 +106,9 @@ fn neighbours(frame: &Frame, view_sample: &ViewSample, index: usize) -> Option<N
         at: frame.starts,
         nearest_provisional: count(nearest, &|body| now.provisional.contains(body)),
         nearest_final: count(nearest, &|body| now.fin.contains(body)),
+        left_out: now.fin.contains(&view_sample.body).then(|| {
+            nearest_as_viewed(&frame.after, player).filter(|body| !now.fin.contains(body)).count() as u64
+        }),
         next: count(next, &ever),
     })
 }
@@ -123,6 +129,22 @@ fn nearest_first(state: &State, player: &Body) -> Vec<BodyId> {
     }
     others.sort_unstable();
     others.into_iter().map(|(_, body)| body).collect()
+}
+
+/// By the rounded places that everybody is sent. Of those who tie for the last place, any will do.
+fn nearest_as_viewed(state: &State, player: &Body) -> impl Iterator<Item = BodyId> {
+    let has_ceilings = state.venue.0.has_ceilings();
+    let place = |body: &Body| {
+        let View { x, y, z, .. } = View::of(body);
+        [x, y, if has_ceilings { View::steps_up(z) } else { 0 }]
+    };
+    let own = place(player);
+    let square =
+        |body| place(body).iter().zip(own).map(|(a, b)| u64::from(a.abs_diff(b)).pow(2)).sum::<u64>();
+    let others = state.bodies.iter().filter(|body| body.id != player.id);
+    let mut others = Vec::from_iter(others.map(|body| (square(body), body.id)));
+    let edge = if others.len() > NEAREST { others.select_nth_unstable(NEAREST).1.0 } else { u64::MAX };
+    others.into_iter().take(NEAREST).filter(move |it| it.0 < edge).map(|(_, body)| body)
 }
 
 impl Sightings {

@@ -87,6 +87,8 @@ pub struct InputCounts {
     /// The same, with the real network's transit and the error of the bots' clock allowed for.
     pub delivered_in_window: u64,
     pub delivered_in_window_accepted: u64,
+    /// Accepted, though their window had closed by every gate's clock when they went onto the socket.
+    pub accepted_past_window: u64,
     /// Stamped with a later tick than the one in which the player acted, by its own clock.
     pub stamped_ahead: u64,
     /// The same, but just after a `lag` cue had made the player far, and so not counted above. It cannot know
@@ -105,6 +107,7 @@ impl AddAssign for InputCounts {
         self.in_window_accepted += other.in_window_accepted;
         self.delivered_in_window += other.delivered_in_window;
         self.delivered_in_window_accepted += other.delivered_in_window_accepted;
+        self.accepted_past_window += other.accepted_past_window;
         self.stamped_ahead += other.stamped_ahead;
         self.stamped_ahead_after_lag += other.stamped_ahead_after_lag;
     }

@@ -386,6 +386,7 @@ impl Watch {
         let accepted = entry.outcome == Some(Outcome::Accepted);
         let in_window = entry.was_held_up || entry.arrived && entry.at <= closes;
         let delivered = self.transits.delivered(entry.at, gate);
+        let is_past_window = self.transits.on_the_slowest_clock(entry.at) > closes;
         let delivered_in_window = entry.was_held_up || entry.arrived && delivered <= closes;
         if honest && entry.at <= closes && entry.outcome == Some(Outcome::Refused(Refusal::Late)) {
             self.samplers.refused_with_ms_to_spare.record(millis_between(entry.at, closes));
@@ -401,6 +402,7 @@ impl Watch {
                 refused: matches!(entry.outcome, Some(Outcome::Refused(_))).into(),
                 too_old_to_tell: (entry.outcome == Some(Outcome::TooOldToTell)).into(),
                 unanswered: entry.outcome.is_none().into(),
+                accepted_past_window: (accepted && is_past_window).into(),
                 in_window: in_window.into(),
                 in_window_accepted: (in_window && accepted).into(),
                 delivered_in_window: delivered_in_window.into(),

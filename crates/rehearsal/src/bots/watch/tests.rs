@@ -95,6 +95,19 @@ fn the_networks_transit_is_reported_but_takes_no_input_out_of_its_window() {
 }
 
 #[test]
+fn an_input_that_is_accepted_a_millisecond_late_by_every_gates_clock_is_counted() {
+    for (behind_ms, sent_ms, count) in [(0, 300, 0), (0, 301, 1), (4, 304, 0), (4, 305, 1)] {
+        let record = watched(|[one, _]| {
+            one.1.transits.measure(0, [10, 10, 10, 10].map(at));
+            one.1.transits.measure(1, [10, 10 - behind_ms, 10 - behind_ms, 10].map(at));
+            let input = send(one, sent_ms);
+            one.0.input_tracker.answer(at(320), input, Answer::Accepted(Tick(100)), &mut one.1);
+        });
+        assert_eq!(record.total(|_, _| true).all_inputs().accepted_past_window, count);
+    }
+}
+
+#[test]
 fn an_input_is_counted_once_and_timed_from_its_arrival() {
     let record = watched(|[one, _]| {
         let [accepted, refused, _] = [60, 301, 70].map(|millis| send(one, millis));

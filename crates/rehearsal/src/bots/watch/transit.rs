@@ -3,7 +3,7 @@
 //! A player's link is the delay that the bots emulate and then the real network. An input that goes onto the socket in the last
 //! instant of its window has not been delivered in it, if the gate is a millisecond away or the bots' clock is that much behind.
 //! Both are measured as NTP does, from players' pings. The venue's clock is taken from the median gate, so that one gate whose
-//! clock is wrong is not excused by it. The guards allow for none of this: it is only reported beside them.
+//! clock is wrong is not excused by it. The guards on accepting inputs allow for none of this: it is only reported beside them.
 
 use std::time::Duration;
 
@@ -35,6 +35,8 @@ struct Path {
     least: Option<[i64; 2]>,
     /// Half their sum, in the last period that had any.
     transit: i64,
+    /// The least way down in that period. The gate's clock was no further behind the bots'.
+    down: Option<i64>,
 }
 
 impl Transits {
@@ -72,12 +74,19 @@ impl Transits {
         for path in &mut self.paths {
             let Some([up, down]) = path.least.take() else { continue };
             path.transit = ((up + down) / 2).clamp(0, MOST_MICROS);
+            path.down = Some(down);
             offsets.push((down - up) / 2);
         }
         offsets.sort_unstable();
         // Of two in the middle, the one that excuses less.
         self.ahead =
             offsets.get(offsets.len() / 2).map_or(self.ahead, |it| *it.clamp(&-MOST_MICROS, &MOST_MICROS));
+    }
+
+    /// The least that any gate's clock can have read at that moment. No pong arrives before it is sent.
+    pub fn on_the_slowest_clock(&self, now: Time) -> Time {
+        let downs = self.paths.iter().flat_map(|path| [path.down, path.least.map(|[_, down]| down)]);
+        Time(now.0.saturating_add_signed(-downs.flatten().max().unwrap_or(0)))
     }
 
     pub fn delivered(&self, now: Time, gate: u16) -> Time {

@@ -112,3 +112,16 @@ fn nor_has_one_that_is_held_up_after_the_script() {
         assert_eq!([violations.count(4), violations.count(6)], [0, breaches]);
     }
 }
+
+#[test]
+fn a_slow_spell_waives_nothing_about_an_intent_and_a_fault_only_its_2_s() {
+    for (fault_at_s, is_missed) in [(None, true), (Some(2.5), true), (Some(3.5), false)] {
+        let mut show = Show::flawless();
+        show.evidence.record.lives[7].silences = silence(time(3.0), 9.0, true);
+        match fault_at_s {
+            Some(at_s) => show.strike(crate::scenario::Harm::Kill, &[super::show::replica(0)], at_s, 8.0),
+            None => show.hold_up(&super::show::GATES, 4.0, 4.3),
+        }
+        assert_eq!(super::waivers::misses(&show, "intents that ended"), is_missed, "{fault_at_s:?}");
+    }
+}

@@ -2,12 +2,12 @@
 
 use quayside_cluster::{Address, Event};
 use quayside_wire::PlayerId;
-use quayside_world::Tick;
+use quayside_world::{Body, BodyId, Tick};
 
 use super::assert_breaks;
 use super::show::{DIRECTOR, GATES, SIMS, Show, replica, time};
 use crate::manifest::Stop;
-use crate::record::{Outage, Samples, Second, Stamps};
+use crate::record::{Outage, SampledFrame, Samples, Second, Stamps, ViewSample};
 use crate::report::Verdict;
 use crate::scenario::Harm;
 
@@ -220,4 +220,51 @@ fn a_stop_excuses_no_catching_up() {
         show.evidence.record.outages.push(outage);
         assert_eq!(passes(&show), is_kept, "final at {final_s} s, and back at {back_s} s");
     }
+}
+
+pub fn misses(show: &Show, guard: &str) -> bool {
+    let report = show.check();
+    report.guards.iter().any(|it| it.name.starts_with(guard) && it.verdict == Some(Verdict::Fail))
+}
+
+#[test]
+fn a_bad_line_waives_nothing_about_playing_again() {
+    let mut show = Show::flawless();
+    let (player, from, playing_again) = (PlayerId(1), time(3.0), Some(time(5.1)));
+    let outage = Outage { player, scripted: true, from, playing_again, was_long: false, on_a_bad_line: true };
+    show.evidence.record.outages.push(outage);
+    assert!(misses(&show, "playing again"));
+}
+
+#[test]
+fn one_input_that_is_accepted_past_its_window_fails_a_run() {
+    assert!(misses(
+        &missing(5.0, |it| (it.inputs[6].sent, it.inputs[6].accepted_past_window) = (1, 1)),
+        "inputs accepted past"
+    ));
+}
+
+#[test]
+fn a_final_scene_may_lack_none_of_the_30_nearest() {
+    // Body 4 stands beside body 2.
+    for (absent, is_missed) in [(99, false), (4, true)] {
+        let (mut show, all) = (Show::flawless(), Vec::from_iter((0..40).map(BodyId)));
+        let frame = |tick| SampledFrame { tick: Tick(tick), provisional: all.clone(), fin: all.clone() };
+        let mut frames = Vec::from_iter((150..156).map(frame));
+        frames[0].fin.retain(|body| body.0 != absent);
+        show.evidence.record.view_samples.push(ViewSample { body: BodyId(2), is_owed_farther: true, frames });
+        assert_eq!((misses(&show, "of the 30 nearest"), passes(&show)), (is_missed, !is_missed));
+    }
+}
+
+#[test]
+fn the_size_of_bodies_is_that_of_the_replay() {
+    let radius_cm = |id| 100.0 * quayside_world::metres(Body::grown(BodyId(id), Default::default()).radius());
+    let expected = ((0..40).map(|id| radius_cm(id).powi(2)).sum::<f64>() / 40.0).sqrt();
+    let guards = Show::flawless().check().guards;
+    let judged = guards.iter().find(|it| it.name.starts_with("radius")).and_then(|it| it.judged);
+    assert!(
+        judged.is_some_and(|it| (expected - 0.2..expected + 1e-6).contains(&it)),
+        "{judged:?}, {expected}"
+    );
 }

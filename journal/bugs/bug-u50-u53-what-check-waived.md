@@ -15,6 +15,7 @@
 | 95% of the provisional nearest and of the next 200 were enough | 99%. A state that never comes is one that is too old, and that is promised at p99 | |
 | The size of bodies was not checked | It is, from a second after each has landed | `the_size_of_bodies_is_that_of_the_replay` |
 | Islands were judged by the fourth reading of their guard | By the first too | See below |
+| A run passed with its checkpoints damaged or gone, or with no events of the directors or of a shard. An independent test of the operator's tools found that | It is void | `a_run_whose_evidence_is_missing_or_damaged_does_not_pass` |
 | One simulated test held a budget of 100 kbit to 102 | To 100, and it passes | `long_cues_reach_far_players_on_thin_lines_in_time_though_their_gate_dies_pauses_or_drains` |
 
 The first two are guards, and not breaches of P3 and P6, because a starved computer can cause them. Either fails a run. The tests on real processes assert only that no promise of safety is breached.

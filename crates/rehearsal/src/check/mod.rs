@@ -12,6 +12,7 @@ mod doors;
 mod exercised;
 mod faults;
 mod finality;
+mod gaps;
 mod guards;
 mod inputs;
 mod islands;

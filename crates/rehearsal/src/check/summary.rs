@@ -87,7 +87,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         series: series(evidence, &walk, &passages),
         violations,
     };
-    (report.verdict, report.reasons) = decide(evidence, &report);
+    (report.verdict, report.reasons) = decide(evidence, &walk, &report);
     report
 }
 
@@ -117,9 +117,10 @@ fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Tro
 }
 
 /// A wrong answer fails a run even if it is void. Slowness does not, as the rehearsal may be to blame.
-fn decide(evidence: &Evidence, report: &Report) -> (Verdict, Vec<String>) {
+fn decide(evidence: &Evidence, walk: &Walk, report: &Report) -> (Verdict, Vec<String>) {
     let mut reasons = Vec::from_iter(evidence.manifest.mishaps.iter().cloned().chain(fell_behind(evidence)));
     reasons.extend(evidence.record.census.differences());
+    reasons.extend(super::gaps::in_the_evidence(evidence, walk));
     for strike in evidence.manifest.strikes.iter().filter(|strike| strike.struck.is_none()) {
         let (harm, target) = (strike.fault.harm.name(), strike.fault.target.name());
         reasons.push(format!("the {harm} of {target} that was due at {:.1?} never struck", strike.due));

@@ -132,6 +132,7 @@ impl Remains {
             );
         }
         let Some(cluster_state) = &state.cluster_state else { return };
+        state.leaving.iter().for_each(|&body| self.legacy.answered.open(body));
         self.lineage = cluster_state.lineage;
         (self.rules, self.kept, self.archived) =
             (cluster_state.rules, cluster_state.kept.tick, (cluster_state.archived, cluster_state.head));

@@ -18,6 +18,10 @@ pub const MOST_PAGES: usize = 256;
 
 /// No gate lets a player make more inputs than this in the minute for which answers are promised.
 const MOST_IN_A_MINUTE: usize = 60 * 60 + 300;
+/// With as many again that can only be refused. An answer that so many have followed is forgotten whatever the shard's age,
+/// which stands still in a switch or an outage. So a player who counts up never fills their window.
+const MOST_ANSWERS: usize = 2 * MOST_IN_A_MINUTE;
+const _: () = assert!(MOST_ANSWERS / (PAGE_NUMBERS as usize) + 8 < MOST_PAGES);
 
 const UNANSWERED: u16 = 0;
 const REFUSALS: [Refusal; 3] = [Refusal::Late, Refusal::Early, Refusal::Absent];
@@ -84,19 +88,26 @@ impl AnswerWindow {
     /// minute's worth have followed. Otherwise switches in a row would fill the window, and its player would get no answer.
     pub fn handed_on(&self) -> AnswerWindow {
         let mut window = self.clone();
-        if self.pages.len() * PAGE_NUMBERS as usize > MOST_IN_A_MINUTE {
-            let mut later = 0;
-            let last_stale = self.pages.iter().rposition(|page| {
-                let is_stale = later >= MOST_IN_A_MINUTE;
-                later += page.codes.iter().filter(|&&code| code != UNANSWERED).count();
-                is_stale
-            });
-            if let Some(at) = last_stale {
-                window.floor = self.floor.max(InputNumber((self.pages[at].key + 1) * PAGE_NUMBERS - 1));
-                window.pages.drain(..=at);
-            }
-        }
+        window.keep_latest(MOST_IN_A_MINUTE);
         window
+    }
+
+    /// Forgets the pages that at least so many answers have followed. The new floor depends only on the pages above it, so
+    /// a replica that has started from a snapshot gets the same.
+    fn keep_latest(&mut self, answers: usize) {
+        if self.pages.len() * PAGE_NUMBERS as usize <= answers {
+            return;
+        }
+        let mut later = 0;
+        let last_stale = self.pages.iter().rposition(|page| {
+            let is_stale = later >= answers;
+            later += page.codes.iter().filter(|&&code| code != UNANSWERED).count();
+            is_stale
+        });
+        if let Some(at) = last_stale {
+            self.floor = self.floor.max(InputNumber((self.pages[at].key + 1) * PAGE_NUMBERS - 1));
+            self.pages.drain(..=at);
+        }
     }
 
     /// The same answers, as if a shard had given them all as it opened.
@@ -184,6 +195,9 @@ impl AnswerWindow {
         let slot = &mut page.codes[(number.0 % PAGE_NUMBERS) as usize];
         assert_eq!(*slot, UNANSWERED, "one input was answered twice");
         *slot = code;
+        if number.0 / PAGE_NUMBERS > self.highest.0 / PAGE_NUMBERS {
+            self.keep_latest(MOST_ANSWERS);
+        }
         self.highest = self.highest.max(number);
     }
 
@@ -220,6 +234,27 @@ mod tests {
             let mut amended = earlier.made_new();
             amended.amend(&later.since(&earlier));
             assert_eq!(format!("{amended:?}"), format!("{:?}", later.made_new()), "seed {seed}");
+        }
+    }
+
+    /// Or one leader would accept an input that the last had called too old.
+    #[test]
+    fn a_full_window_has_the_same_floor_on_a_replica_that_has_started_from_a_snapshot() {
+        for seed in 0..10 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let (mut windows, restart) = ([(); 2].map(|()| AnswerWindow::default()), rng.u32(..12_000));
+            for step in 0..24_000 {
+                if step == restart {
+                    let highest = windows[0].highest;
+                    windows[0].forget(Age(0), highest);
+                    windows[1] = AnswerWindow { highest, floor: highest, ..AnswerWindow::default() };
+                }
+                let number = InputNumber((windows[0].highest.0 + 3).saturating_sub(rng.u32(..5)));
+                if windows[0].answer(number).is_none() {
+                    windows.iter_mut().for_each(|it| it.refuse(number, Refusal::Late, Default::default()));
+                }
+                assert_eq!(windows[0].floor, windows[1].floor, "seed {seed}");
+            }
         }
     }
 

@@ -20,6 +20,7 @@ mod succession;
 mod tests;
 mod uncommitted;
 mod waits;
+mod words;
 
 use std::time::Duration;
 
@@ -463,7 +464,7 @@ impl Machine for Shard {
         for gate in self.uncommitted.iter().flat_map(Uncommitted::gates) {
             out.send(gate, NotLeader { leader: None });
         }
-        self.uncommitted = leads.then(|| Uncommitted::new(self.state.sealed));
+        self.uncommitted = leads.then(|| Uncommitted::new(&self.state));
         (self.waits, self.next_progress) = Default::default();
     }
 

@@ -193,6 +193,11 @@ impl ShardState {
         lapsed > acted
     }
 
+    /// Those that are accepted for ticks that are not yet sealed.
+    pub fn open_inputs(&self) -> impl Iterator<Item = (Tick, Input)> {
+        self.recent.around(self.sealed.next(), Tick(u64::MAX)).filter(|&(tick, _)| tick > self.sealed)
+    }
+
     /// A body with no account has sent nothing yet, or left so long ago that its answers are forgotten.
     pub fn answer_to_stranger(&self, body: BodyId, number: InputNumber) -> Option<Answer> {
         (number.0 == 0 || self.closed.contains(body)).then_some(Answer::TooOldToTell)

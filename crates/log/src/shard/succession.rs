@@ -87,6 +87,12 @@ impl Answered {
         }
     }
 
+    /// For a body that goes with the generation. With no account it would seem to have left so long ago that its answers
+    /// are forgotten, though it has had none.
+    pub(crate) fn open(&mut self, body: BodyId) {
+        self.windows.entry(body).or_default();
+    }
+
     /// Any number up to this one may have had an answer that is lost.
     pub fn doubt_through(&mut self, body: BodyId, number: InputNumber) {
         let window = self.windows.entry(body).or_default();

@@ -530,3 +530,72 @@ fn a_first_session_is_told_which_of_its_numbers_are_a_later_ones() {
     let told = Message::Answers(Answers { disowned: vec![(body, number)], ..Answers::default() });
     assert!(out.messages.iter().any(|(_, message)| *message == told));
 }
+
+impl Search {
+    fn send(&mut self, body: u32, number: u32, tick: u64, intent: Intent) {
+        let input = Input { body: BodyId(body), number: InputNumber(number), intent };
+        self.sent_by.entry((input.body, input.number)).or_default().push(Epoch(0));
+        let submitted = Submitted { tick: Tick(tick), input, epoch: Epoch(0), objection: None, and_next: 0 };
+        self.tell(Submit { inputs: vec![submitted] }.into());
+    }
+
+    /// Commits what has been decided, and gives the numbers of all inputs that were ever refused.
+    fn refused(&mut self) -> Vec<u32> {
+        self.propose(0, 0);
+        self.commit();
+        assert_eq!(self.answers.len(), self.sent_by.len(), "an input has no answer");
+        let refused = self.answers.iter().filter(|(_, (answer, _))| matches!(answer, Answer::Refused(_)));
+        refused.map(|((_, number), _)| number.0).collect()
+    }
+}
+
+/// A session that has taken a body over cannot know in which ticks the last one has words.
+#[test]
+fn a_second_word_for_one_tick_is_refused_also_by_the_next_leader() {
+    let (mut search, word) = (Search::new(0), Intent::saying(7));
+    search.send(2, 1, 20, word);
+    search.send(2, 2, 20, word);
+    search.send(2, 3, 20, Intent::default());
+    search.send(4, 1, 20, word);
+    assert_eq!(search.refused(), [2]);
+    search.send(2, 4, 20, word);
+    assert_eq!(search.refused(), [2, 4]);
+
+    search.elect();
+    search.send(2, 5, 20, word);
+    search.send(2, 6, 21, word);
+    search.send(2, 1, 20, word);
+    assert_eq!(search.refused(), [2, 4, 5]);
+}
+
+/// Neither a switch nor the start of an outage makes the shard any older.
+#[test]
+fn a_player_who_acts_in_every_frame_has_every_answer_after_a_switch_and_then_an_outage() {
+    const BODY: BodyId = BodyId(2);
+    let (mut shard, consensus, mut last) = (start(), idle_consensus(), 4_200);
+    let mut before = answer_window::AnswerWindow::default();
+    (1..=last).for_each(|it| before.refuse(InputNumber(it), Refusal::Late, Default::default()));
+    let opening = Batch { inherited: vec![(BODY, before.handed_on())], ..Batch::default() };
+    shard.apply(&Entry { index: 1, term: 1, data: encode(&opening).into() }, &mut Outbox::default());
+    shard.set_leading(true, &mut Outbox::default());
+    for frame in 2..90 * TICKS_PER_SECOND {
+        let (now, out) = (Time(1 << 50) + TICK * frame as u32, &mut Outbox::default());
+        let tick = shard.state.sealed + u64::from(!(10..18).contains(&(frame / TICKS_PER_SECOND)));
+        let inputs = [last + 1, last + 2].map(|number| {
+            let input = Input { body: BODY, number: InputNumber(number), intent: Intent::default() };
+            Submitted { tick, input, epoch: Epoch(0), objection: None, and_next: 0 }
+        });
+        last += 2;
+        shard.handle(now, Address::Gate(GateId(0)), Submit { inputs: inputs.into() }.into(), &consensus, out);
+        shard.answer_intake(now, out);
+        let mut entry = None;
+        shard.uncommitted.as_mut().unwrap().propose(now, tick, 0, |batch| {
+            entry.insert(Entry { index: frame, term: 1, data: encode(batch).into() }).index
+        });
+        shard.apply(&entry.unwrap(), out);
+
+        let answer = |number| shard.state.account(BODY).unwrap().answer_window.answer(InputNumber(number));
+        assert!(answer(last).is_some(), "no answer after {} s", frame / TICKS_PER_SECOND);
+        assert_ne!(answer(last - 60 * 60), Some(Answer::TooOldToTell));
+    }
+}

@@ -14,6 +14,7 @@ use super::accounts::Account;
 use super::batch::Batch;
 use super::held::LateCopies;
 use super::state::ShardState;
+use super::words::Words;
 use crate::Job;
 
 /// A table that grew past this during a stall is shrunk again, so that it fits the processor's cache.
@@ -52,6 +53,8 @@ pub struct Uncommitted {
     /// The fences that are on their way.
     fencing: BTreeMap<BodyId, Epoch>,
     lapsing: BTreeSet<BodyId>,
+    /// The committed ones too.
+    words: Words,
     pub held: LateCopies,
     /// By tick, from the first that is open.
     accepted: Vec<Vec<Input>>,
@@ -62,9 +65,9 @@ pub struct Uncommitted {
 }
 
 impl Uncommitted {
-    pub fn new(sealed: Tick) -> Uncommitted {
+    pub fn new(state: &ShardState) -> Uncommitted {
         Uncommitted {
-            sealed,
+            sealed: state.sealed,
             decided: FxHashMap::default(),
             runs: FxHashMap::default(),
             new_pages: FxHashMap::default(),
@@ -72,6 +75,7 @@ impl Uncommitted {
             closing: BTreeSet::new(),
             fencing: BTreeMap::new(),
             lapsing: BTreeSet::new(),
+            words: Words::among(state.open_inputs()),
             held: LateCopies::default(),
             accepted: vec![Vec::new(); MOST_TICKS_AHEAD as usize],
             draft: Batch::default(),
@@ -99,16 +103,18 @@ impl Uncommitted {
             }
             None if !self.make_room(input, account) => None,
             None => {
-                let answer = match self.refusal(tick, input.body, objection, account) {
-                    Some(refusal) => {
-                        self.draft.refused.push((input.body, input.number, refusal));
-                        Answer::Refused(refusal)
-                    }
-                    None => {
-                        self.accepted[tick.since(self.sealed.next()) as usize].push(input);
-                        Answer::Accepted(tick)
-                    }
-                };
+                let refusal = self.refusal(tick, input.body, objection, account);
+                let answer =
+                    match refusal.or_else(|| (!self.words.admit(tick, input)).then_some(Refusal::Early)) {
+                        Some(refusal) => {
+                            self.draft.refused.push((input.body, input.number, refusal));
+                            Answer::Refused(refusal)
+                        }
+                        None => {
+                            self.accepted[tick.since(self.sealed.next()) as usize].push(input);
+                            Answer::Accepted(tick)
+                        }
+                    };
                 self.decided.insert(key, (gate, answer));
                 Some(answer)
             }
@@ -282,6 +288,7 @@ impl Uncommitted {
         // Copied, so that each list keeps its room and need not grow again.
         let accepted = ticks.map(|(tick, inputs)| (tick, inputs.drain(..).collect())).collect();
         self.sealed = self.sealed.max(sealed);
+        self.words.forget_through(self.sealed);
         let batch = Batch { accepted, sealed: self.sealed, waited, ..std::mem::take(&mut self.draft) };
         self.proposed.push_back((propose(&batch), now, std::mem::take(&mut self.replies)));
     }

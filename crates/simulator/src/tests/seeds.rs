@@ -71,7 +71,6 @@ fn a_body_that_is_taken_out_around_a_change_is_gone() {
 }
 
 #[test]
-#[should_panic(expected = "was forgotten within a minute")]
 fn an_answer_is_remembered_through_a_change_and_a_stewards_calls() {
     keep_their_promises([2007874].into_iter().map(Script::mixed));
 }

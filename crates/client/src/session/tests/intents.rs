@@ -1,6 +1,6 @@
 //! The latest intent holds, whatever became of the input that carried it.
 
-use quayside_wire::{Answer, Reason, Schedule, SessionId};
+use quayside_wire::{Answer, Reason, Schedule};
 use quayside_world::{InputNumber, Intent, Tick};
 
 use super::stage::{Ailment, Link, Stage, ms};
@@ -156,19 +156,4 @@ fn no_word_is_stamped_for_an_accepted_ones_tick_when_the_schedule_has_gone_back(
 fn nor_when_many_are_said_at_once() {
     let mut stage = walking();
     assert_no_two_words_share_a_tick(Vec::from_iter((0..100).map(|_| say(&mut stage))));
-}
-
-#[test]
-#[should_panic(expected = "the last session has a word in that tick")]
-fn nor_for_that_of_a_word_of_the_last_session() {
-    let mut stage = Stage::joined(1, Link { delay_ms: 20, ..Link::default() });
-    stage.play(seconds(1), 0);
-    let burst = Vec::from_iter((0..25).map(|_| say(&mut stage)));
-    stage.play(ms(100), 0);
-    assert!(burst.iter().all(|&tick| stage.logged.values().any(|it| *it == Answer::Accepted(tick))));
-
-    stage.drop_line();
-    *stage.session = Session::new("ticket", SessionId(2));
-    stage.play(ms(300), 0);
-    assert!(!burst.contains(&say(&mut stage)), "the last session has a word in that tick");
 }

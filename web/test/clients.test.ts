@@ -67,6 +67,19 @@ test("a performer's cue reaches a fan, who can look them up and follow them, but
   await Promise.all([singer.leave(), fan.leave()]);
 });
 
+test("a performer whose ticket is renewed as a fan's is shown out, though their gate is sound", async () => {
+  const [key, admission] = [readFileSync(join(demo.folder, "keys/tickets.key"), "utf8"), await demo.admit(0)];
+  const singer = await Client.join({
+    ...admission,
+    ticket: issueTicket(key, 81n, "west", { role: "performer" }),
+  });
+  singer.admission = { ...admission, ticket: issueTicket(key, 81n, "west") };
+  expect((await singer.next("ended")).reason).toBe("ShownOut");
+  const fan = await Client.join(singer.admission);
+  await expect(fan.cue({ topic: "solo" })).rejects.toThrow("Only a performer");
+  await fan.leave();
+});
+
 test("a forged ticket is refused with a sentence that says what to do", async () => {
   const [admission, other] = [await demo.admit(3), await demo.admit(4)];
   const ticket = admission.ticket.replace(/[^.]+$/, other.ticket.split(".")[2]!);

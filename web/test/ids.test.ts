@@ -46,6 +46,18 @@ test("friends are followed by id or by number, also before they come, and the la
   await eventually(() => told).toEqual([[7n]]);
 });
 
+test("text that may be an id or a number finds the friend either way, and a bigint is only a number", async () => {
+  const [id, fan] = ["17300000000000000005", await enter(ticketFor("9"))];
+  fan.follow([id]);
+  expect((await fan.next("following")).friends).toEqual([{ player: BigInt(id), body: 0 }]);
+  const hasCome = fan.next("following");
+  const [{ body }, player] = [await enter(ticketFor(id)), await fan.numberOf(id)];
+  expect((await hasCome).friends).toEqual([{ player, body }]);
+
+  fan.follow([id, String(player), BigInt(id)]);
+  expect((await fan.next("following")).friends.map((it) => it.body)).toEqual([body, body, 0]);
+});
+
 test.each(["..", "<b>a/b?c=d&e+f%41</b>", "x".repeat(255)])(
   "the console finds, bans and unbans id %#",
   async (id) => {

@@ -59,6 +59,18 @@ impl Ticket {
         Token::split(token).ok()?.unverified_claims().ok()?.date("exp").ok()?
     }
 
+    /// Likewise the role that it says.
+    pub fn role_of(token: &str) -> Option<PlayerRole> {
+        let role = Token::split(token).ok()?.unverified_claims().ok()?.text("role").ok()?;
+        role.map_or(Some(PlayerRole::default()), |role| role.parse().ok())
+    }
+
+    /// Whom `beside` may mean. It is the first of them who is inside. Fans know each other by number, so digits are first
+    /// taken for that, and then for the id of a player who has another.
+    pub fn friends(&self) -> [Option<PlayerId>; 2] {
+        [self.beside_login.as_ref().and_then(LoginId::as_number), self.beside]
+    }
+
     /// As much of a ticket as a gate needs. One that is too long still is, but now fits a datagram, and so is told that.
     pub fn clip(token: &str) -> &str {
         let token = token.trim();
@@ -278,19 +290,16 @@ impl TicketChecker {
             (Some(ours), Some(Audience::Many(many))) if many.contains(ours) => {}
             _ => return Err(BadTicket::OtherAudience),
         }
-        let (player, login) = Numbering::identify(self.numbering, id).ok_or(BadTicket::NoNumbering)?;
-        let friend = claims.id("beside")?;
-        // Fans know each other by number, so here digits always mean that.
-        let number_of = |id: &LoginId| {
-            id.as_number().or_else(|| Some(self.numbering?.number_of(id))).ok_or(BadTicket::NoNumbering)
-        };
+        let identify = |id| Numbering::identify(self.numbering, id).ok_or(BadTicket::NoNumbering);
+        let (player, login) = identify(id)?;
+        let (beside, beside_login) = claims.id("beside")?.map(identify).transpose()?.unzip();
         Ok(Ticket {
             player,
             area: claims.get::<AreaClaim>("area", "a zone's name, or [x0, y0, x1, y1] in metres")?.into(),
             expires,
             profile: Profile { login, ..profile_in(&claims)? },
-            beside: friend.as_ref().map(number_of).transpose()?,
-            beside_login: friend.filter(|id| id.as_number().is_none()),
+            beside,
+            beside_login: beside_login.flatten(),
             beside_anywhere: claims.flag("beside_anywhere")? == Some(true),
             restyle: claims.flag("restyle")? == Some(true),
             priority: claims.get("priority", "a whole number from 0 to 255")?.unwrap_or(0),

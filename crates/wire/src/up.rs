@@ -169,6 +169,32 @@ pub struct Stamped {
 
 fields! { Stamped { number, tick, intent } }
 
+impl Stamped {
+    /// In a stamp's top two bits, which no tick reaches.
+    const OUTDATED: u64 = 0b10 << 62;
+
+    /// As it is sent again once a new schedule has put its tick off. It then gets the answer that an earlier copy had, or is late.
+    pub fn outdated(self) -> Stamped {
+        Stamped { tick: Tick(self.tick.0 | Stamped::OUTDATED), ..self }
+    }
+
+    /// The stamp to judge its window by.
+    #[inline]
+    pub fn judged_tick(self) -> Tick {
+        if self.is_outdated() { Tick(0) } else { self.tick }
+    }
+
+    /// The stamp that it was made with.
+    pub fn first_tick(self) -> Tick {
+        if self.is_outdated() { Tick(self.tick.0 ^ Stamped::OUTDATED) } else { self.tick }
+    }
+
+    #[inline]
+    fn is_outdated(self) -> bool {
+        self.tick.0 >> 62 == Stamped::OUTDATED >> 62
+    }
+}
+
 impl Field for SessionId {
     fn put(&self, out: &mut Vec<u8>) {
         self.0.put(out);

@@ -1,3 +1,5 @@
+import { expiryOf } from "./wire/ticket.js";
+
 /** What an operator's login service gives a player. */
 export interface Admission {
   ticket: string;
@@ -98,15 +100,5 @@ export class Renewal {
   /** A gate has taken the ticket, whether or not it had room. */
   onAccepted(): void {
     [this.#tries, this.#refusals, this.#refusedAt, this.#isAccepted] = [0, 0, undefined, true];
-  }
-}
-
-/** In milliseconds since 1970, or never if the ticket cannot be read. */
-function expiryOf(ticket: string): number {
-  try {
-    const claims = JSON.parse(atob(ticket.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/")));
-    return claims.exp * 1000 || Infinity;
-  } catch {
-    return Infinity;
   }
 }

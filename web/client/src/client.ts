@@ -10,7 +10,7 @@ import type { QueuePlace } from "./session/queueing.js";
 import { type Event, Session } from "./session/session.js";
 import { MS } from "./session/units.js";
 import { type ConnectionRole, Switchboard } from "./switchboard.js";
-import { finite, playerId, playerNumberOrId, rounded, text, whole } from "./wire/arguments.js";
+import { finite, playerId, readingsOfPlayer, rounded, text, whole } from "./wire/arguments.js";
 import { attempt } from "./wire/bytes.js";
 import { type Answer, decode, type Finding } from "./wire/down.js";
 import { intentOf, type Wish } from "./wire/intent.js";
@@ -384,9 +384,11 @@ export class Client {
    * `following` tells their numbers and bodies, in the same order.
    */
   follow(players: (bigint | number | string)[]): void {
-    const friends = players.map(playerNumberOrId);
+    const friends = players.map(readingsOfPlayer);
     if (friends.length > MAX_FRIENDS) throw new RangeError("Follow at most eight friends.");
-    const numbers = friends.map((it) => (typeof it === "string" ? this.#numberOf(it) : Promise.resolve(it)));
+    const numberOf = (it: bigint | string) =>
+      typeof it === "string" ? this.#numberOf(it) : Promise.resolve(it);
+    const numbers = friends.map((readings) => Promise.all(readings.map(numberOf)));
     const call = ++this.#follows;
     // A look-up fails only if the client has closed.
     Promise.all(numbers).then(
@@ -395,7 +397,7 @@ export class Client {
     );
   }
 
-  /** Waits for every answer, takes the body out of the venue, and closes. */
+  /** Waits for every answer, takes the body out of the venue, and closes. Fails as `Unreachable` after 90 s with no reply. */
   async leave(): Promise<void> {
     // Once a hello has left, there may be a body that the client has yet to hear of.
     const isOutside = this.#closedBy || !this.#hasReachedGate || this.#rejoinsAt < Infinity;
@@ -420,7 +422,9 @@ export class Client {
       this.#asksForBodyUntil = session.leaveQueue(micros()) ? now + GIVE_UP_AFTER_MS : now;
     if (now >= this.#asksForBodyUntil) return this.close();
     if (this.#renewal.isHopeless(now, this.#isLeaving)) return this.#giveUp();
-    session.ticket = this.admission.ticket;
+    const [expired] = session.expire(micros());
+    if (expired) return this.#handle(expired);
+    session.renewTicket(this.admission.ticket);
     if (now >= this.#rejoinsAt) (session.join(micros()), (this.#rejoinsAt = Infinity));
     if (this.#isLeaving) session.leave(micros());
     if (session.standby.wantsNewTicket) this.#renewal.onUnreachable(now);
@@ -520,6 +524,7 @@ export class Client {
       return this.#stepOut(Infinity);
     }
     if (event.kind === "ended" && this.#asksForBodyUntil < Infinity) return this.close();
+    if (event.kind === "ended" && event.reason === "Idle") return this.#end("Unreachable");
     // First, so that a subscriber who leaves is known to be outside.
     if (event.kind === "turnedAway") this.#stepOut(performance.now() + event.retryMs);
     this.#publish(event);

@@ -29,12 +29,16 @@ function call(session: Session, now: number, verb: string, [role = "", ...rest]:
       return stamp(session.actAgain(now));
     case "giveCue":
       return `${session.giveCue({ tick: 0, lasts: 0, elapsed: 0, topic: "song", data: "x".repeat(Number(role)) })}`;
+    case "renewTicket":
+      return session.renewTicket(role);
+    case "expire":
+      return session.expire(now).map(name).join(" ");
     case "setBudget":
       return session.viewing.setBudget(Number(role));
     case "askWho":
       return void session.who.ask(Number(role));
     case "follow":
-      return void session.who.follow(Array.from({ length: Number(role) }, (_, nth) => BigInt(nth)));
+      return void session.who.follow(Array.from({ length: Number(role) }, (_, nth) => [BigInt(nth)]));
     case "connection_action":
       return session.connectionAction(now)?.replace(/^./, (it) => it.toUpperCase());
     case "transmit": {

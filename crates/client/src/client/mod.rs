@@ -354,7 +354,7 @@ impl Client {
         Ok(())
     }
 
-    /// Takes the body out of the venue, once every input has its answer.
+    /// Takes the body out of the venue, once every input has its answer. Fails as [`Error::Unreachable`] after 90 s with no reply.
     pub async fn leave(mut self) -> Result<(), Error> {
         self.change(|shared| shared.is_leaving = true);
         loop {

@@ -82,7 +82,7 @@ struct Unanswered {
 impl Unanswered {
     /// An outdated one gets the answer that an earlier copy had. Otherwise it is late, whatever its stamp now seems.
     fn to_send(self) -> Stamped {
-        if self.is_outdated { Stamped { tick: Tick(0), ..self.input } } else { self.input }
+        if self.is_outdated { self.input.outdated() } else { self.input }
     }
 }
 
@@ -204,8 +204,8 @@ impl Inputs {
         if let Wanted::Unsent(intent) = self.wanted { intent.held() } else { self.last.intent.held() }
     }
 
-    /// The rules hear one word of a body in a tick, and a shard would accept a second all the same. If the first tick that is
-    /// free is too far ahead, the word is refused.
+    /// The rules hear one word of a body in a tick, and a shard refuses a second. If the first tick that is free is too far
+    /// ahead, the word is refused too.
     fn first_wordless(&self, from: Tick) -> Tick {
         let open = self.unanswered().filter(|it| it.intent.word() != 0).map(|it| it.tick);
         let taken = BTreeSet::from_iter(open.chain(self.word_ticks.range(from..).copied()));

@@ -4,8 +4,8 @@ use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
 use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::protocol::message::{Answers, SessionEnd, SessionReply};
 use quayside_cluster::{Address, Message};
-use quayside_wire::{Answer, PlayerId, Purpose, Seat, SessionId};
-use quayside_world::{BodyId, InputNumber};
+use quayside_wire::{Answer, PlayerId, Purpose, Refusal, Seat, SessionId, Stamped, Up};
+use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 use super::inputs::input;
 use super::rig::{Rig, ms};
@@ -80,14 +80,29 @@ fn of_two_that_had_one_body_each_gets_its_own_answer() {
     );
 }
 
+fn outdated(number: u32, tick: Tick) -> Up<'static> {
+    let input = Stamped { number: InputNumber(number), tick, intent: Intent::default() };
+    Up::Inputs { body: BodyId(1), inputs: vec![input.outdated()] }
+}
+
 #[test]
-#[should_panic(expected = "its own answer is withheld")]
-fn it_gets_its_own_answer_though_a_new_schedule_has_made_it_resend_with_no_stamp() {
+fn it_gets_its_own_answer_and_no_other_though_a_new_schedule_has_outdated_the_input() {
     let mut rig = with_a_lost_session();
-    let accepted = Answer::Accepted(rig.tick() - 100);
-    rig.answered.insert((BodyId(1), InputNumber(6)), accepted);
-    rig.say(9, Seat(0), input(1, 6, quayside_world::Tick(0)));
+    let tick = rig.tick() - 100;
+    for (number, accepted) in [(6, tick), (7, tick + 50)] {
+        rig.answered.insert((BodyId(1), InputNumber(number)), Answer::Accepted(accepted));
+        rig.say(9, Seat(0), outdated(number, tick));
+        rig.run(ms(100));
+    }
+    assert_eq!(rig.answers_on(9), [(6, Answer::Accepted(tick)), (7, Answer::TooOldToTell)]);
+}
+
+#[test]
+fn an_outdated_input_of_a_session_that_goes_on_is_late_though_its_tick_is_open() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let tick = rig.tick();
+    rig.say(1, Seat(0), outdated(1, tick));
     rig.run(ms(100));
-    assert_eq!(rig.answers_on(9).len(), 1);
-    assert!(rig.answers_on(9) == [(6, accepted)], "its own answer is withheld");
+    assert_eq!(rig.answers_on(1), [(1, Answer::Refused(Refusal::Late))]);
 }

@@ -85,6 +85,26 @@ fn each_id_is_a_player_of_its_own_whom_friends_follow_and_only_stewards_can_name
 }
 
 #[test]
+fn a_friend_whose_id_looks_like_a_number_is_found_by_either() {
+    const ID: &str = "17300000000000000005";
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 2);
+    run(async {
+        let (mut ada, her_body) = join(&up, ID, &[]).await.unwrap();
+        let number = ada.number_of(ID).await.unwrap().0.to_string();
+        let moved = command(&up, "operate", &["move", ID, "5", "150"]);
+        let moved = Tick(moved.split(' ').nth(1).unwrap().parse().unwrap());
+        let there = final_state(&mut ada, her_body, moved).await.place();
+        for (id, beside) in [("1", ID), ("2", &number)] {
+            let (mut friend, body) = join(&up, id, &["--beside", beside]).await.unwrap();
+            let here = final_state(&mut friend, body, Tick::OPENING).await.place();
+            assert!(metres(here.x - there.x).hypot(metres(here.y - there.y)) < 5.0, "{beside}: {here:?}");
+        }
+    });
+    up.stop(Signal::INT);
+}
+
+#[test]
 fn the_id_that_find_shows_bans_that_player() {
     let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
     let up = Up::start(top.path(), 2);

@@ -128,11 +128,11 @@ fn an_id_is_any_text_or_whole_number_and_means_the_same_player_in_beside() {
 }
 
 #[test]
-#[should_panic(expected = "it was taken for a number")]
 fn an_id_that_looks_like_a_hashed_number_means_the_same_player_in_beside() {
     let claims = r#"{"sub": "17300000000000000005", "beside": "17300000000000000005", "exp": 1900000000}"#;
     let ticket = read(r#"{"alg": "EdDSA"}"#, claims).unwrap();
     assert_eq!(ticket.beside, Some(ticket.player), "it was taken for a number");
+    assert_eq!(ticket.friends(), [PlayerId(17_300_000_000_000_000_005), ticket.player].map(Some));
 }
 
 #[test]

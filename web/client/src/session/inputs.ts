@@ -304,7 +304,7 @@ export class Inputs {
 
   #message(sent: Unanswered[]): Up[] {
     // An outdated one gets the answer that an earlier copy had. Otherwise it is late, whatever its stamp now seems.
-    const inputs = sent.map((it) => (it.isOutdated ? { ...it.input, tick: 0 } : it.input));
+    const inputs = sent.map((it) => (it.isOutdated ? { ...it.input, isOutdated: true } : it.input));
     return sent.length > 0 ? [{ kind: "Inputs", body: this.body, inputs }] : [];
   }
 }

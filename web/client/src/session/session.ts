@@ -5,6 +5,7 @@ import type { Intent } from "../wire/intent.js";
 import { type Board, saying } from "../wire/rules.js";
 import { startOf, type Terms, TICKS_PER_SECOND } from "../wire/time.js";
 import type { CueDraft, CueRefusal } from "../wire/show.js";
+import { roleOf } from "../wire/ticket.js";
 import { clipTicket, encode, type Input, type Purpose, type Up, VERSION } from "../wire/up.js";
 import type { Venue } from "../wire/venue.js";
 import { Clock, type Path } from "./clock.js";
@@ -41,6 +42,8 @@ const HELLO_EVERY = HURRIED_PING_EVERY;
 const KEEPALIVE_AFTER = 500 * MS;
 /** How long a session that the venue has ended goes on asking for its answers: as long as the log keeps them. */
 const SETTLE_WITHIN = 60_000 * MS;
+/** How long a leave waits for its next reply. A venue that has not heard of the player for so long shows the body out by itself. */
+const LEAVE_WITHIN = 90_000 * MS;
 /** A packet that is no fuller than this has room for a cue, and for questions about who is who. */
 const ROOM_FOR_THE_SHOW = 350;
 /** With more than these, a packet may have no room for one. */
@@ -145,6 +148,22 @@ export class Session {
       this.#tellsPartnerOfCues && this.#cues.hasNewsForPartner ? AT_ONCE : this.standby.call?.askDue;
     const packets = [this.#nextPacket, ask ?? NEVER, copies, this.#partnersKeepaliveDue, this.#nextToOldGate];
     return Math.min(...packets, ...connectionActions(this.#standing).map(([due]) => due));
+  }
+
+  /** One that the session cannot go on with is shown at once, on a new connection, so that the venue ends it. */
+  renewTicket(ticket: string): void {
+    if (ticket === this.ticket) return;
+    const [was, is] = [this.ticket, ticket].map(roleOf);
+    if (was && is && was !== is && !(was === "fan" && is === "performer")) this.disconnected();
+    this.ticket = ticket;
+  }
+
+  /** Ends a session that is on its way out, if the venue has been silent for too long. Only a leave ends as `Idle`. */
+  expire(now: number): Event[] {
+    const wish = this.#wish;
+    if (wish.to === "leave" && now >= wish.since + LEAVE_WITHIN)
+      return this.#goOut({ kind: "ended", reason: "Idle", why: "the leave has had no reply for 90 seconds" });
+    return wish.to === "settle" && now >= wish.until ? this.#goOut(wish.ended) : [];
   }
 
   /** Tries again, after being turned away, ended, or having left. A leave that has been sent cannot be taken back. */

@@ -35,7 +35,7 @@ export function playerId(id: string): string {
 }
 
 /** A number, or an id that spells none. A `number` above 2^53 has already been rounded to another player's. */
-export function playerNumberOrId(value: bigint | number | string): bigint | string {
+function playerNumberOrId(value: bigint | number | string): bigint | string {
   const isExact =
     typeof value === "string"
       ? /^(0|[1-9]\d{0,19})$/.test(value)
@@ -45,4 +45,10 @@ export function playerNumberOrId(value: bigint | number | string): bigint | stri
   throw new RangeError(
     `A player's number has 64 bits, and cannot be "${value}". Give a large one as a bigint or as text.`,
   );
+}
+
+/** Numbers that are made from ids have 20 digits and begin with 173. An id that is spelt so has another, so such text may mean either. */
+export function readingsOfPlayer(value: bigint | number | string): (bigint | string)[] {
+  const first = playerNumberOrId(value);
+  return typeof value === "string" && /^173\d{17}$/.test(value) ? [first, value] : [first];
 }

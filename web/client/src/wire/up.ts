@@ -12,6 +12,10 @@ export interface Input {
   intent: Intent;
 }
 
+/** An input as it is sent. It is outdated once a new schedule has put its tick off. */
+type Sent = Input & { isOutdated?: boolean };
+const OUTDATED = 1n << 63n;
+
 /** A hello that resumes its session never makes a body, and never takes one over. */
 export type Purpose =
   | { purpose: "Join" }
@@ -36,7 +40,7 @@ export type Up =
   | ShowUp
   | ({ kind: "Hello"; version: number; attempt: number; session: bigint; ticket: string } & Purpose)
   | { kind: "Ping"; echo: bigint }
-  | { kind: "Inputs"; body: number; inputs: Input[] }
+  | { kind: "Inputs"; body: number; inputs: Sent[] }
   | { kind: "Leave"; body: number }
   | { kind: "AskExact"; tick: number; body: number }
   | { kind: "AskVenue"; part: bigint }
@@ -125,7 +129,8 @@ function purpose(hello: Purpose): number[] {
   }
 }
 
-function input({ number, tick, intent }: Input): number[] {
+function input({ number, tick, intent, isOutdated }: Sent): number[] {
   const { heading, facing, pace, deeds } = intent;
-  return [...unsigned(4, number), ...unsigned(8, tick), heading, facing, pace, deeds];
+  const stamp = BigInt(tick) + (isOutdated ? OUTDATED : 0n);
+  return [...unsigned(4, number), ...unsigned(8, stamp), heading, facing, pace, deeds];
 }

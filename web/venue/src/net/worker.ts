@@ -27,7 +27,7 @@ onmessage = ({ data }: MessageEvent<ToWorker>) => {
         () => {},
       );
     case "follow":
-      return client?.follow(data.players);
+      return client?.follow(data.players.map(BigInt));
     case "cue":
       return client?.cue(data.draft).catch((why) => tell({ kind: "cueRefused", why: why.message }));
     case "camera":

@@ -2,6 +2,7 @@
 //! TypeScript session the same things at the same times, and it must say the same, to the byte and the microsecond.
 
 use quayside_wire::{Cue, CueDown, CueDraft, CueNumber, Down, PlayerId, Reason, Schedule, Seat, WhoDown};
+use quayside_world::PlayerRole::{Fan, Performer, Spectator};
 use quayside_world::{BodyId, Intent, Stance, Tick};
 
 use super::stage::{Ailment, Link, Stage, ms};
@@ -92,6 +93,22 @@ fn concert(stage: &mut Stage, keys: &mut Vec<u64>, rng: &mut fastrand::Rng) {
     );
 }
 
+/// Tickets for other roles, and then a way out on which no gate is heard.
+fn farewell(stage: &mut Stage, is_removed: bool) {
+    stage.session.call(stage.now, "join", Session::join);
+    for role in [Fan, Performer, Performer, Fan, Spectator] {
+        stage.renew_as(role);
+        stage.play(ms(2_000), 2);
+    }
+    stage.outage = true;
+    stage.act();
+    if is_removed {
+        stage.close(Reason::Removed);
+    }
+    stage.session.call(stage.now, "leave", Session::leave);
+    stage.play(ms(95_000), 0);
+}
+
 fn converse(seed: u64) -> String {
     let mut rng = fastrand::Rng::with_seed(seed);
     let loss = [0.0, 0.005, 0.1][rng.usize(..3)];
@@ -118,6 +135,9 @@ fn converse(seed: u64) -> String {
         }
         trouble(&mut stage, &mut rng);
     }
+    if seed % 10 == 2 {
+        farewell(&mut stage, seed % 20 == 2);
+    }
     stage.session.record.take().unwrap()
 }
 
@@ -131,6 +151,8 @@ fn are_recorded_for_the_typescript_session() {
         "left",
         "ended:Replaced",
         "ended:BadTicket",
+        "expire => ended:Idle",
+        "expire => ended:Removed",
         "false",
     ]) {
         assert!(record.contains(word), "no conversation has {word}");

@@ -4,7 +4,7 @@ use std::fmt::{self, Write};
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use quayside_wire::{Answer, CueDraft, PlayerId, Seat};
+use quayside_wire::{Answer, CueDraft, PlayerId, Reason, Seat};
 use quayside_world::{BodyId, Intent};
 
 use crate::{Acted, CannotAct, ConnectionAction, Event, Session};
@@ -50,6 +50,20 @@ impl Recorder {
         let said = given.map_or_else(|refusal| format!("{refusal:?}"), |key| key.to_string());
         self.note(now, format_args!("giveCue {bytes} => {said}"));
         given.ok()
+    }
+
+    pub fn renew_ticket(&mut self, now: Duration, ticket: &str) {
+        self.session.renew_ticket(ticket);
+        self.note(now, format_args!("renewTicket {ticket} =>"));
+    }
+
+    /// Gives the reason, if that ends the session.
+    pub fn expire(&mut self, now: Duration) -> Option<Reason> {
+        let mut last = None;
+        self.session.expire(now, |event| last = Some(event));
+        let Event::Ended { reason, .. } = last? else { return None };
+        self.note(now, format_args!("expire => ended:{reason:?}"));
+        Some(reason)
     }
 
     pub fn set_budget(&mut self, now: Duration, kbit: u16) {

@@ -5,10 +5,11 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use quayside_wire::{
-    Answer, Close, Down, Finding, FrameWriter, Missed, Partner, PartnerState, PlayerId, Pong, Purpose,
-    Reason, Refusal, Roles, Schedule, Seat, SessionId, Terms, Tier, Time, Up, Welcome, envelopes,
+    Answer, Area, Close, Down, Finding, FrameWriter, Missed, Partner, PartnerState, PlayerId, Pong, Purpose,
+    Reason, Refusal, Roles, Schedule, Seat, SessionId, Terms, Ticket, TicketIssuer, Tier, Time, Up, Welcome,
+    envelopes,
 };
-use quayside_world::{BodyId, InputNumber, Intent, Tick};
+use quayside_world::{BodyId, InputNumber, Intent, PlayerRole, Tick};
 
 use super::recorder::Recorder;
 use crate::{Acted, ConnectionAction, Event, Session};
@@ -216,6 +217,7 @@ impl Stage {
                 self.act();
             }
             self.acted.extend(self.session.act_again(self.now));
+            self.ended = self.session.expire(self.now).or(self.ended);
             self.drive_session();
         }
     }
@@ -264,6 +266,12 @@ impl Stage {
         self.roles = [None; 3];
         self.session.call(self.now, "disconnected", |it, _| it.disconnected());
         self.session.call(self.now, "standbyDisconnected", |it, _| it.standby_disconnected());
+    }
+
+    pub fn renew_as(&mut self, role: PlayerRole) {
+        let mut ticket = Ticket::new(PlayerId(1), Area::Anywhere, Time::NEVER);
+        ticket.profile.role = role;
+        self.session.renew_ticket(self.now, &TicketIssuer::from_secret([7; 32]).issue(&ticket));
     }
 
     pub fn dials(&self) -> usize {
@@ -419,7 +427,10 @@ impl Stage {
                         false => Answer::Refused(Refusal::Late),
                     };
                     let log = |input: &quayside_wire::Stamped| {
-                        (input.number, *self.logged.entry(input.number).or_insert(answer(input.tick)))
+                        (
+                            input.number,
+                            *self.logged.entry(input.number).or_insert(answer(input.judged_tick())),
+                        )
                     };
                     Down::Answers(body, inputs.iter().map(log).collect())
                 }

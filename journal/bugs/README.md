@@ -14,16 +14,12 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | The end of the old history is lost | `-p quayside` | `and_so_it_does_if_every_archives_folder_has_been_replaced` |
 | A file that is lost before the first upload | `server` | `a_file_that_is_lost_between_an_opening_and_the_first_upload_is_told_of` |
 | Damage after the last sound checkpoint | `server` | `a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint` |
-| `TooOldToTell` after an outage and a restore | `gate` | `it_gets_its_own_answer_though_a_new_schedule_has_made_it_resend_with_no_stamp` |
 | Two restores use the same tick numbers | `server` | `a_later_restore_starts_beyond_an_earlier_though_the_store_has_grown_in_between` |
 | An old ticket key is taken for a new one | `log` | `so_is_one_that_was_replaced_before_history_recorded_the_file` |
-| A performer keeps the stage | | **None.** The renewed ticket is shown to no gate until they reconnect |
 | A pipelined call undoes a later one | `server` | `a_request_whose_first_part_was_read_with_the_one_before_is_as_old_as_that_part` |
-| A new session's word is not heard | `client` | `nor_for_that_of_a_word_of_the_last_session` |
 | The rules get only 128 cues | `rules` | `every_cue_that_falls_due_in_an_empty_venue_is_given_later` |
 | The queue's order in an outage | `log` | `those_who_come_in_an_outage_keep_their_order` |
 | `replay --calls` on a bare store | `server` | `so_does_a_reader_who_has_only_the_store` |
-| An id that begins with `173` | `wire` | `an_id_that_looks_like_a_hashed_number_means_the_same_player_in_beside` |
 | A retry or a cue around an upgrade from e83258b; the bodies that `status` counts; SIGTERM; the feed's listing | | **None** |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | ... or if a gate's machine loses most of its time | | **None.** It has shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
@@ -48,7 +44,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Far players are slow to return | | Both `test.fails` in `web/client/test/homes.test.ts` |
 | A long queue on a line loses final ticks | `transport` | `nor_one_of_three_that_builds_up_over_eight_seconds`, `nor_one_of_four_seconds` |
 | A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other`, `long_cues_are_in_time_then_at_100_kbit`, `and_none_of_those_cues_is_ever_late` |
-| A leave waits while no gate can be reached | `client` | `a_leave_ends_though_no_gate_can_be_reached` |
 | Over four tabs displace each other | `gate` | `five_tabs_that_join_at_once_wait_side_by_side_as_four_do` |
 | A player who comes too often gets no answer | `log` | `a_player_who_comes_too_often_is_told_so_however_often_they_come` |
 | Above 48,000 bodies, some are missing | `wire` | `wherever_a_player_stands_their_district_holds_their_nearest_40_000` |
@@ -63,8 +58,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Overlap along cuts | | **None.** It was seen once |
 | Islands are split after several faults | `placement` | `islands_are_whole_as_soon_as_a_fault_is_over` |
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
-| No answers for a busy player, after a switch and an outage | | **None** |
-| A ban as a switch begins | `simulator` | `an_answer_is_remembered_through_a_change_and_a_stewards_calls` |
 | An archive whose disk hangs is ready | `-p quayside` | `surroundings::nor_is_an_archive` |
 | A machine that dies just after a switch's vote | `log` | The same wait as in `after_a_power_cut_the_venue_goes_on_though_one_machine_does_not_boot`. **None** with a switch |
 | A ticket's seats, and a stolen gate key | | **None** |
@@ -390,7 +383,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [242](bug-242-a-long-history-starves-the-feed.md): with a long history a new reader of the feed got 503 for ever, and starved the others
 - [243](bug-243-a-console-gives-the-feeds-gap-as-text.md): a console gave the feed's 410 as plain text
 - [244](bug-244-a-prune-hides-a-restore-from-the-feed.md): a prune hid a restore from a reader of the feed
-- [245 (open)](bug-245-an-id-that-looks-like-a-number.md): a friend whose id has 20 digits and begins with 173 cannot be named by id
+- [245](bug-245-an-id-that-looks-like-a-number.md): a friend whose id has 20 digits and begins with 173 could not be named by id
 - [G2](bug-g2-a-backlog-never-answered.md): after an outage, a game that acts in every frame never got its answers
 - [G3 and G4, and two of G6](bug-g3-calls-that-never-settled.md): joins that never settled, and renewals
 - [G5](bug-g5-unbans-make-bans-fail.md): one steward's unbans made another's bans fail
@@ -429,6 +422,8 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [R9 and R12](bug-r9-r12-output-that-is-held-or-lost.md): output that was held stopped `up`, and output that was lost aborted a command
 - [record-2](bug-record-2-a-reward-is-no-style.md): a reload with another reward took the player's body
 - [SDK-1](bug-sdk-1-two-words-in-one-tick.md): words that were accepted were never heard
+- [A leave](bug-a-leave-that-never-ended.md): it never ended while no gate could be reached
+- [A ban at a switch](bug-a-ban-as-a-switch-begins.md): the player's first input was answered `TooOldToTell`
 - [sdk-3](bug-sdk-3-a-body-after-leaving-the-queue.md): a player who had left the queue was given a body
 - [SDK-3, the clients' half](bug-sdk-3-a-leave-from-the-queue.md): a player who had left the queue was given a body
 - [sdk-5 and sdk-6](bug-sdk-5-the-broadcast-after-a-fault.md): the broadcast after a restart, and after a lost mount

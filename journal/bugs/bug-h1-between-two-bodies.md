@@ -29,4 +29,8 @@ The log ends it, and not the gate, so that the body leaves the stage and open in
 
 **Cost.** A field in the control group's entries and state, and one in `AskEndings`. A performer's ticket is checked twice when they change to their partner.
 
-**Left.** A ticket is judged only when it is shown, so a performer who stays connected keeps the stage until they are removed. A list of all players lacks one for the tick between two bodies.
+**A performer who stays connected.** A ticket is judged only when it is shown, so they kept the stage until they reconnected. Both sessions now read the role of a renewed ticket, and reconnect at once if the session cannot go on with it.
+That needs no new message, and the gate's rule above does the rest. To end a performer's session at its ticket's `exp` was rejected: tickets are documented to bound coming in, and not staying.
+The tests are `a_renewed_ticket_is_shown_at_once_if_the_session_cannot_go_on_with_it`, and one on real processes in `web/test/clients.test.ts`.
+
+**Left.** A client that withholds the new ticket keeps the stage. The venue cannot tell it from one that was given none, so only a steward can end that. A list of all players lacks one for the tick between two bodies.

@@ -17,10 +17,10 @@ Two lost sessions of one body were also one to a gate, so the later got both the
 
 **Cost.** One more list in a shard's answers to a gate, which is a byte when it is empty.
 
-## What a test of the fix found, which is open
+## What a test of the fix found
 
 A jump was accepted in a stall of the control group, the line dropped before its answer, and the world was restored. The resend got `TooOldToTell`, though history has the input.
-[Clients resend with the stamp 0](bug-q2-old-inputs-after-an-outage.md) once a new schedule has put a tick off, and this fix tells whose answer it is by the stamp.
+[Clients resent with the stamp 0](bug-q2-old-inputs-after-an-outage.md) once a new schedule has put a tick off, and this fix tells whose answer it is by the stamp.
 
-To pass on any answer for the stamp 0 would bring this bug back for those inputs. The fix stays, as an answer that claims nothing is better than another's. A resend that carries its true stamp and a mark that it is late would mend both, and has not been tried.
-`it_gets_its_own_answer_though_a_new_schedule_has_made_it_resend_with_no_stamp` is expected to fail.
+To pass on any answer for the stamp 0 would bring this bug back for those inputs. So a resend now keeps its stamp, and sets its top bit to say that it is outdated. A gate judges its window as it did the stamp 0,
+and tells whose answer it is by the rest. No message grows. The tests are `it_gets_its_own_answer_and_no_other_though_a_new_schedule_has_outdated_the_input` and `an_outdated_input_of_a_session_that_goes_on_is_late_though_its_tick_is_open`.

@@ -37,3 +37,14 @@ On real processes 14 players each jumped once in an outage of 4.5 s:
 **Left.** The last three rows. Those inputs reached a gate in their window and were sent on at once, and nobody could yet know that their ticks would be put off. An answer cannot be taken back, so they act after the outage. `no_input_that_is_made_in_an_outage_acts_seconds_later` is expected to fail.
 A client that resends its old stamps, as it was told to before, has only the gate's rules.
 With the earlier TypeScript client and everything killed, 4 of the 14 were still accepted.
+
+## Why no rule closes it
+
+An input is acknowledged within about 50 ms, and its tick is final after about 300. Let every machine stop in between, for a minute. P2 says that the input is applied, and nothing can be applied before the minute is over.
+Up to the acknowledgement that run is the same as one with no fault, in which P3 has it accepted. So some input acts a minute after it was made, unless answers wait for finality, which the guard on acknowledgements forbids.
+A rule can only shorten the time for which a shard goes on accepting:
+
+| Option | |
+|---|---|
+| Hold jumps, shoves and emotes to the 56 ticks of inputs that move a body, in place of 120 | Built, and taken out again. They would still be put off by the whole outage, and the test's input comes at tick 30. It also changes the course of simulated shows with such an outage: seed 2011217 no longer showed its own open bug |
+| Refuse from under a second on | Not built. An outage of under 2 s is caught up with, and its inputs act at their own ticks. The shard cannot know yet which kind it is in, so it would refuse those too |

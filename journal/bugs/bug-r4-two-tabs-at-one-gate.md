@@ -18,3 +18,17 @@ Two things follow:
 `a_tab_is_not_ended_for_good_because_others_have_shown_its_ticket_too_often` fail without the fix. `the_join_of_a_tab_that_has_died_does_not_take_the_body_from_the_next` holds what was right before.
 
 **Cost.** A ticket is good for four waiting hellos on a gate's thread, where it was for one or two.
+
+## Over four tabs, which is open
+
+A ticket must pay for a bounded number of connections (P11), so whatever the bound, one tab more displaces another. To raise it only moves the bug. We measured what it costs, with TypeScript clients that join `demo` at once, three times each, on a busy computer:
+
+| Tabs | Until one is in and the rest are told | The rest are told |
+|---|---|---|
+| 4 | 0.4 to 0.6 s | `Replaced` |
+| 5 | 3.0 to 3.1 s | `Replaced` |
+| 8 | 1.2 to 6.9 s | `Replaced` |
+| 16 | 2.5 to 3.2 s | `Replaced`, but 1 to 8 of them `Flood` |
+
+Exactly one was in every time. By reading, `Flood` goes to a tab that shows its ticket a second time on one connection after the others have used up the showings. To blame only a connection that has made several in a row has not been tried.
+`five_tabs_that_join_at_once_wait_side_by_side_as_four_do` is expected to fail.

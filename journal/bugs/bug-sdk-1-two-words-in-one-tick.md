@@ -10,9 +10,11 @@ over 30 ahead. It is after a restart of the schedule, when the clock goes back o
 
 **Fix.** Both clients stamp a word for the first tick that has none which is open or was accepted. If that is too far ahead, it is refused as `Early`.
 
-**Rejected.** To have the rules hear every word, or the shard refuse the second: either changes what old logs mean, and the second needs more state for each body on the hottest path.
+**Rejected.** To have the rules hear every word, which changes what old logs mean.
 
-**What is left.** A new session does not know the last one's words. One that takes a body over within 4 s of a restart of the schedule can still say a second word in a tick.
+**After a reload.** That was not enough, as a new session does not know the last one's words. So a shard's leader also refuses a body's second word for a tick, as `Early`. We had first rejected that, wrongly: a log holds
+decisions, so old ones keep their meaning, and only words need any state. The leader keeps a set of bodies for each open tick. A new leader reads the open ticks' inputs once to build it, which has not been timed at a full house.
+`a_second_word_for_one_tick_is_refused_also_by_the_next_leader` replaces the client's expected failure, which asked a new session to avoid ticks that it cannot know.
 
 **Tests.** `no_word_is_stamped_for_an_accepted_ones_tick_when_the_schedule_has_gone_back` and `nor_when_many_are_said_at_once`, and their like in `web/client/test/intents.test.ts`.
 

@@ -58,8 +58,10 @@ So while switches came under 65 s apart, none was ever forgotten. At 60 inputs a
 
 **Cost.** A player who keeps up 60 inputs a second gets the original answer for 65 s and not for 70, if a switch comes between.
 
-**Still open.** An independent test of the fix had players act 59.5 times a second through a switch and then an outage of 8 s. About 70 s after the switch they had no answer for 3.5 s, and lost those inputs as late.
-By reading, what is handed on leaves under 2 s to spare at that rate, and an outage delays the forgetting. More pages would give room, and have not been tried.
+**With an outage as well.** An independent test of the fix had players act 59.5 times a second through a switch and then an outage of 8 s. About 70 s after the switch they had no answer for 3.5 s, and lost those inputs as late.
+What is handed on leaves under 2 s to spare at that rate, and an outage delays the forgetting. More pages would only take more outages. So a window now also forgets, at each new page, the answers that 7,800 later ones have followed.
+That is all that a gate lets through in a minute, refusals included, and it fits the window. Only a client that sends more, through two gates, can be told `TooOldToTell` sooner.
+The tests are `a_player_who_acts_in_every_frame_has_every_answer_after_a_switch_and_then_an_outage` and `a_full_window_has_the_same_floor_on_a_replica_that_has_started_from_a_snapshot`. The case has not been run again on real processes.
 
 ## Wrong guesses
 

@@ -1,5 +1,6 @@
 //! The thread that owns the [`Client`] and draws its pictures, so that a game's own thread waits for nothing.
 
+use std::mem::discriminant;
 use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
@@ -79,7 +80,7 @@ pub struct Shared {
     /// Held only to swap.
     pub waiting: Mutex<Buffer>,
     pub was_taken: Notify,
-    /// Commands are not read until the player is in.
+    /// Commands are not obeyed until the player is in.
     pub wants_to_leave: Notify,
 }
 
@@ -157,23 +158,20 @@ impl Worker {
         renewals: Option<mpsc::Receiver<Admission>>,
         commands: &mut Receiver<Command>,
     ) -> Result<(), Error> {
-        let (events, shared) = (self.events.clone(), self.shared.clone());
-        let renew = renewals.map(|renewals| {
-            move || {
-                shared.has_room().then(|| shared.tell(&events, Event::new(EventKind::Renew)))?;
-                let first = renewals.recv_timeout(RENEWAL_PATIENCE).ok()?;
-                renewals.try_iter().last().or(Some(first))
-            }
-        });
-        let Admission { gates, trust, ticket } = &admission;
-        let client = match (queues, renew) {
-            (true, Some(renew)) => self.wait(Client::queue_renewing(&admission, renew).await?).await?,
-            (true, None) => self.wait(Client::queue(gates, trust, ticket).await?).await?,
-            (false, Some(renew)) => Some(Client::join_renewing(&admission, renew).await?),
-            (false, None) => Some(Client::join(gates, trust, ticket).await?),
+        let mut early = Vec::new();
+        let client = tokio::select! {
+            biased;
+            client = self.enter(admission, queues, renewals) => client?,
+            () = keep_latest(commands, &mut early) => None,
         };
         let Some(mut client) = client else { return Ok(()) };
         self.shared.has_joined.store(true, Ordering::Release);
+        for command in early {
+            match command {
+                Command::Leave => return client.leave().await,
+                command => self.obey(&client, command),
+            }
+        }
         let mut redraw = TimerInstant::now();
         loop {
             tokio::select! {
@@ -193,6 +191,29 @@ impl Worker {
     }
 
     /// None if the player leaves the queue.
+    async fn enter(
+        &self,
+        admission: Admission,
+        queues: bool,
+        renewals: Option<mpsc::Receiver<Admission>>,
+    ) -> Result<Option<Client>, Error> {
+        let (events, shared) = (self.events.clone(), self.shared.clone());
+        let renew = renewals.map(|renewals| {
+            move || {
+                shared.has_room().then(|| shared.tell(&events, Event::new(EventKind::Renew)))?;
+                let first = renewals.recv_timeout(RENEWAL_PATIENCE).ok()?;
+                renewals.try_iter().last().or(Some(first))
+            }
+        });
+        let Admission { gates, trust, ticket } = &admission;
+        Ok(match (queues, renew) {
+            (true, Some(renew)) => self.wait(Client::queue_renewing(&admission, renew).await?).await?,
+            (true, None) => self.wait(Client::queue(gates, trust, ticket).await?).await?,
+            (false, Some(renew)) => Some(Client::join_renewing(&admission, renew).await?),
+            (false, None) => Some(Client::join(gates, trust, ticket).await?),
+        })
+    }
+
     async fn wait(&self, mut waiting: Waiting) -> Result<Option<Client>, Error> {
         let mut next = waiting.next().await;
         while let Some(told) = next {
@@ -320,6 +341,15 @@ impl Worker {
 
     fn tell(&self, event: Event) {
         self.shared.tell(&self.events, event);
+    }
+}
+
+/// Keeps the queue empty for however long the player waits to get in. No request is taken until then, and any other
+/// command replaces the last of its kind. Returns only if the game has freed its client.
+async fn keep_latest(commands: &mut Receiver<Command>, kept: &mut Vec<Command>) {
+    while let Some(command) = commands.recv().await {
+        kept.retain(|it| discriminant(it) != discriminant(&command));
+        kept.push(command);
     }
 }
 

@@ -46,13 +46,14 @@ pub struct Operator {
 }
 
 /// A change to the venue's blocks, in metres. They are numbered from 0. `was` is where the caller saw that block, as its
-/// number may have gone to another since.
+/// number may have gone to another since. `Restore` puts a removed block back whole, under the number that it had.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Rebuild {
     Add { rect: Vec<f64>, height: Option<f64> },
     Move { block: usize, was: Option<Vec<f64>>, rect: Vec<f64> },
     Remove { block: usize, was: Option<Vec<f64>> },
+    Restore { block: usize, rect: Vec<f64>, height: f64, underside: f64 },
 }
 
 impl Operator {
@@ -423,6 +424,10 @@ impl Rebuild {
             }
             Rebuild::Move { block, was, rect } => venue.blocks[known(*block, was)?].rect = old.rect(rect)?,
             Rebuild::Remove { block, was } => _ = venue.blocks.remove(known(*block, was)?),
+            Rebuild::Restore { block, rect, height, underside } => venue.blocks.insert(
+                old.blocks.len().min(*block),
+                Block { rect: old.rect(rect)?, height: units(*height), underside: units(*underside) },
+            ),
         }
         Venue::from_toml("", &venue.to_toml()).map_err(|error| error.problem)
     }
@@ -453,6 +458,21 @@ mod tests {
             let done = [moving, Rebuild::Remove { block: 0, was }].map(|it| it.applied_to(&venue).is_ok());
             assert_eq!(done, [is_done; 2]);
         }
+    }
+
+    #[test]
+    fn a_removed_deck_is_restored_with_its_underside_and_its_number() {
+        let text = "size = [40, 30]
+            blocks = [{ rect = [0, 20, 40, 30], underside = 3.3, height = 3.6 }, { rect = [1, 1, 2, 2], height = 1 }]";
+        let venue = Venue::from_toml("", text).unwrap();
+        let without = Rebuild::Remove { block: 0, was: None }.applied_to(&venue).unwrap();
+        let restore = |block, underside| {
+            Rebuild::Restore { block, rect: vec![0.0, 20.0, 40.0, 30.0], height: 3.6, underside }
+                .applied_to(&without)
+        };
+        assert_eq!(restore(0, 3.3).unwrap().blocks, venue.blocks);
+        assert_eq!(restore(9, 3.3).unwrap().blocks.last(), venue.blocks.first());
+        assert!(restore(0, 4.0).is_err());
     }
 
     #[test]

@@ -1,4 +1,5 @@
-import { act, ask, call, naming, type Player } from "./api";
+import { UNITS_PER_METRE } from "quayside-client";
+import { act, ask, call, fetchBoard, naming, type Player } from "./api";
 import type { FloorPlan, Picked, Rebuild, Rect } from "./board";
 import type { Point } from "./camera";
 import { byId, count, isConfirmed, toast, write } from "./dom";
@@ -8,6 +9,9 @@ const THINNEST_METRES = 0.3;
 interface Block {
   picked: Picked;
   height: number;
+  underside: number;
+  /** Where the venue has two floors, this block among them. The map does not show on which of them a body is. */
+  decks: Rect[];
   /** As it is called in a sentence. */
   name: string;
 }
@@ -18,11 +22,19 @@ export interface Bystander {
 }
 
 interface Undoing {
-  rebuild: Rebuild;
+  /** As it was. */
+  of: Block;
+  /** None if it was removed. */
+  movedTo?: Rect;
   words: string;
-  /** Where the block was, and who stood on it. */
-  rect: Rect;
+  occupants: Occupants;
+}
+
+interface Occupants {
+  /** Those who stand on the block. */
   riders: Bystander[];
+  /** How many more may, or may be on a floor under or over it. */
+  doubtful: number;
 }
 
 interface Draft {
@@ -45,8 +57,8 @@ export class Barriers {
     private readonly changed: () => void,
     private readonly bodiesIn: (rect: Rect) => Bystander[],
   ) {
-    byId("draw").onclick = () => this.arm(!this.drawing);
-    byId("undo").onclick = () => this.undo();
+    byId("draw").onclick = () => this.mayDropDraft() && this.arm(!this.drawing);
+    byId("undo").onclick = () => this.mayDropDraft() && this.undo();
     byId("draft-cancel").onclick = () => this.propose(undefined);
     byId("draft-remove").onclick = () => this.remove(this.draft!.of!);
     byId("draft-apply").onclick = () => {
@@ -73,13 +85,27 @@ export class Barriers {
   }
 
   /** Picks the block at a place, if there is one. */
-  pick(place: Point, slack: number, { blocks, heights, zones }: FloorPlan) {
+  pick(place: Point, slack: number, { blocks, heights, undersides, zones }: FloorPlan) {
     const block = blocks.findLastIndex((rect) => covers(rect, place, slack));
     const rect = blocks[block];
-    if (!rect) return;
+    if (!rect || !this.mayDropDraft()) return;
     const isUnder = (zone: Rect) => covers(zone, middleOf(rect), 0) && covers(rect, middleOf(zone), 0);
     const name = zones.stage && isUnder(zones.stage) ? `the stage (block ${block})` : `block ${block}`;
-    this.propose({ rect, of: { picked: { block, was: rect }, height: heights[block]!, name } });
+    const [height, underside] = [heights[block]!, undersides[block]!];
+    const decks = blocks.filter((_, at) => undersides[at]! > 0);
+    this.propose({ rect, of: { picked: { block, was: rect }, height, underside, decks, name } });
+  }
+
+  /** Lets go of a block that has been picked, unless it has been dragged. */
+  unpick(): void {
+    if (!isUnapplied(this.draft)) this.propose(undefined);
+  }
+
+  /** If not, it says why. */
+  private mayDropDraft(): boolean {
+    if (!isUnapplied(this.draft)) return true;
+    toast(`First press Apply or Cancel for ${this.draft?.of?.name ?? "the new barrier"}.`);
+    return false;
   }
 
   private arm(drawing: boolean) {
@@ -95,25 +121,31 @@ export class Barriers {
       const [west, south, east, north] = draft.rect;
       const size = `${snap(east - west)} × ${snap(north - south)} m`;
       write("draft-words", `${draft.of?.name ?? "new barrier"}: ${size} at ${snap(west)}, ${snap(south)}`);
-      byId("draft-apply").hidden = `${draft.rect}` === `${draft.of?.picked.was}`;
+      byId("draft-apply").hidden = !isUnapplied(draft);
     }
     this.changed();
   }
 
-  private async move({ picked, name }: Block, to: Rect) {
-    const [rect, riders] = [picked.was, this.bodiesIn(picked.was)];
-    if (riders.length > 0 && !(await isConfirmed(`Move ${name}?`, warningOf(riders), "Move it"))) return;
-    const rebuild = { move: { block: picked.block, was: to, rect } };
-    if (await this.apply({ move: { ...picked, rect: to } }))
-      this.remember({ rebuild, words: `Move ${name} back`, rect, riders });
+  private occupantsOf({ picked, decks }: Block): Occupants {
+    const all = this.bodiesIn(picked.was);
+    const riders = all.filter(({ place }) => !decks.some((deck) => covers(deck, place, 0)));
+    return { riders, doubtful: all.length - riders.length };
   }
 
-  private async remove({ picked, height, name }: Block) {
-    const [rect, riders] = [picked.was, this.bodiesIn(picked.was)];
-    const warning = `It goes at once, for every player. ${warningOf(riders)}`;
-    if (!(await isConfirmed(`Remove ${name}?`, warning, "Remove it"))) return;
-    if (await this.apply({ remove: picked }))
-      this.remember({ rebuild: { add: { rect, height } }, words: `Put ${name} back`, rect, riders });
+  private async move(of: Block, movedTo: Rect) {
+    const occupants = this.occupantsOf(of);
+    const warning = warningOf(occupants);
+    if (warning && !(await isConfirmed(`Move ${of.name}?`, warning, "Move it"))) return;
+    if (await this.apply({ move: { ...of.picked, rect: movedTo } }))
+      this.remember({ of, movedTo, words: `Move ${of.name} back`, occupants });
+  }
+
+  private async remove(of: Block) {
+    const occupants = this.occupantsOf(of);
+    const warning = `It goes at once, for every player. ${warningOf(occupants)}`;
+    if (!(await isConfirmed(`Remove ${of.name}?`, warning, "Remove it"))) return;
+    if (await this.apply({ remove: of.picked }))
+      this.remember({ of, words: `Put ${of.name} back`, occupants });
   }
 
   /** The draft goes first, so that a second click cannot remove a second block. */
@@ -130,10 +162,17 @@ export class Barriers {
   private async undo() {
     const last = this.undoings.pop()!;
     byId("undo").hidden = true;
-    const riders = new Set(last.riders.map((it) => it.body));
-    const fallen = this.bodiesIn(last.rect).filter((it) => riders.has(it.body));
-    if (await this.apply(last.rebuild)) await putBackOnTop(fallen);
-    else this.undoings.push(last);
+    const { of, movedTo, occupants } = last;
+    const [{ block, was: rect }, { height, underside }] = [of.picked, of];
+    const number = movedTo ? await numberNow(of, movedTo) : block;
+    const riders = new Set(occupants.riders.map((it) => it.body));
+    const fallen = this.bodiesIn(rect).filter((it) => riders.has(it.body));
+    const rebuild: Rebuild = movedTo
+      ? { move: { block: number ?? block, was: movedTo, rect } }
+      : { restore: { block, rect, height, underside } };
+    if (await this.apply(rebuild)) await putBackOnTop(fallen, occupants.doubtful);
+    // One whose block is gone would fail for good, and keep all earlier ones out of reach.
+    else if (number !== undefined) this.undoings.push(last);
     this.offerUndo();
   }
 
@@ -143,11 +182,30 @@ export class Barriers {
   }
 }
 
-const warningOf = ({ length }: Bystander[]): string =>
-  length ? `${count(length)} ${length === 1 ? "person stands" : "people stand"} on it, and may fall.` : "";
+const isUnapplied = (draft: Draft | undefined): boolean =>
+  draft !== undefined && `${draft.rect}` !== `${draft.of?.picked.was}`;
+
+function warningOf({ riders, doubtful }: Occupants): string {
+  const most = riders.length + doubtful;
+  if (most === 0) return "";
+  const words = `${count(most)} ${most === 1 ? "person stands" : "people stand"} on it, and may fall.`;
+  return doubtful ? `The map does not show who is on which floor. At most ${words}` : words;
+}
+
+/** Of a block that was moved to `rect`. Others may have changed the numbers since, or moved or removed it. */
+async function numberNow({ picked, height, underside }: Block, rect: Rect): Promise<number | undefined> {
+  const board = await fetchBoard().catch(() => undefined);
+  if (!board) return picked.block;
+  const { blocks, heights, undersides } = board.venue;
+  const isIt = (at: number) =>
+    heights[at] === height &&
+    undersides[at] === underside &&
+    blocks[at]!.every((side, nth) => Math.abs(side - rect[nth]!) <= 1 / UNITS_PER_METRE);
+  return [picked.block, ...blocks.keys()].find(isIt);
+}
 
 /** A block that comes back eases out by the side whoever is in its place, which would put the band in the pit. */
-async function putBackOnTop(fallen: Bystander[]): Promise<void> {
+async function putBackOnTop(fallen: Bystander[], doubtful: number): Promise<void> {
   for (const { body, place } of fallen) {
     const found = await ask<Player[]>(`players?body=${body}`).catch(() => undefined);
     const move = ({ player }: Player) =>
@@ -160,6 +218,8 @@ async function putBackOnTop(fallen: Bystander[]): Promise<void> {
     if (!found || (found[0] && !(await move(found[0]))))
       return toast("The block is back, but not all who fell from it. Find them, and use Move.");
   }
+  if (doubtful)
+    toast("The block is back. Where there are two floors nobody was moved, so any who fell are still below.");
 }
 
 const middleOf = ([west, south, east, north]: Rect): Point => [(west + east) / 2, (south + north) / 2];

@@ -30,6 +30,8 @@ export interface FloorPlan {
   blocks: Rect[];
   /** Of each block. */
   heights: number[];
+  /** 0 for one that stands on the ground. */
+  undersides: number[];
 }
 
 export interface Part {
@@ -57,7 +59,10 @@ export interface Picked {
 }
 
 export type Rebuild =
-  { add: { rect: Rect; height?: number } } | { move: Picked & { rect: Rect } } | { remove: Picked };
+  | { add: { rect: Rect } }
+  | { move: Picked & { rect: Rect } }
+  | { remove: Picked }
+  | { restore: { block: number; rect: Rect; height: number; underside: number } };
 
 export type Call =
   { drain: string } | { restart: string } | { kill: string } | { closed: boolean } | { rebuild: Rebuild };

@@ -50,6 +50,31 @@ export function clock(tick: number) {
   return `${seconds >= 3600 ? `${Math.floor(seconds / 3600)}:` : ""}${minutes}:${rest}`;
 }
 
+/** As long as a call on the set list takes to be heard. */
+const REST_MS = 2000;
+
+/** For a button whose meaning changes once it has acted. It rests, so that a repeated press does not do the next thing. */
+export function onceAtATime(id: string, deed: () => unknown): void {
+  const button = byId<HTMLButtonElement>(id);
+  button.onclick = () => {
+    button.disabled = true;
+    setTimeout(() => (button.disabled = false), REST_MS);
+    return deed();
+  };
+}
+
+/** The cluster's limits are in bytes of UTF-8, which `maxlength` cannot count. A field has its own in `data-bytes`. */
+export function checkLength(field: HTMLInputElement): void {
+  const [bytes, most] = [new TextEncoder().encode(field.value).length, Number(field.dataset.bytes)];
+  const words = `Shorten this to ${most} bytes. It has ${bytes}, as only plain Latin letters take one each.`;
+  field.setCustomValidity(bytes > most ? words : "");
+}
+
+export function empty(field: HTMLInputElement): void {
+  field.value = "";
+  checkLength(field);
+}
+
 const TOAST_MS = 6000;
 let toastTimer = 0;
 
@@ -77,7 +102,9 @@ export function putQuestion(
   write("question-yes", yes);
   write("question-label", label);
   byId("question-field").hidden = !label;
-  [dialog.returnValue, answer.value] = ["", ""];
+  dialog.returnValue = "";
+  empty(answer);
+  answer.oninput = () => checkLength(answer);
   dialog.showModal();
   return new Promise(
     (resolve) =>

@@ -1,7 +1,7 @@
 import { call } from "./api";
 import { type Board, FINAL_WITHIN_MS, type Live, type Part, TICKS_PER_SECOND } from "./board";
 import { showCharts, worstLag } from "./charts";
-import { byId, clock, count, make, write } from "./dom";
+import { byId, clock, count, make, onceAtATime, write } from "./dom";
 import { VenueMap } from "./map";
 import { NOBODY, type Overview } from "./overview";
 import { Parts } from "./parts";
@@ -21,6 +21,8 @@ export class Screen {
   private overview = NOBODY;
   private boardCame = performance.now();
   private crowdMoved = performance.now();
+  /** What the last board made the headline say. */
+  private judged = "";
 
   constructor(private board: Board) {
     document.body.dataset.source = board.source.kind;
@@ -37,7 +39,9 @@ export class Screen {
     const news = board.past.news.map(([tick, words]) => make("li", make("time", clock(tick)), words));
     byId("news").replaceChildren(...news);
     if (board.source.kind === "live") offerDoors(board.source);
-    pronounce(judge(board, this.overview, performance.now() - this.crowdMoved > OLD_AFTER_MS));
+    const verdict = judge(board, this.overview, performance.now() - this.crowdMoved > OLD_AFTER_MS);
+    this.judged = verdict[1];
+    pronounce(verdict);
   }
 
   /** A request that hangs says nothing, so a live page calls this by the clock. */
@@ -45,7 +49,8 @@ export class Screen {
     if (performance.now() - this.boardCame < OLD_AFTER_MS) return;
     document.body.toggleAttribute("data-old", true);
     write("parts-words", "not known now");
-    if (byId("verdict").dataset.tone !== "bad")
+    // Any other words say why a request has failed since.
+    if (byId("verdict").textContent === this.judged)
       pronounce(["bad", "The console's program does not answer, so what is shown is old."]);
   }
 
@@ -72,7 +77,7 @@ export function pronounce([tone, words]: Verdict) {
 
 function offerDoors({ closed }: Live) {
   write("doors", closed ? "Open the doors" : "Close the doors");
-  byId("doors").onclick = () => call({ closed: !closed }, (words: string) => words);
+  onceAtATime("doors", () => call({ closed: !closed }, (words: string) => words));
 }
 
 function judge(board: Board, overview: Overview, isMapOld: boolean): Verdict {

@@ -1,7 +1,7 @@
 import { TOPICS, WORDED_TOPICS, wordsOf } from "../../venue/src/play/topics";
 import { act, ask } from "./api";
 import { TICKS_PER_SECOND } from "./board";
-import { byId, clock, make, toast, write } from "./dom";
+import { byId, checkLength, clock, make, onceAtATime, toast, write } from "./dom";
 
 // The shapes of crates/server/src/api/openapi.yaml.
 interface Programme {
@@ -45,13 +45,14 @@ export class SetList {
       file.value = "";
       if (list !== undefined) await this.tell("PUT", "set-list", list, "The set list starts in two seconds.");
     };
-    byId("set-pause").onclick = () => {
+    onceAtATime("set-pause", () => {
       const [path, does] = this.shown?.paused ? ["resume", "goes on"] : ["pause", "pauses"];
       return this.tell("POST", `set-list/${path}`, {}, `The set list ${does} in two seconds.`);
-    };
-    byId("set-skip").onclick = ({ detail: clicks }) => clicks > 1 || this.skip();
+    });
+    onceAtATime("set-skip", () => this.skip());
     byId("set-stop").onclick = () =>
       this.tell("DELETE", "set-list", {}, "The set list stops in two seconds.");
+    byId("cue-topic").oninput = () => checkLength(byId("cue-topic"));
     byId("cue").onsubmit = (event) => {
       event.preventDefault();
       const [topic, data] = [typed("cue-topic").trim(), typed("cue-data")];
@@ -116,6 +117,9 @@ export class SetList {
       return toast(`Not done: ${(error as Error).message}`);
     }
     if (!meant || itemOf(meant) !== itemOf(this.shown)) return toast("Not done: that item has just ended.");
+    // The list runs two seconds ahead of what fans hear, so whoever presses now means the item before.
+    if (meant.item > 0 && this.shown!.position_s < 0)
+      return toast(`Not done: “${meant.items[meant.item]?.title}” is only about to start.`);
     await this.tell(
       "POST",
       `set-list/skip?item=${meant.item}`,

@@ -17,6 +17,8 @@ test.each<[string, News[], number]>([
   ["too late, and did not count", [CONNECTED, LATE], 1_000],
   ["Trying another; your place is kept", [CONNECTED, { kind: "reconnecting" }], 1_000],
   ["No gate answers. Check your network", [{ kind: "reconnecting" }], 10_000],
+  ["Leaving Waiting for the venue", [CONNECTED, { kind: "leaving" }, { kind: "reconnecting" }], 10_000],
+  ["You have left", [CONNECTED, { kind: "leaving" }, { kind: "left" }], 0],
   ["The venue is full", [{ kind: "turnedAway", reason: "Full", retryMs: 5_000 }], 0],
   [
     "Number 12,000 in the queue You should be in after about 25 minutes.",
@@ -31,3 +33,14 @@ test.each<[string, News[], number]>([
   const { line, notice } = status.words(laterMs, 600);
   expect(`${line} ${notice}`).toContain(words);
 });
+
+test.each<[News[]]>([[[]], [[CONNECTED, { kind: "reconnecting" }]]])(
+  "the player's network is blamed only while no gate can be reached (%#)",
+  (story) => {
+    const status = new Status();
+    story.forEach((news) => status.hear(news, 0));
+    status.hear({ kind: "reachedGate" }, 9_000);
+    expect(status.words(10_000).notice).toContain("The venue can be reached");
+    expect(status.words(30_000).notice).toContain("Check your network");
+  },
+);

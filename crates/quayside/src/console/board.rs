@@ -36,6 +36,7 @@ pub struct FloorPlan {
     blocks: Vec<[f64; 4]>,
     /// Of each block.
     heights: Vec<f64>,
+    undersides: Vec<f64>,
 }
 
 #[derive(Serialize)]
@@ -75,6 +76,7 @@ impl FloorPlan {
             zones: venue.zones.iter().map(|(name, zone)| (name.clone(), corners(zone.rect))).collect(),
             blocks: venue.blocks.iter().map(|block| corners(block.rect)).collect(),
             heights: venue.blocks.iter().map(|block| metres(block.height)).collect(),
+            undersides: venue.blocks.iter().map(|block| metres(block.underside)).collect(),
         }
     }
 }

@@ -19,7 +19,13 @@ export interface Timing {
 }
 
 export type FromWorker =
-  Update | Timing | { kind: "gaveUp" } | { kind: "cueRefused"; why: string } | { kind: "needsAdmission" };
+  | Update
+  | Timing
+  | { kind: "gaveUp" }
+  | { kind: "leaving" }
+  | { kind: "reachedGate" }
+  | { kind: "cueRefused"; why: string }
+  | { kind: "needsAdmission" };
 
 /** A page and its worker count `performance.now()` from different moments. This is the same in both. */
 export const sharedNow = (): number => performance.timeOrigin + performance.now();

@@ -47,7 +47,7 @@ function enter(admission: Admission, delayMs: number): void {
     budgetKbit,
     wholeCrowd: true,
     queue: true,
-    dial: delayMs > 0 ? delayed(delayMs) : dial,
+    dial: reporting(delayMs > 0 ? delayed(delayMs) : dial),
   });
   client.subscribe((update) => {
     if (update.kind === "connected") tellTiming();
@@ -67,7 +67,7 @@ function renew(): Promise<Admission> {
 /** One who is still at the door has no body to take out, so the venue will never say that they have left. */
 function leave(): void {
   hasGivenUp = client?.body === undefined;
-  if (hasGivenUp) tell({ kind: "gaveUp" });
+  tell({ kind: hasGivenUp ? "gaveUp" : "leaving" });
   client?.leave().catch(expectSetback);
 }
 
@@ -80,6 +80,15 @@ function tellTiming(): void {
 /** The page hears of these as updates. */
 function expectSetback(error: unknown): void {
   if (!(error instanceof QuaysideError)) throw error;
+}
+
+/** A connection that opens shows that the player's network works, whether or not the gate can let them in. */
+function reporting(inner: Dial): Dial {
+  return (route, listener) =>
+    inner(route, {
+      ...listener,
+      opened: (transport) => (tell({ kind: "reachedGate" }), listener.opened(transport)),
+    });
 }
 
 /** Holds every packet, each way, so that one can feel what a far player does. */

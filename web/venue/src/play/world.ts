@@ -49,7 +49,7 @@ export class World {
   gamesState: GamesState | undefined;
   balls: Place[] = [];
   #passed = 0;
-  readonly games = new Games();
+  games = new Games();
   readonly surf = new Surf();
   readonly show = new Show();
   readonly people = new People();
@@ -104,6 +104,11 @@ export class World {
       [this.#body, this.#prediction, this.me] = [news.body, new Prediction(), undefined];
     }
     if (news.kind === "connected") this.isSpectator = news.body === 0;
+    // No more news will come, so nothing that is known stays true.
+    if (news.kind === "left" || news.kind === "ended" || news.kind === "gaveUp") {
+      this.forget();
+      [this.#body, this.#prediction, this.me, this.games] = [0, new Prediction(), undefined, new Games()];
+    }
   }
 
   /** Turning, shoving and emotes show before they are even sent. */

@@ -6,6 +6,8 @@ const MS_PER_LETTER = 80;
 const HINT_AFTER_MS = 8_000;
 const STILL_TRYING =
   "No gate answers. Check your network. This page keeps trying, and your place is kept for 90 s.";
+const VENUE_AT_FAULT = "The venue can be reached, but cannot let you in just now. This page keeps trying.";
+const LEAVING = "Waiting for the venue to confirm that you have left. You may close this page.";
 const FAR_ONE_WAY_MS = 200;
 
 const REFUSALS: Record<Exclude<Answer["answer"], "Accepted">, string> = {
@@ -30,6 +32,8 @@ export class Status {
   #transport: Transport | undefined;
   #setback = "";
   #place = 0;
+  #reachedGateAt = -Infinity;
+  #isLeaving = false;
   #remark = { sentence: "", until: -Infinity };
 
   /** Shows a sentence to somebody who is playing, for as long as it takes to read. */
@@ -48,6 +52,10 @@ export class Status {
         return enter("playing");
       case "reconnecting":
         return this.#state === "playing" ? enter("reconnecting") : undefined;
+      case "reachedGate":
+        return void (this.#reachedGateAt = now);
+      case "leaving":
+        return void (this.#isLeaving = true);
       case "noTicket":
         if (this.#state === "out") return;
         return enter("joining", "This page cannot get a ticket. Check that the show is still running.");
@@ -78,7 +86,9 @@ export class Status {
   words(now: number, roundTripMs = 0): Words {
     const [state, isLong] = [this.#state, now > this.#since + HINT_AFTER_MS];
     const hint = isLong ? "No gate answers. Check your network, and that the show is on, then reload." : "";
-    if (state === "joining") return { state, line: "Joining", notice: this.#setback || hint };
+    if (this.#isLeaving && state !== "out") return { state, line: "Leaving", notice: LEAVING };
+    const blame = isLong && now < this.#reachedGateAt + HINT_AFTER_MS ? VENUE_AT_FAULT : "";
+    if (state === "joining") return { state, line: "Joining", notice: this.#setback || blame || hint };
     if (state === "queued")
       return {
         state,
@@ -90,7 +100,7 @@ export class Status {
       return {
         state,
         line: "Reconnecting",
-        notice: isLong ? STILL_TRYING : "Lost the gate. Trying another; your place is kept.",
+        notice: isLong ? blame || STILL_TRYING : "Lost the gate. Trying another; your place is kept.",
       };
     }
     const delay = Math.max(1, Math.round(roundTripMs / 2));

@@ -1,0 +1,176 @@
+import { beforeEach, expect, test, vi } from "vitest";
+import type { Board, Rect } from "../src/board";
+import { pronounce, Screen } from "../src/screen";
+import { readOverview } from "../src/overview";
+import { SetList } from "../src/set-list";
+import { element, openPage, press } from "./page";
+
+const api = vi.hoisted(() => ({
+  act: vi.fn(),
+  ask: vi.fn(),
+  call: vi.fn(),
+  fetchBoard: vi.fn(),
+  naming: vi.fn(),
+}));
+vi.mock("../src/api", () => api);
+vi.mock("../src/charts", () => ({ showCharts() {}, worstLag() {} }));
+vi.mock("../src/parts", () => ({
+  Parts: class {
+    show(): void {}
+  },
+}));
+
+beforeEach(() => {
+  openPage();
+  vi.resetAllMocks();
+  [api.act, api.call].forEach((it) => it.mockResolvedValue(true));
+});
+
+const DECK: Rect = [0, 20, 40, 30];
+const STAGE: Rect = [0, 0, 10, 10];
+
+/** Body 1 is on the stage, and body 2 is on or under the deck. */
+function openConsole(): { screen: Screen; board: Board } {
+  const part = { machine: 0, leads: false, cores: null, alarm: null };
+  const board: Board = {
+    source: { kind: "live", closed: false, overloaded: false, mayKill: false, worstLagMs: 320 },
+    venue: { size: [40, 30], zones: {}, blocks: [DECK, STAGE], heights: [3.6, 2], undersides: [3.3, 0] },
+    cast: [],
+    parts: [
+      { ...part, name: "gate-0", health: "ready" },
+      { ...part, name: "archive-2", health: "down" },
+    ],
+    past: { first: 0, stages: [], rollback: [], handoffs: [], verdicts: [], news: [] },
+  };
+  api.fetchBoard.mockResolvedValue(board);
+  api.ask.mockImplementation(async (path: string) => [{ player: path, body: 1, name: "", since: 0 }]);
+  const [screen, crowd] = [
+    new Screen(board),
+    readOverview(Uint32Array.of(0, 0, 2, ...Array(11).fill(0)).buffer),
+  ];
+  crowd.ids.set([1, 2]);
+  crowd.places.set([5, 5, 5, 25]);
+  screen.showCrowd(crowd);
+  return { screen, board };
+}
+
+/** A press at a place in the venue, which is let go so many metres further east. A metre is ten pixels. */
+async function point(x: number, y: number, east = 0): Promise<void> {
+  const [down, up] = [x, x + east].map((x) => {
+    const [offsetX, offsetY] = [60 + 10 * x, 360 - 10 * y];
+    return { offsetX, offsetY, clientX: offsetX, clientY: offsetY };
+  });
+  const marks = element("marks");
+  marks.onpointerdown!(down);
+  marks.onpointermove!(up);
+  marks.onpointerup!(up);
+  await vi.advanceTimersByTimeAsync(1);
+}
+
+test("Undo gives a deck its underside and its number back, and moves nobody who may have been under it", async () => {
+  openConsole();
+  await point(30, 25);
+  await press("draft-remove");
+  await press("undo");
+  expect(api.call.mock.lastCall![0].rebuild).toEqual({
+    restore: { block: 0, rect: DECK, height: 3.6, underside: 3.3 },
+  });
+  expect(element("question-words").textContent).toContain("At most 1 person");
+  expect(api.act).not.toHaveBeenCalled();
+  expect(element("toast").textContent).toContain("still below");
+});
+
+test.each([true, false])(
+  "Undo finds a moved block under a new number, and gives up one that is gone (%s)",
+  async (isGone) => {
+    const { board } = openConsole();
+    await point(8, 8);
+    await point(8, 8, 10);
+    await press("draft-apply");
+    Object.assign(board.venue, { blocks: [[isGone ? 15 : 10, 0, 20, 10]], heights: [2], undersides: [0] });
+    api.call.mockResolvedValue(false);
+    await press("undo");
+    expect([api.call.mock.lastCall![0].rebuild.move.block, element("undo").hidden]).toEqual([
+      isGone ? 1 : 0,
+      isGone,
+    ]);
+  },
+);
+
+test("a click on a picked block chooses the body there, though the pointer trembles", async () => {
+  const { screen } = openConsole();
+  await point(8, 8);
+  await point(5, 5, 0.2);
+  expect([screen.map.players.chosen?.player, element("draft").hidden]).toEqual(["players?body=1", true]);
+});
+
+test("a barrier that has not been applied outlasts a second one, and a click on a block", async () => {
+  openConsole();
+  for (const y of [15, 12]) {
+    await press("draw");
+    await point(20, y, 1);
+  }
+  await point(30, 25);
+  expect(element("draft-words").textContent).toBe("new barrier: 1 × 0.3 m at 20, 15");
+  expect(element("toast").textContent).toContain("Apply or Cancel");
+});
+
+test("a headline that names a lost part grows old too, and one that says why a request failed stays", () => {
+  const { screen } = openConsole();
+  expect(element("verdict").textContent).toContain("down · On time");
+  vi.advanceTimersByTime(6000);
+  screen.checkAge();
+  expect(element("verdict").textContent).toContain("what is shown is old");
+  pronounce(["bad", "Start it again."]);
+  screen.checkAge();
+  expect(element("verdict").textContent).toBe("Start it again.");
+});
+
+test("a name that begins with # is found", async () => {
+  const { screen } = openConsole();
+  const fan = { player: "7", body: 1, name: "#1 fan", since: 0 };
+  api.ask.mockImplementation(async (path: string) => (path === "players?name=%231%20fan" ? [fan] : []));
+  element("search").value = fan.name;
+  await element("search").onkeydown!({ key: "Enter" });
+  expect(screen.map.players.chosen).toBe(fan);
+});
+
+test.each([
+  [100, 1],
+  [101, 0],
+])("a reason of %i letters of two bytes is sent %i times", async (letters, calls) => {
+  openConsole();
+  await point(5, 5);
+  Object.assign(element("reason"), { value: "ж".repeat(letters), dataset: { bytes: "200" } });
+  element("reason").oninput?.();
+  await press("player-ban");
+  expect(api.act).toHaveBeenCalledTimes(calls);
+});
+
+async function openSetList(position_s: number): Promise<void> {
+  const items = ["One", "Two", "Three"].map((title) => ({ title, length_s: 60 }));
+  api.ask.mockResolvedValue({ tick: 0, cues: [], set_list: { items, item: 1, position_s, paused: false } });
+  await new SetList().refresh();
+}
+
+test.each(["set-skip", "set-pause", "doors"])(
+  "%s acts once for two quick presses, and again later",
+  async (id) => {
+    openConsole();
+    await openSetList(10);
+    const calls = [];
+    for (const pauseMs of [600, 1500, 0]) {
+      await press(id);
+      await vi.advanceTimersByTimeAsync(pauseMs);
+      calls.push(api.act.mock.calls.length + api.call.mock.calls.length);
+    }
+    expect(calls).toEqual([1, 1, 2]);
+  },
+);
+
+test("Skip does not drop an item that fans have yet to hear", async () => {
+  await openSetList(-1.4);
+  await press("set-skip");
+  expect(api.act).not.toHaveBeenCalled();
+  expect(element("toast").textContent).toBe("Not done: “Two” is only about to start.");
+});

@@ -10,13 +10,10 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | The line | Crate | Test |
 |---|---|---|
 | An input acts seconds after it was made | `log` | `no_input_that_is_made_in_an_outage_acts_seconds_later` |
-| A trial's copy takes the real store | `server`, and `-p quayside` | `a_copy_that_runs_first_does_not_take_a_store_that_its_generation_has_yet_to_claim`, `so_is_a_copy_of_folders_that_a_restore_has_made`. **None** for a copy in the place of `parts/`, or a `claim` that is killed |
-| The end of the old history is lost | `-p quayside` | `and_so_it_does_if_every_archives_folder_has_been_replaced` |
-| A file that is lost before the first upload | `server` | `a_file_that_is_lost_between_an_opening_and_the_first_upload_is_told_of` |
+| A trial's copy takes the real store | `-p quayside` | `a_second_copy_on_its_own_host_is_known_for_one` |
 | Damage after the last sound checkpoint | `server` | `a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint` |
 | `TooOldToTell` after an outage and a restore | `gate` | `it_gets_its_own_answer_though_a_new_schedule_has_made_it_resend_with_no_stamp` |
-| Two restores use the same tick numbers | `server` | `a_later_restore_starts_beyond_an_earlier_though_the_store_has_grown_in_between` |
-| An old ticket key is taken for a new one | `log` | `so_is_one_that_was_replaced_before_history_recorded_the_file` |
+| Two restores use the same tick numbers | `server` | `and_though_the_original_was_stopped_at_the_first_and_has_been_started_again` |
 | A performer keeps the stage | | **None.** The renewed ticket is shown to no gate until they reconnect |
 | A pipelined call undoes a later one | `server` | `a_request_whose_first_part_was_read_with_the_one_before_is_as_old_as_that_part` |
 | A new session's word is not heard | `client` | `nor_for_that_of_a_word_of_the_last_session` |

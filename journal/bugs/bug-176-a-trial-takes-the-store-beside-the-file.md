@@ -75,3 +75,17 @@ The change to the tests' set-up is right, but it let two older tests pass by the
 
 **Closed** with those builds. Their folders now run only after `upgrade`, which looks at every part's stamp and draws a marked name if any is a trial's. So a cluster can no longer be in the state of that expected failure, which is gone.
 The test is `a_trial_that_an_earlier_build_named_gets_a_trials_name_though_an_archive_has_lost_its_folder`. It writes the stamps as f0d449a did, and does not run that build.
+
+## A copy in the place of `parts/`, and a `claim` that is killed
+
+**Cause.** A store beside `parts/` was still taken to have been copied with it, with no look at the store. And `claim` lent a store by giving it away, so it needed a second write to give it back.
+
+**Fix.** An archive notes its store's host, path, inode and birth in `store-location`, at its first upload. If any archive's note in `parts/` still fits, the store has stayed, and a renamed cluster needs `claim --data`.
+A loan is now a field of the holder's claim, so both clusters are let in while it lasts. Neither can write but on the store's own history, and no name is written twice, so at most one goes on, as with two snapshots of one machine.
+The claim that names the borrower is the one commit point.
+
+**Rejected.** The location in the claim: `upgrade` makes every folder anew, so each tool would have to carry it on. A loan that runs out: that takes a clock, and shuts the holder out until then.
+
+**Tests.** `nor_does_one_in_the_very_place_of_the_disks_unless_the_store_has_moved_too` and `a_store_that_is_on_loan_to_an_old_backup_stays_the_live_clusters`.
+
+**Cost.** A real move of `parts/` alone needs that `claim`, as it does with any other store. A copy has no note if it lacks the archives' folders, or if its generation had stored nothing. It then goes on in the store as before.

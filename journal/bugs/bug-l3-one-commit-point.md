@@ -28,3 +28,16 @@ No program can move its shell, so it now says to `cd` again. The tests are `a_re
 
 A shell that was in the folder when `upgrade --data .` was killed is in the old one, under the draft's name. A cluster ran there, and the next `upgrade` removed it with its calls. Nothing now starts in a folder of that name:
 `nothing_runs_from_the_folder_that_a_killed_upgrade_has_left_and_the_next_will_remove`. And a second run delivered nothing unless the folders had a location, or it had `--take-over`. It now goes by the first run's rule.
+
+## If every archive's folder is replaced
+
+**Cause.** The outboxes were the only copies, and an archive's folder is one that an operator may empty.
+
+**Fix.** A fourth outbox stays in `parts.generation-N`, under the new cluster's name. A second `upgrade` delivers it if the store's history stops short of its opening, so a pruned store is not given it again.
+It delivers before it checks the disks, as archives with empty folders fail that check, and get their checkpoint back only from the store.
+
+**Rejected.** An outbox in each control replica's folder. No replica knows when to delete it, and after an outage of the store it can be large.
+
+**Test.** `and_so_it_does_if_every_archives_folder_has_been_replaced`, which was expected to fail.
+
+**Cost.** One more copy of a checkpoint and of the last seconds, until the old disks are deleted.

@@ -17,3 +17,17 @@ They never share a cluster's name, and each restore ends every session, so no on
 **Test.** `and_so_it_does_however_wrong_the_venues_clock_was`.
 
 **Cost.** A restore skips at least 104 million ticks, where it skipped some hundreds. File names have room for about 9,000 restores.
+
+## A store that has grown between two restores
+
+**Cause.** A second counted for 300 ticks if it came after the end of history, and for 30 if it was in it. So each second that was stored in between put the later restore back by 270.
+
+**Fix.** The generation's own ticks count ten times too. The sum is then the same however far the store has got, and a prune's cut keeps the tick at which the generation opened.
+`a_later_restore_starts_beyond_an_earlier_though_the_store_has_grown_in_between` was expected to fail. It now reads a real store, where it repeated the sum itself.
+
+**Rejected.** Ticks counted from a fixed date: every restore would then jump by some ten billion, and one clock that is a century ahead would use up the files' names.
+
+**What is left.** A wrong clock, and a stop of the original that ends between the two restores, as the store does not keep the length of every stop. `and_though_the_original_was_stopped_at_the_first_and_has_been_started_again` is expected to fail.
+No rule can keep all restores apart: one that only reads is a function of the store, the clock and chance, and two may have the same store and read the same time.
+
+**Cost.** A restore skips 23 million more ticks for each day that its generation has run. The files' names last for a century of play.

@@ -18,3 +18,14 @@ History also records the file's key while no call's are in force, at a world's f
 **Tests.** `a_key_of_a_rotation_that_was_called_off_is_still_the_newer`, `a_key_that_was_replaced_in_the_file_alone_is_known_to_have_been_put_away` and `a_ticket_key_that_was_put_away_stays_so_through_a_restore_without_keys`.
 
 **Cost.** One more record in a world's first tick. `restore` needs `--older-key` in more cases. A history of d39c311a has its keys in the order in which the file last had them, so it may be asked about an old key.
+
+## A key that an earlier release replaced in the file alone
+
+**Cause.** The record of keys called itself complete if it began before any call had set them. But until then d39c311a recorded nothing, so an unknown key could as well be the oldest as the newest.
+
+**Fix.** A record is complete only if it began with the world, and none of format 5 is. Otherwise `restore` refuses a key that history does not know, until `--older-key` says what holds.
+A history with no record of any key still takes the file's, as it has no other to prefer.
+
+**Test.** `one_that_may_have_been_replaced_before_history_recorded_the_file_is_not_taken_for_the_newest`, in place of the expected failure. The tests of rotations now begin with a first tick, as a world does.
+
+**Cost.** In such a world, a restore that has lost a whole rotation needs that option.

@@ -17,3 +17,19 @@ And if `upgrade` is killed between its exchange and its claim, a copy that runs 
 **Tests.** `a_copy_of_folders_that_were_upgraded_where_they_ran_is_known_for_one_and_cannot_claim_their_store` and `upgrade_does_not_count_a_log_whose_folder_does_not_say_whose_it_is`.
 
 **Cost.** A folder that is moved after its upgrade needs `claim` for a shared store, as it does at any other time. `upgrade` refuses a group of three with two damaged stamps, until the cluster has run and written them again.
+
+## Restored and gathered folders
+
+**What was wrong.** We had taken "free to move" for "free to move anywhere". But such a folder has one place to go, and the cluster's file names it.
+
+**Fix.** `restore` for one host gives its stamps their location, as `upgrade` in place does. Folders that must be carried get the host that they are bound for, and on any other they are copies.
+`upgrade` always claims the store for the name that it has drawn, and empties the outboxes only after that, so a second run finishes the claim too.
+An archive whose cluster has been renamed takes no shared store by itself, whether that has the last generation's claim or none. That covers an `upgrade` that is killed.
+
+**Tests.** `a_copy_that_runs_first_does_not_take_a_store_that_its_generation_has_yet_to_claim` and `so_is_a_copy_of_folders_that_a_restore_has_made` were expected to fail.
+New are `nor_one_that_has_no_claim_until_an_operator_says_that_the_folders_have_moved` and `folders_that_are_made_for_several_machines_are_free_to_move_only_to_their_own`.
+
+**Cost.** One `claim`, if a restored folder is moved or the hosts are changed before the first start. `status` says so, and history waits in the live log.
+
+**What cannot be mended.** A copy that is run first on the very hosts. The real folders get there as copies too, under any path, so the two have the same bytes, hosts and store, and differ only in what the operator means by them.
+Only a `claim` after every such start would tell, and whoever forgot it would have no backup. `a_second_copy_on_its_own_host_is_known_for_one` is expected to fail.

@@ -35,6 +35,13 @@ pub const CHANGES: &[Change] = &[
         forward: |it| _ = drop_field(it, "spectators_unrecorded_until"),
         back: None,
     },
+    // That build kept no record of a key that was replaced in the file alone.
+    Change {
+        of: "KnownKeys",
+        formats: Format::Fifth..=Format::Fifth,
+        forward: |it| set_field(it, "is_complete", false.into()),
+        back: None,
+    },
     Change {
         of: "SessionEnd",
         formats: Format::Second..=Format::Fifth,

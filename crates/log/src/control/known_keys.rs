@@ -7,12 +7,14 @@ use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
 const MOST_KNOWN: usize = 1024;
+/// A new world records the file's key in this tick. The one before only opens it.
+const FIRST_RECORD: Tick = Tick(2);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KnownKeys {
     /// In the order in which they were first seen, in `tickets.pub` or in a call.
     keys: Vec<TicketKey>,
-    /// Whether this record began before any key was set. One that began later, at an upgrade, lacks the keys put away before.
+    /// Whether this record began with the world. One that began later, at an upgrade, lacks the keys put away before.
     is_complete: bool,
     /// Those in force that `tickets.pub` has been seen with since they came into force. While no call's are, that is the
     /// one that it was last seen with.
@@ -46,8 +48,7 @@ impl KnownKeys {
         else {
             return;
         };
-        let is_first = self.keys.is_empty() && self.seen_in_file.is_empty();
-        self.is_complete |= is_first && (in_force.is_empty() || set_in(tick_events).next().is_some());
+        self.is_complete |= tick_events.tick == FIRST_RECORD;
         self.seen_in_file.retain(|key| *key != in_file && in_force.contains(key));
         self.seen_in_file.extend((in_force.is_empty() || in_force.contains(&in_file)).then_some(in_file));
         for key in [&in_file].into_iter().chain(set_in(tick_events)).chain(in_force) {
@@ -120,9 +121,21 @@ mod tests {
         TicketIssuer::from_secret([number; 32]).checker().key_in_file()
     }
 
-    /// History has these calls, which were made while the file had key 0.
+    /// The file had key 0 in this tick, which is the first with a record.
+    fn recorded_from(tick: Tick) -> KnownKeys {
+        let (mut known, mut first) = (KnownKeys::default(), TickEvents { tick, ..TickEvents::default() });
+        known.record_in(&mut first, &[], key(0));
+        known.follow(&first, &[]);
+        known
+    }
+
     fn are_behind(calls: &[&[u8]], in_file: u8) -> Option<bool> {
-        let (mut known, mut in_force) = (KnownKeys::default(), Vec::new());
+        are_behind_after(recorded_from(FIRST_RECORD), calls, in_file)
+    }
+
+    /// History has these calls, which were made while the file had key 0.
+    fn are_behind_after(mut known: KnownKeys, calls: &[&[u8]], in_file: u8) -> Option<bool> {
+        let mut in_force = Vec::new();
         for keys in calls {
             in_force = keys.iter().copied().map(key).collect();
             let (tick, by, action) =
@@ -155,8 +168,8 @@ mod tests {
     #[test]
     fn a_key_that_was_replaced_in_the_file_alone_is_known_to_have_been_put_away() {
         let mut known = KnownKeys::default();
-        let records = [0, 0, 1, 1].map(|in_file| {
-            let mut tick_events = TickEvents::default();
+        let records = [(2, 0), (3, 0), (4, 1), (5, 1)].map(|(tick, in_file)| {
+            let mut tick_events = TickEvents { tick: Tick(tick), ..TickEvents::default() };
             known.record_in(&mut tick_events, &[], key(in_file));
             known.follow(&tick_events, &[]);
             tick_events.calls.len()
@@ -168,9 +181,11 @@ mod tests {
 
     /// Build d39c311a recorded the file's key only with a call. Key 9 was in the file until key 0 took its place.
     #[test]
-    #[should_panic(expected = "it is taken for the newest")]
-    fn so_is_one_that_was_replaced_before_history_recorded_the_file() {
-        assert_ne!(are_behind(&[&[0, 1], &[1]], 9), Some(true), "it is taken for the newest");
+    fn one_that_may_have_been_replaced_before_history_recorded_the_file_is_not_taken_for_the_newest() {
+        for known in [KnownKeys::default(), recorded_from(Tick(301))] {
+            assert_eq!(are_behind_after(known, &[&[0, 1], &[1]], 9), None);
+        }
+        assert_eq!([0, 9].map(|it| recorded_from(Tick(301)).may_have_put_away(key(it))), [false, true]);
     }
 
     #[test]

@@ -84,6 +84,32 @@ impl Residents {
         self.is_off_air = tick_events.off_air.unwrap_or(self.is_off_air);
     }
 
+    /// Takes from a tick that comes after lost ones what does not depend on those: who may come in, and who may give orders.
+    /// Gives the calls that it has taken.
+    pub fn salvage(&mut self, tick_events: &TickEvents) -> Vec<CallRecord> {
+        let stands_alone = |call: &&CallRecord| {
+            use Action::*;
+            call.refused.is_none()
+                && matches!(
+                    call.action,
+                    Remove { .. }
+                        | Ban { .. }
+                        | Unban { .. }
+                        | Doors { .. }
+                        | QueueRate(_)
+                        | Appoint { .. }
+                        | Dismiss { .. }
+                        | TicketKeys(_)
+                )
+        };
+        let calls = Vec::from_iter(tick_events.calls.iter().filter(stands_alone).cloned());
+        calls.iter().for_each(|call| self.follow_call(call));
+        self.known_keys.follow(tick_events, &self.ticket_keys);
+        self.last_body = tick_events.joins.last().map_or(self.last_body, |join| join.body);
+        self.is_off_air = tick_events.off_air.unwrap_or(self.is_off_air);
+        calls
+    }
+
     /// For a generation that opens after `tick`, with the bodies of a world that has `ended`.
     pub fn move_to(&mut self, tick: quayside_world::Tick, ended: &quayside_world::World) {
         self.players.retain(|&body, _| ended.body(body).is_some());

@@ -238,6 +238,20 @@ fn with_fault(folder: &Path, source: &str, settings: &[(&str, &str)], line: &str
 }
 
 #[test]
+fn a_new_log_that_cannot_be_synced_is_an_error_and_leaves_no_draft() {
+    let top = tempfile::tempdir().unwrap();
+    let (folder, line) = (top.path(), "upgrade --data show");
+    unpack_old_world(folder);
+    // That of a new file, and that of its first entry.
+    for nth in ["1", "2"] {
+        let (succeeds, said) = with_fault(folder, "tests/fixtures/no_sync.c", &[("BAD_SYNC", nth)], line);
+        assert!(!said.contains("panicked") && !folder.join(".show.upgrading").exists(), "sync {nth}: {said}");
+        assert!(!succeeds && said.contains("No space"), "sync {nth}: {said}");
+    }
+    succeed(folder, line);
+}
+
+#[test]
 fn a_machine_that_computes_wrongly_opens_no_generation() {
     let top = tempfile::tempdir().unwrap();
     let folder = top.path();
@@ -671,14 +685,14 @@ fn a_take_over_that_is_run_again_tells_the_same_losses_and_revives_no_ticket_key
     fs::write(folder.join("stale/keys/tickets.pub"), TicketIssuer::from_secret([1; 32]).checker().to_pem())
         .unwrap();
     assert_eq!(quayside(folder, &take_over("stale")).status.code(), Some(2));
+    copy(&folder.join("stale/keys"), &folder.join("sure/keys"));
+    let said = succeed(folder, "restore --store show/history --data sure --older-key drop");
+    assert!(said.contains("so only that one holds"), "{said}");
     let set = TicketIssuer::from_secret([9; 32]).checker();
     fs::write(folder.join("stale/keys/tickets.pub"), set.to_pem()).unwrap();
     succeed(folder, &take_over("stale"));
     let opening = History::in_folder(&store).unwrap().last_stretch().unwrap().opening.unwrap();
-    assert!(
-        opening.ticket_keys.len() == 2 && opening.ticket_keys.contains(&set.key_in_file()),
-        "history has two"
-    );
+    assert_eq!(opening.ticket_keys, [set.key_in_file()], "a call beyond the damage has put the other away");
 }
 
 #[test]

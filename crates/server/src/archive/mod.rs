@@ -27,6 +27,7 @@ pub(crate) mod stored;
 mod tests;
 mod uploader;
 mod uptimes;
+mod whereabouts;
 
 use std::io;
 use std::path::Path;

@@ -170,13 +170,16 @@ impl OwnCopy {
         Ok(HistoryFiles(files))
     }
 
-    /// Holes count only in the latest generation: machines that were given a restored world need not have the earlier ones.
+    /// Holes count only in the generations that have had this copy: machines that were given a restored world need not have the earlier ones.
     fn survey(&mut self, history: &History, claim: &Claim) -> Result<(), HistoryError> {
         self.turns_to_survey = self.turns_to_survey.saturating_sub(1);
         if self.turns_to_survey == 0 {
             let segments = self.list(history)?;
             self.turns_to_survey = turns_to_a_survey(segments.len());
             let opened = self.openings.iter().flatten().last().map_or(Tick::OPENING, |&(tick, _)| tick);
+            let stretches = unless_lost(history.stretches())?.unwrap_or_default();
+            let first = stretches.iter().find(|it| it.header.generation >= claim.first_generation());
+            let opened = first.map_or(opened, |it| it.start.0);
             let mut holes =
                 self.hole_finder.find(history, &segments, segments.last().copied().unwrap_or_default())?;
             self.first_missing = holes.first().map(|hole| hole.after.next());

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use quayside_cluster::protocol::calls::CallRecord;
 use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
 use quayside_log::{Legacy, MOST_JOINS_IN_A_TICK, Residents};
 use quayside_wire::{Schedule, Time};
@@ -42,6 +43,8 @@ pub struct Archived {
     passed_over: Option<String>,
     /// Where no checkpoint had a register to make up for what was passed over. The events of these ticks are lost.
     gaps: Vec<Hole>,
+    /// The calls after `last` that the register has all the same.
+    salvaged: Vec<CallRecord>,
 }
 
 /// A sound checkpoint of history that has its register.
@@ -101,6 +104,7 @@ impl Archived {
             flaw: None,
             passed_over: None,
             gaps: Vec::new(),
+            salvaged: Vec::new(),
         }
     }
 
@@ -133,9 +137,35 @@ impl Archived {
             };
             if !goes_on {
                 self.flaw = Some(error.to_string());
+                if !matches!(error, HistoryError::Fork(_)) {
+                    self.salvage(history)?;
+                }
                 return if self.last > Tick::OPENING { Ok(()) } else { Err(error) };
             }
             self.passed_over.get_or_insert(error.to_string());
+        }
+        Ok(())
+    }
+
+    /// Bodies cannot be stepped past lost inputs. But a ban, say, holds whatever came before it.
+    fn salvage(&mut self, history: &History) -> Result<(), HistoryError> {
+        let mut reached = self.last;
+        for (tick, _) in history.segments()? {
+            if tick <= reached {
+                continue;
+            }
+            for read in history.follow(&self.stretch, tick - SEGMENT_TICKS) {
+                let entries = match read {
+                    Ok((segment, _)) => segment.entries,
+                    Err(HistoryError::Fork(_)) => return Ok(()),
+                    Err(error) if error.is_in_the_history() => break,
+                    Err(error) => return Err(error),
+                };
+                for Entry { tick_events, .. } in entries {
+                    self.salvaged.extend(self.register.residents.salvage(&tick_events));
+                    reached = tick_events.tick;
+                }
+            }
         }
         Ok(())
     }
@@ -233,6 +263,7 @@ impl Archived {
             last_stored: self.stretch.last,
             passed_over: self.passed_over.clone(),
             gaps: self.gaps.clone(),
+            salvaged: self.salvaged.clone(),
             ..Findings::default()
         };
         match history.read(Kind::Checkpoint, self.last, |file| file.after_register(super::FINDINGS)) {
@@ -244,6 +275,21 @@ impl Archived {
                 Ok((Findings { whole_through: opening.map_or(self.last, |it| it.after.0), ..own }, false))
             }
         }
+    }
+
+    /// The ticks that have been played count as much as the time since does. So it is the same however far the store had got.
+    fn horizon(&self, now: Time) -> Tick {
+        let Stretch { header, start, opening, last, .. } = &self.stretch;
+        let opened = match opening {
+            Some(opening) => {
+                opening.pruned.as_ref().and_then(|it| it.spans.last()).map_or(start.0, |it| it.1)
+            }
+            // Its opening is lost, and the ticks that were skipped before that must not count.
+            None if header.generation > 1 => self.last,
+            None => start.0,
+        };
+        let for_played = self.last.since(opened) * (SKIPPED_TICKS_A_SECOND / TICKS_PER_SECOND - 1);
+        *last + for_played + skipped_ticks(self.register.schedule.map(|it| it.start_of(self.last)), now)
     }
 
     pub fn ending(&self, history: &History, now: Time) -> anyhow::Result<Ending> {
@@ -270,7 +316,6 @@ impl Archived {
         // Some may have joined in a gap.
         let last_body =
             replayer.world().bodies().iter().map(|body| body.id).fold(residents.last_body, Ord::max);
-        let ticks = skipped_ticks(self.register.schedule.map(|it| it.start_of(last)), now);
         residents.last_body = BodyId(last_body.0.saturating_add(SKIPPED_BODY_IDS));
         Ok(Ending {
             derivation,
@@ -280,7 +325,7 @@ impl Archived {
             legacy,
             header: self.stretch.header.clone(),
             link: self.link,
-            horizon: self.stretch.last + ticks,
+            horizon: self.horizon(now),
             account: format!("restored from a history that went up to tick {last}; what came after is lost."),
         })
     }
@@ -337,6 +382,7 @@ mod tests {
     use std::io;
     use std::path::{Path, PathBuf};
 
+    use quayside_cluster::protocol::calls::{Action, CallId, OPERATOR, TokenHash};
     use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
     use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head};
     use quayside_cluster::protocol::tick_events::TickEvents;
@@ -355,14 +401,19 @@ mod tests {
     }
 
     fn play_with(history: &History, head: &mut Head, has_inputs: bool) {
+        play_as(history, head, has_inputs, |_| {});
+    }
+
+    fn play_as(history: &History, head: &mut Head, has_inputs: bool, edit: impl Fn(&mut TickEvents)) {
         let header = Header { rules: RULES_VERSION, ..Header::default() };
         let entry = |tick: Tick| {
             let schedule = Some(Schedule { tick: Tick(1), starts: Time(1) });
             let announced = vec![(tick - 1, Digest::default())];
             let input =
                 Input { body: BodyId(1), number: InputNumber(tick.0 as u32), intent: Intent::default() };
-            let tick_events = TickEvents { tick, schedule, announced, ..TickEvents::default() }.into();
-            Entry { tick_events, inputs: Vec::from_iter(has_inputs.then_some(input)) }
+            let mut tick_events = TickEvents { tick, schedule, announced, ..TickEvents::default() };
+            edit(&mut tick_events);
+            Entry { tick_events: tick_events.into(), inputs: Vec::from_iter(has_inputs.then_some(input)) }
         };
         for _ in 0..HISTORY_CHECKPOINT_EVERY / SEGMENT_TICKS {
             let entries = head.stored().next().through(head.stored() + SEGMENT_TICKS).map(entry).collect();
@@ -619,40 +670,72 @@ mod tests {
         }
     }
 
-    /// The first restore finds a history that ended a minute ago, in an empty venue. Then somebody comes, and more is stored.
-    #[test]
-    #[should_panic(expected = "the later restore starts among or before the earlier one's ticks")]
-    fn a_later_restore_starts_beyond_an_earlier_though_the_store_has_grown_in_between() {
-        let opens_after = |stored_s: u64, now_s: u64| {
-            let [ended, now] = [stored_s, now_s].map(|it| ENDED + Duration::from_secs(it));
-            stored_s * TICKS_PER_SECOND + skipped_ticks(Some(ended), now)
-        };
-        let shown = opens_after(0, 60) + 20 * TICKS_PER_SECOND;
-        assert!(opens_after(0, 80) > shown);
-        assert!(
-            opens_after(76, 80) > shown,
-            "the later restore starts among or before the earlier one's ticks"
-        );
+    fn read(history: &History) -> Archived {
+        let mut archived = Archived::open(history).unwrap();
+        archived.read(history).unwrap();
+        archived
+    }
+
+    /// The first restore finds a history that ended over a minute ago, and runs for 20 s. Meanwhile the original stores a minute
+    /// more, by a schedule that has been put back by `stopped`, and is pruned.
+    fn assert_a_later_restore_starts_beyond_an_earlier(stopped: Duration) {
+        let folder = tempfile::tempdir().unwrap();
+        let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
+        let at = |seconds| Time(1) + stopped + Duration::from_secs(seconds);
+        play(&history, &mut head);
+        let shown = read(&history).horizon(at(80)) + HISTORY_CHECKPOINT_EVERY + 20 * TICKS_PER_SECOND;
+        let schedule = Some(Schedule { tick: Tick(1), starts: at(0) });
+        (0..6).for_each(|_| play_as(&history, &mut head, true, |it| it.schedule = schedule));
+        let later = read(&history).horizon(at(100));
+        assert!(later > shown, "the later restore starts among or before the earlier one's ticks");
+        assert!(prune(&history, Time::NEVER, None).unwrap().begins_after > Tick::OPENING);
+        assert_eq!(read(&history).horizon(at(100)), later);
     }
 
     #[test]
-    #[should_panic(expected = "sound segments are dropped")]
-    fn a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint() {
-        let folder = tempfile::tempdir().unwrap();
-        let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
-        (0..2).for_each(|_| play(&history, &mut head));
-        history.delete(vec![Kind::Checkpoint.name(head.stored())]).unwrap();
-        let read_through = || {
-            let mut archived = Archived::open(&history).unwrap();
-            archived.read(&history).unwrap();
-            archived.last
-        };
-        assert_eq!(read_through(), head.stored());
+    fn a_later_restore_starts_beyond_an_earlier_though_the_store_has_grown_in_between() {
+        assert_a_later_restore_starts_beyond_an_earlier(Duration::ZERO);
+    }
 
-        let segment = folder.path().join(Kind::Segment.name(Tick(HISTORY_CHECKPOINT_EVERY + SEGMENT_TICKS)));
-        let mut bytes = std::fs::read(&segment).unwrap();
-        *bytes.last_mut().unwrap() ^= 1;
-        std::fs::write(segment, bytes).unwrap();
-        assert_eq!(read_through(), head.stored(), "sound segments are dropped");
+    #[test]
+    #[should_panic(expected = "the later restore starts among or before the earlier one's ticks")]
+    fn and_though_the_original_was_stopped_at_the_first_and_has_been_started_again() {
+        assert_a_later_restore_starts_beyond_an_earlier(Duration::from_secs(19));
+    }
+
+    /// Each segment appoints a steward who is named for its last tick.
+    #[test]
+    fn a_restore_keeps_the_calls_of_every_sound_segment_past_damage_after_the_last_checkpoint() {
+        for (rotten, missing, kept) in
+            [(360, 480, [420, 540, 600]), (420, 360, [480, 540, 600]), (600, 360, [420, 480, 540])]
+        {
+            let folder = tempfile::tempdir().unwrap();
+            let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
+            let appoint = |it: &mut TickEvents| {
+                it.calls.extend(it.tick.0.is_multiple_of(SEGMENT_TICKS).then(|| CallRecord {
+                    id: CallId(it.tick.0),
+                    tick: it.tick,
+                    by: OPERATOR.into(),
+                    action: Action::Appoint { name: format!("{:03}", it.tick.0), token: TokenHash([0; 32]) },
+                    body: None,
+                    name: String::new(),
+                    cue: None,
+                    login: None,
+                    refused: None,
+                }));
+            };
+            (0..2).for_each(|_| play_as(&history, &mut head, true, appoint));
+            history
+                .delete(vec![Kind::Checkpoint.name(head.stored()), Kind::Segment.name(Tick(missing))])
+                .unwrap();
+            std::fs::write(folder.path().join(Kind::Segment.name(Tick(rotten))), "rot").unwrap();
+
+            let archived = read(&history);
+            let (findings, _) = archived.findings(&history).unwrap();
+            assert_eq!(findings.whole_through, Tick(300));
+            assert_eq!(Vec::from_iter(findings.salvaged.iter().map(|it| it.tick.0)), kept);
+            let stewards = archived.residents().stewards.keys().map(|it| it.parse::<u64>().unwrap());
+            assert_eq!(Vec::from_iter(stewards), [&[60, 120, 180, 240, 300][..], &kept].concat());
+        }
     }
 }

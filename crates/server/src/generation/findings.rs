@@ -1,6 +1,7 @@
 //! What a restore has found. It is stored with the new generation's first checkpoint: until that generation has history
 //! of its own, another restore starts from there, and must come to the same.
 
+use quayside_cluster::protocol::calls::CallRecord;
 use quayside_formats::Record;
 use quayside_wire::TicketKey;
 use quayside_world::Tick;
@@ -13,7 +14,7 @@ pub const FINDINGS: Record<Option<Findings>> = Record::named("findings");
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Findings {
-    /// Every tick up to this one is in the new world, but for `gaps`, and nothing after it.
+    /// Every tick up to this one is in the new world, but for `gaps`, and nothing after it but the calls that are `salvaged`.
     pub whole_through: Tick,
     /// What is wrong with the history just after that, unless it simply ends.
     pub flaw: Option<String>,
@@ -25,6 +26,9 @@ pub struct Findings {
     pub(super) dropped_keys: Vec<TicketKey>,
     /// Those new keys, one for each restore that made some.
     pub(super) made_keys: Vec<TicketKey>,
+    /// From sound segments beyond the flaw.
+    #[serde(default)]
+    pub salvaged: Vec<CallRecord>,
 }
 
 impl Findings {
@@ -35,6 +39,13 @@ impl Findings {
         } else {
             (earlier.flaw, earlier.last_stored)
         };
-        Findings { flaw, last_stored, passed_over: earlier.passed_over.or(self.passed_over), ..earlier }
+        let salvaged = [earlier.salvaged, self.salvaged].concat();
+        Findings {
+            flaw,
+            last_stored,
+            salvaged,
+            passed_over: earlier.passed_over.or(self.passed_over),
+            ..earlier
+        }
     }
 }

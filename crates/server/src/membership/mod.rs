@@ -17,6 +17,7 @@ use quayside_cluster::protocol::message::StartsOnDisk;
 use quayside_cluster::{Address, Layout, Outbox};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::stamp::Location;
 use self::stamp::Stamper;
 pub use self::stamp::{FOLDER_FORMAT, Found, Stamp};
 use crate::files::Files;

@@ -34,8 +34,11 @@ pub struct Stamp {
     /// The name that this folder first knew its cluster by, unless that is the lineage's. A cluster with another may be a trial.
     #[serde(default)]
     pub(super) first_name: Option<ClusterId>,
-    /// None in a folder that has been prepared for a part, which may then be taken to any machine.
+    /// None in a folder that has been prepared for a part, and has yet to be taken to its machine.
     location: Option<Location>,
+    /// That machine, by the cluster's file. On any other such a folder is a copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    bound_for: Option<String>,
 }
 
 /// Every format's stamp has these.
@@ -64,6 +67,7 @@ impl Stamp {
             stamped: Vec::new(),
             first_name: None,
             location: None,
+            bound_for: None,
         }
     }
 
@@ -74,10 +78,17 @@ impl Stamp {
 
     /// Notes in a prepared folder's stamp that it is to be moved to `destination` and run there, so that a copy is known for one.
     pub(crate) fn settle(folder: &Path, destination: &Path, host: &str) -> io::Result<()> {
-        let stamp =
-            Stamp::under_any_rules(folder).ok_or_else(|| io::Error::other("a new stamp cannot be read"))?;
         let location = Some(Location::at(destination, &folder.metadata()?, host));
-        Stamp { location, ..stamp }.write(&Files::real(), folder)
+        Stamp { location, ..Stamp::prepared(folder)? }.write(&Files::real(), folder)
+    }
+
+    /// The same for one that is to be carried to `host`, where it may have any path.
+    pub(crate) fn bind(folder: &Path, host: &str) -> io::Result<()> {
+        Stamp { bound_for: Some(host.into()), ..Stamp::prepared(folder)? }.write(&Files::real(), folder)
+    }
+
+    fn prepared(folder: &Path) -> io::Result<Stamp> {
+        Stamp::under_any_rules(folder).ok_or_else(|| io::Error::other("a new stamp cannot be read"))
     }
 
     pub(super) fn first_name(&self) -> Option<ClusterId> {
@@ -130,8 +141,10 @@ impl Stamp {
 
     /// Whether a folder has been copied or moved since it was stamped.
     pub fn is_copy(folder: &Path, host: &str) -> bool {
-        let then = Stamp::under_any_rules(folder).and_then(|stamp| stamp.location);
-        then.is_some_and(|then| Location::of(folder, host).ok() != Some(then))
+        Stamp::under_any_rules(folder).is_some_and(|stamp| match stamp.location {
+            Some(then) => Location::of(folder, host).ok() != Some(then),
+            None => stamp.bound_for.is_some_and(|own| own != host),
+        })
     }
 
     /// The lineage in a folder that has run where it now is.
@@ -223,7 +236,7 @@ fn differs(format: u32, rules: &str) -> String {
 
 /// Tells a folder from its copies: a hash of its host, its path, its inode and its creation time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Location(u64);
+pub(crate) struct Location(u64);
 
 impl Location {
     pub fn of(folder: &Path, host: &str) -> io::Result<Location> {

@@ -10,5 +10,6 @@
 A slot for each beside the queue was rejected: the game's thread would need a lock, and it must wait for nothing.
 
 **Test.** `a_game_that_gives_its_wishes_in_every_frame_while_it_waits_to_get_in_can_still_leave`, in `crates/c`.
+`no_call_waits_for_a_stuck_thread` in `boundary.c` asserted the bug: that the queue fills and a leave is refused. It now asserts that 10,000 views and a leave are all taken while the name server hangs.
 
-**Cost.** None. While the worker is stuck in a look-up of a gate's name the queue can still fill, until that returns.
+**Cost.** None.

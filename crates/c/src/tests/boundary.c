@@ -36,8 +36,12 @@ static void no_call_waits_for_a_stuck_thread(void) {
   assert(quayside_act(client, &(QuaysideIntent){0}, 0) == QUAYSIDE_STATUS_NOT_YET);
   assert(quayside_poll(client, &event) == QUAYSIDE_STATUS_NOT_YET);
   assert(quayside_frame(client, &frame) == OK && frame.body_count == 0 && frame.tick == 0);
-  for (int calls = 0; quayside_view(client, &(QuaysideViewing){0}) == OK; calls++) assert(calls < 10000);
-  assert(quayside_leave(client) == QUAYSIDE_STATUS_BUSY);
+  // More than the queue holds. It may be full for a moment, but not for good.
+  for (int taken = 0; taken <= 10000;) {
+    QuaysideStatus status = taken < 10000 ? quayside_view(client, &(QuaysideViewing){0}) : quayside_leave(client);
+    assert(status == OK || status == QUAYSIDE_STATUS_BUSY);
+    taken += status == OK;
+  }
   quayside_free(client);
 }
 

@@ -23,11 +23,11 @@ Their tests are in `web/console/test` and `web/venue/test`.
 | 4: Undo stuck for good | A block came back under another number, and a refused undoing was always kept | It keeps its number. A moved block is looked for by its shape, and given up if it is gone | "Undo finds a moved block…" |
 | 5: a fan who was out still saw the song, a notice, the count and their figure | The world ignored the session's end | It forgets them, and the picture is hidden | "a fan who is out…" |
 | 6: with a part down, a hung console said "On time" | Any headline in red was left alone | Only a failed request's words are | "a headline that names a lost part…" |
-| 7: a fan called "#1 fan" was not found | It was tried only as an id | It is tried as both | "a name that begins with #…" |
+| 7: a fan called "#1 fan" was not found | It was tried only as an id | It is tried as a name if nobody has that id. Always trying both failed, as an id may be longer than a search for a name | "a name that begins with #…" |
 | Two Skips 0.6 s apart dropped two songs, and a double click on Pause resumed | The list runs two seconds ahead of what fans hear, and the buttons follow it | They rest for two seconds, as does the doors' button. An item that is only about to start is not skipped, which covers a second operator | "… acts once for two quick presses…", "Skip does not drop an item…" |
 | A reason of 200 characters was refused | `maxlength` does not count bytes | A reason, a ban's message and a topic are checked in bytes before they are sent | "a reason of … letters of two bytes…" |
 | A second barrier discarded the first's draft | Nothing checked | It is refused until Apply or Cancel | "a barrier that has not been applied…" |
 | Leave showed nothing in an outage | The page spoke only when the venue had | It says "Leaving" | "the player is told: Leaving…" |
 | With the control group paused, fans were told to check their network | Any long wait was blamed on it | Not while connections to a gate open | "the player's network is blamed only…" |
 
-**Cost.** Skipping several songs in the console takes a little over two seconds for each. A search that begins with `#` makes a second request.
+**Cost.** Skipping several songs in the console takes a little over two seconds for each. A search that begins with `#` may make a second request.

@@ -16,3 +16,9 @@
 **Test.** `an_archive_knows_that_a_store_has_lost_its_last_segment`.
 
 **Cost.** One small write for each upload, which is not synced.
+
+## Why a bare store cannot tell
+
+Take a store just before an upload, and the same store after it has lost every file of that upload. No file is ever replaced, so the two have the same names and bytes. The first is whole if its cluster was killed just then, and the second is not.
+Any reader says the same of both. A file that announces each upload beforehand only moves the question to that file. To exit 1 for both would fail every sound store whose cluster was killed or still runs.
+So the reader says what is true of both, which is the tick at which its list ends.

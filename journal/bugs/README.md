@@ -426,6 +426,11 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [R5 and L5](bug-r5-setcap.md): after `setcap`, gates and replicas started themselves for ever
 - [R6](bug-r6-a-stray-file-in-a-log.md): a stray `._*.raftlog` had every sound log set aside
 - [R7, U2 and Q8](bug-r7-an-empty-venue.md): a venue that was empty, stale or in another encoding was confirmed
+- [operator-1](bug-operator-1-a-repair-with-no-replica.md): the parts that `repair` gave to a machine with no replica were refused for ever
+- [operator-2](bug-operator-2-a-move-outlives-its-part.md): `change` put a new part where an earlier one of its name had been moved
+- [operator-3](bug-operator-3-no-spare-for-a-lone-archive.md): no spare took over an archive whose machine had no replica
+- [operator-8](bug-operator-8-a-restore-after-a-repair.md): a world that was restored after a `repair` never started
+- [operator-11](bug-operator-11-an-expired-copy-stops-repair.md): an expired copy of the gates' certificate stopped `repair` half way
 - [R9 and R12](bug-r9-r12-output-that-is-held-or-lost.md): output that was held stopped `up`, and output that was lost aborted a command
 - [record-2](bug-record-2-a-reward-is-no-style.md): a reload with another reward took the player's body
 - [SDK-1](bug-sdk-1-two-words-in-one-tick.md): words that were accepted were never heard

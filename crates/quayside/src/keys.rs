@@ -39,6 +39,21 @@ impl Options {
                 bundles.display()
             );
         }
+        if self.replace.is_empty() {
+            quayside_server::gate::check_certificate(&config)?;
+        } else {
+            warn_of_certificate(&config);
+        }
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// The gates may have had theirs renewed on their machines, so the operator's copy holds up no other work.
+pub fn warn_of_certificate(config: &Config) {
+    if let Err(error) = quayside_server::gate::check_certificate(config) {
+        eprintln!(
+            "Warning: {error:#}. The bundles have that copy. So keep the public.pem and public.key that a gate's machine \
+             has, and give a new gate's machine current ones before you start it."
+        );
     }
 }

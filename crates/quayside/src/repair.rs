@@ -1,12 +1,16 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use quayside_cluster::Address;
-use quayside_cluster::protocol::address::MachineId;
+use quayside_cluster::protocol::address::{Group, MachineId};
 use quayside_server::config::{Spare, address};
-use quayside_server::repair::{Answers, catch_up};
+use quayside_server::repair::{Answers, announce, catch_up};
 use quayside_server::{Config, bundles, keys, misuse};
+
+/// For a replica to sync what it has been told.
+const PATIENCE: Duration = Duration::from_secs(20);
 
 /// Gives all of a dead machine's parts to another, and writes into the file what spares have taken over.
 ///
@@ -49,8 +53,9 @@ impl Options {
         let new = self.machine.zip(self.host.as_ref()).map(replace).transpose()?;
         // If it is killed after this, `repair` with no machine writes the rest.
         config.save()?;
-        keys::make_missing(&config)?;
+        keys::replace(&config, &[])?;
         bundles::write_all(&config)?;
+        crate::keys::warn_of_certificate(&config);
         for (part, post) in config.parts.iter().filter(|&(part, post)| filed[part] != *post) {
             println!("{part} is now on machine {}, at {}.", post.machine.0, post.inner);
         }
@@ -65,7 +70,7 @@ impl Options {
                 println!("  quayside run --config {new}/cluster.toml --data DIR --machine {new}");
             }
         }
-        Ok(ExitCode::SUCCESS)
+        make_known(&mut config, answers).map(|()| ExitCode::SUCCESS)
     }
 
     fn replace(
@@ -81,6 +86,13 @@ impl Options {
             misuse!("no part is on machine {}; `quayside status` says where they are", old.0)
         );
         parts.iter().try_for_each(|&part| self.check_group_of(part, config, answers))?;
+        ensure!(
+            parts.iter().any(|it| matches!(it, Address::Log(..)))
+                || is_most_of_control(config, |it| answers.contains_key(&it)),
+            misuse!(
+                "too few control replicas answer to be told of the move; start them, or repair their machines first"
+            )
+        );
         let ports = parts.iter().filter_map(|part| Some(address::split(&config.parts[part].inner)?.1));
         let first_port = self.first_port.or(ports.min()).expect("a part has a port");
         // Two numbers for one host would pass for two machines.
@@ -124,5 +136,34 @@ impl Options {
             )
         );
         Ok(())
+    }
+}
+
+fn is_most_of_control(config: &Config, counts: impl Fn(Address) -> bool) -> bool {
+    2 * config.layout.replicas_of(Group::Control).filter(|&it| counts(it)).count()
+        > config.layout.replicas.into()
+}
+
+/// Tells a running cluster of the parts that have moved to machines with no replica. Elsewhere the replica does, when it starts.
+fn make_known(config: &mut Config, mut answers: Answers) -> anyhow::Result<()> {
+    if !is_most_of_control(config, |it| answers.contains_key(&it)) {
+        return Ok(());
+    }
+    let give_up = Instant::now() + PATIENCE;
+    loop {
+        let mut moves = config.moves();
+        moves.0.retain(|_, post| !config.parts_on(post.machine).any(|it| matches!(it, Address::Log(..))));
+        if is_most_of_control(config, |it| answers.get(&it).is_some_and(|it| it.knows(&moves))) {
+            return Ok(());
+        }
+        let why = announce(config, &moves, &answers)
+            .map_or_else(|it| format!("{it:#}"), |()| "see their logs".into());
+        ensure!(
+            Instant::now() < give_up,
+            "the control replicas have not noted the move, and refuse the new parts until they have ({why}); run this again \
+             with only --config"
+        );
+        std::thread::sleep(Duration::from_millis(200));
+        answers = catch_up(config)?;
     }
 }

@@ -50,12 +50,13 @@ const NEW_TOKEN: &str = "remove operator.pub and viewer.token to change to a new
 const MAKE_KEYS: &str =
     "run `quayside keys --config FILE` where `init` was run, and copy each machine its bundle";
 
-/// Makes whichever keys the cluster lacks, and leaves the others as they are.
+/// Makes whichever keys the cluster lacks, and leaves the others as they are. It then fails if the gates' certificate has expired.
 pub fn make_missing(config: &Config) -> anyhow::Result<()> {
-    replace(config, &[])
+    replace(config, &[])?;
+    crate::gate::check_certificate(config)
 }
 
-/// The same, but these parts get new keys, and all their earlier ones are shut out. One that is no longer in the file gets none.
+/// Makes whichever keys the cluster lacks. These parts get new ones, and all their earlier ones are shut out. One that is no longer in the file gets none.
 pub fn replace(config: &Config, parts: &[Address]) -> anyhow::Result<()> {
     let folder = make_folder(config)?;
     make_certificates(config, &folder, parts)?;

@@ -1,4 +1,4 @@
-//! Rebuilding a dead machine's replicas on a spare (`docs/repair.md`).
+//! Rebuilding a dead machine's replicas, directors and archives on a spare (`docs/repair.md`).
 //!
 //! A spare decides for itself, by what the replicas' monitors say. So one that is dead or cut off is never chosen.
 
@@ -8,15 +8,18 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use quayside_cluster::Address;
-use quayside_cluster::protocol::address::{MachineId, ReplicaId};
+use anyhow::Context;
+use quayside_cluster::protocol::address::{Group, MachineId, ReplicaId};
 use quayside_cluster::vacancy::is_vacant;
+use quayside_cluster::{Address, Layout};
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::config::{Moves, Post, Spare, teams};
 use crate::launcher::Supervisor;
+use crate::mesh::tell_of_moves;
 use crate::monitor::Monitors;
+use crate::process::at_once;
 
 const USUAL_REPAIR_AFTER_S: u16 = 60;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -29,6 +32,15 @@ pub struct Whereabouts {
     pub moves: Moves,
     pub misses: Vec<ReplicaId>,
     pub is_ready: bool,
+    /// A control replica's: the directors and archives that it no longer hears.
+    #[serde(default)]
+    pub silent: Vec<String>,
+}
+
+impl Whereabouts {
+    pub fn knows(&self, moves: &Moves) -> bool {
+        moves.0.iter().all(|(part, post)| self.moves.0.get(part) == Some(post))
+    }
 }
 
 pub type Answers = BTreeMap<Address, Whereabouts>;
@@ -53,18 +65,43 @@ pub fn catch_up(config: &mut Config) -> anyhow::Result<Answers> {
     }
 }
 
+/// Tells the control replicas that answer of those `moves` that they lack. A replica that has moved must tell of that itself.
+pub fn announce(config: &Config, moves: &Moves, answers: &Answers) -> anyhow::Result<()> {
+    let lacks = |replica: &Address| answers.get(replica).is_some_and(|it| !it.knows(moves));
+    let tell = |replica| {
+        tell_of_moves(config, replica, moves)
+            .with_context(|| format!("cannot tell {replica} at {}", config.parts[&replica].inner))
+    };
+    at_once(config.layout.replicas_of(Group::Control).filter(lacks), tell).into_iter().collect()
+}
+
+/// Whether a director or an archive is dead, by the word of most control replicas, and can be done without.
+fn is_lost(layout: Layout, part: Address, answers: &Answers) -> bool {
+    let witnesses =
+        || layout.replicas_of(Group::Control).filter_map(|it| answers.get(&it)).filter(|it| it.is_ready);
+    let is_silent = |part: Address| {
+        2 * witnesses().filter(|it| it.silent.contains(&part.to_string())).count() > layout.replicas.into()
+    };
+    // History may be on no more than a majority of the archives' machines.
+    let is_needed = || 2 * layout.archives().filter(|&it| !is_silent(it)).count() < layout.archives.into();
+    is_silent(part) && !answers.contains_key(&part) && !(matches!(part, Address::Archive(_)) && is_needed())
+}
+
 /// Since when each post has been vacant. An election interrupts that, so it ends only if the replica answers too.
 #[derive(Default)]
 struct Vacancies(BTreeMap<Address, (Post, Instant)>);
 
 impl Vacancies {
-    /// Moves to `me` each replica whose time has come, with the silent directors and archives of its machine.
+    /// Moves to `me` each part whose time has come. A replica brings the silent directors and archives of its machine.
     fn fill(&mut self, now: Instant, config: &mut Config, me: &Spare, answers: &Answers) {
         let misses = |other| answers.get(&other).map(|it| it.misses.clone()).unwrap_or_default();
         let members = teams(config.layout).concat();
-        let vacant = Vec::from_iter(members.iter().filter(|&&part| is_vacant(config.layout, part, misses)));
+        let vacant = Vec::from_iter(members.iter().filter(|&&part| {
+            is_vacant(config.layout, part, misses) || is_lost(config.layout, part, answers)
+        }));
         self.0.retain(|part, (post, _)| {
-            (vacant.contains(&part) || !answers.contains_key(part)) && config.parts[part] == *post
+            let is_in_doubt = matches!(part, Address::Log(..)) && !answers.contains_key(part);
+            (vacant.contains(&part) || is_in_doubt) && config.parts[part] == *post
         });
         let patience =
             Duration::from_secs(config.repair_after_s.map_or(USUAL_REPAIR_AFTER_S, u16::from).into());
@@ -72,7 +109,7 @@ impl Vacancies {
             let (post, since) = self.0.entry(part).or_insert_with(|| (config.parts[&part].clone(), now));
             let is_due =
                 place_in_line(config, part, me).is_some_and(|place| now >= *since + patience + TURN * place);
-            if is_due && config.move_to(part, me).is_ok() {
+            if is_due && config.move_to(part, me).is_ok() && matches!(part, Address::Log(..)) {
                 for &other in
                     members.iter().filter(|it| !matches!(it, Address::Log(..)) && !answers.contains_key(it))
                 {
@@ -127,15 +164,22 @@ impl Roster {
                 let mut config = latest.lock().expect("no holder panics").clone();
                 let mut look = || {
                     config.follow(&Moves::read(&home)?);
-                    let me = config.spares.iter().find(|spare| spare.machine == machine);
+                    let me = config.spares.iter().find(|spare| spare.machine == machine).cloned();
                     if me.is_some() || config.parts_on(machine).any(|part| config.parts[&part].is_pending) {
                         let mut newer = config.clone();
                         let answers = catch_up(&mut newer)?;
                         confirm(&mut newer, machine, &answers);
-                        me.inspect(|me| vacancies.fill(Instant::now(), &mut newer, me, &answers));
+                        me.as_ref().inspect(|me| vacancies.fill(Instant::now(), &mut newer, me, &answers));
                         if newer.moves() != config.moves() {
                             newer.moves().save(&home)?;
                             config = newer;
+                        }
+                        let mut own = config.moves();
+                        own.0.retain(|part, post| {
+                            post.machine == machine && !matches!(part, Address::Log(..))
+                        });
+                        if me.is_some() {
+                            announce(&config, &own, &answers)?;
                         }
                     }
                     anyhow::Ok(())
@@ -143,6 +187,7 @@ impl Roster {
                 if let Err(error) = look() {
                     tracing::warn!("cannot look for parts that have moved: {error:#}");
                 }
+                told.0.retain(|part, _| config.parts.contains_key(part));
                 if told
                     .merge(config.moves())
                     .into_iter()
@@ -228,13 +273,37 @@ mod tests {
     }
 
     #[test]
+    fn a_spare_takes_a_lone_director_or_archive_only_on_a_majoritys_word_and_if_the_others_have_the_history()
+    {
+        let taken = |silent: &[&str], witnesses: usize, answering: Option<&str>| {
+            let (mut config, mut vacancies, began) = (cluster("d"), Vacancies::default(), Instant::now());
+            let silent = silent.iter().map(ToString::to_string).collect();
+            let word = Whereabouts { is_ready: true, silent, ..Whereabouts::default() };
+            let witnesses = config.layout.replicas_of(Group::Control).take(witnesses);
+            let mut answers = Answers::from_iter(witnesses.map(|it| (it, word.clone())));
+            answers.extend(answering.map(|it| (it.parse().unwrap(), Whereabouts::default())));
+            let me = config.spares[0].clone();
+            [0, 59, 60].map(|after| {
+                vacancies.fill(began + Duration::from_secs(after), &mut config, &me, &answers);
+                Vec::from_iter(config.parts_on(me.machine).map(|it| it.to_string())).join(" ")
+            })
+        };
+        assert_eq!(taken(&["archive-2"], 2, None), ["", "", "archive-2"]);
+        assert_eq!(taken(&["archive-2"], 1, None), ["", "", ""]);
+        assert_eq!(taken(&["archive-2"], 3, Some("archive-2")), ["", "", ""]);
+        assert_eq!(taken(&["director-1", "archive-1", "archive-2"], 3, None), ["", "", "director-1"]);
+    }
+
+    #[test]
     fn a_replica_is_let_in_only_by_those_who_miss_the_old_one_and_know_of_the_move() {
         let (part, (_, mut config)) = ("control-2".parse().unwrap(), takes_over(cluster("c"), 0, 2).unwrap());
         let (mut answers, misses, moves) = (Answers::new(), vec![ReplicaId(2)], config.moves());
         let told = [("control-0", moves.clone()), ("control-1", Moves::default()), ("control-1", moves)];
         let is_pending = told.map(|(name, moves)| {
-            answers
-                .insert(name.parse().unwrap(), Whereabouts { moves, misses: misses.clone(), is_ready: true });
+            answers.insert(
+                name.parse().unwrap(),
+                Whereabouts { moves, misses: misses.clone(), is_ready: true, silent: Vec::new() },
+            );
             confirm(&mut config, MachineId(3), &answers);
             config.parts[&part].is_pending
         });

@@ -8,6 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use quayside_client::Client;
+use quayside_cluster::Address;
+use quayside_cluster::protocol::address::MachineId;
+use quayside_server::config::Spare;
 use quayside_server::launcher::{Child, Home};
 use quayside_server::{Config, gate, process};
 use tempfile::TempDir;
@@ -24,6 +27,11 @@ struct Machines {
 
 impl Machines {
     fn start() -> Machines {
+        Machines::start_with(|_, _| {})
+    }
+
+    /// `edit` is given the file and the hosts.
+    fn start_with(edit: impl FnOnce(&mut Config, &[String])) -> Machines {
         let (top, network) = (tempfile::tempdir().unwrap(), fastrand::u16(..).to_le_bytes());
         let hosts = [1, 2, 3, 4, 5, 6].map(|host| format!("127.{}.{}.{host}", network[0] | 1, network[1]));
         let (working, spares, store) =
@@ -38,10 +46,11 @@ impl Machines {
         );
         let mut config = Config::load(&top.path().join("show/cluster.toml")).unwrap();
         config.repair_after_s = 3.try_into().ok();
+        edit(&mut config, &hosts);
         config.save().unwrap();
         succeed(top.path(), "keys --config show/cluster.toml");
         let mut machines = Machines { running: Default::default(), hosts, top };
-        (0..3).for_each(|machine| machines.boot(machine));
+        config.machines().into_iter().for_each(|machine| machines.boot(machine.0.into()));
         machines.become_whole();
         machines
     }
@@ -68,6 +77,32 @@ impl Machines {
         wait_until("they have let go", || {
             (12400..12440).all(is_free) && Home(self.disk(machine)).check_no_part_runs().is_ok()
         });
+    }
+
+    fn config(&self) -> Config {
+        Config::load(&self.top.path().join("show/cluster.toml")).unwrap()
+    }
+
+    fn edit(&self, edit: impl FnOnce(&mut Config)) {
+        let mut config = self.config();
+        edit(&mut config);
+        config.save().unwrap();
+    }
+
+    /// For a command that refuses a cluster which is not yet well.
+    fn insist(&self, command: &str) {
+        wait_until(command, || {
+            let output = quayside(self.top.path(), &format!("{command} --config show/cluster.toml"));
+            eprint!("{}", String::from_utf8_lossy(&output.stderr));
+            output.status.success()
+        });
+    }
+
+    /// `new` must be the lowest number that the file has not reached.
+    fn replace(&mut self, old: usize, new: usize) {
+        self.insist(&format!("repair --machine {old} --host {}", self.hosts[new]));
+        self.boot(new);
+        self.become_whole();
     }
 
     fn has_said(&self, machine: usize, words: &str) -> bool {
@@ -196,4 +231,104 @@ fn dead_machines_are_replaced_by_spares_and_by_one_command_though_each_step_is_c
         let calls = quayside(&top, "replay store --calls");
         calls.status.success() && String::from_utf8_lossy(&calls.stdout).contains("ban player 9")
     });
+}
+
+#[test]
+fn repair_replaces_a_machine_that_has_no_replica() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    machines.kill(2);
+    machines.boot(3);
+    machines.see_move(3, 3);
+    wait_until("the replicas have left the old machine", || {
+        machines.insist("repair");
+        machines.config().parts_on(MachineId(2)).all(|part| !part.has_disk())
+    });
+    machines.replace(2, 5);
+}
+
+#[test]
+fn a_spare_takes_over_an_archive_and_a_director_whose_machine_has_no_replica() {
+    let (_turn, names) = (take_turn(), ["director-2", "archive-2"]);
+    let mut machines = Machines::start_with(|config, hosts| {
+        let own = Spare { machine: MachineId(5), host: hosts[5].clone(), ..config.spares[0].clone() };
+        for part in names.map(|it| it.parse().unwrap()) {
+            config.move_to(part, &own).unwrap();
+            config.parts.get_mut(&part).unwrap().replaces.clear();
+        }
+    });
+    machines.kill(5);
+    machines.boot(3);
+    machines.become_whole();
+    machines.boot(5);
+    for words in names.map(|part| format!("{part} has moved to machine 3.")) {
+        wait_until(&words, || machines.has_said(5, &words));
+    }
+}
+
+#[test]
+fn a_world_that_is_restored_after_a_repair_starts_with_the_files_that_its_machines_have() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let top = machines.top.path().to_owned();
+    machines.kill(2);
+    machines.replace(2, 5);
+    wait_until("there is history", || quayside(&top, "replay store").status.success());
+    for machine in [0, 1, 5] {
+        machines.kill(machine);
+        fs::remove_dir_all(machines.disk(machine).join("parts")).unwrap();
+        fs::remove_file(machines.disk(machine).join("moves.json")).unwrap();
+    }
+    succeed(&top, "restore --store store --data show --take-over");
+    for (part, post) in machines.config().parts.into_iter().filter(|(part, _)| part.has_disk()) {
+        let home = Home(machines.disk(post.machine.0.into()));
+        fs::create_dir_all(home.disks()).unwrap();
+        fs::rename(Home(top.join("show")).disk(part), home.disk(part)).unwrap();
+    }
+    [0, 1, 5].into_iter().for_each(|machine| machines.boot(machine));
+    machines.become_whole();
+}
+
+#[test]
+fn a_part_that_was_moved_and_removed_is_added_again_where_the_file_says() {
+    let _turn = take_turn();
+    let mut machines = Machines::start_with(|config, _| {
+        config.spares.clear();
+        config.supervisors.retain(|machine, _| machine.0 < 3);
+    });
+    let (first, old) = (machines.config(), MachineId(2));
+    let part = first.parts_on(old).find(|it| matches!(it, Address::Sim(_))).unwrap();
+    machines.kill(2);
+    machines.replace(2, 3);
+    machines.edit(|config| drop(config.parts.remove(&part)));
+    machines.insist("change");
+
+    machines.edit(|config| drop(config.supervisors.insert(old, first.supervisors[&old].clone())));
+    machines.insist("keys");
+    fs::remove_dir_all(machines.disk(2)).unwrap();
+    machines.boot(2);
+    machines.edit(|config| drop(config.parts.insert(part, first.parts[&part].clone())));
+    machines.insist("change");
+    assert_eq!(machines.config().parts[&part], first.parts[&part]);
+    machines.become_whole();
+    machines.insist("repair");
+    assert_eq!(machines.config().parts[&part], first.parts[&part], "a replica still has the old move");
+}
+
+#[test]
+fn an_expired_copy_of_the_gates_certificate_holds_up_neither_repair_nor_new_keys() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let (top, key) = (machines.top.path().to_owned(), rcgen::KeyPair::generate().unwrap());
+    let mut params = rcgen::CertificateParams::default();
+    params.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    fs::write(top.join("show/keys/public.pem"), params.self_signed(&key).unwrap().pem()).unwrap();
+    fs::write(top.join("show/keys/public.key"), key.serialize_pem()).unwrap();
+
+    let output = quayside(&top, "keys --config show/cluster.toml --replace sim-0");
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && said.contains("public.pem expired"), "{said}");
+    let key_in = |folder: &str| fs::read(top.join(folder).join("keys/sim-0.pem")).unwrap();
+    assert!(key_in("show") == key_in("show/machines/0"));
+    machines.kill(2);
+    machines.insist(&format!("repair --machine 2 --host {}", machines.hosts[5]));
+    assert!(top.join("show/machines/5/keys/control-2.pem").exists());
+    assert_eq!(quayside(&top, "keys --config show/cluster.toml").status.code(), Some(2));
 }

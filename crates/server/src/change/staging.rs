@@ -224,6 +224,11 @@ pub fn check_here(staged: &Config, running: &Config, machine: Option<MachineId>)
         }
         if matches!(part, Address::Gate(_)) {
             certificate::identity(staged)?;
+            if running.parts.get(&part).is_none_or(|was| was.machine != post.machine) {
+                certificate::check_certificate(staged).with_context(|| {
+                    format!("{part} needs a current public.pem, in its machine's keys or else in yours")
+                })?;
+            }
         }
         if let Some(public) = post.public.as_ref().filter(is_new) {
             let (interfaces, port) = listen::public(public, &post.listen.public)?;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Config, Listen, Post, address, by_name, teams};
 use crate::files::Files;
+use crate::launcher::Home;
 use crate::{Misuse, misuse};
 
 /// In a machine's data folder.
@@ -43,7 +44,7 @@ impl Post {
     }
 
     /// If two spares have taken a part at once, their addresses decide.
-    fn supersedes(&self, other: &Post) -> bool {
+    pub(crate) fn supersedes(&self, other: &Post) -> bool {
         self.origin() == other.origin()
             && (self.replaces.len(), &self.inner, !self.is_pending)
                 > (other.replaces.len(), &other.inner, !other.is_pending)
@@ -77,15 +78,18 @@ impl Moves {
 
     /// Adds them to those, and syncs. All of a machine's processes may do so at once.
     pub fn save(&self, home: &Path) -> io::Result<()> {
-        // The folder itself is its launcher's lock.
-        let lock = File::create(home.join(FILE).with_extension("lock"))?;
-        lock.lock()?;
-        let mut all = Moves::read(home)?;
+        let (_lock, mut all) = (lock(home)?, Moves::read(home)?);
         match all.merge(self.clone()).is_empty() {
             true => Files::real().sync_name(&home.join(FILE)),
             false => Files::real().replace(&home.join(FILE), &all.to_json()),
         }
     }
+}
+
+fn lock(home: &Path) -> io::Result<File> {
+    // The folder itself is its launcher's lock.
+    let lock = File::create(home.join(FILE).with_extension("lock"))?;
+    lock.lock().map(|()| lock)
 }
 
 impl Config {
@@ -105,11 +109,40 @@ impl Config {
     /// As the machine with this data folder knows it. Moves that its parts hear of are kept there too.
     pub fn at_home(mut self, home: &Path) -> Result<Config, Misuse> {
         let advice = "remove it, and the other machines will tell this one what it held";
-        let moves = Moves::read(home);
-        self.follow(
-            &moves.map_err(|why| misuse!("cannot read {}: {why}; {advice}", home.join(FILE).display()))?,
-        );
+        for folder in self.folders_with_moves(home) {
+            let cannot = |why| misuse!("cannot read {}: {why}; {advice}", folder.join(FILE).display());
+            self.follow(&Moves::read(&folder).map_err(cannot)?);
+        }
         Ok(Config { home: Some(home.into()), ..self })
+    }
+
+    /// A replica's folder that cannot be reached is that replica's trouble alone.
+    fn folders_with_moves(&self, home: &Path) -> Vec<PathBuf> {
+        let disks = self.parts.keys().filter(|it| matches!(it, Address::Log(..)));
+        let disks = disks.map(|&part| Home(home.into()).disk(part));
+        disks.filter(|it| it.join(FILE).exists()).chain([home.into()]).collect()
+    }
+
+    /// For new folders of all replicas, which are in `disks`. So the moves reach machines that have only an older file.
+    pub fn enclose_moves(&self, disks: &Path) -> io::Result<()> {
+        let moves = self.moves();
+        let mut replicas =
+            self.parts.keys().filter(|it| matches!(it, Address::Log(..)) && !moves.0.is_empty());
+        replicas.try_for_each(|it| {
+            Files::real().replace(&disks.join(it.to_string()).join(FILE), &moves.to_json())
+        })
+    }
+
+    /// Makes a machine forget the moves of parts that this file lacks, lest they hold for new parts of those names.
+    pub fn forget_moves_of_the_removed(&self, home: &Path) -> io::Result<()> {
+        for folder in self.folders_with_moves(home) {
+            if Moves::read(&folder).is_ok_and(|it| it.0.keys().any(|part| !self.parts.contains_key(part))) {
+                let (_lock, mut all) = (lock(&folder)?, Moves::read(&folder)?);
+                all.0.retain(|part, _| self.parts.contains_key(part));
+                Files::real().replace(&folder.join(FILE), &all.to_json())?;
+            }
+        }
+        Ok(())
     }
 
     /// Likewise, for the process that is to be `part`. On the machine that it has left, it must not pass for its successor.

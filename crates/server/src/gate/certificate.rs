@@ -21,13 +21,18 @@ const KEY: &str = "public.key";
 const SELF_SIGNED: &str = "self-signed.pem";
 const WARN_BEFORE: Duration = Duration::from_secs(2 * 24 * 60 * 60);
 
-/// Makes the first self-signed certificate, unless it is there. The operator's own cannot be renewed here, so it is
-/// an error if that has expired.
+/// Makes the first self-signed certificate, unless it is there.
 pub(crate) fn make_missing(folder: &Path) -> anyhow::Result<()> {
     if !folder.join(SELF_SIGNED).exists() {
         let (certificate, key) = Identity::self_signed_pem();
         write_secret(&folder.join(SELF_SIGNED), (certificate + &key).as_bytes())?;
     }
+    Ok(())
+}
+
+/// Fails if the operator's own has expired, as it cannot be renewed here.
+pub fn check_certificate(config: &Config) -> anyhow::Result<()> {
+    let folder = &config.keys_folder();
     let path = folder.join(CHAIN);
     if !path.exists() {
         return Ok(());

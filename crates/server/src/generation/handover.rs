@@ -36,6 +36,7 @@ pub(super) fn draft(home: &Home) -> PathBuf {
 impl Handover {
     pub fn commit(&self, home: &Home, config: &Config) -> anyhow::Result<()> {
         keys::write_secret(&draft(home).join(FILE), &serde_json::to_vec(self)?)?;
+        config.enclose_moves(&draft(home))?;
         config.save()?;
         Ok(Files::real().rename(&draft(home), &home.disks())?)
     }

@@ -160,3 +160,15 @@ fn an_operators_certificate_that_has_expired_is_an_error() {
     let error = make_missing(&config).unwrap_err().to_string();
     assert!(error.contains("public.pem expired") && error.contains("2020"), "{error}");
 }
+
+#[test]
+fn a_change_gives_no_new_gate_a_certificate_that_has_expired() {
+    let ((_folder, staged), (chain, key)) = (cluster(), expired());
+    fs::write(staged.keys_folder().join("public.pem"), chain).unwrap();
+    fs::write(staged.keys_folder().join("public.key"), key).unwrap();
+    crate::change::check_here(&staged, &staged, None).unwrap();
+    let mut running = staged.clone();
+    running.parts.get_mut(&"gate-0".parse().unwrap()).unwrap().machine.0 += 1;
+    let error = format!("{:#}", crate::change::check_here(&staged, &running, None).unwrap_err());
+    assert!(error.contains("gate-0 needs") && error.contains("public.pem expired"), "{error}");
+}

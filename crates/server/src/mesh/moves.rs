@@ -12,6 +12,7 @@ use quayside_cluster::{Address, Message};
 
 use super::Mesh;
 use super::frame::{self, Flaw, fingerprint};
+use super::herald::NO_POST;
 use super::link::Breakage;
 use crate::Config;
 use crate::config::Moves;
@@ -134,7 +135,9 @@ impl Mesh {
                 .map_or(moves == 0, |post| (fingerprint(&post.inner), post.replaces.len()) == (place, moves))
         };
         let is_pending = |part| known.get(&part).is_some_and(|post| post.is_pending);
-        let breakage: Breakage = if !holds(peer, link.place, link.moves) {
+        let breakage: Breakage = if link.moves == NO_POST {
+            io::Error::other("it came only to tell of moves").into()
+        } else if !holds(peer, link.place, link.moves) {
             Flaw::Moved(peer).into()
         } else if !holds(me, self.hello.place, self.hello.moves) {
             Flaw::Moved(me).into()

@@ -10,6 +10,7 @@ mod disk_watch;
 mod machine;
 mod metrics;
 mod routes;
+mod silence;
 mod timings;
 mod touch;
 mod usage;
@@ -34,6 +35,7 @@ pub(crate) use self::disk_watch::Watched;
 pub use self::machine::{Machine, Space};
 use self::metrics::Metrics;
 pub use self::routes::OPEN_METRICS;
+use self::silence::Silences;
 use self::timings::Timings;
 pub(crate) use self::timings::time_sync;
 use self::touch::Connectivity;
@@ -96,6 +98,7 @@ pub(crate) struct Monitor {
     feed_desk: Option<Desk>,
     vitals: Arc<Mutex<Vitals>>,
     whereabouts: Arc<Mutex<Whereabouts>>,
+    silences: Arc<Mutex<Silences>>,
     pub metrics: Metrics,
 }
 
@@ -109,6 +112,7 @@ impl Monitor {
         let links = matches!(me, Address::Archive(_)).then(|| StoredLinks::of(data));
         let monitor = Monitor { links, ..Monitor::new(*me, Calls { queue, waker }) };
         let monitor = monitor.with_feed(config)?;
+        *monitor.silences() = Silences::new(Instant::now(), *me, config.layout);
         monitor.vitals().touch = matches!(me, Address::Gate(_)).then(Connectivity::default);
         // One that cannot be read keeps the gate from starting, with a better message.
         monitor.vitals().certificate_ends =
@@ -148,6 +152,7 @@ impl Monitor {
             feed_desk: None,
             vitals: Arc::default(),
             whereabouts: Arc::default(),
+            silences: Arc::default(),
             metrics: Metrics::default(),
         }
     }
@@ -175,6 +180,9 @@ impl Monitor {
         self.keep_in_touch(from, message);
         if matches!(message, Message::TellTime(_)) {
             self.vitals().answered = Some(Instant::now());
+        }
+        if matches!(message, Message::AskTime(_)) {
+            self.silences().hear(Instant::now(), from);
         }
         self.metrics.messages_received.inc();
         match (message, &self.relay) {
@@ -279,6 +287,10 @@ impl Monitor {
 
     fn whereabouts(&self) -> MutexGuard<'_, Whereabouts> {
         self.whereabouts.lock().expect("no holder panics")
+    }
+
+    fn silences(&self) -> MutexGuard<'_, Silences> {
+        self.silences.lock().expect("no holder panics")
     }
 
     pub fn note_leaving(&self) {

@@ -38,7 +38,8 @@ impl Route for Routes {
             // A spare machine has no token.
             "/moves" => {
                 let (is_ready, told) = (self.monitor.status().ready, self.monitor.whereabouts().clone());
-                Reply::json(&Whereabouts { is_ready, ..told })
+                let silent = self.monitor.silences().names(std::time::Instant::now());
+                Reply::json(&Whereabouts { is_ready, silent, ..told })
             }
             "/challenge" => Reply::text(200, &self.challenge.lock().expect("no holder panics").to_string()),
             path if path.starts_with(api::PREFIX) => match &self.api {

@@ -170,6 +170,10 @@ fn carry_out(ledger: &mut Ledger, home: &Home, config: &Path) -> anyhow::Result<
     let (mut entry, staging) = (ledger.open.clone().expect("a change is open"), Staging::of(home));
     let goes = entry.ballot.outcome == Some(Outcome::Go);
     if goes {
+        // By the file that is about to be replaced. One that cannot be read is a later program's, so this has been done.
+        if let Ok(old) = Config::load(config) {
+            old.forget_moves_of_the_removed(&home.0).context("cannot bring moves.json up to date")?;
+        }
         // With `up` these are the operator's own keys, and must not be left with half of a new authority.
         let draft = Draft::beside(config);
         if draft.change().is_some_and(|it| it.id == entry.change.id) {

@@ -3,7 +3,7 @@
 mod steps;
 mod watching;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -18,7 +18,7 @@ use super::draft::{Draft, Originals, has_unfinished_draft};
 use super::ledger::{ask_voters, ballot_path};
 use super::line::{Line, Signed};
 use super::orders::{Build, Change, Description, Order};
-use super::plan::{Plan, supervisor_of};
+use super::plan::{Plan, parts_on_file, supervisor_of};
 use super::programs::sha256;
 use crate::config::Moves;
 use crate::launcher::Home;
@@ -85,9 +85,18 @@ impl Conductor {
     pub fn survey(wish: Wish) -> anyhow::Result<Conductor> {
         let _lock = lock(&Config::load(&wish.config)?)?;
         finish_draft(&Config::load(&wish.config)?)?;
-        let (new, text, moves) = wanted(&wish)?;
-        let originals = Originals::of(&new)?;
-        let (token, tls, id) = (keys::operator_token(&new)?, keys::monitor_client(&new)?, getrandom::u64()?);
+        let written = Written::read(&wish)?;
+        let (new, id) = (&written.new, getrandom::u64()?);
+        let originals = Originals::of(new)?;
+        let (token, tls) = (keys::operator_token(new)?, keys::monitor_client(new)?);
+        let replies = at_once(&new.supervisors, |(&machine, address): (&MachineId, &String)| {
+            let line = Signed::open(Line::new(machine, address, &tls), &token, id);
+            let reply: anyhow::Result<(Description, Signed)> =
+                line.and_then(|line| Ok((line.ask(&Order::Describe, PATIENCE)?, line)));
+            (machine, reply)
+        });
+        let present = parts_on_file(replies.iter().filter_map(|(_, it)| Some(&it.as_ref().ok()?.0)));
+        let (new, text, moves) = written.wanted(&wish, present.as_ref())?;
         let with_parts = Vec::from_iter(new.machines().into_iter().map(|it| supervisor_of(&new, it)));
         if let Some(MachineId(machine)) = with_parts.iter().find(|it| !new.supervisors.contains_key(it)) {
             return Err(misuse!(
@@ -95,9 +104,8 @@ impl Conductor {
             )
             .into());
         }
-        let describe = |(&machine, address): (&MachineId, &String)| {
-            let line = Signed::open(Line::new(machine, address, &tls), &token, id);
-            match line.and_then(|line| Ok((line.ask(&Order::Describe, PATIENCE)?, line))) {
+        let describe = |(machine, reply): (MachineId, anyhow::Result<_>)| {
+            match reply {
                 Ok((description, line)) => Some(Ok(((machine, line), (machine, description)))),
                 // It would come back with a file and keys that no other machine has any more.
                 Err(error)
@@ -109,8 +117,7 @@ impl Conductor {
                 Err(error) => with_parts.contains(&machine).then_some(Err(error)),
             }
         };
-        let described: anyhow::Result<_> =
-            at_once(&new.supervisors, describe).into_iter().flatten().collect();
+        let described: anyhow::Result<_> = replies.into_iter().filter_map(describe).collect();
         let (lines, found) = described.context(
             "nothing has been changed, as every spare, and every machine that is to have a part, must answer",
         )?;
@@ -174,24 +181,45 @@ impl Conductor {
     }
 }
 
-/// The file that is wanted, and its text. That keeps the operator's comments, unless the options have changed it.
-/// Last come the moves that the replicas know of.
-fn wanted(wish: &Wish) -> anyhow::Result<(Config, String, Moves)> {
-    let (mut now, source) = (Config::load(&wish.config)?, wish.to.as_ref().unwrap_or(&wish.config));
-    let written = Config { path: now.path.clone(), ..Config::load(source)? };
-    ensure!(
-        written.keys == now.keys,
-        misuse!("leave `keys` as {:?}; --new-authority makes new ones there", now.keys)
-    );
-    let mut new = written.clone();
-    let (answers, mut moves) = (crate::repair::catch_up(&mut now)?, Moves::default());
-    for (_, answer) in answers.into_iter().filter(|(part, _)| matches!(part, Address::Log(..))) {
-        moves.merge(answer.moves);
+/// The operator's files.
+struct Written {
+    now: Config,
+    new: Config,
+    /// Of the new one.
+    text: String,
+}
+
+impl Written {
+    fn read(wish: &Wish) -> anyhow::Result<Written> {
+        let (now, source) = (Config::load(&wish.config)?, wish.to.as_ref().unwrap_or(&wish.config));
+        let new = Config { path: now.path.clone(), ..Config::load(source)? };
+        ensure!(
+            new.keys == now.keys,
+            misuse!("leave `keys` as {:?}; --new-authority makes new ones there", now.keys)
+        );
+        Ok(Written { now, new, text: fs::read_to_string(source)? })
     }
-    new.follow(&now.moves());
-    new.lay_out_anew(wish.shards, wish.replicas)?;
-    let text = if new == written { fs::read_to_string(source)? } else { toml::to_string(&new)? };
-    Ok((new, text, moves))
+
+    /// The file that is wanted, and its text. That keeps the operator's comments, unless the options have changed it.
+    /// Last come the moves that the replicas know of. A part that is not `present` in the cluster is new, and has made none.
+    fn wanted(
+        mut self,
+        wish: &Wish,
+        present: Option<&BTreeSet<Address>>,
+    ) -> anyhow::Result<(Config, String, Moves)> {
+        let (answers, mut moves) = (crate::repair::catch_up(&mut self.now)?, Moves::default());
+        for (_, answer) in answers.into_iter().filter(|(part, _)| matches!(part, Address::Log(..))) {
+            moves.merge(answer.moves);
+        }
+        let mut new = self.new.clone();
+        for mut made in [self.now.moves(), moves.clone()] {
+            made.0.retain(|part, _| present.is_none_or(|it| it.contains(part)));
+            new.follow(&made);
+        }
+        new.lay_out_anew(wish.shards, wish.replicas)?;
+        let text = if new == self.new { self.text } else { toml::to_string(&new)? };
+        Ok((new, text, moves))
+    }
 }
 
 fn lock(config: &Config) -> anyhow::Result<File> {
@@ -273,6 +301,9 @@ mod tests {
         next.save().unwrap();
 
         let wish = Wish { to: Some(next.path.clone()), ..Wish::new(&now.path, "test").unwrap() };
-        assert_eq!(wanted(&wish).unwrap().0.supervisors, next.supervisors);
+        assert_eq!(
+            Written::read(&wish).unwrap().wanted(&wish, None).unwrap().0.supervisors,
+            next.supervisors
+        );
     }
 }

@@ -93,7 +93,11 @@ impl Plan {
     /// `known` is what the running replicas say. Until they start again, they refuse any other part that takes a moved one's name.
     pub fn forget_moves(&mut self, known: &Moves) {
         let is_anothers = |part: &Address| {
-            self.new.parts.get(part).is_some_and(|post| post.origin() != known.0[part].origin())
+            let moved = &known.0[part];
+            self.new
+                .parts
+                .get(part)
+                .is_some_and(|post| post.origin() != moved.origin() || moved.supersedes(post))
         };
         let renamed = Vec::from_iter(known.0.keys().copied().filter(is_anothers));
         if !(self.switches || renamed.is_empty()) {
@@ -174,6 +178,13 @@ pub fn differ_for_all(old: &Config, new: &Config) -> bool {
 
 pub fn supervisor_of(config: &Config, machine: MachineId) -> MachineId {
     config.supervisors.keys().next().copied().filter(|_| config.is_on_one_computer()).unwrap_or(machine)
+}
+
+/// The parts in the file by which the cluster runs, if its machine has answered.
+pub fn parts_on_file<'a>(mut found: impl Iterator<Item = &'a Description>) -> Option<BTreeSet<Address>> {
+    let first = Address::Log(Group::Control, ReplicaId(0)).to_string();
+    let config: Config = toml::from_str(&found.find(|it| it.running.contains(&first))?.config).ok()?;
+    Some(config.parts.into_keys().collect())
 }
 
 /// A machine that was started from the new file has no part in the running cluster, if that has another layout.

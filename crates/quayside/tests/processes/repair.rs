@@ -326,7 +326,8 @@ fn an_expired_copy_of_the_gates_certificate_holds_up_neither_repair_nor_new_keys
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && said.contains("public.pem expired"), "{said}");
     let key_in = |folder: &str| fs::read(top.join(folder).join("keys/sim-0.pem")).unwrap();
-    assert!(key_in("show") == key_in("show/machines/0"));
+    let MachineId(its) = machines.config().parts[&"sim-0".parse().unwrap()].machine;
+    assert!(key_in("show") == key_in(&format!("show/machines/{its}")));
     machines.kill(2);
     machines.insist(&format!("repair --machine 2 --host {}", machines.hosts[5]));
     assert!(top.join("show/machines/5/keys/control-2.pem").exists());

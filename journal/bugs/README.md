@@ -378,6 +378,8 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [231](bug-231-cues-that-the-rules-never-got.md): confirmed cues were never given to a show's rules (partly open)
 - [232](bug-232-the-last-modules-sums.md): a new module of rules took the last one's sums for its own
 - [233](bug-233-the-queues-places.md): `QueueFull` from an empty queue, and places given in an outage (partly open)
+- [record-1 and record-2](bug-record-1-a-ticket-renewed-in-the-queue.md): a player whose ticket was renewed in the queue was passed over, or shown out
+- [record-3](bug-record-3-cues-for-halted-rules.md): the docs did not say that halted rules miss cues
 - [240](bug-240-the-broadcast-skips-what-history-has.md): the broadcast left out time that history still had
 - [241](bug-241-an-index-from-under-a-mount-point.md): an index from under a mount point could still replace the share's
 - [242](bug-242-a-long-history-starves-the-feed.md): with a long history a new reader of the feed got 503 for ever, and starved the others

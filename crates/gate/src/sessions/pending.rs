@@ -351,11 +351,13 @@ impl PendingSessions {
         let [asked_for, resting] = [&mut self.joining, &mut self.resting]
             .map(|table| table.range_mut(sessions_of(player)).map(|(_, it)| it).find(is_theirs));
         let is_asked_for = asked_for.is_some();
-        let Some(Joining { waiter: Some(waiter), ticket: kept, session, .. }) = asked_for.or(resting) else {
+        let Some(Joining { waiter: Some(waiter), ticket: kept, session, role, .. }) = asked_for.or(resting)
+        else {
             return;
         };
         let session = *session;
-        if **kept != *Ticket::clip(ticket) {
+        // Its gate and its partner seat a body only by the role that they have checked.
+        if **kept != *Ticket::clip(ticket) && Ticket::role_of(ticket).is_none_or(|it| it == *role) {
             *kept = Ticket::clip(ticket).into();
             waiter.expires = Ticket::expiry_of(kept).unwrap_or(waiter.expires);
         }

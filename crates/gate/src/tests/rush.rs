@@ -7,10 +7,10 @@ use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
 use quayside_cluster::protocol::message::{NotLeader, SessionRequest};
 use quayside_cluster::{Address, Message};
 use quayside_wire::{Down, PlayerId, Purpose, Seat, SessionId, Up, VERSION};
-use quayside_world::InputNumber;
+use quayside_world::{InputNumber, PlayerRole};
 
 use super::inputs::input;
-use super::rig::{Rig, ms, ticket};
+use super::rig::{Rig, ms, ticket, ticket_as};
 use super::small_venue;
 use crate::{Carrier, ConnectionId};
 
@@ -142,6 +142,22 @@ fn the_shards_are_not_told_of_those_in_the_queue() {
         rig.run(ms(1000));
     });
     assert_eq!(said.callers().len(), 0);
+}
+
+/// The gate would show the performer out, as the ticket that it has checked is a fan's.
+#[test]
+fn a_waiters_renewal_for_another_role_is_not_shown_to_the_log() {
+    let said = silent_venue().said_during(|rig| {
+        let (session, purpose) = (SessionId(0), Purpose::Queue);
+        rig.arrive(1000..1001, Some(purpose));
+        rig.run(ms(100));
+        let ticket = &ticket_as(1000, PlayerRole::Performer);
+        rig.say_to_thread(1000, Up::Hello { version: VERSION, attempt: 1, session, purpose, ticket });
+        rig.run(ms(1000));
+    });
+    let shown = Vec::from_iter(said.requests(0).flat_map(|it| &it.joins));
+    assert!(shown.len() > 1);
+    assert!(shown.iter().all(|it| *it.ticket == ticket(1000)));
 }
 
 /// Any of them may have a body (P6).

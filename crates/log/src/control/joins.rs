@@ -9,7 +9,7 @@ use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::protocol::message::JoinRequest;
 use quayside_cluster::timeouts::JOIN_BELIEVED_FOR;
 use quayside_wire::{Area, BadTicket, PlayerId, Profile, SessionId, Ticket, TicketChecker, Time};
-use quayside_world::Place;
+use quayside_world::{Place, PlayerRole};
 
 use super::ticket_checks::{TicketChecks, Unchecked};
 
@@ -31,7 +31,7 @@ const CHECKS_IN_A_JOB: usize = 64;
 /// One who is called says hello ten times a second. A body that was made long after the last would appear for nobody (P6).
 const READY_FOR: Duration = Duration::from_secs(1);
 
-/// A request whose ticket is good.
+/// A request whose ticket is good. If that has been renewed, it is the one of the latest hello.
 #[derive(Debug)]
 pub struct Joiner {
     pub session: SessionKey,
@@ -45,6 +45,8 @@ pub struct Joiner {
     pub gates: BTreeSet<Address>,
     pub crowded: bool,
     pub priority: u8,
+    /// Their gate says that they connected with a ticket of another priority, which is the one that their place keeps.
+    pub connected_otherwise: bool,
     /// They are willing to wait in the queue, and this is the latest hello with which they were ready to come in.
     pub waits: bool,
     ready: Time,
@@ -70,6 +72,7 @@ impl Joiner {
             gates: BTreeSet::new(),
             crowded: false,
             priority: 0,
+            connected_otherwise: false,
             waits: true,
             ready: Time(0),
             came,
@@ -96,9 +99,24 @@ pub struct JoinQueue {
 impl Joiner {
     fn hear(&mut self, Unchecked { gate, request, crowded }: &Unchecked) {
         self.gates.insert(*gate);
+        if request.asked >= self.asked {
+            self.connected_otherwise = request.wait.is_some_and(|it| it.priority != self.priority);
+        }
         (self.crowded, self.asked) = (*crowded, self.asked.max(request.asked));
         if request.wait.is_some_and(|it| it.is_ready) {
             self.ready = self.ready.max(request.asked);
+        }
+    }
+
+    /// It keeps its turn, and takes all else from the ticket of the later hello.
+    fn renewed(self, new: Joiner) -> Joiner {
+        if new.asked < self.asked {
+            self
+        } else if (self.profile.role, new.profile.role) == (PlayerRole::Fan, PlayerRole::Performer) {
+            // A gate that still has the fan's ticket would show the performer out.
+            Joiner { priority: new.priority, ticket: new.ticket, ..self }
+        } else {
+            Joiner { gates: self.gates, ready: self.ready, came: self.came, number: self.number, ..new }
         }
     }
 
@@ -146,6 +164,12 @@ impl JoinQueue {
         self.joiners.contains_key(&session)
     }
 
+    /// Whether its ticket has been checked, and has another priority than its gate says.
+    pub fn belies(&self, request: &JoinRequest) -> bool {
+        let joiner = self.joiners.get(&request.session).filter(|it| it.ticket == request.ticket);
+        joiner.zip(request.wait).is_some_and(|(joiner, wait)| joiner.priority != wait.priority)
+    }
+
     /// The next tickets for the worker, which must have no others.
     pub fn begin_checks(&mut self, now: Time, tickets: &TicketChecker) -> Option<TicketChecks> {
         self.expire(now);
@@ -185,32 +209,35 @@ impl JoinQueue {
         if !has_room_for(session, &self.joiners, MOST_WAITING) {
             return;
         }
-        let joiner = self.joiners.entry(session).or_insert_with(|| {
-            self.checked.push_back(session);
-            self.came += 1;
-            Joiner {
-                session,
-                area: ticket.area,
-                profile: ticket.profile,
-                beside: ticket.beside.and(beside),
-                beside_anywhere: ticket.beside_anywhere,
-                restyle: ticket.restyle,
-                gates: BTreeSet::new(),
-                crowded: false,
-                priority: ticket.priority,
-                waits: wait.is_some(),
-                ready: Time(0),
-                // It is only a gate's word.
-                came: wait.map_or(asked, |it| it.came.clamp(asked - JOIN_BELIEVED_FOR, asked)),
-                number: self.came,
-                asked: Time(0),
-                ticket: token.clone(),
+        let new = Joiner {
+            session,
+            area: ticket.area,
+            profile: ticket.profile,
+            beside: ticket.beside.and(beside),
+            beside_anywhere: ticket.beside_anywhere,
+            restyle: ticket.restyle,
+            gates: BTreeSet::new(),
+            crowded: false,
+            priority: ticket.priority,
+            connected_otherwise: false,
+            waits: wait.is_some(),
+            ready: Time(0),
+            // It is only a gate's word.
+            came: wait.map_or(asked, |it| it.came.clamp(asked - JOIN_BELIEVED_FOR, asked)),
+            number: self.came,
+            asked,
+            ticket: token.clone(),
+        };
+        let mut joiner = match self.joiners.remove(&session) {
+            Some(held) => held.renewed(new),
+            None => {
+                self.checked.push_back(session);
+                self.came += 1;
+                new
             }
-        });
+        };
         joiner.hear(unchecked);
-        if joiner.waits {
-            joiner.ticket.clone_from(token);
-        }
+        self.joiners.insert(session, joiner);
         self.keep_latest_waiter(session.player);
     }
 

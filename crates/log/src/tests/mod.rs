@@ -19,6 +19,7 @@ mod model;
 mod old_disks;
 mod old_entries;
 mod old_ticks;
+mod renewals;
 mod rig;
 mod sessions;
 mod stolen_gate;

@@ -264,10 +264,12 @@ impl Queue {
             let ahead = list.ahead_of(turn);
             return if ahead < self.called(list) { Verdict::Behind(ahead) } else { Verdict::Enrolled };
         }
-        if let Some(entry) = entry.filter(|it| it.priority != joiner.priority) {
+        if let Some(entry) = entry.filter(|it| it.priority != joiner.priority && !joiner.connected_otherwise)
+        {
             self.changes.insert(player, Some(QueueEntry { priority: joiner.priority, ..entry }));
             self.enrolled.extend(joiner.gates.iter().map(|&gate| ((joiner.session, gate), joiner.asked)));
-            return Verdict::Enrolled;
+            // The joiner is kept, or a repeated hello from their last gate would put the old priority back.
+            return Verdict::Behind(list.ahead_of(turn));
         }
         let ahead = list.ahead_of(turn);
         let is_their_turn = self.barrier.is_none_or(|barrier| turn < barrier)

@@ -434,6 +434,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [sdk-5 and sdk-6](bug-sdk-5-the-broadcast-after-a-fault.md): the broadcast after a restart, and after a lost mount
 - [U11](bug-u11-up-gives-anybody-a-ticket.md): `up` gave anybody on its computer any ticket
 - [An empty `operator.token`](bug-an-empty-operators-token.md) made anybody the operator
+- [`change`'s checks](bug-what-a-change-did-not-check.md) let history, a spare and the last sim node go
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect
 - [`venue import`](bug-an-import-over-its-scene.md) wrote over the scene
 - [Slips in typed files](bug-slips-in-typed-files.md) and arguments went untold

@@ -78,6 +78,25 @@ fn the_hook_installs_a_real_certificate_however_the_file_is_written_and_it_is_no
 }
 
 #[test]
+fn the_hook_starts_no_second_gate_beside_a_machines_unit_and_says_what_is_left_to_do() {
+    let (top, key) = (init(), rcgen::KeyPair::generate().unwrap());
+    let certificate = rcgen::CertificateParams::default().self_signed(&key).unwrap().pem();
+    fs::write(top.path().join("fullchain.pem"), &certificate).unwrap();
+    fs::write(top.path().join("privkey.pem"), key.serialize_pem()).unwrap();
+    let script = r#"
+        systemctl() { if [ "$1" = list-units ]; then echo quayside-machine@0.service; else touch restarted; fi; }
+        curl() { true; }
+        export -f systemctl curl
+        PATH=$(dirname "$0"):$PATH RENEWED_LINEAGE=. "$1" show/cluster.toml gate-0"#;
+    let hook = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/install-certificate");
+    let output = Command::new("bash").args(["-c", script, PROGRAM, hook]).current_dir(&top).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains("quayside operate"), "{output:?}");
+    assert!(!top.path().join("restarted").exists());
+    assert_eq!(fs::read_to_string(top.path().join("show/keys/public.pem")).unwrap(), certificate);
+}
+
+#[test]
 fn the_probe_refuses_a_certificate_that_players_would_refuse() {
     let size = Size { nodes: 3, gates: 2, gate_threads: Some(1), shards: 1, machines: 3 };
     let (mut show, config) = Show::without_a_crowd(size, &[]);

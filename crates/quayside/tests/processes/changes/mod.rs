@@ -167,9 +167,39 @@ fn a_spare_that_is_off_is_not_left_behind() {
     let (code, said) = cluster.try_change(program, "--shards 2");
     assert!(code == Some(1) && said.contains("start this spare") && said.contains("machine 3"), "{said}");
     assert_eq!(cluster.settle(), 1);
+    let mut next = Config { path: cluster.path("next.toml"), ..cluster.config() };
+    next.supervisors.remove(&MachineId(3));
+    next.save().unwrap();
+    let (code, said) = cluster.try_change(program, "--to next.toml --new-authority");
+    assert!(code == Some(2) && said.contains("the spare, machine 3, is not in"), "{said}");
     Config { spares: Vec::new(), ..cluster.config() }.save().unwrap();
     cluster.change(program, "--shards 2");
     cluster.close();
+}
+
+#[test]
+fn no_switch_is_made_while_the_store_can_be_read_but_takes_no_history() {
+    let cluster = Deployment::open(3, "--store store");
+    let segments = cluster.path("store/segments");
+    wait_until("the store has been claimed", || {
+        cluster.operator().cluster_state().is_ok_and(|it| it.archived.0 > 0)
+    });
+    wait_until("a file is in the segments' way", || {
+        _ = fs::remove_dir_all(&segments);
+        fs::write(&segments, "").is_ok()
+    });
+    let mut said = String::new();
+    // Not by `try_change`, whose patience is no longer than the command's.
+    for _ in 0..5 {
+        cluster.await_supervisors();
+        let output = cluster.command(Path::new(PROGRAM), "--shards 2").output().unwrap();
+        said = format!("{output:?}");
+        assert_eq!((output.status.code(), cluster.settle()), (Some(1), 1), "{said}");
+        if !was_too_slow(&said) {
+            break;
+        }
+    }
+    assert!(said.contains("history does not reach the store"), "{said}");
 }
 
 #[test]

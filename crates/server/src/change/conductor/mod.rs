@@ -1,5 +1,6 @@
 //! The command's part in a change: it finds out what runs, and then takes every machine through the steps.
 
+mod history;
 mod steps;
 mod watching;
 
@@ -95,6 +96,7 @@ impl Conductor {
             )
             .into());
         }
+        check_spares_have_lines(&new)?;
         let describe = |(&machine, address): (&MachineId, &String)| {
             let line = Signed::open(Line::new(machine, address, &tls), &token, id);
             match line.and_then(|line| Ok((line.ask(&Order::Describe, PATIENCE)?, line))) {
@@ -192,6 +194,21 @@ fn wanted(wish: &Wish) -> anyhow::Result<(Config, String, Moves)> {
     new.lay_out_anew(wish.shards, wish.replicas)?;
     let text = if new == written { crate::typed::text(source)? } else { toml::to_string(&new)? };
     Ok((new, text, moves))
+}
+
+/// One that was told nothing would keep a file and keys with which it could repair nothing.
+fn check_spares_have_lines(new: &Config) -> anyhow::Result<()> {
+    for spare in &new.spares {
+        ensure!(
+            new.supervisors.contains_key(&spare.machine),
+            misuse!(
+                "the spare, machine {}, is not in the file's [supervisors]; add it, run `quayside keys`, and restart it \
+                 with its new bundle. Or take it out of `spares`",
+                spare.machine.0
+            )
+        );
+    }
+    Ok(())
 }
 
 fn lock(config: &Config) -> anyhow::Result<File> {

@@ -14,7 +14,7 @@ use quayside_cluster::protocol::lineage::Lineage;
 use quayside_world::Tick;
 
 use super::watching::{Directors, roll, until};
-use super::{Conductor, PATIENCE, UNDECIDED, settle_draft};
+use super::{Conductor, PATIENCE, UNDECIDED, history, settle_draft};
 use crate::archive::Claim;
 use crate::change::carrying::{Carrier, put};
 use crate::change::decision::{Outcome, tally};
@@ -152,6 +152,8 @@ impl Conductor {
         if self.plan.switches {
             tell(Step::Copying);
             self.check_store(&carrier.follow()?)?;
+            history::await_stored(&self.old_file(), &self.token)?;
+            history::await_whole_copies(&self.old_file(), &self.token, &self.plan.archives_that_leave())?;
             carrier.send_ahead()?;
             self.order(&needed, Order::Sync, PATIENCE)?;
         }

@@ -87,7 +87,31 @@ impl Plan {
             plan.switches = true;
             plan.differences.push(format!("restart {} with no other part to take over", list(&alone)));
         }
+        plan.cover_departures();
         plan.check().map(|()| plan)
+    }
+
+    /// A part that is moved or removed ends when its machine gets the new file, before any new one is ready. So without a
+    /// switch, those that stay where they are must be able to carry the show.
+    fn cover_departures(&mut self) {
+        let stays = |part: &Address| {
+            self.new.parts.get(part).is_some_and(|is| is.machine == self.old.parts[part].machine)
+        };
+        let (stay, leave): (Vec<_>, Vec<_>) = self.old.parts.keys().copied().partition(stays);
+        let steppers = stay.iter().filter(|it| matches!(it, Address::Sim(_) | Address::Archive(_)));
+        let goes_on = stay.iter().any(|it| matches!(it, Address::Gate(_)))
+            && stay.iter().any(|it| matches!(it, Address::Sim(_)))
+            && BTreeSet::from_iter(steppers.map(|it| self.old.parts[it].machine)).len() > 1;
+        if !(self.switches || goes_on || leave.is_empty()) {
+            self.switches = true;
+            self.differences.push(format!("end {} with no other part to take over", list(&leave)));
+        }
+    }
+
+    /// The old archives whose machines will have none.
+    pub fn archives_that_leave(&self) -> Vec<Address> {
+        let homes = BTreeSet::from_iter(self.new.layout.archives().map(|it| self.home_of(it)));
+        self.old.layout.archives().filter(|it| !homes.contains(&self.homes[it])).collect()
     }
 
     /// `known` is what the running replicas say. Until they start again, they refuse any other part that takes a moved one's name.
@@ -121,17 +145,17 @@ impl Plan {
 
     fn check(&self) -> Result<(), Misuse> {
         let Plan { old, new, .. } = self;
-        let machines =
-            |it: &Config| BTreeSet::from_iter(it.layout.archives().map(|archive| it.parts[&archive].machine));
-        let keeping = machines(old).intersection(&machines(new)).count();
+        let homes = BTreeSet::from_iter(old.layout.archives().map(|it| self.homes[&it])).len();
+        let left = BTreeSet::from_iter(self.archives_that_leave().iter().map(|it| self.homes[it])).len();
+        let has_a_node = |it: &Config| it.parts.keys().any(|part| matches!(part, Address::Sim(_)));
         if old.store != new.store {
             Err(misuse!("`change` moves no history, so leave `store` as {:?}", old.store))
-        } else if Sharing::of(old, &StorePlace::of(old)?) == Sharing::Scattered
-            && 2 * keeping <= machines(old).len()
-        {
+        } else if Sharing::of(old, &StorePlace::of(old)?) != Sharing::Shared && 2 * left >= homes {
             Err(misuse!(
-                "the history is only on the archives' machines, so most of those must keep an archive; move one at a time"
+                "the history is only on the archives' machines, so most of those must keep an archive; move one of three at a time"
             ))
+        } else if has_a_node(old) && !has_a_node(new) {
+            Err(misuse!("no sim node would be left, so the show would stop; keep one"))
         } else if old.gates().all(|(_, was)| new.gates().all(|(_, is)| was != is)) {
             Err(misuse!(
                 "no gate would keep its `public` address, so no player would find the way back; keep one"

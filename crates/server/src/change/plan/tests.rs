@@ -13,6 +13,10 @@ fn post<'a>(config: &'a mut Config, part: &str) -> &'a mut Post {
 }
 
 fn plan(old: &Config, outdated: &[&str], edit: impl FnOnce(&mut Config)) -> Plan {
+    try_plan(old, outdated, edit).unwrap()
+}
+
+fn try_plan(old: &Config, outdated: &[&str], edit: impl FnOnce(&mut Config)) -> Result<Plan, Misuse> {
     let (build, mut new) = (Build::this("", String::new()), old.clone());
     edit(&mut new);
     let describe = |machine| Description {
@@ -26,7 +30,7 @@ fn plan(old: &Config, outdated: &[&str], edit: impl FnOnce(&mut Config)) -> Plan
         authority: String::new(),
     };
     let found = old.machines().into_iter().map(|machine| (machine, describe(machine))).collect();
-    Plan::new(&found, new, &build, false).unwrap()
+    Plan::new(&found, new, &build, false)
 }
 
 fn names(parts: impl IntoIterator<Item = Address>) -> Vec<String> {
@@ -89,6 +93,47 @@ fn an_only_gate_takes_no_switch_if_it_is_left_alone_or_another_comes_first() {
         new.capacity = Some(9);
     });
     assert!(!with_another.switches);
+}
+
+fn move_on(config: &mut Config, part: &str) {
+    let moved = post(config, part);
+    moved.machine = MachineId((moved.machine.0 + 1) % 3);
+}
+
+#[test]
+fn parts_that_leave_none_of_their_kind_in_place_take_a_switch() {
+    for (old, moved, switches) in [
+        (cluster(2, 1), &["sim-0"][..], true),
+        (cluster(2, 2), &["sim-0", "sim-1"], true),
+        (cluster(1, 2), &["gate-0"], true),
+        (cluster(2, 2), &["sim-0", "gate-0"], false),
+    ] {
+        let plan = plan(&old, &[], |new| moved.iter().for_each(|it| move_on(new, it)));
+        assert_eq!(plan.switches, switches, "{:?}", plan.differences);
+    }
+    let renamed = plan(&cluster(2, 1), &[], |new| {
+        let gone = new.parts.remove(&"sim-0".parse().unwrap()).unwrap();
+        new.parts.insert("sim-9".parse().unwrap(), gone);
+    });
+    assert!(renamed.switches);
+}
+
+#[test]
+fn the_last_sim_node_is_not_removed() {
+    let plan = try_plan(&cluster(2, 2), &[], |new| new.parts.retain(|it, _| !matches!(it, Address::Sim(_))));
+    assert!(plan.is_err_and(|why| why.to_string().contains("no sim node")));
+}
+
+#[test]
+fn an_only_archive_moves_only_if_its_store_is_elsewhere() {
+    let mut old = cluster(2, 3);
+    old.layout.archives = 1;
+    old.parts.retain(|it, _| !matches!(it, Address::Archive(id) if id.0 > 0));
+    let moved = |old: &Config| try_plan(old, &[], |new| move_on(new, "archive-0"));
+    assert!(moved(&old).is_err_and(|why| why.to_string().contains("history is only on")));
+    assert!(try_plan(&old, &[], |new| new.capacity = Some(9)).is_ok());
+    old.store = "s3://bucket/show".into();
+    assert!(moved(&old).unwrap().switches);
 }
 
 #[test]

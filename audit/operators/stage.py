@@ -201,10 +201,7 @@ class Stage:
         return counts
 
     async def read(self, path, **more):
-        """A read that is not confirmed within half a second gets 203, and is made again."""
-        for _ in range(40):
-            if (reply := await self.insist("GET", path, **more)).code != 203:
-                break
+        reply = await self.insist("GET", path, **more)
         assert reply.code == 200, reply
         return reply.body
 

@@ -26,10 +26,10 @@ names exactly the ticks that are lost. `a_ban_in_a_rotten_segment_of_e83258b_is_
 
 ## Damage after the last checkpoint
 
-**What cannot be mended.** The bodies of a later tick follow from the inputs of the lost segment, and no other file has those. Later segments have only digests of the result. To step on without them would give other states under the numbers of final ticks.
-Joins, moves, cues and changes to the venue build on what the lost ticks held. So the world still ends before the damage, and `a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint` is expected to fail. Only a second copy of each segment would help.
+**What today's files cannot give.** The bodies of a later tick follow from the inputs of the lost segment, and no other file has those. Later segments have only digests of the result. To step on without them would give other states under the numbers of final ticks.
+Joins, moves, cues and changes to the venue build on what the lost ticks held. So the world still ends before the damage, and `a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint` is expected to fail. Only a second copy of each segment since the last checkpoint, or parity, would help. That is untried.
 
-**What could.** A ban, an unban, a removal, an appointment, a dismissal, the ticket keys, the doors and the queue's rate each set a value, whatever it was before. `restore` now takes those from every sound segment of the same generation past the damage, and lists them.
+**What they can.** A ban, an unban, a removal, an appointment, a dismissal, the ticket keys, the doors and the queue's rate each set a value, whatever it was before. `restore` now takes those from every sound segment of the same generation past the damage, and lists them.
 It stops at a fork. They are in the findings, so a second `--take-over` lists them too. The test is `a_restore_keeps_the_calls_of_every_sound_segment_past_damage_after_the_last_checkpoint`.
 
 **Cost.** The findings have a new field. Such a call holds, and is in the record of calls, though the feed and `replay --calls` lack its tick.

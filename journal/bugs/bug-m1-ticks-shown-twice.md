@@ -28,6 +28,7 @@ They never share a cluster's name, and each restore ends every session, so no on
 **Rejected.** Ticks counted from a fixed date: every restore would then jump by some ten billion, and one clock that is a century ahead would use up the files' names.
 
 **What is left.** A wrong clock, and a stop of the original that ends between the two restores, as the store does not keep the length of every stop. `and_though_the_original_was_stopped_at_the_first_and_has_been_started_again` is expected to fail.
+For the stop a review has proposed a fix, which is untried: count 300 ticks a second from the generation's first start, and keep that time in the register and in a prune's cut.
 No rule can keep all restores apart: one that only reads is a function of the store, the clock and chance, and two may have the same store and read the same time.
 
 **Cost.** A restore skips 23 million more ticks for each day that its generation has run. The files' names last for a century of play.

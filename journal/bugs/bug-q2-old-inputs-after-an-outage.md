@@ -48,3 +48,5 @@ A rule can only shorten the time for which a shard goes on accepting:
 |---|---|
 | Hold jumps, shoves and emotes to the 56 ticks of inputs that move a body, in place of 120 | Built, and taken out again. They would still be put off by the whole outage, and the test's input comes at tick 30. It also changes the course of simulated shows with such an outage: seed 2011217 no longer showed its own open bug |
 | Refuse from under a second on | Not built. An outage of under 2 s is caught up with, and its inputs act at their own ticks. The shard cannot know yet which kind it is in, so it would refuse those too |
+
+A review found the argument sound only for inputs that are acknowledged before the outage can be known. It would put the first option back, which halves the exposure. And for a paused shard, judging an input's age by the time at which the kernel received it is untried.

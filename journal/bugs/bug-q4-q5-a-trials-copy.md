@@ -31,5 +31,5 @@ New are `nor_one_that_has_no_claim_until_an_operator_says_that_the_folders_have_
 
 **Cost.** One `claim`, if a restored folder is moved or the hosts are changed before the first start. `status` says so, and history waits in the live log.
 
-**What cannot be mended.** A copy that is run first on the very hosts. The real folders get there as copies too, under any path, so the two have the same bytes, hosts and store, and differ only in what the operator means by them.
-Only a `claim` after every such start would tell, and whoever forgot it would have no backup. `a_second_copy_on_its_own_host_is_known_for_one` is expected to fail.
+**What is left.** A copy that is run first on the very hosts. The real folders get there as copies too, under any path, so the two have the same bytes, hosts and store, and differ only in what the operator means by them.
+Only a `claim` after every such start would tell, and whoever forgot it would have no backup. That is untried. `a_second_copy_on_its_own_host_is_known_for_one` is expected to fail.

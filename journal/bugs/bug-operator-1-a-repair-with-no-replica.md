@@ -11,3 +11,6 @@
 **Cost.** For such a machine the command must reach the control replicas' inner ports.
 
 **Tests.** `repair_replaces_a_machine_that_has_no_replica`.
+
+**A bug in the fix.** An independent test of it changed a moved gate's `threads`. `repair` then waited 20 s and failed, as it compared whole posts, and replicas take in only a newer move. It now asks what they would take in.
+The test is `a_move_is_known_though_the_parts_settings_have_changed_since`.

@@ -11,3 +11,12 @@
 **Cost.** A lock and a look-up for each question of the time.
 
 **Tests.** `a_spare_takes_over_an_archive_and_a_director_whose_machine_has_no_replica`, and `a_spare_takes_a_lone_director_or_archive_only_on_a_majoritys_word_and_if_the_others_have_the_history`.
+
+## The fix stranded a restored history
+
+An independent test of the fix restored a world with the default store. `history` goes to one archive's machine, and that one started 70 s late. The spare deposed it, no live archive had any restored segment, and `status` exited 0.
+We had assumed that any majority of archives has all history, which is not so until the others have fetched it.
+
+Nobody can tell what a silent machine holds. So a spare now takes a lone archive only if the store is shared, and otherwise that is left to `repair`. The second test above has both kinds of store.
+
+**What is left,** by reading. An archive that comes along with its machine's replica is moved with no such check.

@@ -38,7 +38,7 @@ impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let config = Config::load(&self.config)?;
         if let Some(data) = self.data {
-            return claim_on_this_machine(&config, &Home(data));
+            return claim_on_this_machine(&config.at_home(&data)?, &Home(data));
         }
         let (place, operator) = (StorePlace::of(&config)?, Operator::new(config)?);
         let (found, history) = (operator.cluster_state()?, History::create(&place)?);

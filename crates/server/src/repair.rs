@@ -9,12 +9,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{Group, MachineId, ReplicaId};
 use quayside_cluster::vacancy::is_vacant;
-use quayside_cluster::{Address, Layout};
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
+use crate::archive::{Sharing, StorePlace};
 use crate::config::{Moves, Post, Spare, teams};
 use crate::launcher::Supervisor;
 use crate::mesh::tell_of_moves;
@@ -39,7 +40,7 @@ pub struct Whereabouts {
 
 impl Whereabouts {
     pub fn knows(&self, moves: &Moves) -> bool {
-        moves.0.iter().all(|(part, post)| self.moves.0.get(part) == Some(post))
+        self.moves.clone().merge(moves.clone()).is_empty()
     }
 }
 
@@ -76,14 +77,18 @@ pub fn announce(config: &Config, moves: &Moves, answers: &Answers) -> anyhow::Re
 }
 
 /// Whether a director or an archive is dead, by the word of most control replicas, and can be done without.
-fn is_lost(layout: Layout, part: Address, answers: &Answers) -> bool {
+fn is_lost(config: &Config, part: Address, answers: &Answers) -> bool {
+    let layout = config.layout;
     let witnesses =
         || layout.replicas_of(Group::Control).filter_map(|it| answers.get(&it)).filter(|it| it.is_ready);
     let is_silent = |part: Address| {
         2 * witnesses().filter(|it| it.silent.contains(&part.to_string())).count() > layout.replicas.into()
     };
-    // History may be on no more than a majority of the archives' machines.
-    let is_needed = || 2 * layout.archives().filter(|&it| !is_silent(it)).count() < layout.archives.into();
+    // An outbox may be on no more than a majority of the archives' machines, and a restored copy on only one.
+    let is_shared = || StorePlace::of(config).is_ok_and(|it| Sharing::of(config, &it) == Sharing::Shared);
+    let is_needed = || {
+        !is_shared() || 2 * layout.archives().filter(|&it| !is_silent(it)).count() < layout.archives.into()
+    };
     is_silent(part) && !answers.contains_key(&part) && !(matches!(part, Address::Archive(_)) && is_needed())
 }
 
@@ -96,9 +101,11 @@ impl Vacancies {
     fn fill(&mut self, now: Instant, config: &mut Config, me: &Spare, answers: &Answers) {
         let misses = |other| answers.get(&other).map(|it| it.misses.clone()).unwrap_or_default();
         let members = teams(config.layout).concat();
-        let vacant = Vec::from_iter(members.iter().filter(|&&part| {
-            is_vacant(config.layout, part, misses) || is_lost(config.layout, part, answers)
-        }));
+        let vacant = Vec::from_iter(
+            members
+                .iter()
+                .filter(|&&part| is_vacant(config.layout, part, misses) || is_lost(config, part, answers)),
+        );
         self.0.retain(|part, (post, _)| {
             let is_in_doubt = matches!(part, Address::Log(..)) && !answers.contains_key(part);
             (vacant.contains(&part) || is_in_doubt) && config.parts[part] == *post
@@ -224,7 +231,7 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::config::{Ports, Size};
+    use crate::config::{DEFAULT_STORE, Ports, Size};
     use crate::launcher::{Home, Launcher};
 
     /// Three machines in the zones a, b and c, and spares in these.
@@ -275,8 +282,9 @@ mod tests {
     #[test]
     fn a_spare_takes_a_lone_director_or_archive_only_on_a_majoritys_word_and_if_the_others_have_the_history()
     {
-        let taken = |silent: &[&str], witnesses: usize, answering: Option<&str>| {
-            let (mut config, mut vacancies, began) = (cluster("d"), Vacancies::default(), Instant::now());
+        let taken_with = |store: &str, silent: &[&str], witnesses: usize, answering: Option<&str>| {
+            let mut config = Config { store: store.into(), ..cluster("d") };
+            let (mut vacancies, began) = (Vacancies::default(), Instant::now());
             let silent = silent.iter().map(ToString::to_string).collect();
             let word = Whereabouts { is_ready: true, silent, ..Whereabouts::default() };
             let witnesses = config.layout.replicas_of(Group::Control).take(witnesses);
@@ -288,10 +296,21 @@ mod tests {
                 Vec::from_iter(config.parts_on(me.machine).map(|it| it.to_string())).join(" ")
             })
         };
+        assert_eq!(taken_with(DEFAULT_STORE, &["director-2", "archive-2"], 3, None), ["", "", "director-2"]);
+        let taken = |silent, witnesses, answering| taken_with("/shared", silent, witnesses, answering);
         assert_eq!(taken(&["archive-2"], 2, None), ["", "", "archive-2"]);
         assert_eq!(taken(&["archive-2"], 1, None), ["", "", ""]);
         assert_eq!(taken(&["archive-2"], 3, Some("archive-2")), ["", "", ""]);
         assert_eq!(taken(&["director-1", "archive-1", "archive-2"], 3, None), ["", "", "director-1"]);
+    }
+
+    #[test]
+    fn a_move_is_known_though_the_parts_settings_have_changed_since() {
+        let (_, mut config) = takes_over(cluster("c"), 0, 2).unwrap();
+        let answer = Whereabouts { moves: config.moves(), ..Whereabouts::default() };
+        config.parts.values_mut().for_each(|post| post.threads = 7.try_into().ok());
+        assert!(answer.knows(&config.moves()));
+        assert!(!Whereabouts::default().knows(&config.moves()));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use quayside_client::Client;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::config::Spare;
+use quayside_server::config::{DEFAULT_STORE, Spare};
 use quayside_server::launcher::{Child, Home};
 use quayside_server::{Config, gate, process};
 use tempfile::TempDir;
@@ -105,6 +105,19 @@ impl Machines {
         self.become_whole();
     }
 
+    /// Where each part's folder is when it has been gathered, and where on its machine.
+    fn folders(&self) -> impl Iterator<Item = (PathBuf, PathBuf)> {
+        self.config().parts.into_iter().filter(|(part, _)| part.has_disk()).map(|(part, post)| {
+            (Home(self.top.path().join("show")).disk(part), Home(self.disk(post.machine.0.into())).disk(part))
+        })
+    }
+
+    fn start_with_the_gathered_folders(&mut self) {
+        self.folders().for_each(|(gathered, own)| carry(&gathered, &own));
+        self.config().machines().into_iter().for_each(|machine| self.boot(machine.0.into()));
+        self.become_whole();
+    }
+
     fn has_said(&self, machine: usize, words: &str) -> bool {
         fs::read_to_string(self.disk(machine).join("said")).unwrap().contains(words)
     }
@@ -153,6 +166,11 @@ impl Machines {
         std::thread::spawn(move || runtime.block_on(play));
         accepted
     }
+}
+
+fn carry(from: &Path, to: &Path) {
+    fs::create_dir_all(to.parent().unwrap()).unwrap();
+    fs::rename(from, to).unwrap();
 }
 
 impl Drop for Machines {
@@ -278,13 +296,32 @@ fn a_world_that_is_restored_after_a_repair_starts_with_the_files_that_its_machin
         fs::remove_file(machines.disk(machine).join("moves.json")).unwrap();
     }
     succeed(&top, "restore --store store --data show --take-over");
-    for (part, post) in machines.config().parts.into_iter().filter(|(part, _)| part.has_disk()) {
-        let home = Home(machines.disk(post.machine.0.into()));
-        fs::create_dir_all(home.disks()).unwrap();
-        fs::rename(Home(top.join("show")).disk(part), home.disk(part)).unwrap();
+    machines.start_with_the_gathered_folders();
+}
+
+#[test]
+fn so_does_one_that_is_upgraded() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    machines.kill(2);
+    machines.replace(2, 5);
+    for machine in [0, 1, 5] {
+        machines.kill(machine);
+        fs::remove_file(machines.disk(machine).join("moves.json")).unwrap();
     }
-    [0, 1, 5].into_iter().for_each(|machine| machines.boot(machine));
-    machines.become_whole();
+    machines.folders().for_each(|(gathered, own)| carry(&own, &gathered));
+    succeed(machines.top.path(), "upgrade --data show --take-over --anew");
+    machines.start_with_the_gathered_folders();
+}
+
+#[test]
+fn the_copy_of_history_on_a_spare_can_be_claimed_with_the_spares_own_file() {
+    let _turn = take_turn();
+    let mut machines = Machines::start_with(|config, _| config.store = DEFAULT_STORE.into());
+    machines.kill(2);
+    machines.boot(3);
+    wait_until("the claim is taken", || {
+        quayside(machines.top.path(), "claim --config disk-3/cluster.toml --data disk-3").status.success()
+    });
 }
 
 #[test]

@@ -123,6 +123,11 @@ impl Config {
         disks.filter(|it| it.join(FILE).exists()).chain([home.into()]).collect()
     }
 
+    /// For a new generation. No process of an earlier one is let in, so no move has anybody left to shut out.
+    pub fn settle_moves(&mut self) {
+        self.parts.values_mut().for_each(|post| post.is_pending = false);
+    }
+
     /// For new folders of all replicas, which are in `disks`. So the moves reach machines that have only an older file.
     pub fn enclose_moves(&self, disks: &Path) -> io::Result<()> {
         let moves = self.moves();

@@ -37,10 +37,12 @@ static void no_call_waits_for_a_stuck_thread(void) {
   assert(quayside_poll(client, &event) == QUAYSIDE_STATUS_NOT_YET);
   assert(quayside_frame(client, &frame) == OK && frame.body_count == 0 && frame.tick == 0);
   // More than the queue holds. It may be full for a moment, but not for good.
-  for (int taken = 0; taken <= 10000;) {
+  for (int taken = 0, refused = 0; taken <= 10000;) {
     QuaysideStatus status = taken < 10000 ? quayside_view(client, &(QuaysideViewing){0}) : quayside_leave(client);
     assert(status == OK || status == QUAYSIDE_STATUS_BUSY);
-    taken += status == OK;
+    if (status == OK) taken++, refused = 0;
+    else refused++, usleep(1000);
+    assert(refused < 20000 && "the queue stays full");
   }
   quayside_free(client);
 }

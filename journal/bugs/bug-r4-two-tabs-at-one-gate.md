@@ -30,5 +30,12 @@ A ticket must pay for a bounded number of connections (P11), so whatever the bou
 | 8 | 1.2 to 6.9 s | `Replaced` |
 | 16 | 2.5 to 3.2 s | `Replaced`, but 1 to 8 of them `Flood` |
 
-Exactly one was in every time. By reading, `Flood` goes to a tab that shows its ticket a second time on one connection after the others have used up the showings. To blame only a connection that has made several in a row has not been tried.
-`five_tabs_that_join_at_once_wait_side_by_side_as_four_do` is expected to fail.
+Exactly one was in every time. `five_tabs_that_join_at_once_wait_side_by_side_as_four_do` is expected to fail.
+
+## Who is told `Flood`
+
+**Cause,** by reading. It went to a tab that showed its ticket a second time on one connection, after the others had used up the showings.
+
+**Fix.** Showings are counted for each connection too, and only one that has made too many by itself is told `Flood`. The player's allowance still decides who is closed, so a flood buys no more checks than before.
+
+**Test.** `a_connection_is_blamed_only_for_its_own_showings`. The table above was not measured again.

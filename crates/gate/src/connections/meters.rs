@@ -91,18 +91,20 @@ impl Riders {
 #[derive(Debug, Default)]
 pub struct Holders(FxHashMap<PlayerId, Holder>);
 
+type Showings = TokenBucket<10, 30>;
+
 #[derive(Debug, Default)]
 struct Holder {
-    showings: TokenBucket<10, 30>,
-    /// The latest last.
-    connections: Vec<ConnectionId>,
+    showings: Showings,
+    /// The latest last. Each has its own share of the showings, which decides only who is blamed.
+    connections: Vec<(ConnectionId, Showings)>,
 }
 
 /// What comes of showing a valid ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Showing {
     TooOften,
-    /// And this connection is not to blame, as it shows it for the first time.
+    /// And this connection is not to blame, as its own showings would have been allowed.
     TooOftenElsewhere,
     /// It already paid for this connection.
     Again,
@@ -121,30 +123,54 @@ impl Holders {
         is_open: impl Fn(ConnectionId) -> bool,
     ) -> Showing {
         let Holder { showings, connections } = self.0.entry(player).or_default();
-        let is_known = connections.contains(&on);
+        let mut own = connections.iter_mut().find(|it| it.0 == on).map(|it| &mut it.1);
+        let is_to_blame = own.as_mut().is_some_and(|own| !own.take(now));
+        let own = own.copied();
         if !showings.take(now) {
-            return if is_known { Showing::TooOften } else { Showing::TooOftenElsewhere };
+            return if is_to_blame { Showing::TooOften } else { Showing::TooOftenElsewhere };
         }
-        connections.retain(|&other| other != on && is_open(other));
-        connections.push(on);
-        if is_known {
+        connections.retain(|&(other, _)| other != on && is_open(other));
+        if let Some(own) = own {
+            connections.push((on, own));
             return Showing::Again;
         }
+        let mut own = Showings::default();
+        own.spend(now, 1);
+        connections.push((on, own));
         Showing::First {
-            instead_of: (connections.len() > MOST_CONNECTIONS_OF_A_PLAYER).then(|| connections.remove(0)),
+            instead_of: (connections.len() > MOST_CONNECTIONS_OF_A_PLAYER).then(|| connections.remove(0).0),
         }
     }
 
     /// Whether they may show their ticket again on a seat that they have. It counts as any other showing.
-    pub fn show_again(&mut self, now: Time, player: PlayerId) -> bool {
-        self.0.entry(player).or_default().showings.take(now)
+    pub fn show_again(&mut self, now: Time, player: PlayerId, on: ConnectionId) -> bool {
+        let Holder { showings, connections } = self.0.entry(player).or_default();
+        connections.iter_mut().filter(|it| it.0 == on).for_each(|(_, own)| _ = own.take(now));
+        showings.take(now)
     }
 
     /// Forgets those who owe nothing and have no connection left.
     pub fn sweep(&mut self, now: Time, is_open: impl Fn(ConnectionId) -> bool) {
         self.0.retain(|_, holder| {
-            holder.connections.retain(|&connection| is_open(connection));
+            holder.connections.retain(|&(connection, _)| is_open(connection));
             !holder.connections.is_empty() || !holder.showings.is_full(now)
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_is_blamed_only_for_its_own_showings() {
+        for (tabs, refusal) in [(1_u64, Showing::TooOften), (3, Showing::TooOftenElsewhere)] {
+            let mut holders = Holders::default();
+            let mut show = |nth: u64| holders.show(Time(0), PlayerId(1), ConnectionId(nth % tabs), |_| true);
+            assert!((0..30).all(|nth| matches!(show(nth), Showing::First { .. } | Showing::Again)));
+            assert_eq!(show(30), refusal);
+            assert!((31..90).all(|nth| show(nth) == refusal));
+            assert_eq!(show(90), Showing::TooOften);
+        }
     }
 }

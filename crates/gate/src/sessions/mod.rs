@@ -398,7 +398,7 @@ impl Sessions {
         };
         let Duty::Cover(former) = *player.duty else { return false };
         // `Roles` makes this a partner again at no cost, so the hello has to pay.
-        if !connections.holders.show_again(context.now, player.session.player)
+        if !connections.holders.show_again(context.now, player.session.player, outlet.connection)
             || !self.pending.vouches_for(context.now, ticket, player.session.player)
             || (player.role == PlayerRole::Performer
                 && !self

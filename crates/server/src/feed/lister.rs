@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quayside_cluster::protocol::message::Stored;
 
@@ -14,6 +14,9 @@ use crate::archive::{History, HistoryError, Kind};
 
 /// Opens the store for the thread that lists it.
 pub(super) type Reach = Arc<dyn Fn() -> Result<History, HistoryError> + Send + Sync>;
+
+/// With how long it took.
+type Listed = (Result<Listing, HistoryError>, Duration);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Need {
@@ -29,7 +32,9 @@ pub(super) struct Lister {
     reach: Option<Reach>,
     /// Both with when they were begun.
     pub known: Option<(Instant, Listing)>,
-    under_way: Option<(Instant, Receiver<Result<Listing, HistoryError>>)>,
+    under_way: Option<(Instant, Receiver<Listed>)>,
+    /// How long the last one took, of those that were made apart.
+    pub took: Duration,
     /// When each that is not yet met arose. Oldest first.
     needs: VecDeque<(Need, Instant)>,
 }
@@ -91,12 +96,14 @@ impl Lister {
         let (began, outcome) = self.under_way.take().unwrap_or_else(|| {
             let (began, (finish, outcome)) = (Instant::now(), mpsc::channel());
             // It has the desk's priority. If it cannot start, the next request tries again.
-            let list = move || _ = finish.send(reach().and_then(|history| Listing::of(&history)));
+            let list = move || _ = finish.send((reach().and_then(|it| Listing::of(&it)), began.elapsed()));
             let _ = thread::Builder::new().name("lister".into()).spawn(list);
             (began, outcome)
         });
         let listed = outcome.recv_timeout(until.saturating_duration_since(Instant::now()));
         self.under_way = matches!(listed, Err(RecvTimeoutError::Timeout)).then_some((began, outcome));
-        Some((began, listed.ok()?))
+        let (listed, took) = listed.ok()?;
+        self.took = took;
+        Some((began, listed))
     }
 }

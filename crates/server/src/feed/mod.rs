@@ -261,7 +261,8 @@ impl Feed {
             FeedError::History(cause) if cause.is_in_the_history() => None,
             _ => return error,
         };
-        let spent = spent + began.elapsed();
+        // To find it again would take another listing too.
+        let spent = spent + began.elapsed() + self.lister.took;
         if until.is_some_and(|until| began + spent >= until) {
             self.flaws.push_back(Flaw {
                 after,

@@ -309,6 +309,26 @@ fn a_hole_that_takes_many_requests_to_reach_is_told_and_is_then_at_hand_for_a_wh
     assert!((0..1000).any(|_| !ask(&mut feed).unwrap().events.is_empty()));
 }
 
+/// A director tells of a gap only if several archives have it at hand at once.
+#[test]
+fn so_is_one_that_is_quick_to_reach_in_a_store_that_is_slow_to_list() {
+    let (folder, history, _) = show(None);
+    std::fs::remove_file(folder.path().join(Kind::Segment.name(Tick(420)))).unwrap();
+    let (store, turn) = (folder.path().to_owned(), Duration::from_millis(200));
+    let lister = Lister::apart(Arc::new(move || {
+        std::thread::sleep(turn * 11 / 10);
+        History::in_folder(&store)
+    }));
+    let (mut feed, after) =
+        (Feed { lister, ..Feed::default() }, Cursor::new(Default::default(), 1, Tick(340)));
+    let ask = |feed: &mut Feed| feed.page(&history, None, (Some(after), 9), Some(Instant::now() + turn));
+    let is_told =
+        |feed: &mut Feed| matches!(ask(feed), Err(FeedError::Gap { next, .. }) if next.tick == Tick(600));
+    assert!((0..1000).any(|_| is_told(&mut feed)));
+    feed.flaws.iter_mut().for_each(|flaw| flaw.until += Duration::from_secs(3600));
+    assert!(is_told(&mut feed), "the gap has been forgotten");
+}
+
 #[test]
 fn a_reader_is_told_what_a_restore_has_undone_though_that_has_been_pruned_since() {
     let (folder, history, _) = show(None);

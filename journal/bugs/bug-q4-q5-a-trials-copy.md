@@ -33,3 +33,13 @@ New are `nor_one_that_has_no_claim_until_an_operator_says_that_the_folders_have_
 
 **What cannot be mended.** A copy that is run first on the very hosts. The real folders get there as copies too, under any path, so the two have the same bytes, hosts and store, and differ only in what the operator means by them.
 Only a `claim` after every such start would tell, and whoever forgot it would have no backup. `a_second_copy_on_its_own_host_is_known_for_one` is expected to fail.
+
+## Folders that are upgraded beside their store
+
+**Found by** an independent test of these fixes. After `upgrade` in place with the default store, a copy of `parts/` was run first with the real `cluster.toml`. It kept the real name, and its ban went into the real store.
+
+**Cause.** The stamps got their location only if the store was shared, as if a private one were always copied with them.
+
+**Fix.** Folders that are upgraded where they ran get it with any store. The test is `so_is_a_copy_of_them_if_their_store_is_beside_them`.
+
+**Cost.** A whole folder that is moved between its upgrade and its first start takes a new name, as it does at any other time.

@@ -22,3 +22,9 @@
 Take a store just before an upload, and the same store after it has lost every file of that upload. No file is ever replaced, so the two have the same names and bytes. The first is whole if its cluster was killed just then, and the second is not.
 Any reader says the same of both. A file that announces each upload beforehand only moves the question to that file. To exit 1 for both would fail every sound store whose cluster was killed or still runs.
 So the reader says what is true of both, which is the tick at which its list ends.
+
+## What its checkpoints do tell
+
+A review found that this holds only if the checkpoints are lost too. Each is uploaded with a segment that reaches it, even in an idle venue, and an upload has at most one.
+So both lists now tell of one checkpoint past the last segment, and exit 1 for two. One alone does not fail, as a sound store has it during an upload, or after a kill in one.
+The test is `checkpoints_lie_past_the_end_if_segments_are_lost_but_not_if_ticks_are_idle`. It costs one more listing of the store.

@@ -89,3 +89,4 @@ The claim that names the borrower is the one commit point.
 **Tests.** `nor_does_one_in_the_very_place_of_the_disks_unless_the_store_has_moved_too` and `a_store_that_is_on_loan_to_an_old_backup_stays_the_live_clusters`.
 
 **Cost.** A real move of `parts/` alone needs that `claim`, as it does with any other store. A copy has no note if it lacks the archives' folders, or if its generation had stored nothing. It then goes on in the store as before.
+`nor_does_one_in_that_place_that_lacks_the_archives_folders` is expected to fail.

@@ -20,3 +20,8 @@ The test of an earlier generation's losses now claims as `upgrade` does, and ass
 
 **With a copy on each machine.** An independent test of the operator's tools showed the switch's silence too, and that there a later loss of an earlier generation's file was never told. Such a copy counted holes only in the latest generation, as a restored world's machines need not have the others.
 A claim now names the first generation that has had the store, and holes count from there. The test is `a_machines_own_copy_tells_of_a_loss_in_any_generation_that_has_had_it`. The cost is that `upgrade --anew` no longer silences such a hole: `claim --data` or a prune does.
+
+## `claim --data` for a new generation
+
+An independent test found that this claim forgot the holes that had been accepted, so `status` exited 1 until a second one. It began with no holes, where an archive's own claim carries them on. Now it does too.
+The test is `an_accepted_loss_stays_so_when_an_operator_gives_the_store_to_the_next_generation`.

@@ -29,3 +29,5 @@ A history with no record of any key still takes the file's, as it has no other t
 **Test.** `one_that_may_have_been_replaced_before_history_recorded_the_file_is_not_taken_for_the_newest`, in place of the expected failure. The tests of rotations now begin with a first tick, as a world does.
 
 **Cost.** In such a world, a restore that has lost a whole rotation needs that option.
+
+**Still open.** With no record of any key, a stolen one in an old `keys/` holds again. To refuse would ask for `--older-key` in every restore of such a history. `nor_is_one_in_a_history_that_has_recorded_no_key` is expected to fail.

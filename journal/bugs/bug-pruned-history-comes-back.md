@@ -11,3 +11,4 @@
 **Test.** `a_standbys_outbox_brings_back_nothing_that_has_been_pruned`.
 
 **What is left.** The files stay on a standby's own disk until it is on duty, or until an `upgrade`. A switch hands them on, as it does not read the store.
+`no_standby_keeps_files_that_may_be_pruned_from_a_shared_store` is expected to fail. It shows that a standby never has a job that empties an outbox.

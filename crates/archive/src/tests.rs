@@ -39,6 +39,8 @@ struct Machine {
     /// Its own copy of the history, if it keeps one.
     copy: Option<Catalogue>,
     says_it_lacks: u64,
+    /// What an upgrade has left on its disk goes with any job that writes to the store, and in no other way.
+    has_emptied_its_outbox: bool,
     /// What it computes the generation's first checkpoint to be.
     derives: Option<FullCheckpoint>,
 }
@@ -222,6 +224,7 @@ impl Rig {
 
     fn work(&mut self, at: usize, job: Job) -> Done {
         let machine = &mut self.machines[at];
+        machine.has_emptied_its_outbox |= matches!(job, Job::Ship(_) | Job::Tend(_));
         match job {
             Job::Save(full_checkpoint, _) => {
                 let tick = full_checkpoint.checkpoint.tick;
@@ -616,4 +619,14 @@ fn an_archive_helps_to_keep_no_checkpoint_until_the_log_has_its_word_on_the_broa
         rig.run(500);
         assert_eq!(rig.has_stored(0, 30), channel.is_none());
     }
+}
+
+/// `prune` reaches only the store.
+#[test]
+#[should_panic(expected = "a standby keeps its outbox")]
+fn no_standby_keeps_files_that_may_be_pruned_from_a_shared_store() {
+    let mut rig = Rig::new();
+    rig.run(60_000);
+    assert!(rig.machines[0].has_emptied_its_outbox);
+    assert!(rig.machines.iter().all(|it| it.has_emptied_its_outbox), "a standby keeps its outbox");
 }

@@ -188,6 +188,13 @@ mod tests {
         assert_eq!([0, 9].map(|it| recorded_from(Tick(301)).may_have_put_away(key(it))), [false, true]);
     }
 
+    /// As that build leaves a history in which no call has set the keys.
+    #[test]
+    #[should_panic(expected = "any key in the file is trusted")]
+    fn nor_is_one_in_a_history_that_has_recorded_no_key() {
+        assert!(KnownKeys::default().may_have_put_away(key(9)), "any key in the file is trusted");
+    }
+
     #[test]
     fn two_keys_that_have_held_with_either_in_the_file_both_hold_until_the_next_rotation() {
         let mut known = KnownKeys::default();

@@ -88,3 +88,5 @@ Three tests still failed on a computer that many builds shared, at loads of 300 
 | `faults::a_crash_or_a_pause_in_a_handoff…`, twice | The doors shut at 534 players, so no handoff came to strike in. And six intents ended while their players were heard | The first needs cores. In the second players' frames were 5 s late. It looks like [a starved gate's](a-starved-gate.md), which is a known issue, and was not traced |
 | `broadcast::the_time_in_which_a_broadcast_was_switched_off…` | Not everyone had played on after 60 s | Not traced. Starved gates have kept the doors shut so before |
 | `continuity::a_restore_just_after_an_upgrade…` | Its first call had no answer in 3 s | It tries once |
+
+`fleet::machines_that_share_only_a_plan…` failed once in the first way, at a load of about 80 on ten cores: its fault found no handoff to strike in, as the venue was overloaded.

@@ -448,3 +448,4 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [W5](bug-w5-the-consoles-map-jumps.md): the console's map jumped under the pointer, and other things that it showed were not so
 - [Change](bug-what-a-change-left-behind.md): what a change undid, or left behind
 - [A thin link](bug-thin-link-to-the-store.md): after an outage, history never caught up
+- [`status`'s last line](bug-the-last-line-of-status.md): it was no longer the summary

@@ -54,7 +54,6 @@ impl Options {
                     config.parts[part].zone.as_ref().map(|zone| format!("in {zone}  ")).unwrap_or_default();
                 writeln!(stdout(), "{name:<12} machine {machine:<4} {zone}{}", answer.describe())?;
             }
-            writeln!(stdout(), "{}", survey.summary())?;
             survey
                 .rules
                 .iter()
@@ -63,6 +62,7 @@ impl Options {
             survey.last_change.iter().try_for_each(|it| writeln!(stdout(), "{}", stops::describe(it)))?;
             survey.fatal_losses.iter().try_for_each(|loss| writeln!(stdout(), "NO SLACK: {loss}"))?;
             survey.warnings.iter().try_for_each(|warning| writeln!(stdout(), "WARNING: {warning}"))?;
+            writeln!(stdout(), "{}", survey.summary())?;
             survey.problems.iter().try_for_each(|problem| writeln!(stdout(), "PROBLEM: {problem}"))?;
         }
         Ok(if survey.problems.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

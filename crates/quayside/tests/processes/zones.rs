@@ -18,6 +18,10 @@ fn players_lanes_and_leaders_spread_back_to_a_zone_that_has_returned() {
     let status = quayside(&show.launcher.home.0, "status --config cluster.toml --json");
     let status: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap();
     assert!(status["worst_loss"]["busy_percent"].as_u64() > Some(0), "{status}");
+    let said = quayside(&show.launcher.home.0, "status --config cluster.toml").stdout;
+    let said = String::from_utf8(said).unwrap();
+    let last = said.lines().rfind(|line| !line.starts_with("PROBLEM: ")).unwrap();
+    assert!(last.contains(" parts ready; "), "only problems may follow the summary: {said}");
 
     let (lost, mut ended) = (Vec::from_iter(config.parts_in("a")), 0);
     lost.iter().for_each(|&part| show.launcher.signal(part, Signal::KILL));

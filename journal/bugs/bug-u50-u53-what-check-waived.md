@@ -10,6 +10,7 @@
 |---|---|---|
 | An input might be accepted 10 ms late, as the venue's clock is not the bots' | A guard allows none. A pong cannot arrive before it is sent, which bounds each gate's clock with no constant | `an_input_that_is_accepted_a_millisecond_late_by_every_gates_clock_is_counted` |
 | P6's 2 s were not held near any late tick, nor for 4.3 s after a fault | A guard counts those too, and is waived only as any other is | `a_slow_spell_waives_nothing_about_an_intent_and_a_fault_only_its_2_s` |
+| No intent ended too soon while any gate was under a fault, or stalled, as the bots did not record which gate was spoken to | They do, and the guard counts one whose player went on speaking to a sound gate | `a_gates_fault_excuses_no_intent_whose_player_another_gate_heard`, `nor_does_its_stall` |
 | Playing again left out any return in which a packet was lost | Every return counts | `a_bad_line_waives_nothing_about_playing_again` |
 | A final scene might lack 1% of the 30 nearest | None, by the rounded places that gates go by | `a_final_scene_may_lack_none_of_the_30_nearest` |
 | 95% of the provisional nearest and of the next 200 were enough | 99%. A state that never comes is one that is too old, and that is promised at p99 | |
@@ -35,8 +36,6 @@ The reports in `benchmarks/runs` were judged by the earlier check. Among those t
   of 78 reports that passed, 37 have more overlap along cuts and 41 do not, and the median difference is 0.00 cm.
 - **A simulated player does not leave by whim between the healing and being served.** The oracle blamed the venue for not serving one who [left each time that they were let in](bug-99-shut-out-after-an-overload.md#the-same-seed-and-a-wrong-oracle).
 - **Stamping ahead just after a delay has fallen.** A client cannot learn that its way is shorter before a packet has gone that way. The promises have that exception, and the one for the whole crowd while two gates send.
-
-One allowance is left for want of evidence. An intent that ends while any gate is under a fault, or stalled, is not counted as ended too soon, as the bots' record of silences does not say which gate was spoken to. The simulator's oracle judges that by each packet.
 
 ## Mended before
 

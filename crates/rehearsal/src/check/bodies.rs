@@ -10,10 +10,10 @@ use quayside_world::{BodyId, Tick};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Evidence;
-use super::faults::Troubles;
+use super::faults::{Troubles, struck};
 use super::waivers::{Spans, Subject, failures, waived};
 use super::walk::{Frame, Walk};
-use crate::record::{Life, Silence};
+use crate::record::{Conversation, Delivery, Life, Silence};
 use crate::report::Violations;
 
 /// After a player's last packet.
@@ -147,19 +147,31 @@ fn unasked(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
 
 /// From the start of each tick that some gate was as long as a silence in sending, until it did. Lapses are judged for as long as
 /// the bots listen, so the ticks after the script count too.
-fn gate_stalls(evidence: &Evidence, walk: &Walk) -> impl Iterator<Item = Range<Time>> {
+fn gate_stalls<'a>(evidence: &'a Evidence, walk: &Walk) -> impl Iterator<Item = (Range<Time>, &'a Delivery)> {
     let deliveries = evidence.record.deliveries.iter();
-    let sendings = deliveries.filter_map(|(&tick, it)| Some(walk.calendar.due(tick)..it.last?.0));
-    sendings.filter(|span| span.end.since(span.start) >= Silence::LEAST)
+    let sendings = deliveries.filter_map(|(&tick, it)| Some((walk.calendar.due(tick)..it.last?.0, it)));
+    sendings.filter(|(span, _)| span.end.since(span.start) >= Silence::LEAST)
 }
 
-/// A packet to a gate that is out of action has not been heard. Nor has one to a gate that a busy computer held up for as
+/// When each gate, by its place, may not have heard a packet: it was out of action, or a busy computer held it up for as
 /// long as a silence. Within the script, that has broken P4 already.
-fn unheard(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Spans {
-    let gate_faults =
+fn deafness(evidence: &Evidence, walk: &Walk) -> Vec<Spans> {
+    let of_gate = |(gate, place): (&Address, u16)| {
+        let faults = struck(evidence).filter(|(it, _)| it.victims.contains(gate)).map(|(_, span)| span);
+        let stalls = gate_stalls(evidence, walk).filter(|(span, it)| {
+            it.last.is_some_and(|(_, last)| last == place)
+                || it.gates.get(&place).is_none_or(|first| first.since(span.start) >= Silence::LEAST)
+        });
+        faults.chain(stalls.map(|(span, _)| span)).collect()
+    };
+    evidence.parts.keys().filter(|part| matches!(part, Address::Gate(_))).zip(0..).map(of_gate).collect()
+}
+
+/// When any gate had failed, or was held up.
+fn gate_troubles(evidence: &Evidence, walk: &Walk) -> Spans {
+    let faults =
         failures(evidence).filter(|(it, _)| it.victims.iter().any(|part| matches!(part, Address::Gate(_))));
-    let spans = gate_faults.map(|(_, span)| span).chain(troubles.majority_lost()).chain(troubles.stops());
-    spans.chain(gate_stalls(evidence, walk)).collect()
+    faults.map(|(_, span)| span).chain(gate_stalls(evidence, walk).map(|(span, _)| span)).collect()
 }
 
 fn before(at: Time) -> Range<Time> {
@@ -167,14 +179,25 @@ fn before(at: Time) -> Range<Time> {
 }
 
 fn ended_while_heard(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Vec<(Time, BodyId)> {
-    let unheard = unheard(evidence, walk, troubles);
+    let down = Spans::from_iter(troubles.majority_lost().chain(troubles.stops()));
+    let (gate_troubles, deafness) = (gate_troubles(evidence, walk), deafness(evidence, walk));
     let lives = FxHashMap::from_iter(evidence.record.lives.iter().map(|life| (life.body, life)));
     let was_heard = |&(at, body): &(Time, BodyId)| {
+        let before = before(at);
         let was_silent = |silence: &Silence| {
             silence.from + Silence::LEAST <= at + IN_FLIGHT && at < silence.until + IN_FLIGHT
         };
-        !unheard.touch(&before(at))
-            && lives.get(&body).is_some_and(|life| life.is_honest() && !life.silences.iter().any(was_silent))
+        let was_listened_to = |Conversation { gate, span }: &Conversation| {
+            span.start <= before.start
+                && at <= span.end
+                && deafness.get(usize::from(*gate)).is_some_and(|deaf| !deaf.touch(&before))
+        };
+        !down.touch(&before)
+            && lives.get(&body).is_some_and(|life| {
+                life.is_honest()
+                    && !life.silences.iter().any(was_silent)
+                    && (!gate_troubles.touch(&before) || life.conversations.iter().any(was_listened_to))
+            })
     };
     walk.intents.ended.iter().copied().filter(was_heard).collect()
 }
@@ -202,8 +225,9 @@ fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &m
             )
         });
     }
+    let gate_troubles = gate_troubles(evidence, walk);
     for (at, body) in ended_while_heard(evidence, walk, troubles) {
-        violations.note(6, (!slow.touch(&before(at))).into(), || {
+        violations.note(6, (!slow.touch(&before(at)) && !gate_troubles.touch(&before(at))).into(), || {
             format!(
                 "the intent of body {body} was ended at {:.1} s, while its player was heard",
                 evidence.seconds(at)

@@ -130,6 +130,16 @@ pub struct Life {
     pub unsettled: RoaringBitmap,
     /// In order. The last is from the last packet of all, and has no end.
     pub silences: Vec<Silence>,
+    /// In no order. Those that are shorter than a silence are left out.
+    pub conversations: Vec<Conversation>,
+}
+
+/// From the first to the last of a run of packets to one gate, with no gap of [`Silence::LEAST`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Conversation {
+    /// By its place in the configuration.
+    pub gate: u16,
+    pub span: Range<Time>,
 }
 
 /// A gap of [`Silence::LEAST`] or more between two packets that a player put onto the socket, to any gate.

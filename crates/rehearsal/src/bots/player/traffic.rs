@@ -103,7 +103,7 @@ impl Player {
         let is_held_up = !has_gone && self.is_owed_ticks();
         let Some(witness) = &mut self.witness else { return self.note_knock(now, connection_seat) };
         if has_gone {
-            witness.spoke(now);
+            witness.spoke(now, connection_seat.gate);
         }
         for (body, inputs) in envelopes(packet).flatten().filter_map(Up::inputs) {
             let numbers = inputs.map(|input| input.number);

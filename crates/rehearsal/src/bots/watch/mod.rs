@@ -5,6 +5,7 @@
 //! a [`Witness`].
 
 mod attention;
+mod conversations;
 mod finals;
 mod input_tracker;
 mod marks;

@@ -5,7 +5,7 @@ use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 
 use super::AT;
 use super::show::{Show, time};
-use crate::record::Silence;
+use crate::record::{Conversation, Silence};
 
 fn silence(from: Time, until_s: f64, by_own_line: bool) -> Vec<Silence> {
     vec![Silence { from, until: time(until_s), doubt: Default::default(), by_own_line }]
@@ -124,4 +124,31 @@ fn a_slow_spell_waives_nothing_about_an_intent_and_a_fault_only_its_2_s() {
         }
         assert_eq!(super::waivers::misses(&show, "intents that ended"), is_missed, "{fault_at_s:?}");
     }
+}
+
+/// Whether the guard is missed by an intent that ends at 5 s, whose player spoke to `gate` until `until_s`.
+fn ends_too_soon(gate: u16, until_s: f64, trouble: impl Fn(&mut Show)) -> bool {
+    let lapse = Input { body: BodyId(7), number: InputNumber(0), intent: Intent::default() };
+    let mut show = Show::with_log(|log| log[AT + 1].inputs.push(lapse));
+    show.evidence.record.lives[7].conversations = vec![Conversation { gate, span: time(0.0)..time(until_s) }];
+    trouble(&mut show);
+    super::waivers::misses(&show, "intents that ended")
+}
+
+#[test]
+fn a_gates_fault_excuses_no_intent_whose_player_another_gate_heard() {
+    let kill = |show: &mut Show| show.strike(crate::scenario::Harm::Kill, &[super::show::GATES[1]], 1.0, 8.0);
+    assert!(ends_too_soon(0, 9.0, kill));
+    assert!(!ends_too_soon(0, 3.0, kill));
+    assert!(!ends_too_soon(1, 9.0, kill));
+}
+
+#[test]
+fn nor_does_its_stall() {
+    let stall = |show: &mut Show| {
+        show.send(Tick(AT as u64 - 30), 0, 330);
+        show.send(Tick(AT as u64 - 30), 1, 1500);
+    };
+    assert!(ends_too_soon(0, 9.0, stall));
+    assert!(!ends_too_soon(1, 9.0, stall));
 }

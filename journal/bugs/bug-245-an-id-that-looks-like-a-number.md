@@ -4,13 +4,14 @@
 
 **How it showed.** For the id `17300000000000000005`, `follow` told body 0 though the player was inside, and `beside` landed over 20 m away. One random 64-bit id in 184 is such.
 
-**Cause.** Both take an id or a number in one field. Numbers that are made from ids lie in that range, so an id there is given another number, and its digits may mean two players. They were taken for the number.
+**Cause.** Both took an id or a number in one field. Numbers that are made from ids lie in that range, so an id there is given another number, and its digits may mean two players. They were taken for the number.
 
-**Fix.** Both are looked for, the number first. For `beside` the gate asks the control group about the two at once. TypeScript's `follow` tries them by turns until one is inside, so `Follow` is as it was.
-The other SDKs, a `bigint` and the page name only numbers.
+**What failed.** The first fix looked for both, the number first. So whom the digits meant depended on who was inside. Where people choose their own ids, one could take the digits of another's number, and got that player's friends while she was away. While she was in, she got his.
 
-**Rejected.** To take the digits for the id, or to give numbers a claim of their own: either breaks every friend who is named by number in a world of UUIDs.
+**Fix.** No field means both. `beside` and text in `follow` are ids, as they were in d39c311a, where they spelt the friend's `sub`. A number goes in the new claim `beside_number`, or in a `bigint`. The search by turns is gone from the gate and the client.
 
-**Cost.** Such text takes a look-up, and a friend who comes later is found within 6 s and not 3. Where people choose their own ids, one can take the digits of another's number, and is then meant by that text while the other is outside.
+**Not chosen.** To keep digits for numbers, and give ids the new claim: a service of d39c311a that names a friend by their `sub` would then miss one random id in 184. A mark such as `#` before a number: any text may be an id.
 
-**Tests.** `an_id_that_looks_like_a_hashed_number_means_the_same_player_in_beside`. On real processes, `a_friend_whose_id_looks_like_a_number_is_found_by_either`, and one in `web/test/ids.test.ts`.
+**Cost.** A login service must sign the page's `beside` as `beside_number`, unless every id is its own number. In d39c311a all were, so only those of 20 digits that begin with 173 need the step.
+
+**Tests.** `an_id_that_spells_anothers_number_is_told_from_it_by_the_claim`. On real processes, `a_friend_whose_id_looks_like_a_number_is_found_by_either`, and "text is an id and a bigint is a number…" in `web/test/ids.test.ts`.

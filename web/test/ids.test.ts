@@ -46,16 +46,21 @@ test("friends are followed by id or by number, also before they come, and the la
   await eventually(() => told).toEqual([[7n]]);
 });
 
-test("text that may be an id or a number finds the friend either way, and a bigint is only a number", async () => {
-  const [id, fan] = ["17300000000000000005", await enter(ticketFor("9"))];
-  fan.follow([id]);
-  expect((await fan.next("following")).friends).toEqual([{ player: BigInt(id), body: 0 }]);
-  const hasCome = fan.next("following");
-  const [{ body }, player] = [await enter(ticketFor(id)), await fan.numberOf(id)];
-  expect((await hasCome).friends).toEqual([{ player, body }]);
+test("text is an id and a bigint is a number, whoever of the two is inside", async () => {
+  const fan = await enter(ticketFor("9"));
+  const hers = await fan.numberOf("ada");
+  const [lookalike, his] = [await enter(ticketFor(String(hers))), await fan.numberOf(String(hers))];
+  const friends = (herBody: number) => [
+    { player: his, body: lookalike.body },
+    { player: hers, body: herBody },
+  ];
+  fan.follow([String(hers), hers]);
+  expect((await fan.next("following")).friends).toEqual(friends(0));
 
-  fan.follow([id, String(player), BigInt(id)]);
-  expect((await fan.next("following")).friends.map((it) => it.body)).toEqual([body, body, 0]);
+  const [ada, latecomer] = [await enter(ticketFor("ada")), await enter(ticketFor("10"))];
+  latecomer.follow([String(hers), hers]);
+  const told = await latecomer.next("following", (it) => it.friends[1]!.body !== 0);
+  expect(told.friends).toEqual(friends(ada.body!));
 });
 
 test.each(["..", "<b>a/b?c=d&e+f%41</b>", "x".repeat(255)])(

@@ -41,6 +41,9 @@ pub struct Options {
     /// The id of a friend to arrive next to
     #[arg(long, value_name = "ID", allow_hyphen_values = true)]
     beside: Option<LoginId>,
+    /// That friend's number, as other players see it, in place of their id
+    #[arg(long, value_name = "N", conflicts_with = "beside")]
+    beside_number: Option<u64>,
     /// In the queue, a higher one goes before all lower ones: 0 to 255
     #[arg(long, value_name = "N", default_value_t = 0)]
     priority: u8,
@@ -71,6 +74,7 @@ impl Options {
             .map_err(|flaw| misuse!("no gate would take this ticket: {flaw}"))?;
         let mut ticket = Ticket {
             profile,
+            beside: self.beside_number.map(PlayerId),
             beside_login: self.beside,
             priority: self.priority,
             ..Ticket::new(PlayerId(0), area, expires)

@@ -3,7 +3,7 @@
 //! A ticket is a JSON Web Token signed with Ed25519 (`"alg": "EdDSA"` or `"Ed25519"`), so that an operator's login service
 //! can issue one with any JWT library, and a gate holds nothing with which to forge one. Its claims are
 //! `sub`, the player's id; `exp`; and optionally `area`, a zone's name or a rectangle
-//! `[x0, y0, x1, y1]` in metres; `role`, `name` and `look`; `beside`, a friend's id or number; `priority`; `nbf`; and `aud`.
+//! `[x0, y0, x1, y1]` in metres; `role`, `name` and `look`; `beside`, a friend's id, or `beside_number`; `priority`; `nbf`; and `aud`.
 
 mod key_file;
 mod token;
@@ -63,12 +63,6 @@ impl Ticket {
     pub fn role_of(token: &str) -> Option<PlayerRole> {
         let role = Token::split(token).ok()?.unverified_claims().ok()?.text("role").ok()?;
         role.map_or(Some(PlayerRole::default()), |role| role.parse().ok())
-    }
-
-    /// Whom `beside` may mean. It is the first of them who is inside. Fans know each other by number, so digits are first
-    /// taken for that, and then for the id of a player who has another.
-    pub fn friends(&self) -> [Option<PlayerId>; 2] {
-        [self.beside_login.as_ref().and_then(LoginId::as_number), self.beside]
     }
 
     /// As much of a ticket as a gate needs. One that is too long still is, but now fits a datagram, and so is told that.
@@ -293,12 +287,19 @@ impl TicketChecker {
         let identify = |id| Numbering::identify(self.numbering, id).ok_or(BadTicket::NoNumbering);
         let (player, login) = identify(id)?;
         let (beside, beside_login) = claims.id("beside")?.map(identify).transpose()?.unzip();
+        let beside_number = claims.number("beside_number")?;
+        if beside.and(beside_number).is_some() {
+            return Err(BadTicket::Wrong {
+                name: "beside_number",
+                should_be: "left out if there is a `beside`",
+            });
+        }
         Ok(Ticket {
             player,
             area: claims.get::<AreaClaim>("area", "a zone's name, or [x0, y0, x1, y1] in metres")?.into(),
             expires,
             profile: Profile { login, ..profile_in(&claims)? },
-            beside,
+            beside: beside.or(beside_number),
             beside_login: beside_login.flatten(),
             beside_anywhere: claims.flag("beside_anywhere")? == Some(true),
             restyle: claims.flag("restyle")? == Some(true),
@@ -347,6 +348,8 @@ struct WhoClaims {
     #[serde(skip_serializing_if = "Option::is_none")]
     beside: Option<LoginId>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    beside_number: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     beside_anywhere: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     restyle: Option<bool>,
@@ -372,7 +375,8 @@ impl WhoClaims {
             name: claim(name),
             look: claim(look),
             show_reward: (*reward != 0).then_some(*reward),
-            beside: beside_login.clone().or(beside.map(|friend| friend.id(None))),
+            beside: beside_login.clone(),
+            beside_number: beside.filter(|_| beside_login.is_none()).map(|friend| friend.0.to_string()),
             beside_anywhere: beside_anywhere.then_some(true),
             restyle: restyle.then_some(true),
             priority: (*priority > 0).then_some(*priority),

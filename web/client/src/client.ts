@@ -10,7 +10,7 @@ import type { QueuePlace } from "./session/queueing.js";
 import { type Event, Session } from "./session/session.js";
 import { MS } from "./session/units.js";
 import { type ConnectionRole, Switchboard } from "./switchboard.js";
-import { finite, playerId, readingsOfPlayer, rounded, text, whole } from "./wire/arguments.js";
+import { finite, playerId, playerNumberOrId, rounded, text, whole } from "./wire/arguments.js";
 import { attempt } from "./wire/bytes.js";
 import { type Answer, decode, type Finding } from "./wire/down.js";
 import { intentOf, type Wish } from "./wire/intent.js";
@@ -380,15 +380,13 @@ export class Client {
   }
 
   /**
-   * Has these players shown ten times a second wherever they are, in place of any before. Give each one's id or number.
+   * Has these players shown ten times a second wherever they are, in place of any before. Text is an id, and anything else a number.
    * `following` tells their numbers and bodies, in the same order.
    */
   follow(players: (bigint | number | string)[]): void {
-    const friends = players.map(readingsOfPlayer);
+    const friends = players.map(playerNumberOrId);
     if (friends.length > MAX_FRIENDS) throw new RangeError("Follow at most eight friends.");
-    const numberOf = (it: bigint | string) =>
-      typeof it === "string" ? this.#numberOf(it) : Promise.resolve(it);
-    const numbers = friends.map((readings) => Promise.all(readings.map(numberOf)));
+    const numbers = friends.map((it) => (typeof it === "string" ? this.#numberOf(it) : Promise.resolve(it)));
     const call = ++this.#follows;
     // A look-up fails only if the client has closed.
     Promise.all(numbers).then(

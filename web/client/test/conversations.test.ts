@@ -38,7 +38,7 @@ function call(session: Session, now: number, verb: string, [role = "", ...rest]:
     case "askWho":
       return void session.who.ask(Number(role));
     case "follow":
-      return void session.who.follow(Array.from({ length: Number(role) }, (_, nth) => [BigInt(nth)]));
+      return void session.who.follow(Array.from({ length: Number(role) }, (_, nth) => BigInt(nth)));
     case "connection_action":
       return session.connectionAction(now)?.replace(/^./, (it) => it.toUpperCase());
     case "transmit": {

@@ -67,16 +67,11 @@ impl Directory {
         }
     }
 
-    /// The body of the first of them who is inside. None while the control group is being asked.
-    pub fn seek(
-        &mut self,
-        now: Time,
-        players: impl Iterator<Item = PlayerId> + Clone,
-    ) -> Option<Option<BodyId>> {
-        let mut bodies = players.clone().map(|player| self.body_of(now, player));
-        let known = bodies.find(|&body| body != Some(None)).unwrap_or(Some(None));
+    /// None while the control group is being asked.
+    pub fn seek(&mut self, now: Time, player: PlayerId) -> Option<Option<BodyId>> {
+        let known = self.body_of(now, player);
         if known.is_none() && self.sought.len() < AskPeople::MOST / 2 {
-            self.sought.extend(players);
+            self.sought.insert(player);
         }
         known
     }

@@ -71,8 +71,8 @@ struct Joining {
     next_word: Time,
     /// The control group is only asked whether the session has begun: see `pairing`.
     is_awaited: bool,
-    /// Who the friend to arrive beside may be, and until when they are looked for.
-    beside: Option<([Option<PlayerId>; 2], Time)>,
+    /// The friend to arrive beside, and until when they are looked for.
+    beside: Option<(PlayerId, Time)>,
     waiter: Option<Waiter>,
     /// When another session of the player's last came. This one may be a tab that has since died, and must not take the body.
     rivalled: Time,
@@ -275,10 +275,8 @@ impl PendingSessions {
     pub fn queue_join(&mut self, now: Time, arrival: Arrival, hello: Hello, connections: &mut Connections) {
         let (Arrival { caller, ticket, token, .. }, purpose) = (arrival, hello.purpose);
         let session = SessionKey { player: ticket.player, id: hello.session };
-        let beside = ticket
-            .beside
-            .filter(|_| purpose == Purpose::Join)
-            .map(|_| (ticket.friends(), now + LOOK_FOR_A_FRIEND));
+        let beside =
+            ticket.beside.filter(|_| purpose == Purpose::Join).map(|it| (it, now + LOOK_FOR_A_FRIEND));
         // A spectator takes no room that the queue waits for.
         let entry = connections.entry(caller.outlet.connection, caller.seat);
         let waiter =
@@ -508,8 +506,8 @@ impl PendingSessions {
         let is_due = |asked: Option<Time>| asked.is_none_or(|asked| now >= asked + ASK_AGAIN_AFTER);
         let mut due = Vec::new();
         for joining in self.joining.values_mut() {
-            let friend = joining.beside.map_or(Some(None), |(friends, until)| {
-                directory.seek(now, friends.into_iter().flatten()).or((now >= until).then_some(None))
+            let friend = joining.beside.map_or(Some(None), |(friend, until)| {
+                directory.seek(now, friend).or((now >= until).then_some(None))
             });
             let Some(friend) = friend.filter(|_| is_due(joining.asked)) else { continue };
             match connections.waiting_since(joining.caller) {

@@ -95,8 +95,8 @@ fn a_friend_whose_id_looks_like_a_number_is_found_by_either() {
         let moved = command(&up, "operate", &["move", ID, "5", "150"]);
         let moved = Tick(moved.split(' ').nth(1).unwrap().parse().unwrap());
         let there = final_state(&mut ada, her_body, moved).await.place();
-        for (id, beside) in [("1", ID), ("2", &number)] {
-            let (mut friend, body) = join(&up, id, &["--beside", beside]).await.unwrap();
+        for (id, option, beside) in [("1", "--beside", ID), ("2", "--beside-number", &number)] {
+            let (mut friend, body) = join(&up, id, &[option, beside]).await.unwrap();
             let here = final_state(&mut friend, body, Tick::OPENING).await.place();
             assert!(metres(here.x - there.x).hypot(metres(here.y - there.y)) < 5.0, "{beside}: {here:?}");
         }

@@ -132,7 +132,21 @@ fn an_id_that_looks_like_a_hashed_number_means_the_same_player_in_beside() {
     let claims = r#"{"sub": "17300000000000000005", "beside": "17300000000000000005", "exp": 1900000000}"#;
     let ticket = read(r#"{"alg": "EdDSA"}"#, claims).unwrap();
     assert_eq!(ticket.beside, Some(ticket.player), "it was taken for a number");
-    assert_eq!(ticket.friends(), [PlayerId(17_300_000_000_000_000_005), ticket.player].map(Some));
+}
+
+#[test]
+fn an_id_that_spells_anothers_number_is_told_from_it_by_the_claim() {
+    let with = |claims: String| read(r#"{"alg": "EdDSA"}"#, &format!(r#"{{"exp": 1900000000, {claims}}}"#));
+    let ada @ PlayerId(digits) = with(r#""sub": "ada""#.into()).unwrap().player;
+    let lookalike = with(format!(r#""sub": "{digits}""#)).unwrap().player;
+    for given in [format!("{digits}"), format!(r#""{digits}""#)] {
+        let friend = |claim| with(format!(r#""sub": "1", "{claim}": {given}"#)).unwrap().beside;
+        assert_eq!(["beside", "beside_number"].map(friend), [lookalike, ada].map(Some));
+    }
+    for flawed in [r#""ada""#, "-1", "1.5", "18446744073709551616", r#"7, "beside": "8""#] {
+        let refusal = with(format!(r#""sub": "1", "beside_number": {flawed}"#));
+        assert!(matches!(refusal, Err(BadTicket::Wrong { name: "beside_number", .. })), "{flawed}");
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use super::{BadTicket, MAX_TICKET_BYTES};
-use crate::{LoginId, Time};
+use crate::{LoginId, PlayerId, Time};
 
 pub const AN_ID: &str = "a player's id: text of 1 to 255 bytes, or a whole number written in full";
 pub const A_DATE: &str = "a number of seconds since 1970";
@@ -112,5 +112,11 @@ impl Members {
             None => self.get(name, AN_ID)?,
         };
         text.map(|it| it.parse()).transpose().map_err(|_| BadTicket::Wrong { name, should_be: AN_ID })
+    }
+
+    /// As a JSON number, or as text, since JavaScript would round a large one.
+    pub fn number(&self, name: &'static str) -> Result<Option<PlayerId>, BadTicket> {
+        let wrong = BadTicket::Wrong { name, should_be: "a player's number of 64 bits, in decimal digits" };
+        self.id(name).map_err(|_| wrong)?.map(|digits| digits.as_number().ok_or(wrong)).transpose()
     }
 }

@@ -26,9 +26,7 @@ export class Who {
   /** Ids whose numbers are wanted, each with when to ask. Every gate can tell, so none is given up. */
   readonly #ids = new Map<string, number>();
   #nextAsk = 0;
-  /** For each friend, the numbers that they may have. These are followed by turns, until one is found inside. */
-  #readings: bigint[][] = [];
-  #turn = 0;
+  #friends: bigint[] = [];
   /** As the player was last told. */
   #following = "";
   #followDue = NEVER;
@@ -36,10 +34,6 @@ export class Who {
   get due(): number {
     const dues = [...this.#open.values()].filter((it) => it.tries < MOST_TRIES).map((it) => it.due);
     return Math.min(Math.max(Math.min(...dues, ...this.#ids.values()), this.#nextAsk), this.#followDue);
-  }
-
-  get #friends(): bigint[] {
-    return this.#readings.map((it) => it[this.#turn % it.length]!);
   }
 
   ask(body: number): boolean {
@@ -52,8 +46,8 @@ export class Who {
     return this.#ids.has(id);
   }
 
-  follow(friends: bigint[][]): boolean {
-    if (friends.length <= MAX_FRIENDS) [this.#readings, this.#turn, this.#followDue] = [friends, 0, 0];
+  follow(friends: bigint[]): boolean {
+    if (friends.length <= MAX_FRIENDS) [this.#friends, this.#followDue] = [friends, 0];
     return friends.length <= MAX_FRIENDS;
   }
 
@@ -68,19 +62,12 @@ export class Who {
       return message.people
         .filter((it) => this.#open.delete(it.body))
         .map((it) => ({ kind: "person", ...it }));
-    if (`${message.friends.map((it) => it.player)}` !== `${this.#friends}`) {
+    const { friends } = message;
+    if (`${friends.map((it) => it.player)}` !== `${this.#friends}`) {
       // The gate has acted on an older list, which may have overtaken the latest.
       if (this.#followDue === NEVER) this.#followDue = now;
       return [];
     }
-    this.#readings = message.friends.map((it, nth) => (it.body ? [it.player] : this.#readings[nth]!));
-    this.#turn += 1;
-    if (this.#readings.some((it) => this.#turn < it.length)) {
-      // Nobody is said to be outside until each of their numbers has been tried.
-      this.#followDue = now;
-      return [];
-    }
-    const friends = message.friends.map(({ body }, nth) => ({ player: this.#readings[nth]![0]!, body }));
     this.#followDue = friends.length > 0 ? now + FOLLOW_EVERY : NEVER;
     const before = this.#following;
     this.#following = `${friends.map((it) => [it.player, it.body])}`;

@@ -30,7 +30,27 @@ The log ends it, and not the gate, so that the body leaves the stage and open in
 **Cost.** A field in the control group's entries and state, and one in `AskEndings`. A performer's ticket is checked twice when they change to their partner.
 
 **A performer who stays connected.** A ticket is judged only when it is shown, so they kept the stage until they reconnected. Both sessions now read the role of a renewed ticket, and reconnect at once if the session cannot go on with it.
-That needs no new message, and the gate's rule above does the rest. To end a performer's session at its ticket's `exp` was rejected: tickets are documented to bound coming in, and not staying.
+That needs no new message, and the gate's rule above does the rest.
 The tests are `a_renewed_ticket_is_shown_at_once_if_the_session_cannot_go_on_with_it`, and one on real processes in `web/test/clients.test.ts`.
 
-**Left.** A client that withholds the new ticket keeps the stage. The venue cannot tell it from one that was given none, so only a steward can end that. A list of all players lacks one for the tick between two bodies.
+## A client that withholds the new ticket
+
+**How it showed.** The fix above left it: such a performer kept the stage for as long as their connection lasted. The venue cannot tell them from one who was given no new ticket.
+
+**Fix.** A performer's seat lasts only as long as the latest performer's ticket that it has shown. Each gate sees to its own seats, a partner's too, once a second, and closes them as `BadTicket`.
+The session stands, so a performer whose renewal is only late resumes with the same body, and a fan's ticket ends it as above. Clients show a renewal in a `StandBy` on the seats that they have, which a gate used to ignore.
+
+We had rejected this, as d39c311a says that `exp` is not checked between gates. But it also says to let a ticket outlast the show or to renew it, and programs that do either see no change.
+
+| Not chosen | Why |
+|---|---|
+| Reconnect to show each renewal | The band would lose inputs and frames at each |
+| A reply to the `StandBy` | Eight repeats in the first 32 s need no state at the gate. If all are lost, the client reconnects at `exp` |
+| The same rule for fans | An outage of the login service would empty the venue, against P9's "players who are in stay in" |
+| End the session in the log at `exp` | One gate that missed the renewal would cost the performer their body |
+
+**Cost.** A performer whose ticket is not renewed in time is cut off, where they used to play on until their next reconnection. So is one whose ticket seems expired because most control replicas' wall clocks are ahead. A seat is 24 bytes larger.
+
+**Tests.** `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` in the gate, `a_performers_renewed_ticket_is_shown_to_both_gates_…` in the client, and "a performer who shows no new ticket…" in `web/test/clients.test.ts`.
+
+**Left.** The idle body stands for 90 s, as any does whose player has gone. A fan who withholds a spectator's ticket keeps their body. A list of all players lacks one for the tick between two bodies.

@@ -80,6 +80,25 @@ test("a performer whose ticket is renewed as a fan's is shown out, though their 
   await fan.leave();
 });
 
+test("a performer who shows no new ticket loses the stage with the old one, and one who does keeps it", async () => {
+  const [key, admission] = [readFileSync(join(demo.folder, "keys/tickets.key"), "utf8"), await demo.admit(0)];
+  const until = (player: bigint, exp: number) => {
+    const claims = { role: "performer", exp };
+    return { ...admission, ticket: issueTicket(key, player, "west", claims) };
+  };
+  // Later than a join gives up.
+  const exp = Math.floor(Date.now() / 1000) + 12;
+  const [honest, demoted] = await Promise.all([
+    Client.join(until(82n, exp)),
+    Client.join(until(83n, exp + 2)),
+  ]);
+  honest.admission = until(82n, exp + 3600);
+  expect((await demoted.next("ended")).why).toContain("has expired");
+  await expect(Client.join(demoted.admission)).rejects.toThrow("has expired");
+  await honest.cue({ topic: "bow", lasts: 0 });
+  await honest.leave();
+});
+
 test("a forged ticket is refused with a sentence that says what to do", async () => {
   const [admission, other] = [await demo.admit(3), await demo.admit(4)];
   const ticket = admission.ticket.replace(/[^.]+$/, other.ticket.split(".")[2]!);

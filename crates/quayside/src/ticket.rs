@@ -47,7 +47,7 @@ pub struct Options {
     /// In the queue, a higher one goes before all lower ones: 0 to 255
     #[arg(long, value_name = "N", default_value_t = 0)]
     priority: u8,
-    /// How long it can be used to come in
+    /// How long it can be used to come in, and how long a performer can stay
     #[arg(long, value_name = "SECONDS", default_value_t = 24 * 3600)]
     valid_s: u32,
     // Gains all that a client needs, in one piece. Off, because a login service that knows its gates wants

@@ -38,7 +38,7 @@ pub struct Ticket {
     /// An issuer ignores this if the profile has a `login`, as only the venue can number that.
     pub player: PlayerId,
     pub area: Area,
-    /// Tickets keep this in whole seconds, rounded down. It bounds coming in, not staying.
+    /// Tickets keep this in whole seconds, rounded down. It bounds coming in, and a performer's staying.
     pub expires: Time,
     pub profile: Profile,
     /// A friend to arrive next to, as far as the area allows.

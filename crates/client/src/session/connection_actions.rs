@@ -142,6 +142,10 @@ impl Session {
     /// Appends a packet for the standby connection, if one is due.
     pub fn transmit_to_standby(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
         let Some(call) = self.standby.call else { return false };
+        if call.is_seated() && self.ticket_for_partner.take_due(now) {
+            Up::StandBy { ticket: Ticket::clip(&self.ticket) }.encode(seat, out);
+            return true;
+        }
         let (start, round_trip) = (out.len(), self.round_trip());
         if let Some(inputs) = self.inputs.as_mut().filter(|_| call.may_take_copies()) {
             inputs.write_copies(now, self.viewing.has_lower_budget(), seat, out);
@@ -198,6 +202,7 @@ impl Session {
         self.standby
             .ask_due()
             .min(self.partners_keepalive_due())
+            .min(if self.standby.takes_copies() { self.ticket_for_partner.due } else { NEVER })
             .min(inputs.map_or(NEVER, Inputs::copies_due))
     }
 

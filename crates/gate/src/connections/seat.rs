@@ -21,6 +21,8 @@ pub struct SeatEntry {
     pub caller: Option<Caller>,
     /// The same, if they are willing to wait in the queue.
     pub waiter: Option<PlayerId>,
+    /// If that ticket is a performer's: whose it is, and when the latest of theirs that it has shown expires.
+    pub performer: Option<(PlayerId, Time)>,
     /// One that came with the hello. It holds from the first frame.
     pub watch: Option<Box<Watch>>,
     /// While a newcomer finds their partner, at both gates.

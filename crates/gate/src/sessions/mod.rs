@@ -19,8 +19,8 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use quayside_wire::{
-    NO_BODY, PlayerId, Purpose, Reason, Roles, Seat, TicketChecker, TicketKey, Time, Turnaway, TurnedAway,
-    VERSION,
+    BadTicket, NO_BODY, PlayerId, Purpose, Reason, Roles, Seat, TicketChecker, TicketKey, Time, Turnaway,
+    TurnedAway, VERSION,
 };
 use quayside_world::{BodyId, PlayerRole, Tick};
 
@@ -93,6 +93,7 @@ impl Sessions {
         connections: &mut Connections,
     ) {
         let SeatAttempt { outlet: Outlet { connection, .. }, seat, attempt } = caller;
+        self.pending.prolong(context.now, (connection, seat), ticket, connections);
         if let Some(entry) = connections.entry(connection, seat).filter(|entry| attempt <= entry.attempt) {
             match entry.state {
                 SeatState::Waiting | SeatState::StandingBy => {
@@ -143,6 +144,7 @@ impl Sessions {
         context: &Context,
         connections: &mut Connections,
     ) {
+        self.pending.prolong(context.now, (outlet.connection, seat), ticket, connections);
         match connections.entry(outlet.connection, seat) {
             None => {
                 self.knock(now, SeatAttempt { outlet, seat, attempt: 0 }, None, ticket, context, connections)
@@ -364,9 +366,27 @@ impl Sessions {
         for body in Vec::from_iter(gone.map(|player| player.body)) {
             self.unseat_player(body, connections);
         }
+        self.close_lapsed_performers(context.now, connections);
         self.retired.sweep(context.now);
         self.standbys.sweep(connections);
         self.pending.doubts.sweep(connections);
+    }
+
+    /// The venue never hears that a role has been taken away, so a performer has to keep showing that it has not (P11).
+    /// Their session stands, and a new ticket resumes it.
+    fn close_lapsed_performers(&self, now: Time, connections: &mut Connections) {
+        let performers = connections.players.iter_mut().filter(|it| it.role == PlayerRole::Performer);
+        for SeatAttempt { outlet, seat, .. } in Vec::from_iter(performers.map(|it| it.caller())) {
+            let shown = connections.entry(outlet.connection, seat).and_then(|it| it.performer);
+            if shown.is_none_or(|(_, expires)| self.pending.tickets.has_passed(expires, now)) {
+                connections.close_seat(
+                    outlet.connection,
+                    seat,
+                    Reason::BadTicket,
+                    &BadTicket::Expired.to_string(),
+                );
+            }
+        }
     }
 
     /// How many have been turned away since this was last asked.

@@ -11,8 +11,8 @@ use quayside_cluster::protocol::message::{JoinRequest, SessionRequest};
 use quayside_cluster::token_bucket::TokenBucket;
 use quayside_cluster::{Address, Layout};
 use quayside_wire::{
-    BadTicket, Down, PlayerId, Purpose, Reason, SessionId, Standing, Ticket, TicketChecker, TicketKey, Time,
-    VERSION,
+    BadTicket, Down, PlayerId, Purpose, Reason, Seat, SessionId, Standing, Ticket, TicketChecker, TicketKey,
+    Time, VERSION,
 };
 use quayside_world::PlayerRole;
 
@@ -201,6 +201,26 @@ impl PendingSessions {
                 .is_ok_and(|it| it.player == player && it.profile.role != PlayerRole::Spectator)
     }
 
+    /// A seat has shown a ticket again. If it is a performer's seat, a later ticket for that role makes it last longer.
+    pub fn prolong(
+        &mut self,
+        now: Time,
+        (connection, seat): (ConnectionId, Seat),
+        token: &str,
+        connections: &mut Connections,
+    ) {
+        if let Some((player, expires)) = connections.entry(connection, seat).and_then(|it| it.performer)
+            && Ticket::expiry_of(token) > Some(expires)
+            && connections.holders.show_again(now, player, connection)
+            && self.checks_at_once.take(now)
+            && let Ok(ticket) = self.tickets.check(token, now)
+            && (ticket.player, ticket.profile.role) == (player, PlayerRole::Performer)
+            && let Some(entry) = connections.entry(connection, seat)
+        {
+            entry.performer = Some((player, ticket.expires));
+        }
+    }
+
     /// Whoever has yet to be told what the old keys made of their ticket has it checked again.
     pub fn rotate_to(&mut self, keys: &[TicketKey]) {
         self.tickets.rotate_to(keys);
@@ -248,6 +268,11 @@ impl PendingSessions {
                     }
                     if ticket.profile.role != PlayerRole::Spectator {
                         connections.identify(caller, ticket.player, hello.map(|it| it.purpose));
+                    }
+                    if ticket.profile.role == PlayerRole::Performer
+                        && let Some(entry) = connections.entry(caller.outlet.connection, caller.seat)
+                    {
+                        entry.performer = Some((ticket.player, ticket.expires));
                     }
                     let arrival = Arrival { caller, hello, ticket, token };
                     if context.may_serve() {

@@ -176,6 +176,48 @@ fn a_performers_session_goes_on_only_with_a_performers_ticket() {
     }
 }
 
+#[test]
+fn a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown() {
+    use PlayerRole::{Fan, Performer};
+    let cases = [
+        (Fan, None, false),
+        (Performer, None, true),
+        (Performer, Some((2, Performer, OLD)), false),
+        (Performer, Some((2, Fan, OLD)), true),
+        (Performer, Some((1, Performer, OLD)), true),
+        (Performer, Some((2, Performer, NEW)), true),
+    ];
+    for purpose in [Purpose::Join, Purpose::Partner { gate: 1 }] {
+        for case @ (role, renewal, is_closed) in cases {
+            let mut rig = small_venue();
+            rig.crowd.performers = if role == Performer { 2 } else { 0 };
+            let began = rig.now;
+            let issue = |(player, role, key), lasts_ms| {
+                let mut ticket = Ticket::new(PlayerId(player), Area::Anywhere, began + ms(lasts_ms));
+                ticket.profile.role = role;
+                TicketIssuer::from_secret([key; 32]).issue(&ticket)
+            };
+            let ticket = &issue((2, role, OLD), 3000);
+            rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+            rig.say(
+                2,
+                Seat(0),
+                Up::Hello { version: VERSION, attempt: 1, session: SessionId(0), purpose, ticket },
+            );
+            rig.run(ms(1900));
+            assert!(is_let_in(&rig, 2)[0] && rig.closes.is_empty());
+            if let Some(renewal) = renewal {
+                rig.say(2, Seat(0), Up::StandBy { ticket: &issue(renewal, 6000) });
+            }
+            let closed = |rig: &Rig| rig.closes == [(ConnectionId(2), Reason::BadTicket)];
+            rig.run(ms(2200));
+            assert_eq!(closed(&rig), is_closed, "{purpose:?}, {case:?}");
+            rig.run(ms(3000));
+            assert_eq!(closed(&rig), role == Performer, "{purpose:?}, {case:?}");
+        }
+    }
+}
+
 /// S7. The hello comes while the partner is cut off, and the keys are then changed, or stay.
 #[test]
 fn a_partner_that_missed_a_rotation_welcomes_nobody_on_the_old_key() {

@@ -19,6 +19,7 @@ import {
 } from "./connection-actions.js";
 import { Finals } from "./finals.js";
 import { Inputs } from "./inputs.js";
+import { NewTicket } from "./new-ticket.js";
 import { OldSeat } from "./old-seat.js";
 import { Questions } from "./questions.js";
 import { HANG_UP_FROM_MS, MAY_ENTER_FOR_MS, Queueing, type QueuePlace } from "./queueing.js";
@@ -108,6 +109,8 @@ export class Session {
   /** The session and body of the last welcome, whose `#finals` these are. */
   #welcomed: { id: bigint; body: number } | undefined;
   #finals = new Finals(0);
+  #ticketForGate = new NewTicket(NEVER);
+  #ticketForPartner = new NewTicket(NEVER);
   /** The last body that the player has left. No welcome to it is believed. */
   #gone: number | undefined;
   /** From the last welcome that seated the player. */
@@ -147,14 +150,20 @@ export class Session {
     const ask =
       this.#tellsPartnerOfCues && this.#cues.hasNewsForPartner ? AT_ONCE : this.standby.call?.askDue;
     const packets = [this.#nextPacket, ask ?? NEVER, copies, this.#partnersKeepaliveDue, this.#nextToOldGate];
-    return Math.min(...packets, ...connectionActions(this.#standing).map(([due]) => due));
+    const ticket = this.standby.takesCopies ? this.#ticketForPartner.due : NEVER;
+    return Math.min(...packets, ticket, ...connectionActions(this.#standing).map(([due]) => due));
   }
 
-  /** One that the session cannot go on with is shown at once, on a new connection, so that the venue ends it. */
+  /**
+   * One that the session cannot go on with is shown at once, on a new connection, so that the venue ends it.
+   * A performer stays only while their ticket is good, so their gates are shown each new one.
+   */
   renewTicket(ticket: string): void {
     if (ticket === this.ticket) return;
     const [was, is] = [this.ticket, ticket].map(roleOf);
     if (was && is && was !== is && !(was === "fan" && is === "performer")) this.disconnected();
+    if (was === "performer" && is === "performer")
+      [this.#ticketForGate, this.#ticketForPartner] = [new NewTicket(AT_ONCE), new NewTicket(AT_ONCE)];
     this.ticket = ticket;
   }
 
@@ -264,6 +273,8 @@ export class Session {
 
   /** One packet's worth of what is due. */
   transmit(now: number): Up[] {
+    // In a packet of its own, as it may fill one.
+    if (this.isSeated && this.#ticketForGate.takeDue(now)) return [this.#standBy];
     const [line, due, { standby }] = [this.#line, this.#nextPacket, this];
     if (now < due) return [];
     const messages = this.isSeated ? this.#play(now) : [];
@@ -293,6 +304,7 @@ export class Session {
   }
 
   transmitToStandby(now: number): Up[] {
+    if (this.standby.takesCopies && this.#ticketForPartner.takeDue(now)) return [this.#standBy];
     const messages = this.#dueToStandby(now);
     if (messages.length === 0 && this.#partnersKeepaliveDue <= now)
       messages.push({ kind: "CuesHeard", through: this.#cues.heard });
@@ -315,7 +327,7 @@ export class Session {
         ...(this.#inputs ? [] : [this.#roles]),
         ...this.viewing.forPartner(now, this.#attempt),
       ];
-    return call!.kind === "anyGate" ? [{ kind: "StandBy", ticket: clipTicket(this.ticket) }] : [];
+    return call!.kind === "anyGate" ? [this.#standBy] : [];
   }
 
   transmitToOldGate(now: number): Up[] {
@@ -458,6 +470,7 @@ export class Session {
       this.questions.due,
       this.venue.due,
       this.#leaveDue,
+      this.#ticketForGate.due,
       this.#reportDue,
     ];
     return Math.min(this.#pingDue, inputs, this.#cues.due, this.who.due, this.viewing.due, ...others);
@@ -519,6 +532,10 @@ export class Session {
     this.standby.onNewGate();
     this.#finals.onNewGate();
     this.viewing.onNewGate();
+  }
+
+  get #standBy(): Up {
+    return { kind: "StandBy", ticket: clipTicket(this.ticket) };
   }
 
   #hello(purpose: Purpose): Up {

@@ -121,6 +121,8 @@ pub struct Stage {
     pub ended: Option<Reason>,
     /// Of every hello that a gate has read.
     pub hellos: Vec<(SessionId, Purpose)>,
+    /// The calls that have shown a ticket while they had a seat, once for each time.
+    pub shown_on_seats: Vec<usize>,
     /// It takes this many queries to get an exact state.
     pub puzzles: u32,
     pub findings: Vec<Finding>,
@@ -167,6 +169,7 @@ impl Stage {
             left: false,
             ended: None,
             hellos: Vec::new(),
+            shown_on_seats: Vec::new(),
             puzzles: 0,
             findings: Vec::new(),
             random: fastrand::Rng::with_seed(seed),
@@ -269,7 +272,7 @@ impl Stage {
     }
 
     pub fn renew_as(&mut self, role: PlayerRole) {
-        let mut ticket = Ticket::new(PlayerId(1), Area::Anywhere, Time::NEVER);
+        let mut ticket = Ticket::new(PlayerId(1), Area::Anywhere, self.venue_time() + ms(3_600_000));
         ticket.profile.role = role;
         self.session.renew_ticket(self.now, &TicketIssuer::from_secret([7; 32]).issue(&ticket));
     }
@@ -385,6 +388,10 @@ impl Stage {
                 (_, Some(Ailment::Dead)) => continue,
                 (Up::Roles(roles), _) if self.is_own(call) && roles.attempt > self.calls[call].attempt => {
                     self.calls[call].hushed = true;
+                    continue;
+                }
+                (Up::StandBy { .. }, _) if self.calls[call].seated => {
+                    self.shown_on_seats.push(call);
                     continue;
                 }
                 (Up::Ping { echo }, _) => Down::Pong(Pong { echo, received: time, sent: read, terms }),

@@ -18,7 +18,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Two restores use the same tick numbers | `server` | `and_though_the_original_was_stopped_at_the_first_and_has_been_started_again` |
 | The queue's order in an outage | `log` | `those_who_come_in_an_outage_keep_their_order` |
 | `replay --calls` on a bare store | `server` | `so_does_a_reader_who_has_only_the_store` |
-| A retry or a cue around an upgrade from e83258b; the last seconds before a switch; a copy that is taken for whole; spares and an archive's own copy; Undo on two floors; the console's focus; the intents that `check` misses | | **None** |
+| A retry or a cue around an upgrade from e83258b; the last seconds before a switch; a copy that is taken for whole; spares and an archive's own copy; the intents that `check` misses | | **None** |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | ... or if a gate's machine loses most of its time | | **None.** It has shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
 | A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |

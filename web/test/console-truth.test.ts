@@ -120,6 +120,23 @@ test("a set list goes to the cluster as the bytes that were saved", async () => 
   await page.getByText(/Not done: .*UTF-8/).waitFor();
 });
 
+test("a set list in UTF-16 runs, and Skip, Pause and the doors keep the keyboard's focus", async () => {
+  const buffer = Buffer.from(
+    `\ufeff${setList(3).replaceAll("Song", "Café").replaceAll("\n", "\r\n")}`,
+    "utf16le",
+  );
+  const page = await openConsole();
+  onTestFinished(() => demo.ask("v1/set-list", "DELETE").then(() => demo.operate("open-doors")));
+  await page.setInputFiles("#set-file", { name: "set.toml", mimeType: "text/plain", buffer });
+  await page.locator("#set-items").getByText("Café 2").waitFor();
+  for (const id of ["set-skip", "set-pause", "doors"]) {
+    await page.press(`#${id}`, "Enter");
+    await eventually(() => page.isEnabled(`#${id}`)).toBe(true);
+    expect(await page.evaluate(() => document.activeElement?.id)).toBe(id);
+  }
+  await page.getByRole("button", { name: "Open the doors" }).waitFor();
+});
+
 test("a fan who has left is not said to have been removed", async () => {
   const [{ client, player }, page] = await Promise.all([fan(10, { name: "Cy" }), openConsole()]);
   await page.fill("#search", "cy");
@@ -203,6 +220,7 @@ test("a drag on the stage only pans, and its removal comes with a warning and a 
   expect(await page.isVisible("#draft")).toBe(false);
   await page.mouse.click(x, y - 200);
   await press(page, "Remove");
+  await page.locator("#question").waitFor();
   expect(await page.innerText("#question")).toMatch(/Remove the stage.*1 person stands on it/s);
   await press(page, "Remove it");
   await eventually(async () => (await demo.ask("console/board")).venue.blocks).toEqual([]);
@@ -214,6 +232,33 @@ test("a drag on the stage only pans, and its removal comes with a warning and a 
     return own ? figureOf(own).z : 0;
   };
   await eventually(height).toBeGreaterThan(1.9);
+});
+
+test("Undo puts a fan back on a deck, and leaves alone one who was under it", async () => {
+  const [rect, block] = [[90, 70, 110, 90], (await demo.ask("console/board")).venue.blocks.length];
+  const rebuild = (rebuild: object) => demo.ask("console/call", "POST", JSON.stringify({ rebuild }));
+  await rebuild({ restore: { block, rect, height: 3.6, underside: 3.3 } });
+  onTestFinished(() => rebuild({ remove: { block, was: rect } }));
+  const fans = await Promise.all([21, 22].map((it) => fan(it, { area: [92, 72, 94, 74] })));
+  const heightOf = async ({ client }: (typeof fans)[number]) => {
+    const { sections } = await client.next("frame", (it) => it.sections.some((it) => it.section === "Final"));
+    return figureOf(sections.find((it) => it.section === "Final")!.views[0]!).z.toFixed(1);
+  };
+  const { tick } = await demo.ask(`v1/players/${fans[0]!.player}/move`, "POST", '{"to": [93, 73, 3.6]}');
+  await eventually(() => Promise.all(fans.map(heightOf))).toEqual(["3.6", "0.0"]);
+
+  const page = await openConsole();
+  await eventually(async () => Number((await page.innerText("#tick")).replaceAll(",", ""))).toBeGreaterThan(
+    tick + 30,
+  );
+  await page.click("#marks");
+  await press(page, "Remove");
+  await page.getByText(/player. 1 person stands on it/).waitFor();
+  await press(page, "Remove it");
+  await eventually(() => Promise.all(fans.map(heightOf))).toEqual(["0.0", "0.0"]);
+  await page.getByRole("button", { name: "Undo" }).click();
+  await page.getByText("with those who fell from it").waitFor();
+  await eventually(() => Promise.all(fans.map(heightOf))).toEqual(["3.6", "0.0"]);
 });
 
 test("doors that an overload keeps shut are not said to be open", async () => {

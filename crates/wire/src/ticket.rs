@@ -93,6 +93,8 @@ pub enum Area {
     Anywhere,
     Zone(String),
     Rect(Bounds),
+    /// On the floor that is within a step of this height. Only a steward's move names one: a ticket keeps just the rectangle.
+    Floor(Bounds, i32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -398,7 +400,7 @@ impl From<&Ticket> for Written {
         let area = match &ticket.area {
             Area::Anywhere => None,
             Area::Zone(name) => Some(AreaClaim::Zone(name.clone())),
-            Area::Rect(Bounds { min, max }) => {
+            Area::Rect(Bounds { min, max }) | Area::Floor(Bounds { min, max }, _) => {
                 Some(AreaClaim::Rect([min.x, min.y, max.x, max.y].map(metres)))
             }
         };

@@ -54,6 +54,14 @@ export async function fetchOverview(query: string): Promise<Overview> {
   return readOverview(await (await request(`console/overview?${query}`)).arrayBuffer());
 }
 
+/** As crates/quayside/src/console/live/elevations.rs writes them. */
+export async function fetchElevations(): Promise<{
+  tick: number;
+  bodies: [body: number, metres: number, isSurfing: boolean][];
+}> {
+  return (await request("console/elevations")).json();
+}
+
 /** A player's id may be any text, even `..`, so it goes in the query and a `-` in the path stands for it. */
 export function naming(player: string, path: string): string {
   return `${path}?player=${encodeURIComponent(player)}`;

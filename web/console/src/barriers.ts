@@ -3,15 +3,16 @@ import { act, ask, call, fetchBoard, naming, type Player } from "./api";
 import type { FloorPlan, Picked, Rebuild, Rect } from "./board";
 import type { Point } from "./camera";
 import { byId, count, isConfirmed, toast, write } from "./dom";
+import { onFloor } from "./riders";
 
 const THINNEST_METRES = 0.3;
+/** A move lands within this of its point. */
+const MOVE_STRAYS_METRES = 0.5;
 
 interface Block {
   picked: Picked;
   height: number;
   underside: number;
-  /** Where the venue has two floors, this block among them. The map does not show on which of them a body is. */
-  decks: Rect[];
   /** As it is called in a sentence. */
   name: string;
 }
@@ -33,7 +34,7 @@ interface Undoing {
 interface Occupants {
   /** Those who stand on the block. */
   riders: Bystander[];
-  /** How many more may, or may be on a floor under or over it. */
+  /** How many are within its outline, if their heights could not be had. */
   doubtful: number;
 }
 
@@ -56,6 +57,7 @@ export class Barriers {
   constructor(
     private readonly changed: () => void,
     private readonly bodiesIn: (rect: Rect) => Bystander[],
+    private readonly tickShown: () => number,
   ) {
     byId("draw").onclick = () => this.mayDropDraft() && this.arm(!this.drawing);
     byId("undo").onclick = () => this.mayDropDraft() && this.undo();
@@ -92,8 +94,7 @@ export class Barriers {
     const isUnder = (zone: Rect) => covers(zone, middleOf(rect), 0) && covers(rect, middleOf(zone), 0);
     const name = zones.stage && isUnder(zones.stage) ? `the stage (block ${block})` : `block ${block}`;
     const [height, underside] = [heights[block]!, undersides[block]!];
-    const decks = blocks.filter((_, at) => undersides[at]! > 0);
-    this.propose({ rect, of: { picked: { block, was: rect }, height, underside, decks, name } });
+    this.propose({ rect, of: { picked: { block, was: rect }, height, underside, name } });
   }
 
   /** Lets go of a block that has been picked, unless it has been dragged. */
@@ -126,14 +127,19 @@ export class Barriers {
     this.changed();
   }
 
-  private occupantsOf({ picked, decks }: Block): Occupants {
-    const all = this.bodiesIn(picked.was);
-    const riders = all.filter(({ place }) => !decks.some((deck) => covers(deck, place, 0)));
-    return { riders, doubtful: all.length - riders.length };
+  /** None if the draft has been dropped meanwhile, or a button pressed again. */
+  private async occupantsOf({ picked, height }: Block): Promise<Occupants | undefined> {
+    const [all, draft] = [this.bodiesIn(picked.was), (this.draft = { ...this.draft! })];
+    if (all.length === 0) return { riders: [], doubtful: 0 };
+    const isOnIt = await onFloor(height, this.tickShown());
+    if (this.draft !== draft) return;
+    const riders = all.filter(({ body }) => isOnIt?.(body));
+    return { riders, doubtful: isOnIt ? 0 : all.length };
   }
 
   private async move(of: Block, movedTo: Rect) {
-    const occupants = this.occupantsOf(of);
+    const occupants = await this.occupantsOf(of);
+    if (!occupants) return;
     const warning = warningOf(occupants);
     if (warning && !(await isConfirmed(`Move ${of.name}?`, warning, "Move it"))) return;
     if (await this.apply({ move: { ...of.picked, rect: movedTo } }))
@@ -141,7 +147,8 @@ export class Barriers {
   }
 
   private async remove(of: Block) {
-    const occupants = this.occupantsOf(of);
+    const occupants = await this.occupantsOf(of);
+    if (!occupants) return;
     const warning = `It goes at once, for every player. ${warningOf(occupants)}`;
     if (!(await isConfirmed(`Remove ${of.name}?`, warning, "Remove it"))) return;
     if (await this.apply({ remove: of.picked }))
@@ -170,7 +177,7 @@ export class Barriers {
     const rebuild: Rebuild = movedTo
       ? { move: { block: number ?? block, was: movedTo, rect } }
       : { restore: { block, rect, height, underside } };
-    if (await this.apply(rebuild)) await putBackOnTop(fallen, occupants.doubtful);
+    if (await this.apply(rebuild)) await putBackOnTop(of, fallen, occupants.doubtful);
     // One whose block is gone would fail for good, and keep all earlier ones out of reach.
     else if (number !== undefined) this.undoings.push(last);
     this.offerUndo();
@@ -189,7 +196,7 @@ function warningOf({ riders, doubtful }: Occupants): string {
   const most = riders.length + doubtful;
   if (most === 0) return "";
   const words = `${count(most)} ${most === 1 ? "person stands" : "people stand"} on it, and may fall.`;
-  return doubtful ? `The map does not show who is on which floor. At most ${words}` : words;
+  return doubtful ? `No archive says who is on which floor. At most ${words}` : words;
 }
 
 /** Of a block that was moved to `rect`. Others may have changed the numbers since, or moved or removed it. */
@@ -205,21 +212,28 @@ async function numberNow({ picked, height, underside }: Block, rect: Rect): Prom
 }
 
 /** A block that comes back eases out by the side whoever is in its place, which would put the band in the pit. */
-async function putBackOnTop(fallen: Bystander[], doubtful: number): Promise<void> {
+async function putBackOnTop({ picked, height }: Block, fallen: Bystander[], doubtful: number): Promise<void> {
   for (const { body, place } of fallen) {
     const found = await ask<Player[]>(`players?body=${body}`).catch(() => undefined);
     const move = ({ player }: Player) =>
       act(
         "POST",
         naming(player, "players/-/move"),
-        { to: place },
+        { to: [...wellInside(picked.was, place), height] },
         "The block is back, with those who fell from it.",
       );
     if (!found || (found[0] && !(await move(found[0]))))
       return toast("The block is back, but not all who fell from it. Find them, and use Move.");
   }
   if (doubtful)
-    toast("The block is back. Where there are two floors nobody was moved, so any who fell are still below.");
+    toast("The block is back. It was not known who stood on it, so any who fell are still below.");
+}
+
+function wellInside(rect: Rect, place: Point): number[] {
+  return middleOf(rect).map((middle, axis) => {
+    const reach = Math.max(0, middle - rect[axis]! - MOVE_STRAYS_METRES);
+    return clamp(place[axis]!, middle - reach, middle + reach);
+  });
 }
 
 const middleOf = ([west, south, east, north]: Rect): Point => [(west + east) / 2, (south + north) / 2];

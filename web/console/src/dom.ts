@@ -57,8 +57,10 @@ const REST_MS = 2000;
 export function onceAtATime(id: string, deed: () => unknown): void {
   const button = byId<HTMLButtonElement>(id);
   button.onclick = () => {
-    button.disabled = true;
-    setTimeout(() => (button.disabled = false), REST_MS);
+    // A button that is really `disabled` loses the keyboard's focus.
+    if (button.ariaDisabled) return;
+    button.ariaDisabled = "true";
+    setTimeout(() => (button.ariaDisabled = null), REST_MS);
     return deed();
   };
 }

@@ -10,6 +10,7 @@ const api = vi.hoisted(() => ({
   ask: vi.fn(),
   call: vi.fn(),
   fetchBoard: vi.fn(),
+  fetchElevations: vi.fn(),
   naming: vi.fn(),
 }));
 vi.mock("../src/api", () => api);
@@ -43,6 +44,7 @@ function openConsole(): { screen: Screen; board: Board } {
     past: { first: 0, stages: [], rollback: [], handoffs: [], verdicts: [], news: [] },
   };
   api.fetchBoard.mockResolvedValue(board);
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [[1, 2, false]] });
   api.ask.mockImplementation(async (path: string) => [{ player: path, body: 1, name: "", since: 0 }]);
   const [screen, crowd] = [
     new Screen(board),
@@ -69,8 +71,10 @@ async function point(x: number, y: number, east = 0): Promise<void> {
 
 test("Undo gives a deck its underside and its number back, and moves nobody who may have been under it", async () => {
   openConsole();
+  api.fetchElevations.mockRejectedValue(new Error("no archive answers"));
   await point(30, 25);
   await press("draft-remove");
+  await vi.advanceTimersByTimeAsync(3000);
   await press("undo");
   expect(api.call.mock.lastCall![0].rebuild).toEqual({
     restore: { block: 0, rect: DECK, height: 3.6, underside: 3.3 },
@@ -78,6 +82,21 @@ test("Undo gives a deck its underside and its number back, and moves nobody who 
   expect(element("question-words").textContent).toContain("At most 1 person");
   expect(api.act).not.toHaveBeenCalled();
   expect(element("toast").textContent).toContain("still below");
+});
+
+test.each([
+  ["on a deck", 25, [2, 3.6, false], [[5, 25, 3.6]]],
+  ["surfing under a deck", 25, [2, 1.4, true], []],
+  ["jumping on the stage", 8, [1, 2.4, false], [[5, 5, 2]]],
+  ["surfing on the stage", 8, [1, 3.9, true], [[5, 5, 2]]],
+  ["on a balcony over the stage", 8, [1, 4.5, false], []],
+])("Undo puts back only those who were on the block: one who is %s", async (_, y, body, moves) => {
+  openConsole();
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [body] });
+  await point(8, y);
+  await press("draft-remove");
+  await press("undo");
+  expect([api.call.mock.calls.length, api.act.mock.calls.map((it) => it[2].to)]).toEqual([2, moves]);
 });
 
 test.each([true, false])(

@@ -313,6 +313,10 @@ impl fmt::Display for Action {
                     Area::Rect(rect) => {
                         write!(f, "{:.1}, {:.1}", metres(rect.centre().x), metres(rect.centre().y))
                     }
+                    Area::Floor(rect, z) => {
+                        let [x, y, z] = [rect.centre().x, rect.centre().y, *z].map(metres);
+                        write!(f, "{x:.1}, {y:.1}, {z:.1} m up")
+                    }
                 }
             }
             Action::TicketKeys(keys) => {

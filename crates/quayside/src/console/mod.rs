@@ -23,6 +23,7 @@ use crate::site::{BoxOffice, LOOPBACK, Pages, Reply, Route, Scenery, Site};
 
 const BOARD: &str = "/api/console/board";
 const OVERVIEW: &str = "/api/console/overview";
+const ELEVATIONS: &str = "/api/console/elevations";
 const CALL: &str = "/api/console/call";
 
 /// Serves the console of a running cluster, and stays in front.

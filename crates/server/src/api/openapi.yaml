@@ -88,7 +88,7 @@ paths:
                 to:
                   oneOf:
                     - { type: string, description: A zone's name }
-                    - { type: array, items: { type: number }, minItems: 2, maxItems: 2, description: x and y in metres }
+                    - { type: array, items: { type: number }, minItems: 2, maxItems: 3, description: "x and y in metres, and the floor's height if not the lowest" }
       responses: *acted
   /bans:
     get:

@@ -13,7 +13,7 @@ use quayside_cluster::protocol::set_list::SetCommand;
 use quayside_cluster::protocol::show::Module;
 use quayside_rules::LEAD_TICKS;
 use quayside_wire::{Area, LoginId, Numbering, PlayerId, TICK, TicketKey};
-use quayside_world::{BodyId, Bounds, Venue};
+use quayside_world::{BodyId, Bounds, Venue, units};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -76,19 +76,20 @@ struct Move {
 }
 
 #[derive(Deserialize)]
-#[serde(untagged, expecting = "`to` is a zone's name, or [x, y]")]
+#[serde(untagged, expecting = "`to` is a zone's name, or [x, y], or [x, y, z]")]
 enum Destination {
     Zone(String),
     Point([f64; 2]),
+    OnFloor([f64; 3]),
 }
 
 impl From<Destination> for Area {
     fn from(to: Destination) -> Area {
+        let around = |x: f64, y: f64| Bounds::from_metres([x - 0.5, y - 0.5, x + 0.5, y + 0.5]);
         match to {
             Destination::Zone(name) => Area::Zone(name),
-            Destination::Point([x, y]) => {
-                Area::Rect(Bounds::from_metres([x - 0.5, y - 0.5, x + 0.5, y + 0.5]))
-            }
+            Destination::Point([x, y]) => Area::Rect(around(x, y)),
+            Destination::OnFloor([x, y, z]) => Area::Floor(around(x, y), units(z)),
         }
     }
 }
@@ -201,15 +202,15 @@ fn toml(
     let _turn = ONE_AT_A_TIME.lock();
     thread::scope(|scope| {
         let reader = thread::Builder::new().stack_size(TOML_STACK_BYTES);
-        match reader.spawn_scoped(scope, || read(text)) {
+        match reader.spawn_scoped(scope, || read(&text)) {
             Ok(reader) => reader.join().expect("reading does not panic").map_err(bad),
             Err(_) => Err(Reply::text(503, "this director is short of memory; try another")),
         }
     })
 }
 
-pub fn text(request: &Request) -> Result<&str, Reply> {
-    str::from_utf8(&request.body).map_err(|why| bad(format_args!("save it as UTF-8 ({why})")))
+pub fn text(request: &Request) -> Result<String, Reply> {
+    crate::typed::decode(&request.body).map_err(bad)
 }
 
 fn read_venue(text: &str) -> Result<Action, String> {

@@ -6,6 +6,7 @@ use quayside_cluster::protocol::message::CheckpointPart;
 use quayside_server::Operator;
 
 use super::Pace;
+use super::elevations::Elevations;
 use crate::console::overview::Overview;
 
 const CHECKPOINT_PARTS_EVERY: Duration = Duration::from_millis(900);
@@ -38,11 +39,20 @@ impl Crowd {
 
     pub fn press(&mut self, operator: &Operator) {
         if self.pressed.is_due(CHECKPOINT_PARTS_EVERY) {
-            let archive = operator.config.layout.archives().cycle().nth(self.archive);
-            self.checkpoint_parts =
-                archive.and_then(|archive| operator.checkpoint_parts(archive).ok()).unwrap_or_default();
-            self.archive += usize::from(self.checkpoint_parts.is_empty());
+            self.fetch_checkpoint(operator);
         }
         self.overview.press(&self.checkpoint_parts);
+    }
+
+    pub fn elevations(&mut self, operator: &Operator) -> Elevations {
+        self.fetch_checkpoint(operator);
+        Elevations::of(&self.checkpoint_parts)
+    }
+
+    fn fetch_checkpoint(&mut self, operator: &Operator) {
+        let archive = operator.config.layout.archives().cycle().nth(self.archive);
+        self.checkpoint_parts =
+            archive.and_then(|archive| operator.checkpoint_parts(archive).ok()).unwrap_or_default();
+        self.archive += usize::from(self.checkpoint_parts.is_empty());
     }
 }

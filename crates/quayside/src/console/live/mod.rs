@@ -3,6 +3,7 @@
 
 mod callers;
 mod crowd;
+mod elevations;
 mod watch;
 
 use std::sync::mpsc::SyncSender;
@@ -18,7 +19,7 @@ use serde::Deserialize;
 use self::callers::{check_steward, forward, is_operator};
 use self::crowd::Crowd;
 use self::watch::Watch;
-use super::{BOARD, CALL, OVERVIEW, bytes, failure};
+use super::{BOARD, CALL, ELEVATIONS, OVERVIEW, bytes, failure};
 use crate::site::{Reply, Request, Route};
 
 /// Each a little under the page's own pace, so that one page is never given the same thing twice.
@@ -127,7 +128,10 @@ impl Route for Live {
         let reply = match request.path.as_str() {
             BOARD => may_look().and_then(|()| self.board()),
             OVERVIEW => may_look().map(|()| self.overview(request.query == "pressure")),
-            CALL if !is_operator => may_look().map(|()| Reply::text(403, "only the operator may do that")),
+            CALL | ELEVATIONS if !is_operator => {
+                may_look().map(|()| Reply::text(403, "only the operator may do that"))
+            }
+            ELEVATIONS => Ok(Reply::json(&lock(&self.crowd).elevations(&operator))),
             CALL if request.is_post() => self.call(request),
             path if path.starts_with(api::PREFIX) => forward(&operator, request),
             _ => return None,

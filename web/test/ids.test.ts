@@ -55,9 +55,11 @@ test("text is an id and a bigint is a number, whoever of the two is inside", asy
     { player: hers, body: herBody },
   ];
   fan.follow([String(hers), hers]);
-  expect((await fan.next("following")).friends).toEqual(friends(0));
+  expect((await fan.next("following", (it) => it.friends[0]!.body !== 0)).friends).toEqual(friends(0));
 
+  const hasCome = fan.next("following");
   const [ada, latecomer] = [await enter(ticketFor("ada")), await enter(ticketFor("10"))];
+  expect((await hasCome).friends).toEqual(friends(ada.body!));
   latecomer.follow([String(hers), hers]);
   const told = await latecomer.next("following", (it) => it.friends[1]!.body !== 0);
   expect(told.friends).toEqual(friends(ada.body!));

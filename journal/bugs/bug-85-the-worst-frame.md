@@ -50,3 +50,6 @@ In those, 5 kB of old final ticks went first, and deltas that were already 75 ti
 
 **Since [one bucket](../one-bucket.md),** a player's hello says that they have no other gate, so the new one has the whole rate from its first frame. `so_does_a_far_player_who_has_no_partner` passes, among 20,000.
 It still failed a few commits before, with the same design, so it has little margin. A full house has not been tried.
+
+**Twelve such players.** Three of them are shown only 93 to 97% in some frame, so `and_so_does_each_of_twelve_such_players` is expected to fail. The new gate begins about 40 ticks behind, which leaves no time to repair a lost delta.
+We tried sending every delta that had waited a second twice at once. Then seven of the twelve fell short, as the copies hold up the deltas behind them. It was not kept.

@@ -21,7 +21,7 @@ Dialling the standby afresh all through the outage gave 5.0 and 7.3 s, and was n
 in 3.6 to 5.5 s, and in up to 6.6 s if it must then use a WebSocket. Those seven round trips alone take 4.2 s, so a knock would have to leave every 0.7 s, and a browser allows twelve to a gate. Dialling WebSockets with no knock is throttled too, by up to 5 s. `homes.test.ts` has the expected failure.
 
 **Also open: short outages over TCP.** In [the audit](../runs/audit.md#the-runs-on-1d85fcd4), four players on WebSockets, 137 to 255 ms away, were back 2.2 to 2.8 s after outages of 4 and 9 s. The cause is TCP's own wait, which the model above lacks.
-With that wait in the TypeScript client's model, a player 255 ms away is back 2.24 s after an outage of 9 s, with the client of f0d449a0 too. That is an expected failure in `homes.test.ts`. No fix has been tried.
+With that wait in the TypeScript client's model, a player 255 ms away is back 2.24 s after an outage of 9 s, with the client of f0d449a0 too. That is an expected failure in `homes.test.ts`. No way of dialling can mend that case. A new WebSocket and its first reply take four round trips, which is 2.04 s, and TCP alone decides when the kept connection sends again.
 
 **Review.** Read only. Nothing was found.
 The later fix was also only read, in both clients.

@@ -32,6 +32,14 @@ A ticket must pay for a bounded number of connections (P11), so whatever the bou
 
 Exactly one was in every time. `five_tabs_that_join_at_once_wait_side_by_side_as_four_do` is expected to fail.
 
+A second measurement, three times each, noted every welcome. Of five tabs the first was in after 0.3 s, and of 8 or 16 after 0.3 to 1.9 s. What takes seconds is that the displaced come back, and each takes the body in turn. No fix was found:
+
+| For a fifth connection | Why not |
+|---|---|
+| Keep all five, as the test asks | Four to a ticket is a documented bound, and a sixth would meet the same |
+| End the oldest for good, as `Replaced` | Each gate sees the tabs in its own order, as joins or as calls to a partner. With eight, two gates can end all of them. And the four that stay may be tabs that have died. Only the log can order them |
+| Close the newest | It comes back and takes the body just the same, and four dead connections would keep a live player out |
+
 ## Who is told `Flood`
 
 **Cause,** by reading. It went to a tab that showed its ticket a second time on one connection, after the others had used up the showings.

@@ -80,6 +80,18 @@ test("a performer whose ticket is renewed as a fan's is shown out, though their 
   await fan.leave();
 });
 
+test("a fan whose ticket is renewed as a spectator's is shown out, and their body goes", async () => {
+  const [key, admission] = [readFileSync(join(demo.folder, "keys/tickets.key"), "utf8"), await demo.admit(0)];
+  const as = (role: string) => ({ ...admission, ticket: issueTicket(key, 84n, "west", { role }) });
+  const fan = await Client.join(as("fan"));
+  const { body } = fan;
+  fan.admission = as("spectator");
+  expect((await fan.next("ended")).reason).toBe("ShownOut");
+  const again = await Client.join(as("fan"));
+  expect(again.body).not.toBe(body);
+  await again.leave();
+});
+
 test("a performer who shows no new ticket loses the stage with the old one, and one who does keeps it", async () => {
   const [key, admission] = [readFileSync(join(demo.folder, "keys/tickets.key"), "utf8"), await demo.admit(0)];
   const until = (player: bigint, exp: number) => {

@@ -190,7 +190,7 @@ impl Worker {
         }
     }
 
-    /// None if the player leaves the queue.
+    /// None if the player leaves first.
     async fn enter(
         &self,
         admission: Admission,
@@ -198,36 +198,27 @@ impl Worker {
         renewals: Option<mpsc::Receiver<Admission>>,
     ) -> Result<Option<Client>, Error> {
         let (events, shared) = (self.events.clone(), self.shared.clone());
-        let renew = renewals.map(|renewals| {
-            move || {
-                shared.has_room().then(|| shared.tell(&events, Event::new(EventKind::Renew)))?;
-                let first = renewals.recv_timeout(RENEWAL_PATIENCE).ok()?;
-                renewals.try_iter().last().or(Some(first))
-            }
+        let renew = renewals.map(|answers| {
+            let ask = move || shared.has_room().then(|| shared.tell(&events, Event::new(EventKind::Renew)));
+            Box::new(asking_the_game(ask, answers, RENEWAL_PATIENCE)) as Box<_>
         });
         let Admission { gates, trust, ticket } = &admission;
-        Ok(match (queues, renew) {
-            (true, Some(renew)) => self.wait(Client::queue_renewing(&admission, renew).await?).await?,
-            (true, None) => self.wait(Client::queue(gates, trust, ticket).await?).await?,
-            (false, Some(renew)) => Some(Client::join_renewing(&admission, renew).await?),
-            (false, None) => Some(Client::join(gates, trust, ticket).await?),
-        })
+        self.wait(Client::start(gates, trust, ticket, queues, renew).await?).await
     }
 
     async fn wait(&self, mut waiting: Waiting) -> Result<Option<Client>, Error> {
-        let mut next = waiting.next().await;
-        while let Some(told) = next {
+        loop {
+            let next = tokio::select! {
+                biased;
+                () = self.shared.wants_to_leave.notified() => return waiting.leave().await.map(|()| None),
+                next = waiting.next() => next,
+            };
+            let Some(told) = next else { return waiting.enter().await.map(Some) };
             let lasts = told.wait.map_or(0, |wait| wait.as_secs() as u32);
             if self.shared.has_room() {
                 self.tell(Event { number: told.place.into(), lasts, ..Event::new(EventKind::Queued) });
             }
-            next = tokio::select! {
-                biased;
-                next = waiting.next() => next,
-                () = self.shared.wants_to_leave.notified() => return waiting.leave().await.map(|()| None),
-            };
         }
-        waiting.enter().await.map(Some)
     }
 
     fn obey(&mut self, client: &Client, command: Command) {
@@ -344,6 +335,25 @@ impl Worker {
     }
 }
 
+/// A game that is slow to answer is asked again, and may answer both. The spare answer would be out of date by the next renewal.
+fn asking_the_game(
+    mut ask: impl FnMut() -> Option<()>,
+    answers: mpsc::Receiver<Admission>,
+    patience: Duration,
+) -> impl FnMut() -> Option<Admission> {
+    let mut is_owed = false;
+    move || {
+        let late = answers.try_iter().last().filter(|_| is_owed);
+        let answer = late.or_else(|| {
+            ask()?;
+            let first = answers.recv_timeout(patience).ok()?;
+            answers.try_iter().last().or(Some(first))
+        });
+        is_owed = answer.is_none();
+        answer
+    }
+}
+
 /// Keeps the queue empty for however long the player waits to get in. No request is taken until then, and any other
 /// command replaces the last of its kind. Returns only if the game has freed its client.
 async fn keep_latest(commands: &mut Receiver<Command>, kept: &mut Vec<Command>) {
@@ -379,6 +389,46 @@ mod tests {
     use quayside_wire::CueNumber;
 
     use super::*;
+
+    fn admission(gate: String, ticket: &str) -> Admission {
+        Admission {
+            gates: vec![gate],
+            trust: quayside_client::transport::Trust::Pinned(Vec::new()),
+            ticket: ticket.into(),
+        }
+    }
+
+    #[test]
+    fn a_game_that_once_answers_late_is_not_one_answer_behind_for_ever() {
+        let (game, answers) = mpsc::channel();
+        let mut replies = [&[][..], &["late"], &["new"], &[]].into_iter();
+        let answer = |ticket: &str| game.send(admission(String::new(), ticket)).unwrap();
+        let ask = || replies.next().map(|tickets| tickets.iter().copied().for_each(answer));
+        let mut renew = asking_the_game(ask, answers, Duration::ZERO);
+        let mut ticket = || renew().map_or(String::new(), |it| it.ticket);
+        assert_eq!([ticket(), ticket()], ["", "late"]);
+        answer("spare");
+        assert_eq!([ticket(), ticket()], ["new", ""]);
+        answer("later");
+        assert_eq!(ticket(), "later");
+    }
+
+    #[test]
+    fn a_leave_before_any_gate_is_reached_ends_the_join() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        for queues in [false, true] {
+            let admission = admission(silent.local_addr().unwrap().to_string(), "ticket");
+            let mut handle = crate::handle::Handle::connect(admission, false, queues);
+            handle.command(Command::Leave);
+            let event = loop {
+                match handle.poll() {
+                    Ok(event) => break event,
+                    Err(_) => std::thread::sleep(Duration::from_millis(5)),
+                }
+            };
+            assert!(matches!(event.kind, EventKind::Left));
+        }
+    }
 
     #[test]
     fn a_game_that_takes_no_event_is_kept_only_so_many_and_then_gets_the_latest_in_order() {

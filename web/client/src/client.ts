@@ -416,9 +416,14 @@ export class Client {
   #turn(): void {
     if (this.#closedBy) return;
     const [now, session] = [performance.now(), this.#session];
-    if (this.#isLeaving && this.body === undefined && this.queuePlace)
-      this.#asksForBodyUntil = session.leaveQueue(micros()) ? now + GIVE_UP_AFTER_MS : now;
-    if (now >= this.#asksForBodyUntil) return this.close();
+    if (this.#isLeaving && this.body === undefined && this.queuePlace) {
+      this.#asksForBodyUntil = now + GIVE_UP_AFTER_MS;
+      if (!session.leaveQueue(micros())) return this.close();
+    }
+    if (now >= this.#asksForBodyUntil) {
+      this.#asksForBodyUntil = Infinity;
+      return this.#end("Unreachable");
+    }
     if (this.#renewal.isHopeless(now, this.#isLeaving)) return this.#giveUp();
     const [expired] = session.expire(micros());
     if (expired) return this.#handle(expired);

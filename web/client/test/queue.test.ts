@@ -43,3 +43,18 @@ test.each([
   await pass(4_000);
   expect([hasLeft, hasSaidLeave]).toEqual([true, hasBody]);
 });
+
+test("a leave from the queue fails if no gate says whether there is a body", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const gates = Object.assign(new Gates(20), { waiter: { hasBody: true } });
+  const client = new Client(ADMISSION, { dial: gates.dial, queue: true });
+  await pass(1_000);
+  gates.dead.add("a:1").add("b:1");
+  const outcome = client.leave().then(
+    () => "left",
+    (error) => error.reason,
+  );
+  await pass(11_000);
+  expect(await outcome).toBe("Unreachable");
+});

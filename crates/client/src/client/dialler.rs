@@ -62,6 +62,7 @@ pub struct Dialler {
     was_refused: bool,
     /// A call has ended, or been given up, before it opened, or its host is not on the list.
     pub has_missed_a_gate: bool,
+    pub has_reached_a_gate: bool,
     cuts: u32,
     prefers_websocket_until: Duration,
     seed: usize,
@@ -110,6 +111,7 @@ impl Dialler {
             last_failure: "nothing came back".into(),
             was_refused: false,
             has_missed_a_gate: false,
+            has_reached_a_gate: false,
             cuts: 0,
             prefers_websocket_until: Duration::ZERO,
             seed,
@@ -215,6 +217,7 @@ impl Dialler {
         let call = self.calls[role as usize].as_mut().expect("the connection has this role");
         let (won, raced) = (call.line != Some(id), Vec::from_iter(call.connections()));
         (call.line, call.rivals, call.untried, call.is_open) = (Some(id), Vec::new(), Vec::new(), true);
+        self.has_reached_a_gate = true;
         self.last_failure = "a gate took the call, and the venue has not answered".into();
         for loser in raced.into_iter().filter(|&other| other != id) {
             self.hub.close(loser, "the player has another connection");
@@ -263,7 +266,14 @@ impl Dialler {
     fn call(&mut self, now: Duration, role: ConnectionRole) {
         self.rests_until = now + REST;
         let Some(address) = self.named.take() else {
+            // A name may have moved. No dial waits for its look-up, which serves the next.
+            for gate in &mut self.gates {
+                if let Found::At(routes) = self.names.find(&gate[0].to_string()) {
+                    *gate = routes;
+                }
+            }
             let routes = self.pick(role);
+            self.names.ask(&routes[0].to_string());
             return self.dial(now, role, routes);
         };
         self.names.ask(&address);
@@ -344,6 +354,21 @@ mod tests {
             assert_eq!(lost.is_empty(), route.is_some());
             assert_eq!(dialler.calls[1].as_ref().and_then(|call| call.routes.first().cloned()), route);
         }
+    }
+
+    #[test]
+    fn a_gate_whose_name_has_moved_is_dialled_at_its_new_address() {
+        let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let new = silent.local_addr().unwrap();
+        let old = Route { address: ([127, 0, 0, 2], new.port()).into(), name: "partner".into() };
+        let hub = Hub::dialling(&Trust::Pinned(Vec::new())).unwrap();
+        let mut dialler = Dialler::new(hub, vec![vec![old]], Hosts::Any, Names::new(look_up), 0);
+        let is_dialled = |_| {
+            dialler.run(Duration::ZERO, ConnectionAction::Dial);
+            std::thread::sleep(REST);
+            dialler.calls[0].as_ref().unwrap().routes[0].address == new
+        };
+        assert!((0..300).any(is_dialled));
     }
 
     #[test]

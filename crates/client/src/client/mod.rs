@@ -149,7 +149,9 @@ impl Client {
         Client::start(gates, trust, ticket, true, Some(Box::new(renew))).await
     }
 
-    async fn start(
+    /// Any of the above, for the C library, whose caller may leave at any moment.
+    #[doc(hidden)]
+    pub async fn start(
         gates: &[impl AsRef<str>],
         trust: &Trust,
         ticket: &str,
@@ -183,6 +185,7 @@ impl Client {
             people,
             numbers: Vec::new(),
             is_leaving: false,
+            is_renewing: false,
             ending: None,
             login: renew.map(Login::start).transpose()?,
         }));
@@ -371,7 +374,13 @@ impl Client {
         Ask: FnOnce(&mut Shared, oneshot::Sender<T>) -> Result<(), Error>,
     {
         let (asker, reply) = oneshot::channel();
-        let asked = self.change(|shared| shared.ending.clone().map_or_else(|| ask(shared, asker), Err));
+        let asked =
+            self.change(|shared| match shared.ending.clone().map_or_else(|| ask(shared, asker), Err) {
+                Err(Error::CannotAct(CannotAct::Outside)) if shared.is_renewing && !shared.is_leaving => {
+                    Err(CannotAct::Renewing.into())
+                }
+                asked => asked,
+            });
         Reply { asked, reply, shared: self.shared.clone() }
     }
 

@@ -63,6 +63,8 @@ pub enum CannotAct {
     NotYet,
     #[error("too many inputs have no answer; wait until a gate has been reached")]
     Backlogged,
+    #[error("the ticket has been refused, and is being renewed; act again once the player is back")]
+    Renewing,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -315,7 +315,8 @@ impl Sessions {
                     self.spectators.seat(caller, purpose, admitted, &mut self.untold, context, connections)
                 }
                 // A spectator's ticket resumes no body, and no other ticket a spectator's session.
-                _ => self.retire(
+                [true, false] => self.untold.demote(admitted.session, caller, connections),
+                [false, true] => self.retire(
                     caller,
                     admitted.session.player,
                     SessionEnd::Unknown,

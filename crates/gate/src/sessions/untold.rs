@@ -33,7 +33,7 @@ impl Untold {
         self.seats.entry(session).or_default().push(caller);
     }
 
-    /// For a performer's session whose ticket is a performer's no more.
+    /// For a session whose ticket no longer allows the body that it has.
     pub fn demote(&mut self, session: SessionKey, caller: SeatAttempt, connections: &mut Connections) {
         self.unseat(session, caller, connections);
         self.demoted.insert(session);

@@ -128,7 +128,7 @@ pub enum Departure {
     OutOfNumbers,
     /// Its player has shown a ticket for another role, and is to get a new body.
     NewRole,
-    /// A performer's session was resumed with a lesser ticket. Its player may join again with that.
+    /// A session was resumed with a lesser ticket. Its player may join again with that.
     Demoted,
 }
 

@@ -3,13 +3,13 @@
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Wake};
+use std::task::{Context, Poll, Wake, Waker};
 
 use quayside_wire::{Answer, Close, Down, Purpose, Reason, Stamped, Standing, Up};
 use quayside_world::{BodyId, Intent, Tick};
 
 use super::gate::{pong, serve, welcome};
-use crate::{Admission, Client, Error};
+use crate::{Admission, CannotAct, Client, Error};
 
 #[test]
 fn a_welcome_and_a_close_in_one_packet_end_only_the_session() {
@@ -122,6 +122,36 @@ fn a_first_ticket_that_has_expired_is_renewed_or_else_its_refusal_is_told() {
     };
     let refusal = Error::Ended { reason: Reason::BadTicket, why: "old".into() };
     assert_eq!([true, false].map(join), [None, Some(refusal)]);
+}
+
+#[test]
+fn an_input_that_is_made_while_a_refused_ticket_is_renewed_is_told_so() {
+    let mut seated = 0;
+    let refusal = serve(
+        async |gates, trust| {
+            let admission = Admission { gates, trust, ticket: "new".into() };
+            let client = Client::join_renewing(&admission, || None).await.unwrap();
+            loop {
+                let answer = pin!(client.act(Intent::default()));
+                match answer.poll(&mut Context::from_waker(Waker::noop())) {
+                    Poll::Pending | Poll::Ready(Err(Error::CannotAct(CannotAct::Backlogged))) => {}
+                    Poll::Ready(outcome) => break outcome,
+                }
+                std::thread::sleep(std::time::Duration::from_millis(50));
+            }
+        },
+        |message| match message {
+            Up::Hello { attempt, .. } => {
+                seated = seated.max(attempt);
+                vec![welcome(attempt)]
+            }
+            Up::Inputs { .. } => {
+                vec![Down::Close(Close { attempt: seated, reason: Reason::BadTicket, why: "" })]
+            }
+            message => take_only_a_new_ticket(message),
+        },
+    );
+    assert_eq!(refusal, Err(CannotAct::Renewing.into()));
 }
 
 #[test]

@@ -11,8 +11,8 @@ use quayside_cluster::protocol::message::{JoinRequest, SessionRequest};
 use quayside_cluster::token_bucket::TokenBucket;
 use quayside_cluster::{Address, Layout};
 use quayside_wire::{
-    BadTicket, Down, PlayerId, Purpose, Reason, SessionId, Standing, Ticket, TicketChecker, TicketKey, Time,
-    VERSION,
+    BadTicket, Down, PlayerId, Purpose, Reason, Seat, SessionId, Standing, Ticket, TicketChecker, TicketKey,
+    Time, VERSION,
 };
 use quayside_world::PlayerRole;
 
@@ -71,8 +71,8 @@ struct Joining {
     next_word: Time,
     /// The control group is only asked whether the session has begun: see `pairing`.
     is_awaited: bool,
-    /// Who the friend to arrive beside may be, and until when they are looked for.
-    beside: Option<([Option<PlayerId>; 2], Time)>,
+    /// The friend to arrive beside, and until when they are looked for.
+    beside: Option<(PlayerId, Time)>,
     waiter: Option<Waiter>,
     /// When another session of the player's last came. This one may be a tab that has since died, and must not take the body.
     rivalled: Time,
@@ -201,6 +201,26 @@ impl PendingSessions {
                 .is_ok_and(|it| it.player == player && it.profile.role != PlayerRole::Spectator)
     }
 
+    /// A seat has shown a ticket again. If it is a performer's seat, a later ticket for that role makes it last longer.
+    pub fn prolong(
+        &mut self,
+        now: Time,
+        (connection, seat): (ConnectionId, Seat),
+        token: &str,
+        connections: &mut Connections,
+    ) {
+        if let Some((player, expires)) = connections.entry(connection, seat).and_then(|it| it.performer)
+            && Ticket::expiry_of(token) > Some(expires)
+            && connections.holders.show_again(now, player, connection)
+            && self.checks_at_once.take(now)
+            && let Ok(ticket) = self.tickets.check(token, now)
+            && (ticket.player, ticket.profile.role) == (player, PlayerRole::Performer)
+            && let Some(entry) = connections.entry(connection, seat)
+        {
+            entry.performer = Some((player, ticket.expires));
+        }
+    }
+
     /// Whoever has yet to be told what the old keys made of their ticket has it checked again.
     pub fn rotate_to(&mut self, keys: &[TicketKey]) {
         self.tickets.rotate_to(keys);
@@ -249,6 +269,11 @@ impl PendingSessions {
                     if ticket.profile.role != PlayerRole::Spectator {
                         connections.identify(caller, ticket.player, hello.map(|it| it.purpose));
                     }
+                    if ticket.profile.role == PlayerRole::Performer
+                        && let Some(entry) = connections.entry(caller.outlet.connection, caller.seat)
+                    {
+                        entry.performer = Some((ticket.player, ticket.expires));
+                    }
                     let arrival = Arrival { caller, hello, ticket, token };
                     if context.may_serve() {
                         return Some(arrival);
@@ -275,10 +300,8 @@ impl PendingSessions {
     pub fn queue_join(&mut self, now: Time, arrival: Arrival, hello: Hello, connections: &mut Connections) {
         let (Arrival { caller, ticket, token, .. }, purpose) = (arrival, hello.purpose);
         let session = SessionKey { player: ticket.player, id: hello.session };
-        let beside = ticket
-            .beside
-            .filter(|_| purpose == Purpose::Join)
-            .map(|_| (ticket.friends(), now + LOOK_FOR_A_FRIEND));
+        let beside =
+            ticket.beside.filter(|_| purpose == Purpose::Join).map(|it| (it, now + LOOK_FOR_A_FRIEND));
         // A spectator takes no room that the queue waits for.
         let entry = connections.entry(caller.outlet.connection, caller.seat);
         let waiter =
@@ -508,8 +531,8 @@ impl PendingSessions {
         let is_due = |asked: Option<Time>| asked.is_none_or(|asked| now >= asked + ASK_AGAIN_AFTER);
         let mut due = Vec::new();
         for joining in self.joining.values_mut() {
-            let friend = joining.beside.map_or(Some(None), |(friends, until)| {
-                directory.seek(now, friends.into_iter().flatten()).or((now >= until).then_some(None))
+            let friend = joining.beside.map_or(Some(None), |(friend, until)| {
+                directory.seek(now, friend).or((now >= until).then_some(None))
             });
             let Some(friend) = friend.filter(|_| is_due(joining.asked)) else { continue };
             match connections.waiting_since(joining.caller) {

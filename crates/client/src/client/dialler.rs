@@ -7,7 +7,7 @@ use quayside_transport::{ConnectionId, Ending, Hub, Route, Transport, Trust};
 use quayside_wire::Turnaway;
 
 use super::Error;
-use super::hosts::Hosts;
+use super::hosts::{Hosts, is_pattern};
 use super::names::{Found, Names};
 use crate::ConnectionAction;
 
@@ -49,6 +49,8 @@ pub struct Dialler {
     pub hub: Hub,
     /// Each with its addresses, of which it has at least one.
     gates: Vec<Vec<Route>>,
+    /// The rest of the list, for which no address has been found yet.
+    unfound: Vec<String>,
     hosts: Hosts,
     next_gate: usize,
     /// The gate to dial next, if the present one has named it.
@@ -103,6 +105,7 @@ impl Dialler {
             hub,
             next_gate: seed % gates.len(),
             gates,
+            unfound: Vec::new(),
             hosts,
             named: None,
             names,
@@ -122,6 +125,13 @@ impl Dialler {
         gates.iter().for_each(|gate| self.names.learn(gate[0].to_string(), gate.clone()));
         (self.gates, self.hosts) = (gates, hosts);
         self.hub.trust(trust)
+    }
+
+    /// Those of `list` that have no address are dialled once they have one.
+    pub fn look_out_for(&mut self, list: &[impl AsRef<str>]) {
+        let is_found = |name: &str| self.gates.iter().any(|gate| gate[0].to_string() == name);
+        let unfound = list.iter().map(AsRef::as_ref).filter(|name| !is_pattern(name) && !is_found(name));
+        self.unfound = unfound.map(String::from).collect();
     }
 
     /// What to tell a newcomer whom no gate has let in.
@@ -272,8 +282,18 @@ impl Dialler {
                     *gate = routes;
                 }
             }
+            self.unfound.retain(|name| {
+                let Found::At(routes) = self.names.find(name) else { return true };
+                self.gates.push(routes);
+                false
+            });
             let routes = self.pick(role);
             self.names.ask(&routes[0].to_string());
+            // In turn, as only a few are looked up at once.
+            if !self.unfound.is_empty() {
+                self.names.ask(&self.unfound[0]);
+                self.unfound.rotate_left(1);
+            }
             return self.dial(now, role, routes);
         };
         self.names.ask(&address);
@@ -369,6 +389,22 @@ mod tests {
             dialler.calls[0].as_ref().unwrap().routes[0].address == new
         };
         assert!((0..300).any(is_dialled));
+    }
+
+    #[test]
+    fn so_is_one_whose_name_had_no_address_at_first() {
+        let silent = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let [known, late] = silent.each_ref().map(|socket| socket.local_addr().unwrap());
+        let hub = Hub::dialling(&Trust::Pinned(Vec::new())).unwrap();
+        let mut dialler = Dialler::new(hub, vec![vec![known.into()]], Hosts::Any, Names::new(look_up), 0);
+        dialler.look_out_for(&[known.to_string(), format!("partner:{}", late.port())]);
+        let is_dialled = |_| {
+            dialler.run(Duration::ZERO, ConnectionAction::Dial);
+            std::thread::sleep(REST);
+            dialler.calls[0].as_ref().unwrap().routes[0].address == late
+        };
+        assert!((0..300).any(is_dialled));
+        assert_eq!(dialler.gates.len(), 2);
     }
 
     #[test]

@@ -192,7 +192,7 @@ impl Client {
 
         let (updates, seed) = (Arc::<Mailbox>::default(), RandomState::new().hash_one(()));
         let (entered, has_entered) = oneshot::channel();
-        let (dialler, renewal) = (
+        let (mut dialler, renewal) = (
             Dialler::new(
                 hub,
                 routes,
@@ -202,6 +202,7 @@ impl Client {
             ),
             Renewal::new(seed),
         );
+        dialler.look_out_for(gates);
         let (tell_place, places) = watch::channel(None);
         let driver = Driver {
             dialler,

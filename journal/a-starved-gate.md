@@ -68,6 +68,13 @@ A second reading found two ways in which that rule stopped held keys, as a threa
 
 By reading, a pause or restart of the replica only forgets the quickest, so that a queue which is there already is not taken off. Two cases still pass for a queue: a gate whose clock stood still, until it next asks the time, a second later; and the table's second, if another gate is still as far ahead. Both take a monotonic clock that is wrong by over a second.
 
+### Why a long hold-up must end an intent
+
+Let a player's only gate say nothing to the shard from time t. In one run it has died, and the player's last packet came at t. In another its reports are held up, and it hears the player all along.
+P6 wants a lapse in the first, in a tick that starts by t + 2 s, and P4 wants that tick sealed by t + 2.4 s. Until then the shard has had the same messages in both runs. So beyond 2.4 s no rule keeps both halves of P6, and only a second way to the log helps, which is the partner.
+Between 1.2 and 2.4 s the time goes on the gaps between a player's packets and between reports, and on the lapse's margin. Clients make a held intent again every 1.5 s, so the body goes on once inputs get through.
+`nor_do_reports_that_are_held_up_for_seconds_at_a_players_only_gate` is expected to fail.
+
 ## On real processes
 
 400 players and four gates for 30 s. From 6 s on, through 100 joins and until the bots had ended, we stopped whole processes with signals, or each thread by itself with `ptrace`. Stalls were log-uniform.

@@ -117,4 +117,4 @@ The hunt went on to 20,040 fresh seeds. 16,570 were mixed ones on b4fa386e, and 
 | 2007874, and probably 2020445 | The log's | A body that is banned at a switch, before any input of its own, is closed with no account. So it looks long forgotten | [Mended](bugs/bug-a-ban-as-a-switch-begins.md) |
 | 2006124 | The lanes' | With 5% loss they catch up at 66 ticks a second, so 600 take 17 s | Open |
 | 2019495 | The simulator's | A fault strikes a part that the show does not have, probably since a change | Open |
-| 2014810 | Not traced | In a calm show with rules, one input that came seven ticks into its window was refused as late | Open |
+| 2014810 | The simulator's | In a calm show with rules, one input that came seven ticks into its window was refused as late | [Fixed](bugs/bug-a-drain-that-was-a-kill.md) |

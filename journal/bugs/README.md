@@ -9,14 +9,12 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 
 | The line | Crate | Test |
 |---|---|---|
-| An input acts seconds after it was made | `log` | `no_input_that_is_made_in_an_outage_acts_seconds_later` |
 | A trial's copy takes the real store | `-p quayside` | `a_second_copy_on_its_own_host_is_known_for_one` |
 | A copy in the place of `parts/` | `server` | `nor_does_one_in_that_place_that_lacks_the_archives_folders` |
 | `restore` trusts the file's key | `log` | `nor_is_one_in_a_history_that_has_recorded_no_key` |
 | Pruned history on a standby's disk | `archive` | `no_standby_keeps_files_that_may_be_pruned_from_a_shared_store` |
 | Damage after the last sound checkpoint | `server` | `a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint` |
 | Two restores use the same tick numbers | `server` | `and_though_the_original_was_stopped_at_the_first_and_has_been_started_again` |
-| The queue's order in an outage | `log` | `those_who_come_in_an_outage_keep_their_order` |
 | `replay --calls` on a bare store | `server` | `so_does_a_reader_who_has_only_the_store` |
 | A retry or a cue around an upgrade from e83258b; the last seconds before a switch; an id that equals a number; a copy that is taken for whole; spares and an archive's own copy; Undo on two floors; the console's focus; the intents that `check` misses | | **None** |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
@@ -31,19 +29,18 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A sudden flood of inputs | `simulator` | `nor_does_one_of_twenty_times` |
 | The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds`, `so_it_does_while_the_venue_waits_for_a_checkpoint` |
 | Acknowledgements over 50 ms | | `far-side` in `audit/quick.txt`, for bad lines. **None** for a flood or a rush |
-| A timely input is refused with no fault | | **None.** `hunt mixed 2014810` shows it |
+| Each replica is cut from another gate | `log` | `every_gate_is_answered_though_each_replica_is_cut_from_another_of_them` |
 | Slow disks make answers slow | `simulator` | `and_comes_within_the_guards_50_ms` |
 | A leader's stall, with long round trips | `simulator` | `nor_when_one_replica_at_a_time_stalls_and_their_round_trips_take_20_ms` |
 | Far players lose over 0.1% of their inputs | `simulator` | `nor_more_than_it_allows_just_beyond_250_ms_with_40_of_jitter`, `nor_on_a_lower_budget`; `far-side` in `audit/quick.txt` |
 | An input is missing from provisional state while its gate stalls | | **None.** The oracle times that only in a calm show. There stalls of 80 ms pass, and those of 120 break its deadline for the last gate first |
 | An input takes just over 100 ms to show | | **None.** It was seen once, in `closing-time.toml` |
 | A second gate failure | `simulator` | `nor_does_that_of_a_gate_that_they_have_just_fled_to` |
-| An intent can end too soon | | **None.** It was found by reading |
+| An intent can end too soon | `log` | `nor_do_reports_that_are_held_up_for_seconds_at_a_players_only_gate` |
 | Far players are slow to return | | Both `test.fails` in `web/client/test/homes.test.ts` |
 | A long queue on a line loses final ticks | `transport` | `nor_one_of_three_that_builds_up_over_eight_seconds`, `nor_one_of_four_seconds` |
 | A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other`, `long_cues_are_in_time_then_at_100_kbit`, `and_none_of_those_cues_is_ever_late` |
 | Over four tabs displace each other | `gate` | `five_tabs_that_join_at_once_wait_side_by_side_as_four_do` |
-| A player who comes too often gets no answer | `log` | `a_player_who_comes_too_often_is_told_so_however_often_they_come` |
 | Above 48,000 bodies, some are missing | `wire` | `wherever_a_player_stands_their_district_holds_their_nearest_40_000` |
 | A wild crowd is drawn too far out | `gate` | `and_within_45_cm_however_many_they_are_and_however_sharply_they_turn` |
 | The far crowd after a gate's death, with no partner | `gate` | `and_so_does_each_of_twelve_such_players` |
@@ -375,7 +372,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [230](bug-230-the-queue-and-a-clock-that-went-back.md): newcomers went before the whole queue after the venue's clock had gone back
 - [231](bug-231-cues-that-the-rules-never-got.md): confirmed cues were never given to a show's rules
 - [232](bug-232-the-last-modules-sums.md): a new module of rules took the last one's sums for its own
-- [233](bug-233-the-queues-places.md): `QueueFull` from an empty queue, and places given in an outage (partly open)
+- [233](bug-233-the-queues-places.md): `QueueFull` from an empty queue, and places given in an outage
 - [record-1 and record-2](bug-record-1-a-ticket-renewed-in-the-queue.md): a player whose ticket was renewed in the queue was passed over, or shown out
 - [record-3](bug-record-3-cues-for-halted-rules.md): the docs did not say that halted rules miss cues
 - [240](bug-240-the-broadcast-skips-what-history-has.md): the broadcast left out time that history still had
@@ -440,6 +437,8 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [`venue import`](bug-an-import-over-its-scene.md) wrote over the scene
 - [Slips in typed files](bug-slips-in-typed-files.md) and arguments went untold
 - [U26](bug-u26-a-lease-outlasts-a-suspend.md): a gate's lease on bans and keys outlasted a suspend
+- [U46](bug-u46-refusals-shut-a-player-out.md): a player who had been refused too often got no answer, and stayed shut out
+- [A timely input](bug-a-drain-that-was-a-kill.md) was refused in a calm simulated show
 - [U50 to U53](bug-u50-u53-what-check-waived.md): `check` waived more than the promises do
 - [W1 and W2](bug-w1-w2-changes-that-failed-now-and-then.md): two stories of `change` failed in one run of CI
 - [W4](bug-w4-a-takeover-that-never-came.md): a busy connection could stay on quinn for good

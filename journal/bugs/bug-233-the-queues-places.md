@@ -1,4 +1,4 @@
-# Bug 233: `QueueFull` from an empty queue, and places given in an outage (partly open)
+# Bug 233: `QueueFull` from an empty queue, and places given in an outage
 
 **Who found it.** An independent check of clients' records.
 
@@ -12,7 +12,23 @@
 
 **Cost.** The control group may hold twice as many entries.
 
-## Still open
+## Places given in an outage
 
-Eight players came 1.5 s apart while the control group had no majority, and were let in as 3 7 4 6 0 1 2 5. A gate with no lease keeps no time of a first hello, clients change gate meanwhile, and the log believes a gate only about the last 10 s.
-A cure needs a gate to sign that time, for the client to show again. It has not been tried. `those_who_come_in_an_outage_keep_their_order` is expected to fail; it shows only the log's part.
+Eight players came 1.5 s apart while the control group had no majority, and were let in as 3 7 4 6 0 1 2 5.
+
+**Cause.** Clients change gate meanwhile, and a gate forgot those who had left it. And the log believed a gate only about the last 10 s.
+
+**Fix.** A gate keeps the time of each first hello until the control group has answered, and goes on asking for those who have gone. The leader checks the ticket as ever, and gives or corrects the place by the earliest time that any gate tells.
+It believes times back to 10 s before the venue stood still, for two minutes after it has gone on. So in a show that is running, a gate can still move nobody forward by over 10 s.
+
+| Not chosen | Why |
+|---|---|
+| A gate signs the time, and the client shows it again | A change to the protocol and every client, and a key that the log can check for each gate |
+| Speak only for those whose seats have ended | **Failed:** two players of eleven lost two places. A seat outlasts a client that has moved on. Half a second with no hello now counts as gone |
+
+**Tests.** `those_who_come_in_an_outage_get_in_in_the_order_in_which_they_came`, in the simulator, which failed without the gate's part, and `those_who_come_in_an_outage_keep_their_order`.
+`a_gates_word_of_when_a_player_came_moves_nobody_forward_in_a_venue_that_has_been_running` holds the limit.
+
+**Cost.** A gate thread keeps up to 16,384 more tickets. One who gave up in the outage gets a place, and is passed over 15 s after it.
+
+**Limit.** Nothing can be logged without a majority, so a gate that restarts in the outage takes its times with it.

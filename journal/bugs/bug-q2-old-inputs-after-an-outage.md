@@ -23,7 +23,7 @@
 **Tests.** `an_input_that_has_waited_seconds_for_its_gate_or_its_shard_is_submitted_as_late` and `what_was_done_in_an_outage_is_not_accepted_though_a_new_schedule_opens_its_ticks_again`.
 The TypeScript session repeats the Rust one's recordings, which have new schedules. The test of `last_outdated` had a packet arrive before the schedule was logged, and pass; it is now refused, and the old cases arrive 100 ms later.
 
-On real processes 14 players each jumped once in an outage of 4.5 s:
+With only those rules, on real processes, 14 players each jumped once in an outage of 4.5 s:
 
 | Away | Accepted |
 |---|---|
@@ -34,19 +34,38 @@ On real processes 14 players each jumped once in an outage of 4.5 s:
 
 **Cost.** In an outage of 1.3 to 3.5 s, some inputs that used to be accepted are refused. Clients make the latest again.
 
-**Left.** The last three rows. Those inputs reached a gate in their window and were sent on at once, and nobody could yet know that their ticks would be put off. An answer cannot be taken back, so they act after the outage. `no_input_that_is_made_in_an_outage_acts_seconds_later` is expected to fail.
-A client that resends its old stamps, as it was told to before, has only the gate's rules.
-With the earlier TypeScript client and everything killed, 4 of the 14 were still accepted.
+## The three ways that were left
 
-## Why no rule closes it
+The last three rows are inputs that reached a gate in their window. And with a client that resends its old stamps, and everything killed, 4 of the 14 were accepted.
+
+| Way | Cause | Fix |
+|---|---|---|
+| The shard took inputs for 2 to 4 s of the control group's outage | It could not know whether the schedule would restart, and had only two choices: accept or refuse | A third: wait. While the control group is 200 ms overdue, an input for a tick that it has not sealed gets no answer. If it catches up, the input is accepted at its own time |
+| An input waited in a paused shard's socket | A tick's number does not say by which schedule the gate had judged it | `Submitted` names the schedule. A shard refuses what was judged by another. That also settles those that have waited, if the schedule restarts |
+| A client resends its old stamps | The gate took them for new ones | For 5 s after a restart, a gate submits as late the numbers that it had seen before, and those up to a resume's `last_input` |
+
+The last was once turned down, as it refuses timely inputs of those who change gate. But a late copy gives way to one that any gate had in time, so only an input that no other gate got is lost.
+
+| Tried, or thought of | |
+|---|---|
+| Hold jumps, shoves and emotes to the 56 ticks of inputs that move a body, in place of 120 | Built, and taken out again. They would still be put off by the whole outage |
+| Refuse as soon as the control group is overdue | It refuses inputs of outages that are caught up with, and a leader whose clock is ahead would refuse all near players'. To wait costs such a leader about 100 ms an answer |
+| Always wait | **Failed.** While finality crawls the schedule restarts every few seconds, and 49 inputs were unanswered where the test allows 9. So within 30 ticks of a restart they are refused at once |
+| Go by the kernel's time of arrival | It misses an input that waited at the sender's end of a cut link |
+
+**Tests.** `no_input_that_is_made_in_an_outage_acts_seconds_later`, `nor_does_one_that_waits_for_a_paused_shard`, `nor_one_that_reaches_its_shard_after_the_new_schedule` and `an_old_stamp_that_is_resent_after_a_restart_of_the_schedule_is_submitted_as_late` each failed without the fix.
+`but_one_that_is_made_in_an_outage_that_is_caught_up_with_acts_at_its_own_time` holds the other side.
+
+Three tests of lapses needed accepted inputs that lie ahead after a restart, and got them by this bug. They now stamp the same ticks ahead as the outage begins.
+`a_shard_answers_no_input_until_it_reaches_a_disk_of_the_control_group` counted inputs that were accepted 4 s into an outage. It now counts the answers that were withheld.
+
+**Cost.** Five bytes for each input between a gate and a shard. While the control group is overdue, answers wait, for up to about 1.6 s, when the gate submits the input as late.
+When it catches up, the inputs that waited have the 30 ms for which a seal waits, so a busy shard may refuse some as late. That was not measured.
+
+## What no rule can close
 
 An input is acknowledged within about 50 ms, and its tick is final after about 300. Let every machine stop in between, for a minute. P2 says that the input is applied, and nothing can be applied before the minute is over.
 Up to the acknowledgement that run is the same as one with no fault, in which P3 has it accepted. So some input acts a minute after it was made, unless answers wait for finality, which the guard on acknowledgements forbids.
-A rule can only shorten the time for which a shard goes on accepting:
+That now concerns the inputs of the first 200 ms, which leaves room for an election, and those of ticks that the control group had sealed. Those ticks keep their times, and are only late.
 
-| Option | |
-|---|---|
-| Hold jumps, shoves and emotes to the 56 ticks of inputs that move a body, in place of 120 | Built, and taken out again. They would still be put off by the whole outage, and the test's input comes at tick 30. It also changes the course of simulated shows with such an outage: seed 2011217 no longer showed its own open bug |
-| Refuse from under a second on | Not built. An outage of under 2 s is caught up with, and its inputs act at their own ticks. The shard cannot know yet which kind it is in, so it would refuse those too |
-
-A review found the argument sound only for inputs that are acknowledged before the outage can be known. It would put the first option back, which halves the exposure. And for a paused shard, judging an input's age by the time at which the kernel received it is untried.
+A client that breaks the protocol can still show an old stamp for the first time, on a seat that outlived the outage, in that tick's new window. Its packet is to the byte that of an input made just then.

@@ -126,7 +126,14 @@ mod tests {
             let (mut batcher, now) =
                 (Batcher::default(), schedule.window_closes(tick) + Duration::from_millis(ms));
             let submit = Submit {
-                inputs: vec![Submitted { tick, input, epoch: Epoch(0), objection: None, and_next: 0 }],
+                inputs: vec![Submitted {
+                    tick,
+                    input,
+                    epoch: Epoch(0),
+                    objection: None,
+                    and_next: 0,
+                    schedule: Default::default(),
+                }],
             };
             batcher.add(now, Address::Log(Group::Shard(ShardId(0)), ReplicaId(0)), submit, schedule);
             batcher.next_wake().since(now)
@@ -138,7 +145,14 @@ mod tests {
 
     fn add(batcher: &mut Batcher, now: Time, tick: Tick) {
         let input = Input { body: BodyId(1), number: InputNumber(1), intent: Intent::default() };
-        let inputs = vec![Submitted { tick, input, epoch: Epoch(0), objection: None, and_next: 0 }];
+        let inputs = vec![Submitted {
+            tick,
+            input,
+            epoch: Epoch(0),
+            objection: None,
+            and_next: 0,
+            schedule: Default::default(),
+        }];
         batcher.add(now, Address::Log(Group::Shard(ShardId(0)), ReplicaId(0)), Submit { inputs }, SCHEDULE);
     }
 

@@ -67,7 +67,14 @@ mod tests {
 
     fn send(routes: &mut Routes, after_s: u64, thread: usize, body: u32) {
         let input = Input { body: BodyId(body), number: InputNumber(1), intent: Intent::default() };
-        let submitted = Submitted { tick: Tick(1), input, epoch: Epoch(0), objection: None, and_next: 0 };
+        let submitted = Submitted {
+            tick: Tick(1),
+            input,
+            epoch: Epoch(0),
+            objection: None,
+            and_next: 0,
+            schedule: Default::default(),
+        };
         routes.note(Time(after_s * 1_000_000), thread, &[submitted]);
     }
 

@@ -123,8 +123,14 @@ mod tests {
     fn submit(numbers: std::ops::Range<u32>) -> Submit {
         let input =
             |number| Input { body: BodyId(1), number: InputNumber(number), intent: Intent::default() };
-        let submitted =
-            |it| Submitted { tick: Tick(9), input: input(it), epoch: Epoch(0), objection: None, and_next: 0 };
+        let submitted = |it| Submitted {
+            tick: Tick(9),
+            input: input(it),
+            epoch: Epoch(0),
+            objection: None,
+            and_next: 0,
+            schedule: Default::default(),
+        };
         Submit { inputs: numbers.map(submitted).collect() }
     }
 

@@ -1,6 +1,6 @@
 //! The ids of lots, plans, assignments and sessions. Those of processes are in [`address`](super::address).
 
-use quayside_wire::{PlayerId, SessionId};
+use quayside_wire::{PlayerId, Schedule, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::address::numbered;
@@ -23,4 +23,15 @@ pub struct Epoch(pub u32);
 pub struct SessionKey {
     pub player: PlayerId,
     pub id: SessionId,
+}
+
+/// Tells a schedule from those before and after it. A tick means another time in each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScheduleId(u32);
+
+impl ScheduleId {
+    /// Not by its first tick: a new generation's schedule starts again at the tick for which it was prepared.
+    pub fn of(schedule: Schedule) -> ScheduleId {
+        ScheduleId(schedule.starts.0 as u32)
+    }
 }

@@ -1,6 +1,7 @@
 //! The latest answers to one player's inputs, and which of them the player is still to be sent.
 
-use quayside_wire::{Answer, MAX_ANSWERS, Refusal};
+use quayside_cluster::protocol::ids::ScheduleId;
+use quayside_wire::{Answer, MAX_ANSWERS, Refusal, Schedule};
 use quayside_world::{InputNumber, Tick};
 
 /// A far player repeats an input for as long as its answer is on the way. This many answers cover a round
@@ -29,6 +30,10 @@ pub struct RecentAnswers {
     newest: u32,
     known: u32,
     owed: u32,
+    /// The highest number that has been shown here, answered or not.
+    made: InputNumber,
+    /// The schedule when the last packet of inputs came, and what had been made before the first that came in it.
+    made_before: (ScheduleId, InputNumber),
     /// By number, wrapping round.
     codes: [u32; REMEMBERED as usize],
     /// Owed, and not remembered.
@@ -45,6 +50,8 @@ impl RecentAnswers {
             newest: after.0,
             known: 0,
             owed: 0,
+            made: after,
+            made_before: (ScheduleId::default(), after),
             codes,
             strays: Vec::new(),
         }
@@ -54,6 +61,18 @@ impl RecentAnswers {
     pub fn resume_at(&mut self, last_input: InputNumber) {
         self.last_input = self.last_input.max(last_input);
         self.move_on(self.last_input.0.saturating_sub(self.newest));
+    }
+
+    pub fn note_made(&mut self, number: InputNumber) {
+        self.made = self.made.max(number);
+    }
+
+    /// The inputs up to this one were made before this gate could tell their player of the schedule.
+    pub fn made_before(&mut self, schedule: Schedule) -> InputNumber {
+        if self.made_before.0 != ScheduleId::of(schedule) {
+            self.made_before = (ScheduleId::of(schedule), self.made);
+        }
+        self.made_before.1
     }
 
     /// The highest number that is known to have been used.

@@ -7,6 +7,7 @@ mod bans;
 mod doubts;
 mod drain;
 mod fair_queue;
+mod first_hellos;
 mod pending;
 mod requests;
 mod retired;
@@ -283,6 +284,7 @@ impl Sessions {
         for (session, standing) in session_reply.standings {
             self.pending.tell_standing(context.now, session, standing, connections);
         }
+        session_reply.noted.into_iter().for_each(|session| self.pending.first_hellos.forget(session));
         for (body, session) in session_reply.surplus {
             if let Some(SeatAttempt { outlet, seat, .. }) = connections.players.seat_of(session, body) {
                 connections.displace(outlet, seat);
@@ -546,6 +548,7 @@ impl Sessions {
         if let Purpose::Resume { last_input } = purpose {
             player.traffic.take_over(context.now);
             player.answers.resume_at(last_input);
+            player.answers.note_made(last_input);
         }
         if let Duty::Cover(gate) = *player.duty {
             player.cold.welcomes.spend(context.now, 1);

@@ -21,6 +21,7 @@ use super::arrival::{Arrival, Hello, Shown};
 use super::bans::BanList;
 use super::doubts::Doubts;
 use super::fair_queue::FairQueue;
+use super::first_hellos::FirstHellos;
 use super::requests::SESSION_REQUEST_EVERY;
 use super::standby::{DRAINING, say_ready};
 use super::waiter::Waiter;
@@ -132,6 +133,7 @@ pub struct PendingSessions {
     checks: Checks,
     checks_at_once: ChecksAtOnce,
     pub doubts: Doubts,
+    pub first_hellos: FirstHellos,
     /// A few for each player, or a ticket would be good for any amount of memory (P11). With only one, two tabs whose
     /// gates are each other's partners would keep each other out.
     joining: BTreeMap<SessionKey, Joining>,
@@ -155,6 +157,7 @@ impl PendingSessions {
             checks: Checks::default(),
             checks_at_once: ChecksAtOnce::default(),
             doubts: Doubts::default(),
+            first_hellos: FirstHellos::default(),
             joining: BTreeMap::new(),
             resting: BTreeMap::new(),
             leaving: BTreeMap::new(),
@@ -181,7 +184,15 @@ impl PendingSessions {
 
     pub fn next_wake(&self) -> Time {
         let check = if self.unchecked.is_empty() { Time::NEVER } else { self.next_check };
-        check.min(if self.is_idle() { Time::NEVER } else { self.next_session_request })
+        check.min(self.next_request())
+    }
+
+    fn next_request(&self) -> Time {
+        self.next_session_request.max(if self.is_idle() {
+            self.first_hellos.next_telling()
+        } else {
+            Time::default()
+        })
     }
 
     pub fn has_room_for(&self, connection: ConnectionId) -> bool {
@@ -250,6 +261,7 @@ impl PendingSessions {
                         connections.identify(caller, ticket.player, hello.map(|it| it.purpose));
                     }
                     let arrival = Arrival { caller, hello, ticket, token };
+                    self.first_hellos.note(&arrival, connections);
                     if context.may_serve() {
                         return Some(arrival);
                     }
@@ -284,7 +296,7 @@ impl PendingSessions {
         let waiter =
             entry.filter(|_| hello.waits && ticket.profile.role != PlayerRole::Spectator).map(|entry| {
                 entry.waiter = Some(ticket.player);
-                Waiter::new(entry.greeted, &ticket)
+                Waiter::new(self.first_hellos.came(ticket.player).unwrap_or(entry.greeted), &ticket)
             });
         self.joining.extend(self.resting.extract_if(sessions_of(session.player), |_, _| true));
         self.joining
@@ -327,6 +339,7 @@ impl PendingSessions {
         session: SessionKey,
         connections: &Connections,
     ) -> Option<(SeatAttempt, Purpose, PlayerRole)> {
+        self.first_hellos.forget(session);
         self.rouse(session);
         let Joining { caller, purpose, role, .. } = self.joining.remove(&session)?;
         connections.is_waiting(caller).then_some((caller, purpose, role))
@@ -388,6 +401,7 @@ impl PendingSessions {
         standing: Standing,
         connections: &mut Connections,
     ) {
+        self.first_hellos.forget(session);
         self.rouse(session);
         let joining = self.joining.get_mut(&session).filter(|it| connections.is_waiting(it.caller));
         let Some(Joining { waiter: Some(waiter), caller, asked, is_awaited, .. }) = joining else { return };
@@ -500,7 +514,7 @@ impl PendingSessions {
         snapshots: &Snapshots,
         out: &mut Out,
     ) {
-        if now < self.next_session_request || self.is_idle() {
+        if now < self.next_request() {
             return;
         }
         self.next_session_request = now + SESSION_REQUEST_EVERY;
@@ -549,6 +563,9 @@ impl PendingSessions {
                 request.resumes.push(joining.session);
             }
         }
+        let gone = self.first_hellos.tell(now, &mut self.allowance, connections);
+        again |= !gone.is_empty();
+        request.joins.extend(gone);
         for (&leaver, asked) in self.leaving.iter_mut().filter(|it| is_due(*it.1)) {
             again |= asked.replace(now).is_some();
             request.leaves.push(leaver);

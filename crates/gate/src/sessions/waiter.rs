@@ -35,7 +35,12 @@ impl Waiter {
     }
 
     pub fn request(&self, has_partner: bool) -> WaitRequest {
-        WaitRequest { came: self.came, priority: self.priority, is_ready: self.is_called() && has_partner }
+        WaitRequest {
+            came: self.came,
+            priority: self.priority,
+            is_ready: self.is_called() && has_partner,
+            has_gone: false,
+        }
     }
 
     pub fn tell(

@@ -338,3 +338,33 @@ fn a_backlog_is_answered_though_its_player_goes_on_acting_as_often_as_they_may()
     }
     assert_eq!((1..=1000).filter(|&it| answers(&rig, 1, it).is_empty()).count(), 0, "after ten seconds");
 }
+
+/// The client does not mark its old stamps, and none of them is early.
+#[test]
+fn an_old_stamp_that_is_resent_after_a_restart_of_the_schedule_is_submitted_as_late() {
+    for resumes in [false, true] {
+        let (mut rig, ticket) = (small_venue(), &ticket(1));
+        rig.admit([1]);
+        let stamp = rig.tick();
+        rig.lose = Box::new(|_, message| matches!(message, Message::Answers(_)));
+        rig.say(1, Seat(0), input(1, 1, stamp));
+        rig.run(ms(5_000));
+        rig.cluster_state.schedule = quayside_wire::Schedule { tick: stamp - 45, starts: rig.now };
+        rig.cluster_state.version += 1;
+        if resumes {
+            rig.restart_gate(1);
+            let (session, purpose) = (SessionId(0), Purpose::Resume { last_input: InputNumber(1) });
+            rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
+            rig.say(1, Seat(0), Up::Hello { version: VERSION, attempt: 2, session, purpose, ticket });
+        }
+        rig.run(rig.cluster_state.schedule.start_of(stamp).since(rig.now));
+        rig.to_log = Some(Vec::new());
+        [1, 2].into_iter().for_each(|number| rig.say(1, Seat(0), input(1, number, stamp)));
+        rig.run(ms(15));
+        let sent = rig.to_log.iter().flatten().find_map(|(_, message)| match message {
+            Message::Submit(submit) => Some(Vec::from_iter(submit.inputs.iter().map(|it| it.objection))),
+            _ => None,
+        });
+        assert_eq!(sent, Some(vec![Some(Refusal::Late), None]), "resumes: {resumes}");
+    }
+}

@@ -98,6 +98,10 @@ pub struct JoinQueue {
 
 impl Joiner {
     fn hear(&mut self, Unchecked { gate, request, crowded }: &Unchecked) {
+        self.came = request.wait.map_or(self.came, |it| it.came.min(self.came));
+        if request.wait.is_some_and(|it| it.has_gone) {
+            return;
+        }
         self.gates.insert(*gate);
         if request.asked >= self.asked {
             self.connected_otherwise = request.wait.is_some_and(|it| it.priority != self.priority);
@@ -222,13 +226,13 @@ impl JoinQueue {
             connected_otherwise: false,
             waits: wait.is_some(),
             ready: Time(0),
-            // It is only a gate's word.
-            came: wait.map_or(asked, |it| it.came.clamp(asked - JOIN_BELIEVED_FOR, asked)),
+            came: wait.map_or(asked, |it| it.came.min(asked)),
             number: self.came,
             asked,
             ticket: token.clone(),
         };
         let mut joiner = match self.joiners.remove(&session) {
+            Some(held) if wait.is_some_and(|it| it.has_gone) => held,
             Some(held) => held.renewed(new),
             None => {
                 self.checked.push_back(session);
@@ -373,7 +377,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the later came first")]
     fn those_who_come_in_an_outage_keep_their_order() {
         let (mut queue, now) = (JoinQueue::default(), Time(1 << 50));
         for (player, waited_s) in [(2, 13), (1, 11)] {
@@ -383,6 +386,7 @@ mod tests {
                 came: now - Duration::from_secs(waited_s),
                 priority: 0,
                 is_ready: false,
+                has_gone: false,
             });
             let request = JoinRequest { session, ticket, asked: now, beside: None, wait };
             queue.push(now, Address::Gate(GateId(0)), request, false);

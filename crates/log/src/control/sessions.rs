@@ -10,14 +10,12 @@ use quayside_wire::{PlayerId, SessionId};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
-/// No ending is forgotten before its time. So a player who has this many is turned away. It is more than one who is
-/// turned away by overload, and tries again as soon as they may, can have.
+/// No ending is forgotten before its time. So a player is turned away if so many of their sessions have begun, and ended.
 const TOO_OFTEN: usize = 100;
-/// One who has this many is not turned away by overload again, but waits for its end. Or the refusals alone would
-/// shut them out for minutes after it.
-const IMPATIENT: usize = 90;
-/// Each refusal is remembered too. One who has this many endings gets no answer until some are forgotten.
-const MOST_REMEMBERED: usize = 128;
+/// Each refusal is remembered too, but does not count for that: it would shut them out for minutes after the doors had opened.
+/// Instead, one who has this many endings of any kind waits a while for each further refusal.
+const REFUSED_AT_ONCE: usize = 160;
+const REFUSED_EVERY: u64 = TICKS_PER_SECOND;
 const FORGET_EVERY: u64 = 20 * TICKS_PER_SECOND;
 
 /// Until a world has used this many body ids, a player may come and go as often as they like.
@@ -82,17 +80,18 @@ impl PastSessions {
         past.last_end = tick;
     }
 
-    /// Whether one more of the player's sessions may be decided, if only to turn it away.
-    pub fn has_room_for(&self, player: PlayerId) -> bool {
-        self.players.get(&player).is_none_or(|past| past.ends.len() < MOST_REMEMBERED)
+    /// Whether one more of the player's sessions may be turned away in this tick.
+    pub fn may_refuse(&self, tick: Tick, player: PlayerId) -> bool {
+        self.players
+            .get(&player)
+            .is_none_or(|past| past.ends.len() < REFUSED_AT_ONCE || tick >= past.last_end + REFUSED_EVERY)
     }
 
     pub fn may_begin_session(&self, player: PlayerId) -> bool {
-        self.players.get(&player).is_none_or(|past| past.ends.len() < TOO_OFTEN)
-    }
-
-    pub fn is_impatient(&self, player: PlayerId) -> bool {
-        self.players.get(&player).is_some_and(|past| past.ends.len() >= IMPATIENT)
+        let is_refusal = |end| matches!(end, SessionEnd::TurnedAway(_) | SessionEnd::Banned(None));
+        self.players.get(&player).is_none_or(|past| {
+            past.ends.len() < TOO_OFTEN || past.ends.iter().filter(|it| !is_refusal(it.1)).count() < TOO_OFTEN
+        })
     }
 
     pub fn may_have_new_body(&self, tick: Tick, player: PlayerId) -> bool {

@@ -16,7 +16,8 @@ use quayside_cluster::protocol::lineage::{Lineage, Start};
 use quayside_cluster::protocol::message::{Admitted, SessionEnd};
 use quayside_cluster::protocol::show::Module;
 use quayside_cluster::protocol::tick_events::TickEvents;
-use quayside_wire::{NO_BODY, PlayerId, Profile, SessionId, Turnaway};
+use quayside_cluster::timeouts::JOIN_BELIEVED_FOR;
+use quayside_wire::{NO_BODY, PlayerId, Profile, SessionId, Time, Turnaway};
 use quayside_world::{
     BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Place, PlayerRole, TICKS_PER_SECOND, Tick,
 };
@@ -30,6 +31,9 @@ use super::sessions::PastSessions;
 use super::spectators::Spectators;
 use super::staff::Staff;
 use crate::decode;
+
+/// After an outage, gates have told of all who came in it within this long.
+const OUTAGE_TOLD_WITHIN_TICKS: u64 = 120 * quayside_world::TICKS_PER_SECOND;
 
 /// Tickets may name any rectangle. Past this many, the least used starts its lattice again.
 const MOST_CURSORS: usize = 1024;
@@ -193,6 +197,9 @@ pub struct ControlState {
     /// Of the cluster state's venue, once a steward has moved someone. It is slow to make.
     #[serde(skip)]
     pub ground: Option<Arc<Ground>>,
+    /// When the first tick of this schedule would have begun by the one before.
+    #[serde(skip)]
+    pub stood_still_from: Option<Time>,
     pub staff: Staff,
     pub bans: Bans,
     #[serde(default)]
@@ -358,6 +365,18 @@ impl ControlState {
         }
     }
 
+    /// When it began, if gates may still have to tell of those who came in it.
+    fn recent_outage(&self) -> Option<Time> {
+        let restarted = self.cluster_state.as_ref()?.schedule.tick;
+        self.stood_still_from.filter(|_| self.sealed < restarted + OUTAGE_TOLD_WITHIN_TICKS)
+    }
+
+    /// A gate's word of when a player came is not believed of any earlier time, as the log would have heard of them since.
+    pub fn earliest_untold_hello(&self, asked: Time) -> Time {
+        let next = self.cluster_state.as_ref().map(|it| it.schedule.start_of(self.sealed.next()));
+        next.into_iter().chain(self.recent_outage()).fold(asked, Time::min) - JOIN_BELIEVED_FOR
+    }
+
     fn seal(&mut self, tick_events: &TickEvents, sessions: &[SessionKey]) {
         assert_eq!(tick_events.tick, self.sealed.next(), "ticks are sealed in order");
         self.sealed = tick_events.tick;
@@ -365,7 +384,11 @@ impl ControlState {
         self.member_hashes.clone_from(&tick_events.member_hashes);
         match (&self.cluster_state, tick_events.schedule) {
             (None, _) => self.cluster_state = Some(opening(tick_events).into()),
-            (Some(_), Some(schedule)) => self.revise(|cluster_state| cluster_state.schedule = schedule),
+            (Some(before), Some(schedule)) => {
+                let from = before.schedule.start_of(schedule.tick);
+                self.stood_still_from = Some(self.recent_outage().map_or(from, |earlier| earlier.min(from)));
+                self.revise(|cluster_state| cluster_state.schedule = schedule)
+            }
             (Some(_), None) => {}
         }
         if tick_events.numbering.is_some() {

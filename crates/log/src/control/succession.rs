@@ -194,6 +194,7 @@ impl ControlState {
             ground: _,
             member_hashes: _,
             // These only guide the next ticks.
+            stood_still_from: _,
             plan: _,
             pending: _,
             landings: _,
@@ -286,6 +287,8 @@ impl ControlState {
             landings: _,
             // Each generation draws its own.
             secret: _,
+            // Gates start anew, and have nobody to tell of.
+            stood_still_from: _,
         } = earlier.unwrap_or_else(|| {
             let mut staff = Staff::default();
             staff.stewards = stewards;
@@ -339,6 +342,7 @@ impl ControlState {
             restored_through,
             pending: PendingChanges::default(),
             ground: None,
+            stood_still_from: None,
             staff,
             bans,
             known_keys,

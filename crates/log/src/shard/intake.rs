@@ -177,7 +177,14 @@ mod tests {
         let input =
             |number| Input { body: BodyId(1), number: InputNumber(number), intent: Intent::default() };
         numbers
-            .map(|it| Submitted { tick: Tick(9), input: input(it), epoch: Epoch(0), objection, and_next: 0 })
+            .map(|it| Submitted {
+                tick: Tick(9),
+                input: input(it),
+                epoch: Epoch(0),
+                objection,
+                and_next: 0,
+                schedule: Default::default(),
+            })
             .collect()
     }
 

@@ -19,6 +19,7 @@ mod succession;
 #[cfg(test)]
 mod tests;
 mod uncommitted;
+mod unscheduled;
 mod waits;
 mod words;
 
@@ -52,6 +53,7 @@ use state::ShardState;
 pub use state::Summary;
 pub use succession::{Answered, ShardRemains};
 use uncommitted::Uncommitted;
+use unscheduled::Timetable;
 use waits::Waits;
 
 /// Inputs are proposed this often in a tick, the last time with the seal. So a seal finds the disks idle
@@ -186,6 +188,7 @@ impl Shard {
     }
 
     fn decide(&mut self, now: Time, gate: Address, mut inputs: Vec<Submitted>) {
+        let timetable = self.timetable();
         let (Some(uncommitted), accounts) = (&mut self.uncommitted, &self.state.accounts) else { return };
         inputs.retain(|one| self.layout.shard_of(one.input.body) == self.id);
         let account_slots: Vec<_> = inputs.iter().map(|one| accounts.find(one.input.body)).collect();
@@ -233,10 +236,20 @@ impl Shard {
                         continue;
                     } else if is_replaced {
                         submitted.objection = Some(Refusal::Absent);
-                    } else if submitted.tick > self.control_sealed.max(uncommitted.sealed) + MOST_MOVING_AHEAD
-                        && submitted.input.intent.is_active()
-                    {
-                        submitted.objection.get_or_insert(Refusal::Early);
+                    } else if submitted.objection.is_none() {
+                        let is_far_ahead = submitted.tick > timetable.sealed + MOST_MOVING_AHEAD;
+                        let is_early = match timetable.is_in_doubt(now, &submitted) {
+                            true if is_far_ahead || timetable.has_just_restarted() => true,
+                            true if logged.is_none() && !uncommitted.has_decided(body, number) => {
+                                uncommitted.unscheduled.hold(now, gate, submitted);
+                                continue;
+                            }
+                            _ => {
+                                !timetable.has_judged(&submitted)
+                                    || (is_far_ahead && submitted.input.intent.is_active())
+                            }
+                        };
+                        submitted.objection = is_early.then_some(Refusal::Early);
                     }
                     // The floor may have risen past a number whose answer is on its way into the log.
                     match logged
@@ -281,6 +294,20 @@ impl Shard {
         }
         if !inquiry.close.is_empty() || !inquiry.fence.is_empty() {
             uncommitted.inquire(asker, inquiry, &self.state);
+        }
+    }
+
+    fn timetable(&self) -> Timetable {
+        let sealed = self.uncommitted.as_ref().map_or(self.state.sealed, |uncommitted| uncommitted.sealed);
+        Timetable { schedule: self.schedule(), sealed: self.control_sealed.max(sealed) }
+    }
+
+    /// It comes before any seal, as the ticks that those inputs are for may be overdue.
+    fn take_up_the_unscheduled(&mut self, now: Time) {
+        let timetable = self.timetable();
+        let Some(uncommitted) = &mut self.uncommitted else { return };
+        for (gate, inputs) in uncommitted.unscheduled.release(now, timetable) {
+            self.intake.add(now, gate, inputs, uncommitted.sealed);
         }
     }
 
@@ -513,6 +540,7 @@ impl Machine for Shard {
         if self.open_ticks().is_some_and(|open| self.liveness.is_behind(now, open)) {
             self.lapse_the_silent(now);
         }
+        self.take_up_the_unscheduled(now);
         if self.pace.is_slow(now) {
             self.propose(now, log);
         }

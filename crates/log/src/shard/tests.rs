@@ -144,7 +144,19 @@ impl Search {
             if self.sends_runs && objection.is_some() && self.one_in(2) { self.rng.u8(..40) } else { 0 };
         let tick = if and_next > 0 { tick - 190 } else { tick };
         let objection = if self.sends_runs && and_next % 3 == 1 { Some(Refusal::Early) } else { objection };
-        self.tell(Submit { inputs: vec![Submitted { tick, input, epoch, objection, and_next }] }.into());
+        self.tell(
+            Submit {
+                inputs: vec![Submitted {
+                    tick,
+                    input,
+                    epoch,
+                    objection,
+                    and_next,
+                    schedule: Default::default(),
+                }],
+            }
+            .into(),
+        );
         self.sent_by.entry((body, input.number)).or_default().push(epoch);
     }
 
@@ -373,8 +385,17 @@ fn a_refusal_that_crosses_the_forgetting_of_its_body_does_not_open_it_to_inputs_
         let tick = search.replicas[search.leader].0.uncommitted.as_ref().unwrap().sealed.next();
         search.sent_by.entry((BODY, input.number)).or_default().push(Epoch(0));
         search.tell(
-            Submit { inputs: vec![Submitted { tick, input, epoch: Epoch(0), objection: None, and_next: 0 }] }
-                .into(),
+            Submit {
+                inputs: vec![Submitted {
+                    tick,
+                    input,
+                    epoch: Epoch(0),
+                    objection: None,
+                    and_next: 0,
+                    schedule: Default::default(),
+                }],
+            }
+            .into(),
         );
     };
     for second in 60..85 {
@@ -409,7 +430,14 @@ fn a_stolen_gate_gets_no_more_into_the_log_for_a_body_than_a_player_could() {
                 let submit = |nth| {
                     let number = InputNumber((tick as u32 - 1) * each_tick + nth);
                     let input = Input { body, number, intent: Intent::default() };
-                    Submitted { tick: Tick(tick), input, epoch: Epoch(0), objection: None, and_next: 0 }
+                    Submitted {
+                        tick: Tick(tick),
+                        input,
+                        epoch: Epoch(0),
+                        objection: None,
+                        and_next: 0,
+                        schedule: Default::default(),
+                    }
                 };
                 let message = Submit { inputs: (1..=each_tick).map(submit).collect() }.into();
                 shard.handle(now, Address::Gate(GateId(0)), message, &consensus, out);
@@ -448,7 +476,14 @@ fn inputs_that_a_gate_sends_again_cost_its_player_no_later_ones() {
         let two_of = |tick: u32| {
             [2 * tick - 1, 2 * tick].map(|number| {
                 let input = Input { body: BodyId(2), number: InputNumber(number), intent: Intent::default() };
-                Submitted { tick: Tick(tick.into()), input, epoch: Epoch(0), objection: None, and_next: 0 }
+                Submitted {
+                    tick: Tick(tick.into()),
+                    input,
+                    epoch: Epoch(0),
+                    objection: None,
+                    and_next: 0,
+                    schedule: Default::default(),
+                }
             })
         };
         for age in [3, 2, 0].into_iter().filter(|&age| age < tick) {
@@ -476,8 +511,16 @@ fn an_input_that_crosses_the_raising_of_its_floor_has_one_answer() {
         let input = Input { body: BODY, number: InputNumber(number), intent: Intent::default() };
         let (shard, mut out) = (&mut search.replicas[search.leader].0, Outbox::default());
         let tick = shard.uncommitted.as_ref().unwrap().sealed + 100;
-        let submit =
-            Submit { inputs: vec![Submitted { tick, input, epoch: Epoch(0), objection: None, and_next: 0 }] };
+        let submit = Submit {
+            inputs: vec![Submitted {
+                tick,
+                input,
+                epoch: Epoch(0),
+                objection: None,
+                and_next: 0,
+                schedule: Default::default(),
+            }],
+        };
         shard.handle(Time(0), Address::Gate(GateId(gate)), submit.into(), &search.consensus, &mut out);
         shard.answer_intake(Time(0), &mut out);
         search.sent_by.entry((BODY, input.number)).or_default().push(Epoch(0));
@@ -523,7 +566,14 @@ fn a_first_session_is_told_which_of_its_numbers_are_a_later_ones() {
     let number = InputNumber(search.fences[&body].1.0 + 1);
     let (shard, mut out) = (&mut search.replicas[search.leader].0, Outbox::default());
     let input = Input { body, number, intent: Intent::default() };
-    let inputs = vec![Submitted { tick: Tick(1), input, epoch: Epoch(0), objection: None, and_next: 0 }];
+    let inputs = vec![Submitted {
+        tick: Tick(1),
+        input,
+        epoch: Epoch(0),
+        objection: None,
+        and_next: 0,
+        schedule: Default::default(),
+    }];
     shard.handle(Time(0), Address::Gate(GateId(0)), Submit { inputs }.into(), &search.consensus, &mut out);
     shard.answer_intake(Time(0), &mut out);
     shard.repeats.send(0, &mut out);
@@ -535,7 +585,14 @@ impl Search {
     fn send(&mut self, body: u32, number: u32, tick: u64, intent: Intent) {
         let input = Input { body: BodyId(body), number: InputNumber(number), intent };
         self.sent_by.entry((input.body, input.number)).or_default().push(Epoch(0));
-        let submitted = Submitted { tick: Tick(tick), input, epoch: Epoch(0), objection: None, and_next: 0 };
+        let submitted = Submitted {
+            tick: Tick(tick),
+            input,
+            epoch: Epoch(0),
+            objection: None,
+            and_next: 0,
+            schedule: Default::default(),
+        };
         self.tell(Submit { inputs: vec![submitted] }.into());
     }
 
@@ -583,7 +640,14 @@ fn a_player_who_acts_in_every_frame_has_every_answer_after_a_switch_and_then_an_
         let tick = shard.state.sealed + u64::from(!(10..18).contains(&(frame / TICKS_PER_SECOND)));
         let inputs = [last + 1, last + 2].map(|number| {
             let input = Input { body: BODY, number: InputNumber(number), intent: Intent::default() };
-            Submitted { tick, input, epoch: Epoch(0), objection: None, and_next: 0 }
+            Submitted {
+                tick,
+                input,
+                epoch: Epoch(0),
+                objection: None,
+                and_next: 0,
+                schedule: Default::default(),
+            }
         });
         last += 2;
         shard.handle(now, Address::Gate(GateId(0)), Submit { inputs: inputs.into() }.into(), &consensus, out);

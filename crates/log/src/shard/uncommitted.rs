@@ -14,6 +14,7 @@ use super::accounts::Account;
 use super::batch::Batch;
 use super::held::LateCopies;
 use super::state::ShardState;
+use super::unscheduled::Unscheduled;
 use super::words::Words;
 use crate::Job;
 
@@ -56,6 +57,7 @@ pub struct Uncommitted {
     /// The committed ones too.
     words: Words,
     pub held: LateCopies,
+    pub unscheduled: Unscheduled,
     /// By tick, from the first that is open.
     accepted: Vec<Vec<Input>>,
     draft: Batch,
@@ -77,6 +79,7 @@ impl Uncommitted {
             lapsing: BTreeSet::new(),
             words: Words::among(state.open_inputs()),
             held: LateCopies::default(),
+            unscheduled: Unscheduled::default(),
             accepted: vec![Vec::new(); MOST_TICKS_AHEAD as usize],
             draft: Batch::default(),
             replies: Replies::default(),

@@ -56,6 +56,14 @@ impl Rig {
         }
     }
 
+    /// As an outage begins: one for `every` so many ticks of its first two seconds. Made any later, they would not be taken.
+    fn stamp_ahead(&mut self, body: BodyId, every: usize) {
+        let tick = self.witness.cluster_state().schedule.tick_at(self.now);
+        for (number, lead) in (2..).zip((0..60).step_by(every)) {
+            self.witness.submit(body, InputNumber(number), tick + lead);
+        }
+    }
+
     fn lapses(&self) -> Vec<Tick> {
         let ticks = self.witness.history.inputs.values().flat_map(|ticks| (1..).zip(ticks));
         ticks.filter(|(_, inputs)| inputs.iter().any(Input::is_lapse)).map(|(tick, _)| Tick(tick)).collect()
@@ -130,6 +138,15 @@ fn neither_a_gates_wrong_clock_nor_a_queue_that_all_gates_meet_ends_an_intent_ea
     assert!(matches!(lapses[..], [after] if after >= 1500), "{lapses:?}");
 }
 
+/// Until its reports come, the shard hears just what it would if the gate had died.
+#[test]
+#[should_panic(expected = "it lapsed while its player was heard")]
+fn nor_do_reports_that_are_held_up_for_seconds_at_a_players_only_gate() {
+    let lapses =
+        lapses_behind_a_queue(ms(0), |age| if age < seconds(2) { ms(0) } else { seconds(3) }, |_| ms(0));
+    assert!(lapses.iter().all(|&after| after >= 1500), "it lapsed while its player was heard: {lapses:?}");
+}
+
 /// The player is heard for a second, and for `heard_on` more. Returns for how many ticks after that it walked.
 fn walk_through_an_outage(heard_on: Duration, lasts: Duration, pauses: bool, fail: usize) -> Option<u64> {
     let (mut rig, body) = running_player();
@@ -200,6 +217,7 @@ fn so_it_does_though_inputs_that_were_taken_while_the_venue_waited_lie_ahead() {
     let (mut rig, body) = running_player();
     let control = Vec::from_iter(rig.layout.replicas_of(Group::Control));
     control.iter().for_each(|&replica| rig.node(replica).paused = true);
+    rig.stamp_ahead(body, 6);
     for number in (2..32).map(InputNumber) {
         let tick = rig.witness.cluster_state().schedule.tick_at(rig.now);
         rig.witness.submit(body, number, tick);
@@ -229,6 +247,7 @@ fn and_though_its_shards_leader_then_dies_just_as_it_is_due() {
         let (mut rig, body) = running_player();
         let control = Vec::from_iter(rig.layout.replicas_of(Group::Control));
         control.iter().for_each(|&replica| rig.node(replica).paused = true);
+        rig.stamp_ahead(body, 3);
         for number in (2..42).map(InputNumber) {
             let tick = rig.witness.cluster_state().schedule.tick_at(rig.now);
             rig.witness.submit(body, number, tick);
@@ -249,9 +268,9 @@ fn one_who_fell_silent_early_in_the_wait_stops_at_once_and_again_after_an_input_
     let (mut rig, body) = running_player();
     let control = Vec::from_iter(rig.layout.replicas_of(Group::Control));
     control.iter().for_each(|&replica| rig.node(replica).paused = true);
-    let last = rig.hear_for(ms(1400), ms(200), 0, body);
-    let tick = rig.witness.cluster_state().schedule.tick_at(rig.now);
+    let tick = rig.witness.cluster_state().schedule.tick_at(rig.now + ms(1400));
     rig.witness.submit(body, InputNumber(2), tick);
+    let last = rig.hear_for(ms(1400), ms(200), 0, body);
     rig.repeat_until(last + seconds(5), body, last);
     control.iter().for_each(|&replica| rig.heal(replica));
     rig.repeat_until(last + seconds(12), body, last);
@@ -312,6 +331,29 @@ fn an_intent_holds_though_the_replica_that_is_elected_cannot_hear_its_gate() {
         assert_eq!(rig.elections.iter().rev().nth(1).map(|it| it.1), Some(third), "it kept the lead");
         assert_eq!((rig.leader(SHARD), rig.lapses()), (Some(first), vec![]));
     }
+}
+
+#[test]
+#[should_panic(expected = "2 gates of 3 were answered")]
+fn every_gate_is_answered_though_each_replica_is_cut_from_another_of_them() {
+    let (mut rig, body) = running_player();
+    let tick = rig.witness.cluster_state().schedule.tick_at(rig.now);
+    let mut answered_of = |numbers: [u32; 3]| {
+        let inputs = numbers.map(|number| rig.witness.make(body, InputNumber(number), tick));
+        for _ in 0..100 {
+            for (gate, (input, deaf)) in (1..).zip(inputs.into_iter().zip(rig.layout.replicas_of(SHARD))) {
+                let hearers = rig.layout.replicas_of(SHARD).filter(|&it| it != deaf);
+                let submit = |to| (Address::Gate(GateId(gate)), to, Submit { inputs: vec![input] }.into());
+                rig.arrive(hearers.map(submit).collect());
+            }
+            rig.run_for(ms(50));
+        }
+        inputs.iter().filter(|it| rig.witness.sendings[&(body, it.input.number)].answer.is_some()).count()
+    };
+    // At first the lead still moves.
+    answered_of([2, 3, 4]);
+    let answered = answered_of([5, 6, 7]);
+    assert!(answered == 3, "{answered} gates of 3 were answered");
 }
 
 #[test]
@@ -408,21 +450,75 @@ fn a_far_player_who_has_long_been_quiet_is_not_stopped_before_a_gate_can_tell_of
     assert_eq!(rig.lapses(), []);
 }
 
-/// Its shard takes it before anyone can know that the schedule will start again.
+/// These groups stand still for as long as the outage `lasts`, and an input is made `after` it began. Returns its answer,
+/// and by how much its tick was put off.
+fn make_in_an_outage(
+    groups: &[Group],
+    intent: Intent,
+    after: Duration,
+    lasts: Duration,
+) -> (Option<Answer>, Duration) {
+    let (mut rig, body) = running_player();
+    rig.hear_for(seconds(1), ms(200), 0, body);
+    let away = Vec::from_iter(groups.iter().flat_map(|&group| rig.layout.replicas_of(group)));
+    away.iter().for_each(|&replica| rig.node(replica).paused = true);
+    rig.hear_for(after, ms(50), 0, body);
+    let (made, tick) = (rig.now, rig.witness.cluster_state().schedule.tick_at(rig.now));
+    rig.witness.intent = intent;
+    rig.witness.submit(body, InputNumber(2), tick);
+    rig.hear_for(lasts - after, ms(50), 0, body);
+    away.iter().for_each(|&replica| rig.heal(replica));
+    rig.hear_for(seconds(3), ms(200), 0, body);
+    let delay = rig.witness.cluster_state().schedule.start_of(tick).since(made);
+    (rig.witness.sendings[&(body, InputNumber(2))].last_answer, delay)
+}
+
 #[test]
-#[should_panic(expected = "was put off by")]
 fn no_input_that_is_made_in_an_outage_acts_seconds_later() {
+    for groups in [&[Group::Control][..], &[Group::Control, SHARD]] {
+        for intent in [Intent::new(Stance::Walk, 0, 200), Intent::default()] {
+            for after in [250, 1000, 3000].map(ms) {
+                let (answer, delay) = make_in_an_outage(groups, intent, after, seconds(5));
+                assert!(
+                    matches!(answer, Some(Answer::Refused(_))),
+                    "{answer:?}, and was put off by {delay:?}"
+                );
+            }
+        }
+    }
+}
+
+/// The control group seals 45 ticks without it.
+#[test]
+fn nor_does_one_that_waits_for_a_paused_shard() {
+    for after in [1600, 3000].map(ms) {
+        let (answer, delay) = make_in_an_outage(&[SHARD], Intent::default(), after, seconds(6));
+        assert!(matches!(answer, Some(Answer::Refused(_))), "{answer:?}, and was put off by {delay:?}");
+    }
+}
+
+#[test]
+fn nor_one_that_reaches_its_shard_after_the_new_schedule() {
     let (mut rig, body) = running_player();
     let control = Vec::from_iter(rig.layout.replicas_of(Group::Control));
     control.iter().for_each(|&replica| rig.node(replica).paused = true);
-    rig.hear_for(seconds(1), ms(200), 0, body);
-    let (made, tick) = (rig.now, rig.witness.cluster_state().schedule.tick_at(rig.now));
-    rig.witness.submit(body, InputNumber(2), tick);
-    rig.hear_for(seconds(4), ms(200), 0, body);
+    rig.run_for(seconds(1));
+    let old = rig.witness.cluster_state().schedule;
+    let inputs = vec![rig.witness.make(body, InputNumber(2), old.tick_at(rig.now))];
+    rig.run_for(seconds(4));
     control.iter().for_each(|&replica| rig.heal(replica));
-    rig.hear_for(seconds(3), ms(200), 0, body);
+    rig.run_until("the schedule restarted", |rig| rig.witness.cluster_state().schedule != old);
+    rig.run_for(ms(500));
+    rig.witness.tell_all(Address::Gate(GateId(0)), SHARD, Submit { inputs }.into());
+    assert!(matches!(rig.ask(body, 3, 0), Some(Answer::Accepted(_))));
+    let answer = rig.witness.sendings[&(body, InputNumber(2))].last_answer;
+    assert_eq!(answer, Some(Answer::Refused(Refusal::Early)));
+}
 
-    let is_accepted = rig.witness.sendings.values().any(|it| it.last_answer == Some(Answer::Accepted(tick)));
-    let delay = rig.witness.cluster_state().schedule.start_of(tick).since(made);
-    assert!(!is_accepted || delay < seconds(1), "an input was put off by {delay:?}");
+#[test]
+fn but_one_that_is_made_in_an_outage_that_is_caught_up_with_acts_at_its_own_time() {
+    for after in [0, 250, 600, 1000].map(ms) {
+        let (answer, delay) = make_in_an_outage(&[Group::Control], Intent::default(), after, ms(1200));
+        assert!(matches!(answer, Some(Answer::Accepted(_))) && delay.is_zero(), "{answer:?}, {delay:?}");
+    }
 }

@@ -260,7 +260,7 @@ fn a_shard_answers_no_input_until_it_reaches_a_disk_of_the_control_group() {
         assert_eq!(rig.accepted(), before, "it answered alone");
 
         rig.node(control[1]).paused = false;
-        rig.run_until_more_are_accepted();
+        rig.run_until("it gave its answers", |rig| rig.accepted() > before + 5);
         let before = rig.accepted();
         control.iter().for_each(|&replica| rig.node(replica).paused = false);
         rig.run_until("the venue went on", |rig| {

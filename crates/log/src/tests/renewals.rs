@@ -20,7 +20,7 @@ fn profile(role: PlayerRole, name: &str) -> Profile {
 fn waiter(player: u64, priority: u8, profile: Profile) -> JoinRequest {
     let session = SessionKey { player: PlayerId(player), id: SessionId(1) };
     let ticket = Ticket { priority, profile, ..Ticket::new(session.player, Area::Anywhere, Time::NEVER) };
-    let wait = Some(WaitRequest { came: Time::NEVER, priority, is_ready: true });
+    let wait = Some(WaitRequest { came: Time::NEVER, priority, is_ready: true, has_gone: false });
     JoinRequest { session, ticket: issuer().issue(&ticket).into(), asked: Time(0), beside: None, wait }
 }
 
@@ -107,4 +107,16 @@ fn a_renewal_makes_no_performer_of_a_fan_who_stands_ready() {
     let mut rig = Rig::with_second_waiter(&waiter(2, 0, profile(Fan, "old")));
     assert_eq!(rig.wait_behind_first(&waiter(2, 9, profile(Performer, "newer")), 2), Some(1));
     assert_eq!(rig.open_to_waiters(), [profile(Fan, "old"), profile(Fan, "first")]);
+}
+
+#[test]
+fn a_gates_word_of_when_a_player_came_moves_nobody_forward_in_a_venue_that_has_been_running() {
+    let second = waiter(2, 1, profile(Fan, "second"));
+    let mut rig = Rig::with_second_waiter(&second);
+    rig.wait_behind_first(&second, 12);
+    for has_gone in [true, false] {
+        let wait = Some(WaitRequest { came: Time(0), priority: 1, is_ready: true, has_gone });
+        let place = rig.wait_behind_first(&JoinRequest { wait, ..second.clone() }, 1);
+        assert_eq!(place, (!has_gone).then_some(2));
+    }
 }

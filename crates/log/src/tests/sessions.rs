@@ -257,7 +257,7 @@ fn one_who_has_hung_up_at_the_head_of_the_queue_is_given_no_body() {
         for _ in 0..10 {
             let (ticket, wait) = (
                 ticket(&issuer(), session.player).into(),
-                Some(WaitRequest { came, priority: 0, is_ready: true }),
+                Some(WaitRequest { came, priority: 0, is_ready: true, has_gone: false }),
             );
             let joins = vec![JoinRequest { session, ticket, asked: rig.now, beside: None, wait }];
             rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
@@ -618,9 +618,7 @@ fn no_number_of_newer_sessions_makes_the_log_forget_one_that_has_just_ended() {
         Some(SessionEnd::Replaced(first.body, first.epoch))
     );
     assert!(matches!(accepted, Some(Answer::Accepted(_))) && rig.ask(first.body, 1, 0) == accepted);
-    assert!(
-        replies[..100] == [None; 100] && replies[100..128] == [too_often; 28] && replies[128..] == [None; 2]
-    );
+    assert!(replies[..100] == [None; 100] && replies[100..] == [too_often; 30]);
     assert_eq!([99, 100].map(|id| rig.join_again(session(id), &own, rig.now)), [None, too_often]);
 
     rig.run_for(seconds(125));
@@ -628,7 +626,6 @@ fn no_number_of_newer_sessions_makes_the_log_forget_one_that_has_just_ended() {
 }
 
 #[test]
-#[should_panic(expected = "they get no answer")]
 fn a_player_who_comes_too_often_is_told_so_however_often_they_come() {
     let (mut rig, _) = quiet_venue(9);
     let own = ticket(&issuer(), PLAYER);
@@ -646,14 +643,38 @@ fn one_who_knocks_all_through_a_long_overload_gets_in_when_it_ends() {
     let (director, player) = (Address::Director(DirectorId(0)), PlayerId(5));
     let (session, own) = (|id| SessionKey { player, id: SessionId(id) }, ticket(&issuer(), player));
     rig.decree(director, Proposal::Overloaded(true));
-    let mut knocks = 1;
-    while rig.join_again(session(knocks), &own, rig.now) == Some(SessionEnd::TurnedAway(Turnaway::Overloaded))
-    {
-        knocks += 1;
+    let knocks = 500;
+    for knock in 1..knocks {
+        let mut replies = (0..4).filter_map(|_| rig.join_again(session(knock), &own, rig.now));
+        assert_eq!(replies.next(), Some(SessionEnd::TurnedAway(Turnaway::Overloaded)), "at knock {knock}");
     }
     rig.decree(director, Proposal::Overloaded(false));
     assert_eq!(rig.join_again(session(knocks), &own, rig.now), None);
-    assert!(knocks > 60 && rig.witness.history.joined.len() == 2, "{knocks} knocks");
+    assert_eq!(rig.witness.history.joined.len(), 2);
+}
+
+#[test]
+fn one_who_knocks_without_a_pause_is_refused_more_slowly_and_gets_in_as_soon_as_anyone_may() {
+    let player = PlayerId(5);
+    let (mut rig, _) = quiet_venue(9);
+    let (session, own) = (|id| SessionKey { player, id: SessionId(id) }, ticket(&issuer(), player));
+    rig.operate(Action::Doors { closed: true });
+    let (end, mut knocks, mut began) = (rig.now + seconds(60), 0, rig.now);
+    while rig.now < end || began < rig.now {
+        let (session, ticket) = (session(knocks), own.as_str().into());
+        let joins = vec![JoinRequest { session, ticket, asked: rig.now, beside: None, wait: None }];
+        rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
+        rig.run_for(ms(100));
+        assert!(rig.now <= began + ms(1200), "knock {knocks} gets no answer");
+        if let Some(&end) = rig.witness.ends.get(&session) {
+            assert_eq!(end, SessionEnd::TurnedAway(Turnaway::Closed));
+            (knocks, began) = (knocks + 1, rig.now);
+        }
+    }
+    assert!((160..220).contains(&knocks), "the log remembers {knocks} refusals");
+    rig.operate(Action::Doors { closed: false });
+    assert_eq!(rig.join_again(session(knocks), &own, rig.now), None);
+    assert_eq!(rig.witness.history.joined.len(), 2);
 }
 
 fn spectator(id: u64) -> SessionKey {

@@ -10,7 +10,7 @@ use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
 use quayside_cluster::protocol::calls::{Call, CallReply};
 use quayside_cluster::protocol::control::{ClusterState, Plan, Proposal};
 use quayside_cluster::protocol::finality::Checkpoint;
-use quayside_cluster::protocol::ids::{AssignmentId, Epoch, LotId, SessionKey};
+use quayside_cluster::protocol::ids::{AssignmentId, Epoch, LotId, ScheduleId, SessionKey};
 use quayside_cluster::protocol::message::{
     Admitted, ControlUpdate, JoinRequest, PullControl, PullInputs, Receipt, SessionEnd, SessionReply,
     SessionRequest, Submit, Submitted, Whose,
@@ -144,8 +144,15 @@ impl Witness {
     pub fn make(&mut self, body: BodyId, number: InputNumber, tick: Tick) -> Submitted {
         let intent = Intent { heading: self.rng.u8(..), ..self.intent };
         let epoch = self.epochs.get(&body).copied().unwrap_or_default();
-        let first =
-            Submitted { tick, input: Input { body, number, intent }, epoch, objection: None, and_next: 0 };
+        let schedule = self.cluster_state.as_ref().map(|it| ScheduleId::of(it.schedule)).unwrap_or_default();
+        let first = Submitted {
+            tick,
+            input: Input { body, number, intent },
+            epoch,
+            objection: None,
+            and_next: 0,
+            schedule,
+        };
         self.sendings.entry((body, number)).or_insert(Sending { first, answer: None, last_answer: None });
         first
     }

@@ -46,6 +46,10 @@ impl Queue {
         }
     }
 
+    pub fn first_entries(&self) -> Vec<Tick> {
+        BTreeMap::from_iter(self.entered.iter().rev().map(|it| (it.0, it.2))).into_values().collect()
+    }
+
     /// Returns how many got in after a wait. `last_joins` are the log's, as a show may end with a welcome on its way.
     pub fn verdict(&self, is_in_order: bool, last_joins: &BTreeMap<PlayerId, Tick>) -> Result<u64, Breach> {
         let waiting = self.outside.iter().map(|(&player, &visit)| {

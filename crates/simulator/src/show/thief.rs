@@ -24,7 +24,14 @@ impl Show {
     pub(super) fn book_flood(&mut self) {
         let SlowLog { ref during, flood, .. } = self.script.slow_log;
         let input = Input { body: BodyId(1), number: InputNumber(0), intent: Intent::default() };
-        let junk = Submitted { tick: Tick(u64::MAX), input, epoch: Epoch(0), objection: None, and_next: 0 };
+        let junk = Submitted {
+            tick: Tick(u64::MAX),
+            input,
+            epoch: Epoch(0),
+            objection: None,
+            and_next: 0,
+            schedule: Default::default(),
+        };
         let inputs = vec![junk; flood * FLOOD_EVERY.as_millis() as usize / 1000];
         let times = (0..).map(|nth| during.start + FLOOD_EVERY * nth);
         for at in times.take_while(|&at| at < during.end && flood > 0) {

@@ -76,6 +76,11 @@ fn an_answer_is_remembered_through_a_change_and_a_stewards_calls() {
 }
 
 #[test]
+fn a_drain_that_outlasts_a_calm_show_loses_no_input() {
+    keep_their_promises([2014810].into_iter().map(Script::mixed));
+}
+
+#[test]
 #[should_panic(expected = "is not playing again")]
 fn the_doors_open_again_though_there_are_as_many_lots_as_nodes() {
     keep_their_promises([2011217].into_iter().map(Script::mixed));

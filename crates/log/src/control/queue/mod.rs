@@ -33,6 +33,8 @@ const GRACE: Duration = Duration::from_secs(6);
 const READY_WITHIN: Duration = Duration::from_secs(15);
 /// How long one who is missed keeps their turn, and the longest that anyone is told to stay away.
 const KEPT_FOR: Duration = Duration::from_secs(300);
+/// Half of the second within which no order is promised. A place is not logged anew for less.
+const SAME_TURN_WITHIN: Duration = Duration::from_millis(500);
 /// Directors tell the leader of the room several times in this long.
 const ROOM_KNOWN_AFTER: Duration = Duration::from_millis(200);
 /// The queue's pace is an average over about this long.
@@ -271,6 +273,11 @@ impl Queue {
             // The joiner is kept, or a repeated hello from their last gate would put the old priority back.
             return Verdict::Behind(list.ahead_of(turn));
         }
+        if let Some(entry) = entry.filter(|&it| self.is_earlier(joiner.came, it)) {
+            let latest = self.changes.entry(player).or_insert(Some(entry));
+            latest.iter_mut().for_each(|it| it.came = came);
+            return Verdict::Behind(list.ahead_of(turn));
+        }
         let ahead = list.ahead_of(turn);
         let is_their_turn = self.barrier.is_none_or(|barrier| turn < barrier)
             && self.credit >= 1.0
@@ -281,6 +288,16 @@ impl Queue {
             false if is_their_turn || (ahead == 0 && self.credit >= 1.0) => Verdict::MayEnter,
             _ => Verdict::Behind(ahead),
         }
+    }
+
+    /// Whether a hello that `came` then is earlier than the one for which they have their place. Gates tell in any order.
+    pub fn is_earlier(&self, came: Time, entry: QueueEntry) -> bool {
+        self.lead.is_some_and(|lead| came + lead + SAME_TURN_WITHIN < entry.came)
+    }
+
+    /// Until then it cannot tell which of two hellos is the earlier.
+    pub fn has_begun(&self) -> bool {
+        self.lead.is_some()
     }
 
     /// The log takes their place away with the join.

@@ -437,6 +437,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [`venue import`](bug-an-import-over-its-scene.md) wrote over the scene
 - [Slips in typed files](bug-slips-in-typed-files.md) and arguments went untold
 - [U26](bug-u26-a-lease-outlasts-a-suspend.md): a gate's lease on bans and keys outlasted a suspend
+- [A paced queue](bug-a-paced-queue-passed-for-overload.md) passed for overload
 - [U46](bug-u46-refusals-shut-a-player-out.md): a player who had been refused too often got no answer, and stayed shut out
 - [A timely input](bug-a-drain-that-was-a-kill.md) was refused in a calm simulated show
 - [U50 to U53](bug-u50-u53-what-check-waived.md): `check` waived more than the promises do

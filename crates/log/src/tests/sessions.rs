@@ -905,3 +905,14 @@ fn a_performers_new_session_gives_each_cue_once_though_its_keys_are_lower() {
         "not every cue was given once"
     );
 }
+
+#[test]
+fn one_whom_only_the_operators_rate_keeps_out_is_not_told_of_an_overload() {
+    let (mut rig, _) = quiet_venue(99);
+    rig.operate(Action::QueueRate(Some(1)));
+    rig.witness.players.extend((1..10).map(|player| (PlayerId(player), Player::Joining)));
+    rig.run_for(seconds(4));
+    let outside = Vec::from_iter(rig.witness.players.values().filter(|it| !matches!(it, Player::In(_))));
+    let is_full = |it: &&Player| **it == Player::TurnedAway(Turnaway::Full);
+    assert!(outside.len() >= 4 && outside.iter().all(is_full), "{outside:?}");
+}

@@ -42,6 +42,10 @@ impl Queue {
             Told::Joined(welcome) => {
                 self.entered.extend(self.outside.remove(&player).map(|it| (player, it, welcome.since, now)))
             }
+            // Only a session with a body is removed, so they have had their turn, even if no welcome reached them.
+            Told::Ended { reason: quayside_wire::Reason::Removed, .. } => {
+                _ = self.outside.entry(player).and_modify(|it| it.told = None)
+            }
             _ => {}
         }
     }

@@ -42,8 +42,16 @@ impl Queue {
             Told::Joined(welcome) => {
                 self.entered.extend(self.outside.remove(&player).map(|it| (player, it, welcome.since, now)))
             }
+            // Only a session with a body is removed, so they have had their turn, even if no welcome reached them.
+            Told::Ended { reason: quayside_wire::Reason::Removed, .. } => {
+                _ = self.outside.entry(player).and_modify(|it| it.told = None)
+            }
             _ => {}
         }
+    }
+
+    pub fn first_entries(&self) -> Vec<Tick> {
+        BTreeMap::from_iter(self.entered.iter().rev().map(|it| (it.0, it.2))).into_values().collect()
     }
 
     /// Returns how many got in after a wait. `last_joins` are the log's, as a show may end with a welcome on its way.

@@ -183,17 +183,17 @@ impl Health {
     }
 
     /// Has others take over from a strained owner. If the node was slow, that ends the overload. If the lot is heavy,
-    /// its next owner is strained too, and keeps it. If every fit node owns a lot already, it would only strain another.
-    /// An owner that is known to be slow loses its lots however lately they were tried.
+    /// its next owner is strained too, and keeps it. Unless each of its lots can go to a fit node that owns none, it would
+    /// only strain another. An owner that is known to be slow loses its lots however lately they were tried.
     pub fn try_another(&mut self, now: Time, id: NodeId, is_slow: bool, assignment: &Assignment) {
         let owns = |node| assignment.by_lot.iter().any(|assigned| assigned.owner == node);
-        let is_of_no_use = |(node, candidate): (NodeId, Candidate)| !candidate.fit || owns(node);
-        if self.starved || !is_slow && self.candidates(now).into_iter().all(is_of_no_use) {
+        let owned = || assignment.lots().filter(|(_, assigned)| assigned.owner == id).map(|(lot, _)| lot);
+        let free = self.candidates(now).iter().filter(|&(&node, it)| it.fit && !owns(node)).count();
+        if self.starved || !is_slow && free < owned().count() {
             return;
         }
-        let owned = assignment.lots().filter(|(_, assigned)| assigned.owner == id).map(|(lot, _)| lot);
         let untried =
-            Vec::from_iter(owned.filter(|lot| self.next_try.get(lot).is_none_or(|&next| now >= next)));
+            Vec::from_iter(owned().filter(|lot| self.next_try.get(lot).is_none_or(|&next| now >= next)));
         if let Some(node) = self.nodes.get_mut(&id).filter(|_| is_slow || !untried.is_empty()) {
             node.quarantine(now);
             self.avoided_until.extend(is_slow.then_some((node.machine, now + AVOIDED_FOR)));
@@ -297,7 +297,26 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
+    use quayside_cluster::protocol::assignment::LotAssignment;
+
     use super::*;
+
+    #[test]
+    fn an_owner_that_two_lots_strain_does_not_lose_both_unless_two_nodes_are_free() {
+        let loses_both = |nodes: u16| {
+            let (now, nodes) = (Time(1 << 40), (0..nodes).map(|id| (NodeId(id), Node::default())).collect());
+            let by_lot = [0, 0, 1].map(|id| LotAssignment { owner: NodeId(id), understudies: Vec::new() });
+            let mut health = Health { nodes, ..Health::default() };
+            health.try_another(
+                now,
+                NodeId(0),
+                false,
+                &Assignment { by_lot: by_lot.into(), ..Assignment::default() },
+            );
+            !health.candidates(now)[&NodeId(0)].fit
+        };
+        assert_eq!([2, 3, 4].map(loses_both), [false, false, true]);
+    }
 
     #[test]
     fn in_overload_a_node_that_seems_well_again_is_not_left_long_in_quarantine() {

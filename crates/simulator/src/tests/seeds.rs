@@ -76,9 +76,8 @@ fn an_answer_is_remembered_through_a_change_and_a_stewards_calls() {
 }
 
 #[test]
-#[should_panic(expected = "is not playing again")]
 fn the_doors_open_again_though_there_are_as_many_lots_as_nodes() {
-    keep_their_promises([2011217].into_iter().map(Script::mixed));
+    keep_their_promises([2011217, 2012567, 2012945].into_iter().map(Script::mixed));
 }
 
 #[test]

@@ -33,6 +33,8 @@ const FAILED_FRAMES: u32 = 2;
 const FRAMES_TO_TELL: u32 = 8;
 /// So far into a period every node has told of its frames.
 const ALL_HEARD_AFTER: Duration = NODE_HEARTBEAT_EVERY.saturating_mul(2);
+/// After an overload in which sim nodes had too much to do, the crowd is shared out evenly for this long.
+const SHARED_OUT_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Overload {
@@ -57,6 +59,7 @@ pub struct Overload {
     overloaded: bool,
     /// How many periods in a row have disagreed with `overloaded`.
     against: u32,
+    shared_out_until: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -120,6 +123,14 @@ impl Overload {
     pub fn hear_timely(&mut self, director: DirectorId, ticks: u32) {
         let timely = self.timely_at.entry(director).or_default();
         *timely = timely.saturating_add(ticks);
+    }
+
+    /// Whether even lots matter more than whole islands, because sim nodes have lately had a part in an overload.
+    pub fn wants_even_lots(&mut self, now: Time, are_nodes_nearly_full: bool) -> bool {
+        if self.overloaded && (are_nodes_nearly_full || !self.strained_for.is_empty()) {
+            self.shared_out_until = now + SHARED_OUT_FOR;
+        }
+        now < self.shared_out_until
     }
 
     pub fn take_suspects(&mut self) -> Vec<(NodeId, bool)> {
@@ -198,6 +209,20 @@ mod tests {
             overload.announced(now, tick, FINAL_WITHIN);
             overload.judge(now, &Assignment::default())
         })
+    }
+
+    #[test]
+    fn lots_are_even_for_a_minute_after_an_overload_but_only_if_the_nodes_had_a_part_in_it() {
+        let (mut overload, now) = (Overload::default(), Time(1 << 40));
+        assert!(!overload.wants_even_lots(now, true));
+        overload.declare();
+        assert!(!overload.wants_even_lots(now, false));
+        overload.strained_for.insert(LotId(0), 1);
+        assert!(overload.wants_even_lots(now, false));
+        overload.strained_for.clear();
+        let end = now + SHARED_OUT_FOR;
+        assert_eq!([end - TICK, end].map(|at| overload.wants_even_lots(at, false)), [true, false]);
+        assert!(overload.wants_even_lots(end, true));
     }
 
     #[test]

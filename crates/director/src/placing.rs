@@ -22,6 +22,8 @@ const REASSIGN_EVERY: Duration = Duration::from_millis(25);
 #[derive(Default)]
 pub struct Placing {
     pub sizing: Sizing,
+    /// As in a [`PlanInput`].
+    pub is_strained: bool,
     surveys: BTreeMap<Tick, BTreeMap<LotId, Survey>>,
     planning: bool,
     /// How many lots the crowd is spread over, once that has been decided.
@@ -90,7 +92,7 @@ impl Placing {
         let surveys = self.surveys.remove(&tick)?.into_values().collect();
         self.surveys = self.surveys.split_off(&tick);
         let tick_events = (1..).map_while(|later| control.tick_events(tick + later).cloned()).collect();
-        Some(PlanInput { surveys, tick_events, lots, sizing: self.sizing })
+        Some(PlanInput { surveys, tick_events, lots, sizing: self.sizing, is_strained: self.is_strained })
     }
 
     pub fn planned(&mut self, plan: Plan, leads: bool, control: &ControlClient, out: &mut Outbox<PlanInput>) {

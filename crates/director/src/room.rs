@@ -211,6 +211,12 @@ impl Room {
         self.lanes_percent(now) as f32 > FULL_PERCENT
     }
 
+    /// Whether sim nodes leave little room for newcomers, by their final lanes or their provisional ones.
+    pub fn are_nodes_nearly_full(&self) -> bool {
+        let [.., final_lanes, provisional_lanes] = self.loads;
+        final_lanes.max(provisional_lanes) > STILL_FULL
+    }
+
     /// Newcomers begin to act up to half a second after they are counted, so a shard's typical reading is of a smaller crowd.
     fn shards_percent(&self, now: Time) -> u32 {
         median_of_the_worst::<ShardId>(self.turns.iter().filter_map(|(part, turns)| match part {

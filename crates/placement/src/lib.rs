@@ -18,6 +18,7 @@ mod survey;
 mod swallowed;
 #[cfg(test)]
 mod tests;
+mod throngs;
 
 pub use planner::{PlanInput, Planner};
 pub use sizing::Sizing;

@@ -8,10 +8,11 @@ use quayside_cluster::protocol::message::Survey;
 use quayside_cluster::protocol::tick_events::{Handoff, TickEvents};
 use quayside_world::{Bounds, Cutter, Headcount, PlacementUnit};
 
-use super::Sizing;
 use super::census::Census;
-use super::placement_units::PlacementUnits;
+use super::placement_units::{PlacementUnits, islands_that_fit};
 use super::swallowed::LatelyWhole;
+use super::throngs::Throngs;
+use super::{Sizing, approaching};
 use crate::overstay::Overstay;
 
 /// All the ground that any venue can have.
@@ -34,6 +35,8 @@ pub struct PlanInput {
     /// How many lots to spread the crowd over. Any lot beyond them is emptied.
     pub lots: usize,
     pub sizing: Sizing,
+    /// A lot has lately been too much for its nodes, so none is given more than its islands need.
+    pub is_strained: bool,
 }
 
 /// Turns surveys into handoffs. It remembers its cuts and islands only so as to move few bodies, so a new one can take over at
@@ -42,6 +45,7 @@ pub struct PlanInput {
 pub struct Planner {
     cutter: Cutter,
     lately_whole: LatelyWhole,
+    throngs: Throngs,
     overstay: Overstay,
 }
 
@@ -54,13 +58,17 @@ impl Planner {
             .iter()
             .flat_map(|tick_events| &tick_events.handoffs)
             .for_each(|handoff| census.hand_off(handoff));
-        let budget = plan_input.sizing.budget(census.people.len(), plan_input.lots);
-        let mut placement_units = PlacementUnits::of(&mut census, budget, &mut self.lately_whole);
+        let mut placement_units = self.placement_units(&mut census, &plan_input);
         let before = placement_units.list.clone();
         self.cutter.cut(&mut placement_units.list, plan_input.lots);
+        let share = (census.people.len() / plan_input.lots.max(1)) as u32;
+        self.leave_the_heavy_in_place(&mut placement_units.list, &before, plan_input.lots, share);
         let most = MOST_MOVED.max(census.people.len() / MOVED_ONE_IN);
         put_off_moves(&mut placement_units.list, &before, plan_input.lots, most);
-        let landings = self.cutter.cells(EVERYWHERE).into_iter().map(|(lot, cell)| (LotId(lot), cell));
+        // What is heavy overhangs its cell. Of the landings that hold a place, the first counts.
+        let heavy = placement_units.list.iter().filter(|it| before[it.label as usize].weight > share);
+        let overhangs = heavy.map(|it| (it.piece, placement_units.bounds[it.label as usize]));
+        let landings = overhangs.chain(self.cutter.cells(EVERYWHERE)).map(|(lot, area)| (LotId(lot), area));
         let places = census.people.iter().map(|person| person.place);
         let headcount = plan_input.surveys.first().map(|survey| Headcount::of(survey.tick, places));
         Plan {
@@ -69,6 +77,54 @@ impl Planner {
             landings: landings.collect(),
             headcount,
             stragglers: self.overstay.find(&plan_input.surveys),
+        }
+    }
+
+    fn placement_units(&mut self, census: &mut Census, plan_input: &PlanInput) -> PlacementUnits {
+        let (sizing, bodies) = (plan_input.sizing, census.people.len());
+        let budget = sizing.budget(bodies, plan_input.lots) as u32;
+        let mut kept = islands_that_fit(census, budget);
+        self.lately_whole.keep_together(census, budget, &mut kept);
+        if !plan_input.is_strained {
+            let most = sizing.largest_throng(bodies, plan_input.lots) as u32;
+            self.throngs.keep_together(census, budget, most, &mut kept);
+        }
+        PlacementUnits::of(census, approaching::gather(&census.people, kept, budget * 3 / 2))
+    }
+
+    /// To the cutter nothing weighs more than a share, so it would as soon move a throng as those around it. Where it has, the
+    /// two lots trade their ground, if that moves fewer bodies.
+    fn leave_the_heavy_in_place(
+        &mut self,
+        after: &mut [PlacementUnit],
+        before: &[PlacementUnit],
+        lots: usize,
+        share: u32,
+    ) {
+        for nth in 0..after.len() {
+            let was = before[after[nth].label as usize];
+            let [old, new] = [was.piece, after[nth].piece];
+            if old == new || usize::from(old) >= lots || was.weight <= share {
+                continue;
+            }
+            let traded = |piece| {
+                if piece == old {
+                    new
+                } else if piece == new {
+                    old
+                } else {
+                    piece
+                }
+            };
+            let gain = |it: &PlacementUnit| {
+                let was = before[it.label as usize];
+                i64::from(was.weight)
+                    * (i64::from(traded(it.piece) == was.piece) - i64::from(it.piece == was.piece))
+            };
+            if after.iter().map(gain).sum::<i64>() > 0 {
+                after.iter_mut().for_each(|it| it.piece = traded(it.piece));
+                self.cutter.renumber(traded);
+            }
         }
     }
 }

@@ -37,6 +37,12 @@ impl Sizing {
         (bodies / self.lots_for(3 * bodies, nodes)).max(LEAST_BUDGET.min(self.usual_lot))
     }
 
+    /// The largest [throng](super::throngs) that one node is given. By default that is a usual lot and a half, which a full house's
+    /// islands may come to with those who approach them.
+    pub(crate) fn largest_throng(self, bodies: usize, nodes: usize) -> usize {
+        (self.budget(bodies, nodes) * 3 / 2).max(3 * LEAST_BUDGET.min(self.usual_lot))
+    }
+
     /// The crowd is counted in thirds of a body.
     fn lots_for(self, thirds: usize, nodes: usize) -> usize {
         let (usual, few) = (3 * self.usual_lot, (FEW_HOLD / self.usual_lot).min(FEW_LOTS));

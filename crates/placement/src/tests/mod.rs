@@ -5,7 +5,7 @@ mod trial;
 
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::{Contact, Sighting, Survey};
-use quayside_world::scenes::{Scene, quantile};
+use quayside_world::scenes::{Role, Scene, quantile};
 use quayside_world::{BodyId, Place};
 use trial::{Figures, Trial};
 
@@ -124,7 +124,6 @@ fn a_pit_whose_size_flickers_about_the_budget_is_whole_whenever_it_fits() {
 
 /// An island that has lasted a second has strangers in it, whom no plan can have foreseen.
 #[test]
-#[should_panic(expected = "islands were split by those who had just touched them")]
 fn all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd() {
     let wholeness = played("brink", 36).wholeness;
     assert!(wholeness.by_contact.share() >= Some(0.95), "{wholeness:?}");
@@ -132,9 +131,44 @@ fn all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd() {
     assert!(whole >= Some(0.95), "islands were split by those who had just touched them: {whole:?}");
 }
 
-/// What is left of bug 94. The guard is waived for the 2 s that a fault may take, and no longer.
+/// An open bug: see `journal/bugs/bug-islands-in-a-thick-crowd.md`.
 #[test]
-#[should_panic(expected = "islands were left split")]
+#[should_panic(expected = "islands were split by those who had just touched them")]
+fn so_it_is_in_a_thick_crowd_that_no_node_could_step() {
+    let wholeness = played("idle", 10).wholeness;
+    assert!(wholeness.by_contact.share() >= Some(0.95), "{wholeness:?}");
+    let whole = wholeness.by_heir.share();
+    assert!(whole >= Some(0.95), "islands were split by those who had just touched them: {whole:?}");
+}
+
+#[test]
+fn a_throng_stays_in_its_lot_and_whoever_lands_in_it_is_given_to_that_lot() {
+    let (mut trial, mut cues) = opened_with(Sizing::default(), "gig");
+    let figures = trial.run(20, &mut cues);
+    assert!(figures.wholeness.by_heir.share() >= Some(0.95), "{:?}", figures.wholeness);
+    assert!(figures.most_handoffs < 1_000, "{} handoffs in a tick", figures.most_handoffs);
+
+    let (mut trial, mut cues) = opened_with(Sizing::default(), "gig");
+    trial.run(6, &mut cues);
+    let figures = trial.run(4, |scene| {
+        cues(scene);
+        let [east, north] = [scene.tick.0 % 13, scene.tick.0 % 7].map(|metres| metres as f64);
+        scene.join(Place::from_metres(94.0 + east, 11.0 + north), Role::default());
+    });
+    assert!(figures.wholeness.by_heir.share() >= Some(0.95), "with newcomers: {:?}", figures.wholeness);
+}
+
+#[test]
+fn a_throng_that_is_too_much_for_its_node_is_shared_out() {
+    let (mut trial, mut cues) = opened_with(Sizing::default(), "gig");
+    assert!(quantile(trial.run(1, &mut cues).imbalances, 0.5) > 3.5);
+    trial.is_strained = true;
+    trial.run(1, &mut cues);
+    assert!(quantile(trial.run(1, cues).imbalances, 0.5) < 3.0);
+}
+
+/// The guard is waived for the 2 s that a fault may take, and no longer.
+#[test]
 fn islands_are_whole_as_soon_as_a_fault_is_over() {
     let (mut trial, mut cues) = opened("gig");
     let whole = trial.run(5, &mut cues).wholeness.by_contact.share();

@@ -24,6 +24,7 @@ pub struct Trial {
     pub planner: Planner,
     /// No plan is made, as while the log or the directors recover.
     pub is_held_up: bool,
+    pub is_strained: bool,
     /// By body, as in the scene. Newcomers go by the landings.
     pub lots: Vec<LotId>,
     pub figures: Figures,
@@ -64,6 +65,7 @@ impl Trial {
             sizing: Sizing::default(),
             planner: Planner::default(),
             is_held_up: false,
+            is_strained: false,
             lots: Vec::new(),
             figures: Figures::default(),
             lot_count: 1,
@@ -156,6 +158,7 @@ impl Trial {
             tick_events: self.tick_events.iter().cloned().collect(),
             lots: self.lot_count,
             sizing: self.sizing,
+            is_strained: self.is_strained,
         };
         let started = Instant::now();
         let plan = self.planner.plan(plan_input);

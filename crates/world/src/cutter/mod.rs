@@ -58,6 +58,12 @@ impl Cutter {
         self.tree = Some(tree);
     }
 
+    /// Gives each piece's ground to the one that `new` names for it. No two may be given the same.
+    pub fn renumber(&mut self, new: impl Fn(u16) -> u16) {
+        let pieces = self.tree.iter_mut().flat_map(Tree::leaves_mut).flatten();
+        pieces.for_each(|piece| *piece = new(*piece));
+    }
+
     /// Where in `ground` each piece is, give or take what overhangs its cuts. By piece.
     pub fn cells(&self, ground: Bounds) -> Vec<(u16, Bounds)> {
         let mut cells = Vec::new();

@@ -98,7 +98,7 @@ impl Tree {
         }
     }
 
-    fn leaves_mut(&mut self) -> Vec<&mut Vec<u16>> {
+    pub fn leaves_mut(&mut self) -> Vec<&mut Vec<u16>> {
         match self {
             Tree::Uncut(pieces) => vec![pieces],
             Tree::Fork(_, sides) => sides.iter_mut().flat_map(Tree::leaves_mut).collect(),

@@ -1,0 +1,84 @@
+//! Keeps cuts out of a thick crowd in which islands form, if one node can step all of it.
+//!
+//! A large island there gains strangers in nearly every tick, often with their own islands, and a plan takes nine ticks.
+//! So wherever a cut runs, an island is soon across it. See `journal/bugs/bug-islands-in-a-thick-crowd.md`.
+
+use quayside_world::{BodyId, Groups, TICKS_PER_SECOND, Tick, units};
+use rustc_hash::FxHashMap;
+
+use super::census::Census;
+
+const SQUARE: i32 = units(2.0);
+/// A square is thick if it and the eight around it hold so many, which is 2.5 to the square metre.
+const THICK: u32 = 90;
+/// Smaller islands are kept whole by [those who approach them](super::approaching).
+const LARGE_ISLAND: u32 = 20;
+const REMEMBERED_TICKS: u64 = 2 * TICKS_PER_SECOND;
+
+/// A *throng* is everyone on a connected stretch of thick squares and on those around them, with their islands.
+#[derive(Debug, Default)]
+pub struct Throngs {
+    /// When each body was last in a large island that fitted a node.
+    in_large_island: FxHashMap<BodyId, Tick>,
+}
+
+#[derive(Default)]
+struct Square {
+    at: [i32; 2],
+    bodies: u32,
+    /// One of them.
+    first: u32,
+    has_large_island: bool,
+}
+
+impl Throngs {
+    /// `kept` groups the islands that are kept whole. Joins each throng that has a large one, unless that makes a group of
+    /// more than `most`.
+    pub fn keep_together(&mut self, census: &mut Census, budget: u32, most: u32, kept: &mut Groups) {
+        self.note_large_islands(census, budget);
+        if self.in_large_island.is_empty() {
+            return;
+        }
+        let (mut throngs, mut squares, mut by_place) = (kept.clone(), Vec::new(), FxHashMap::default());
+        for (index, person) in (0..).zip(&census.people) {
+            let at = [person.place.x, person.place.y].map(|along| along.div_euclid(SQUARE));
+            let nth = *by_place.entry(at).or_insert_with(|| {
+                squares.push(Square { at, first: index, ..Square::default() });
+                squares.len() - 1
+            });
+            let square = &mut squares[nth];
+            square.bodies += 1;
+            square.has_large_island |= self.in_large_island.contains_key(&person.body);
+            throngs.join(square.first, index);
+        }
+        for square @ &Square { at: [x, y], .. } in &squares {
+            let around: [_; 9] =
+                std::array::from_fn(|nth| by_place.get(&[x + nth as i32 % 3 - 1, y + nth as i32 / 3 - 1]));
+            let around = around.into_iter().flatten().map(|&nth| &squares[nth]);
+            if around.clone().map(|it| it.bodies).sum::<u32>() >= THICK {
+                around.for_each(|other| throngs.join(square.first, other.first));
+            }
+        }
+
+        let mut is_kept = vec![false; census.people.len()];
+        for square in squares.iter().filter(|square| square.has_large_island) {
+            is_kept[throngs.root(square.first) as usize] = throngs.size(square.first) <= most;
+        }
+        for index in 0..census.people.len() as u32 {
+            let root = throngs.root(index);
+            if is_kept[root as usize] {
+                kept.join(root, index);
+            }
+        }
+    }
+
+    fn note_large_islands(&mut self, census: &mut Census, budget: u32) {
+        let now = census.tick;
+        self.in_large_island.retain(|_, &mut tick| tick <= now && now.since(tick) <= REMEMBERED_TICKS);
+        for (index, person) in (0..).zip(&census.people) {
+            if (LARGE_ISLAND..=budget).contains(&census.islands.size(index)) {
+                self.in_large_island.insert(person.body, now);
+            }
+        }
+    }
+}

@@ -365,7 +365,8 @@ impl Director {
             self.overload.hear_strain();
         }
         let overloaded = self.overload.judge(now, &cluster_state.assignment);
-        self.placing.is_strained = self.overload.wants_even_lots(now, self.room.are_nodes_nearly_full());
+        self.placing.is_strained =
+            self.overload.wants_even_lots(now, self.room.has_a_heavy_lot(now), self.room.is_full());
         for (node, is_slow) in self.overload.take_suspects() {
             self.health.try_another(now, node, is_slow, &cluster_state.assignment);
         }

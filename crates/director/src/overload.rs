@@ -125,9 +125,11 @@ impl Overload {
         *timely = timely.saturating_add(ticks);
     }
 
-    /// Whether even lots matter more than whole islands, because sim nodes have lately had a part in an overload.
-    pub fn wants_even_lots(&mut self, now: Time, are_nodes_nearly_full: bool) -> bool {
-        if self.overloaded && (are_nodes_nearly_full || !self.strained_for.is_empty()) {
+    /// Whether even lots matter more than whole islands, because the doors have lately been closed while a lot was too heavy. If the
+    /// venue is not full, that takes a lasting strain, as a node that catches up after a fault has too much to do too.
+    pub fn wants_even_lots(&mut self, now: Time, has_a_heavy_lot: bool, is_full: bool) -> bool {
+        let has_lasted = self.strained_for.values().any(|&periods| periods > TO_CLOSE);
+        if self.overloaded && has_a_heavy_lot && (is_full || has_lasted) {
             self.shared_out_until = now + SHARED_OUT_FOR;
         }
         now < self.shared_out_until
@@ -212,17 +214,18 @@ mod tests {
     }
 
     #[test]
-    fn lots_are_even_for_a_minute_after_an_overload_but_only_if_the_nodes_had_a_part_in_it() {
+    fn lots_are_even_for_a_minute_after_an_overload_but_only_if_one_was_too_heavy() {
         let (mut overload, now) = (Overload::default(), Time(1 << 40));
-        assert!(!overload.wants_even_lots(now, true));
+        assert!(!overload.wants_even_lots(now, true, true));
         overload.declare();
-        assert!(!overload.wants_even_lots(now, false));
         overload.strained_for.insert(LotId(0), 1);
-        assert!(overload.wants_even_lots(now, false));
+        assert!(!overload.wants_even_lots(now, true, false), "a crash strains a lot for as long");
+        overload.strained_for.insert(LotId(0), TO_CLOSE + 1);
+        assert_eq!([false, true].map(|heavy| overload.wants_even_lots(now, heavy, false)), [false, true]);
         overload.strained_for.clear();
         let end = now + SHARED_OUT_FOR;
-        assert_eq!([end - TICK, end].map(|at| overload.wants_even_lots(at, false)), [true, false]);
-        assert!(overload.wants_even_lots(end, true));
+        assert_eq!([end - TICK, end].map(|at| overload.wants_even_lots(at, false, false)), [true, false]);
+        assert!(overload.wants_even_lots(end, true, true));
     }
 
     #[test]

@@ -38,6 +38,8 @@ const NEARLY_FULL: f32 = 0.9;
 /// A venue that is full stays so down to this load. Those who wait cost more than those who are turned away, so it falls a
 /// little when the doors close.
 const STILL_FULL: f32 = 0.8;
+/// A node uses at least this much of a processor if its passes compute for all of their budget, even while it thins its frames.
+const HEAVY_PERCENT: u16 = 40;
 /// Below this one it has room even for a wave of those who come back.
 const HALF_EMPTY: f32 = 0.5;
 /// Those who were turned away come back, and for this long the doors close again as soon as the places are taken. If they all waited
@@ -211,10 +213,14 @@ impl Room {
         self.lanes_percent(now) as f32 > FULL_PERCENT
     }
 
-    /// Whether sim nodes leave little room for newcomers, by their final lanes or their provisional ones.
-    pub fn are_nodes_nearly_full(&self) -> bool {
-        let [.., final_lanes, provisional_lanes] = self.loads;
-        final_lanes.max(provisional_lanes) > STILL_FULL
+    /// Whether some node's frames leave little room, though it has much of a processor. If it has little, to share out its
+    /// work would only add halos to a computer that has no time for them.
+    pub fn has_a_heavy_lot(&self, now: Time) -> bool {
+        self.nodes.values().any(|&Node { frame, running_percent: (percent, told), .. }| {
+            frame.div_duration_f32(FULL_FRAME) > STILL_FULL
+                && now.since(told) <= WINDOW
+                && percent >= HEAVY_PERCENT
+        })
     }
 
     /// Newcomers begin to act up to half a second after they are counted, so a shard's typical reading is of a smaller crowd.

@@ -113,7 +113,7 @@ The hunt went on to 20,040 fresh seeds. 16,570 were mixed ones on b4fa386e, and 
 | Seeds | Whose | Cause | State |
 |---|---|---|---|
 | 2005706, 2011901, 2013017, and probably 2015139 | The oracle's | A body that is leaving at a switch is left out of the opening, and no tick says so | Mended |
-| 2011217, 2012567, and probably 2012945 | The director's | With as many lots as nodes, `Health::try_another` relieves a node that owns two, and another then gets two. Overload never ends | Open. Both seeds pass if it acts only when as many fit nodes own nothing as that one has lots, or that one is slow. The overload tests have not been run on that |
+| 2011217, 2012567, and probably 2012945 | The director's | With as many lots as nodes, `Health::try_another` relieves a node that owns two, and another then gets two. Overload never ends | [Mended](bugs/bug-as-many-lots-as-nodes.md) |
 | 2007874, and probably 2020445 | The log's | A body that is banned at a switch, before any input of its own, is closed with no account. So it looks long forgotten | [Mended](bugs/bug-a-ban-as-a-switch-begins.md) |
 | 2006124 | The lanes' | With 5% loss they catch up at 66 ticks a second, so 600 take 17 s | Open |
 | 2019495 | The simulator's | A fault strikes a part that the show does not have, probably since a change | Open |

@@ -56,6 +56,6 @@ Players were shown 99.85% of their true final nearest.
 
 ## Left
 
-Headcounts for landing have no height, as surveys carry only places. That errs toward too little room, and never toward a pile.
+Headcounts for landing at first [had no height](bugs/bug-two-floors-counted-as-one.md).
 
 A gate at first asked the venue that it knew of, so two gates could choose different nearest for the few ticks around the building of a first deck. Each announcement now says, in one byte, whether its tick has ceilings.

@@ -26,7 +26,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `or_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
 | On three cores the doors let in a little too many | | **None.** It takes real cores: `twice-the-load.toml` |
 | The doors close after a fault | | **None** |
-| The doors stay shut, with as many lots as nodes | `simulator` | `the_doors_open_again_though_there_are_as_many_lots_as_nodes` |
 | Catching up is slow on a lossy network | `simulator` | `everyone_plays_again_soon_after_a_long_stall_on_a_lossy_network` |
 | A sudden flood of inputs | `simulator` | `nor_does_one_of_twenty_times` |
 | The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds`, `so_it_does_while_the_venue_waits_for_a_checkpoint` |
@@ -50,12 +49,8 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A gate whose threads lose half their time; thousands who join a full house | | **None.** Both take a full house: `cargo bench -p quayside-gate --bench whole_crowd` has the second |
 | A gate that misses a tick | `gate` | `one_tick_that_a_gate_never_gets_spoils_no_frame` |
 | A thin line is late at times | `gate` | `on_a_line_of_110_kbit_provisional_state_is_as_fresh_as_its_guard_asks` |
-| Landings count both floors as one | `world` | `an_empty_deck_has_room_though_the_floor_under_it_is_packed` |
-| A thin floor does not stop arms | `world` | `a_crowd_that_jumps_under_a_thin_deck_is_not_felt_on_it` |
-| Built on, up to a ceiling | `world` | `whoever_is_built_on_from_wall_to_wall_and_up_to_the_ceiling_gets_out` |
 | Overlap along cuts | | **None.** It was seen once |
-| Islands are split after several faults | `placement` | `islands_are_whole_as_soon_as_a_fault_is_over` |
-| A thick crowd's islands have newcomers on other nodes | `placement` | `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd` |
+| A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `so_it_is_in_a_thick_crowd_that_no_node_could_step` |
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
 | A machine that dies just after a switch's vote | `log` | The same wait as in `after_a_power_cut_the_venue_goes_on_though_one_machine_does_not_boot`. **None** with a switch |
 | A ticket's seats, and a stolen gate key | | **None** |
@@ -441,6 +436,9 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Slips in typed files](bug-slips-in-typed-files.md) and arguments went untold
 - [U26](bug-u26-a-lease-outlasts-a-suspend.md): a gate's lease on bans and keys outlasted a suspend
 - [U50 to U53](bug-u50-u53-what-check-waived.md): `check` waived more than the promises do
+- [Islands](bug-islands-in-a-thick-crowd.md): in a thick crowd they had newcomers on other nodes (partly open)
+- [As many lots as nodes](bug-as-many-lots-as-nodes.md): the doors stayed shut after a fault
+- [Two floors](bug-two-floors-counted-as-one.md): landings and arms took them for one, and a ceiling kept a body in a block
 - [W1 and W2](bug-w1-w2-changes-that-failed-now-and-then.md): two stories of `change` failed in one run of CI
 - [W4](bug-w4-a-takeover-that-never-came.md): a busy connection could stay on quinn for good
 - [clients-1, and 3 to 7](bug-clients-1-the-console-and-the-page.md): the console's Undo made a deck solid, and other faults of the console and the page

@@ -22,9 +22,9 @@ The first two are guards, and not breaches of P3 and P6, because a starved compu
 
 ## What then fails
 
-**Islands.** By the first reading, five of [thirteen scripted crowds](../../docs/placement.md#figures) have 36 to 78% of their bodies with all of their island, against 95.
-`all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd` is expected to fail. A plan takes effect nine ticks after its survey, and at the threshold of percolation a large island gains strangers in nearly every tick.
-Surveys twice as often, smaller budgets and entourages [were tried](../what-has-lasted-a-second.md) under other readings. Nothing new was tried for this one.
+**Islands.** By the first reading, five of [thirteen scripted crowds](../../docs/placement.md#figures) had 36 to 78% of their bodies with all of their island, against 95.
+`all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd` showed that. A plan takes effect nine ticks after its survey, and at the threshold of percolation a large island gains strangers in nearly every tick.
+Surveys twice as often, smaller budgets and entourages [were tried](../what-has-lasted-a-second.md) under other readings. It is [mended where one node can step the crowd](bug-islands-in-a-thick-crowd.md).
 
 A far player on a lossy line can also miss the 2 s for playing again, which [is listed](bug-87-a-far-browser-is-slow-to-return.md).
 The reports in `benchmarks/runs` were judged by the earlier check. Among those that passed, the least shares are 98.4% of the provisional nearest and 96.2% of the next 200, so some would now fail. Their lower quartiles are 99.5 and 99.8%.

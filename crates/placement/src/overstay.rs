@@ -1,4 +1,4 @@
-//! Says who has been in a closed zone for longer than easing should take.
+//! Says who has been in a closed zone, or in a block, for longer than easing should take.
 
 use quayside_cluster::protocol::message::Survey;
 use quayside_world::{BodyId, Straggler, TICKS_PER_SECOND, Tick};

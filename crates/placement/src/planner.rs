@@ -69,8 +69,8 @@ impl Planner {
         let heavy = placement_units.list.iter().filter(|it| before[it.label as usize].weight > share);
         let overhangs = heavy.map(|it| (it.piece, placement_units.bounds[it.label as usize]));
         let landings = overhangs.chain(self.cutter.cells(EVERYWHERE)).map(|(lot, area)| (LotId(lot), area));
-        let places = census.people.iter().map(|person| person.place);
-        let headcount = plan_input.surveys.first().map(|survey| Headcount::of(survey.tick, places));
+        let feet = plan_input.surveys.iter().flat_map(Survey::feet);
+        let headcount = plan_input.surveys.first().map(|survey| Headcount::on_floors(survey.tick, feet));
         Plan {
             assignment: None,
             handoffs: handoffs(&census, &placement_units),

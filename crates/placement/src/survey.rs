@@ -35,5 +35,5 @@ pub fn survey(
     };
     let sightings = (0..).zip(&bodies[..own]).map(sight).collect();
     let (origin, step, contacts) = (bounds.min, step as u16, contacts.into());
-    Survey { tick, lot, origin, step, sightings, contacts, stragglers: Vec::new() }
+    Survey { tick, lot, origin, step, sightings, contacts, ..Survey::default() }
 }

@@ -233,10 +233,13 @@ impl FinalLane {
         {
             let survey =
                 survey(self.lot, tick_events.tick, &crowd.bodies, crowd.own, context.solver.touches());
-            let stragglers = Straggler::among(&crowd.bodies[..crowd.own], &self.ground);
-            context
-                .out
-                .send(Address::Director(context.cluster_state.director), Survey { stragglers, ..survey });
+            let own = &crowd.bodies[..crowd.own];
+            let stragglers = Straggler::among(own, &self.ground);
+            let elevations = own.iter().filter(|_| self.ground.has_ceilings()).map(Body::elevation).collect();
+            context.out.send(
+                Address::Director(context.cluster_state.director),
+                Survey { elevations, stragglers, ..survey },
+            );
         }
         let mut moved = Moved { own: crowd.bodies[..crowd.own].to_vec(), rim: crowd.bodies[rim].to_vec() };
         crowd::come_and_go(&mut moved.own, tick_events, |join| join.lot == self.lot);

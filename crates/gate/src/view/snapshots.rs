@@ -61,10 +61,11 @@ impl Snapshots {
         self.provisional.iter().find(|view| view.round <= round).unwrap_or(&self.provisional[2])
     }
 
-    /// Where a body is, as best known.
-    pub fn place_of(&self, body: BodyId) -> Option<Place> {
+    /// Where a body is, as best known, and the height of its feet.
+    pub fn place_of(&self, body: BodyId) -> Option<(Place, i32)> {
         let everyone = &self.provisional[0].everyone;
-        Some(everyone.index.records()[everyone.find(body, None)? as usize].view().place())
+        let view = everyone.index.records()[everyone.find(body, None)? as usize].view();
+        Some((view.place(), view.least_elevation()))
     }
 
     /// If it is kept.

@@ -50,7 +50,13 @@ impl Door {
         let ticket =
             Ticket { beside: friend.map(|_| PlayerId(0)), ..Ticket::new(session.player, area, Time::NEVER) };
         let ticket = issuer().issue(&ticket).into();
-        self.asking.push(JoinRequest { session, ticket, asked: self.now, beside: friend, wait: None });
+        self.asking.push(JoinRequest {
+            session,
+            ticket,
+            asked: self.now,
+            beside: friend.zip(Some(0)),
+            wait: None,
+        });
     }
 
     fn seal(&mut self) {

@@ -38,7 +38,7 @@ pub struct Joiner {
     pub area: Area,
     pub profile: Profile,
     /// Where a friend is, if the ticket names one.
-    pub beside: Option<Place>,
+    pub beside: Option<(Place, i32)>,
     pub beside_anywhere: bool,
     pub restyle: bool,
     /// Those that have asked.

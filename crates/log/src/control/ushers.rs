@@ -1,4 +1,4 @@
-//! The leader moves out those whom easing has left in a closed zone. The log has only the moves.
+//! The leader moves out those whom easing has left in a closed zone, or in a block. The log has only the moves.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -43,7 +43,7 @@ impl Ushers {
             };
             let role = state.role_of(body);
             if self.moved.contains_key(&body)
-                || !landings.is_closed_at(straggler.place, straggler.elevation, role)
+                || !landings.is_trap_at(straggler.place, straggler.elevation, role)
             {
                 continue;
             }

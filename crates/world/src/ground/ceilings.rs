@@ -3,10 +3,12 @@
 //! To a body, a solid is either overhead or just what it would be if it reached the ground. So walls and floors know
 //! nothing of undersides. All that is added is that no move may bring a body's head into what was over it.
 
+use super::solid::Solid;
 use super::tree::Question;
+use super::walk::SLOP;
 use super::{Disc, Ground, Walk};
 use crate::body::MAX_HEIGHT;
-use crate::{Body, Footing, Place, PlayerRole, units};
+use crate::{Access, Body, Footing, Place, PlayerRole, units};
 
 /// Any body passes under what is this far above its feet. It is the same for a speck and a surfer, who must have room
 /// to grow and to stand up.
@@ -30,8 +32,32 @@ impl Ceiling {
 
 impl Ground {
     #[inline(always)]
-    pub(crate) fn has_ceilings(&self) -> bool {
+    pub fn has_ceilings(&self) -> bool {
         self.has_ceilings
+    }
+
+    /// Whether one whose feet are at a place and a height may have no way out: they are in a closed zone, or in a solid whose
+    /// top has no headroom. Nobody is eased through a floor, so those who stay there are [moved](crate::Straggler).
+    pub fn is_trap_at(&self, place: Place, z: i32, role: impl Into<Access>) -> bool {
+        let role = role.into();
+        let is_built_in = || {
+            let around = self.built_at(place, role).filter(|it| !it.is_over(z));
+            let top = around.map(|it| it.top(place)).max().unwrap_or(0);
+            let disc = Disc { role, ..Disc::broadest(place, z, PlayerRole::Fan) };
+            top > z.saturating_add(SLOP) && !self.ceiling(disc, disc.radius).clears(top)
+        };
+        self.is_closed_at(place, z, role) || self.has_ceilings && is_built_in()
+    }
+
+    /// Whether there is a ceiling over a body that is no higher than the feet of another.
+    pub(crate) fn has_floor_between(&self, lower: &Body, upper: &Body) -> bool {
+        self.built_at(lower.place(), lower.access())
+            .any(|it| it.is_over(lower.z) && it.underside() <= upper.z)
+    }
+
+    /// The blocks and slabs at a place, at any height. Of a pile of blocks, at least the highest.
+    fn built_at(&self, place: Place, role: Access) -> impl Iterator<Item = &Solid> {
+        self.near(place, role, Question::Underfoot(place)).filter(move |it| !it.is_zone && it.contains(place))
     }
 
     /// Every height at which one of this role can stand at a place, from the lowest.

@@ -1,4 +1,4 @@
-//! Finds a place for those whom easing has left in a closed zone.
+//! Finds a place for those whom easing has left in a closed zone, or in a block under a ceiling.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +8,7 @@ use crate::{Body, BodyId, Ground, Place, PlayerRole};
 /// A way out is looked for over about three hectares.
 const MOST_TILES: usize = 1 << 17;
 
-/// A body whose centre is in a zone that does not admit it.
+/// A body whose centre is in a zone that does not admit it, or in a block that a ceiling keeps it from climbing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Straggler {
     pub body: BodyId,
@@ -18,7 +18,7 @@ pub struct Straggler {
 
 impl Straggler {
     pub fn among(bodies: &[Body], ground: &Ground) -> Vec<Straggler> {
-        let inside = bodies.iter().filter(|body| ground.is_closed_at(body.place(), body.z, body.access()));
+        let inside = bodies.iter().filter(|body| ground.is_trap_at(body.place(), body.z, body.access()));
         inside
             .map(|body| Straggler { body: body.id, place: body.place(), elevation: body.elevation() })
             .collect()
@@ -26,9 +26,9 @@ impl Straggler {
 }
 
 impl Landings {
-    /// Whether a place is closed to this role in the tick that has begun.
-    pub fn is_closed_at(&self, place: Place, z: i32, role: PlayerRole) -> bool {
-        self.ground.as_ref().is_some_and(|ground| ground.is_closed_at(place, z, role))
+    /// Whether a place is one that this role must be moved out of, in the tick that has begun.
+    pub fn is_trap_at(&self, place: Place, z: i32, role: PlayerRole) -> bool {
+        self.ground.as_ref().is_some_and(|ground| ground.is_trap_at(place, z, role))
     }
 
     /// Free ground that they could walk to, through no zone but those that they are in. If there is none, they land as a
@@ -51,7 +51,7 @@ impl Landings {
         self.tiles_left += tiles_left;
         match free {
             Some((place, z)) => {
-                self.occupancy.add(self.tick, place);
+                self.occupancy.add(self.tick, place, z);
                 Landing::At(place, z)
             }
             None if self.tiles_left == 0 => Landing::NoRoom,
@@ -83,7 +83,7 @@ mod tests {
             while places.len() < count
                 && let Landing::At(place, _) = landings.land_straggler(straggler, PlayerRole::Fan)
             {
-                assert!(!landings.is_closed_at(place, 0, PlayerRole::Fan));
+                assert!(!landings.is_trap_at(place, 0, PlayerRole::Fan));
                 places.push([place.x, place.y].map(metres));
             }
         }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use crate::digest::mix;
 use crate::scenes::{Faults, Movement, Role, Scene};
 use crate::{
-    Block, Body, BodyId, Bounds, Ground, Landing, Landings, Piece, Place, PlayerRole, Solver, Tick, Venue,
-    metres, units,
+    Block, Body, BodyId, Bounds, Ground, Headcount, Landing, Landings, Lattice, Piece, Place, PlayerRole,
+    Rules, Solver, Straggler, Tick, Venue, metres, units,
 };
 
 const DECK: &str = "{ rect = [10, 0, 30, 10], height = 3, underside = 2.7 }";
@@ -111,7 +111,6 @@ fn joiners_land_on_their_zones_floor_and_overflow_along_it() {
 }
 
 #[test]
-#[should_panic(expected = "was sent elsewhere")]
 fn an_empty_deck_has_room_though_the_floor_under_it_is_packed() {
     let zones = "below = [18, 2, 22, 6]\nabove = { rect = [18, 2, 22, 6], heights = [3] }";
     let venue = Arc::new(hall(DECK, zones));
@@ -126,10 +125,10 @@ fn an_empty_deck_has_room_though_the_floor_under_it_is_packed() {
 }
 
 #[test]
-#[should_panic(expected = "was felt through the floor")]
 fn a_crowd_that_jumps_under_a_thin_deck_is_not_felt_on_it() {
-    let surfers_path = |below| {
+    let surfers_path = |rules, below| {
         let mut scene = Scene::new(hall("{ rect = [10, 0, 30, 10], height = 2.05, underside = 2 }", ""), 1);
+        scene.ground = scene.ground.under(rules);
         let to = Place::from_metres(20.0, 5.0);
         scene.add(to, Movement::Surf { to }.into());
         let jumper = Role { jumps_a_minute: 120, shoves_a_minute: 60, ..Role::default() };
@@ -143,18 +142,74 @@ fn a_crowd_that_jumps_under_a_thin_deck_is_not_felt_on_it() {
             scene.bodies[0]
         }))
     };
-    assert!(surfers_path(25) == surfers_path(0), "the crowd was felt through the floor");
+    let is_felt = |rules| surfers_path(rules, 25) != surfers_path(rules, 0);
+    assert!(!is_felt(Rules::LATEST), "the crowd was felt through the floor");
+    assert!(is_felt(Rules::Fifth), "released rules have changed");
+}
+
+/// Nobody goes through a floor, so it takes a move in the log, which follows from being named a straggler.
+#[test]
+fn whoever_is_built_on_from_wall_to_wall_and_up_to_the_ceiling_gets_out() {
+    for (height, is_trapped) in [(2.7, true), (2.0, true), (0.9, true), (0.8, false)] {
+        let mut venue = hall("{ rect = [0, 0, 30, 10], height = 3, underside = 2.7 }", "");
+        let mut scene = Scene::new(venue.clone(), 1);
+        scene.add(Place::from_metres(20.0, 5.0), Role::default());
+        let block = Block { rect: venue.bounds(), height: units(height), underside: 0 };
+        venue.blocks.push(block);
+        scene.rebuild(|venue| venue.blocks.push(block));
+        scene.run(30.0);
+        let (stragglers, mut landings) =
+            (Straggler::among(&scene.bodies, &scene.ground), Landings::default());
+        landings.begin(scene.tick, &venue.into());
+        for &straggler in &stragglers {
+            assert!(landings.is_trap_at(straggler.place, straggler.elevation, PlayerRole::Fan));
+            if let Landing::At(place, z) = landings.land_straggler(straggler, PlayerRole::Fan) {
+                scene.bodies[0] = Body::grown(straggler.body, place).at_elevation(z);
+            }
+        }
+        assert!(
+            scene.ground.depth_in_solid(&scene.bodies[0]) <= 0,
+            "the body is still in a block of {height} m"
+        );
+        assert_eq!(stragglers.len(), usize::from(is_trapped));
+    }
 }
 
 #[test]
-#[should_panic(expected = "is still in the block")]
-fn whoever_is_built_on_from_wall_to_wall_and_up_to_the_ceiling_gets_out() {
-    let mut scene = Scene::new(hall("{ rect = [0, 0, 30, 10], height = 3, underside = 2.7 }", ""), 1);
-    scene.add(Place::from_metres(20.0, 5.0), Role::default());
-    let block = Block { rect: Bounds::from_metres([0.0, 0.0, 30.0, 10.0]), height: units(2.7), underside: 0 };
-    scene.rebuild(|venue| venue.blocks.push(block));
-    scene.run(30.0);
-    assert!(scene.ground.depth_in_solid(&scene.bodies[0]) <= 0, "the body is still in the block");
+fn a_headcount_fills_only_the_floor_that_its_bodies_are_on() {
+    let zones = "below = [18, 2, 22, 6]\nabove = { rect = [18, 2, 22, 6], heights = [3] }";
+    let venue = Arc::new(hall(DECK, zones));
+    let area = venue.zones["below"].rect;
+    for (feet, with_room) in
+        [(0.0, [false, true]), (0.7, [false, true]), (3.0, [true, false]), (3.5, [true, false])]
+    {
+        let (mut landings, crowd) = (Landings::default(), Lattice::new(&venue, area.grown(units(2.0))));
+        landings
+            .recount(&Headcount::on_floors(Tick(1), crowd.places().take(600).map(|at| (at, units(feet)))));
+        landings.begin(Tick(1), &venue);
+        let has_room = ["below", "above"].map(|zone| {
+            let lattice = landings.lattice(venue.zones[zone].plot(), PlayerRole::Fan);
+            matches!(landings.land(&lattice, &mut 0), Landing::At(place, _) if area.contains(place))
+        });
+        assert_eq!(has_room, with_room, "with a crowd at {feet} m");
+    }
+}
+
+#[test]
+fn a_joiner_lands_on_their_friends_floor_if_their_area_holds_it() {
+    let venue = Arc::new(hall(DECK, "stalls = { rect = [0, 0, 30, 10], heights = [0, 2.7] }"));
+    let (mut landings, friend) = (Landings::default(), Place::from_metres(20.0, 5.0));
+    landings.begin(Tick(1), &venue);
+    let [anywhere, stalls] = [venue.bounds().into(), venue.zones["stalls"].plot()];
+    for (area, feet, floor) in
+        [(anywhere, 0.5, 0.0), (anywhere, 2.99, 3.0), (anywhere, 4.9, 3.0), (stalls, 3.0, 0.0)]
+    {
+        let (place, z) = landings.land_beside((friend, units(feet)), area, PlayerRole::Fan).unwrap();
+        assert!(
+            z == units(floor) && Bounds::at(friend).grown(units(1.5)).contains(place),
+            "beside one at {feet} m"
+        );
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use crate::body::MAX_RADIUS;
-use crate::{Axis, Bounds, Footing, Ground, Heights, Place, PlayerRole, Plot, Venue, metres};
+use crate::{Axis, Bounds, Footing, Ground, HEADROOM, Heights, Place, PlayerRole, Plot, Venue, metres};
 
 /// What an empty area takes before anyone lands on anyone else.
 pub const JOINS_PER_SQUARE_METRE: f64 = 5.6;
@@ -64,6 +64,18 @@ impl Lattice {
         Lattice { on_perches: self.on_perches, ..part }
     }
 
+    /// That of its area on the floor of someone whose feet are at about `z`, if the area holds that floor and it is over another.
+    pub(crate) fn upstairs_with(&self, place: Place, z: i32) -> Option<Lattice> {
+        let floor = self.ground.floor_under(place, z, self.role).filter(|&floor| self.heights.hold(floor))?;
+        self.ground.floors_at(place, self.role).find(|&lower| lower < floor)?;
+        let heights = Heights {
+            bottom: self.heights.bottom.max(floor),
+            top: self.heights.top.min(floor.saturating_add(HEADROOM)),
+        };
+        let (_, footing) = self.ground.footing_within(heights, place, self.role)?;
+        Some(Lattice { heights, on_perches: footing == Footing::Perch, ..self.clone() })
+    }
+
     /// The next place, or none if the area has no ground. Start `cursor` at 0.
     ///
     /// However few have been dealt, they are spread evenly. Once all have been, the lattice is dealt again
@@ -115,12 +127,14 @@ impl Lattice {
         u64::from(self.columns) * u64::from(self.rows)
     }
 
-    /// Square metres of `rect` that are in the area and can be stood on, roughly.
-    pub(crate) fn ground_in(&self, rect: Bounds) -> f64 {
+    /// Square metres of `rect` that are in the area and can be stood on, roughly, at heights that `count`.
+    pub(crate) fn ground_in(&self, rect: Bounds, count: impl Fn(i32) -> bool) -> f64 {
         let size = |rect: Bounds| metres(rect.extent(Axis::X) as i32) * metres(rect.extent(Axis::Y) as i32);
         let Some(part) = rect.overlap(self.area) else { return 0.0 };
         let is_ground = |&place: &Place| {
-            self.ground.footing_within(self.heights, place, self.role).is_some_and(|it| self.takes(it.1))
+            self.ground
+                .footing_within(self.heights, place, self.role)
+                .is_some_and(|it| self.takes(it.1) && count(it.0))
         };
         size(part) * samples(part).filter(is_ground).count() as f64 / SAMPLES as f64
     }

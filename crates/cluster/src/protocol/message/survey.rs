@@ -21,6 +21,9 @@ pub struct Survey {
     /// The other lot reports each of these too.
     #[serde(with = "crate::protocol::packed::compressed")]
     pub contacts: Packed<Contact>,
+    /// Of each sighting's feet, if the venue has a floor over another.
+    #[serde(with = "crate::protocol::packed::compressed")]
+    pub elevations: Packed<i32>,
     pub stragglers: Vec<Straggler>,
 }
 
@@ -45,6 +48,12 @@ pub struct Contact {
 }
 
 impl Survey {
+    /// Where each sighting is, with its elevation if that is told.
+    pub fn feet(&self) -> impl Iterator<Item = (Place, i32)> {
+        let elevations = self.elevations.iter().copied().chain(std::iter::repeat(0));
+        self.sightings.iter().map(|sighting| self.place(sighting)).zip(elevations)
+    }
+
     pub fn place(&self, sighting: &Sighting) -> Place {
         let [east, north] = sighting.steps.map(|steps| u32::from(steps) * u32::from(self.step));
         Place {

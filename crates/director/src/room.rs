@@ -38,8 +38,8 @@ const NEARLY_FULL: f32 = 0.9;
 /// A venue that is full stays so down to this load. Those who wait cost more than those who are turned away, so it falls a
 /// little when the doors close.
 const STILL_FULL: f32 = 0.8;
-/// A node uses at least this much of a processor if its passes compute for all of their budget, even while it thins its frames.
-const HEAVY_PERCENT: u16 = 40;
+/// A node that runs for less than this share of the time that its passes take is kept waiting.
+const LEAST_RUNNING: f32 = 0.6;
 /// Below this one it has room even for a wave of those who come back.
 const HALF_EMPTY: f32 = 0.5;
 /// Those who were turned away come back, and for this long the doors close again as soon as the places are taken. If they all waited
@@ -128,7 +128,7 @@ impl Room {
         self.nodes.get(&node).is_some_and(|&Node { frame, running_percent: (percent, told), .. }| {
             let passing = frame.div_duration_f32(TICK * (1 + u32::from(thins))).min(1.0);
             let running = if now.since(told) <= WINDOW { f32::from(percent) / 100.0 } else { 0.0 };
-            frame > FRAME_BUDGET && running < passing * 0.6
+            frame > FRAME_BUDGET && running < passing * LEAST_RUNNING
         })
     }
 
@@ -213,13 +213,13 @@ impl Room {
         self.lanes_percent(now) as f32 > FULL_PERCENT
     }
 
-    /// Whether some node's frames leave little room, though it has much of a processor. If it has little, to share out its
-    /// work would only add halos to a computer that has no time for them.
+    /// Whether some node's frames leave little room, though it is not kept waiting. If it is, to share out its work would
+    /// only add halos to a computer that has no time for them.
     pub fn has_a_heavy_lot(&self, now: Time) -> bool {
         self.nodes.values().any(|&Node { frame, running_percent: (percent, told), .. }| {
-            frame.div_duration_f32(FULL_FRAME) > STILL_FULL
-                && now.since(told) <= WINDOW
-                && percent >= HEAVY_PERCENT
+            let least = frame.div_duration_f32(TICK).min(1.0) * LEAST_RUNNING;
+            let is_running = now.since(told) <= WINDOW && f32::from(percent) / 100.0 >= least;
+            is_running && frame.div_duration_f32(FULL_FRAME) > STILL_FULL
         })
     }
 
@@ -379,5 +379,15 @@ mod tests {
             assert!(came - inside[7] < 3333, "{} of {came} are in at {now:?}", inside[7]);
         }
         assert_eq!(inside[7], 40_000);
+    }
+
+    #[test]
+    fn a_lot_is_heavy_if_its_frames_are_slow_and_its_node_is_not_kept_waiting() {
+        let is_heavy = |(frame_ms, percent)| {
+            let (now, frame) = (Time(1 << 40), Duration::from_millis(frame_ms));
+            let node = Node { frame, running_percent: (percent, now), ..Node::default() };
+            Room { nodes: [(NodeId(0), node)].into(), ..Room::default() }.has_a_heavy_lot(now)
+        };
+        assert_eq!([(10, 90), (31, 47), (25, 80), (40, 70)].map(is_heavy), [false, false, true, true]);
     }
 }

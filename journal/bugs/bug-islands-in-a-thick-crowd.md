@@ -35,10 +35,10 @@ We expected a well chosen cut to be enough. But with 300 of `brink`'s 3,600 left
 | **That, and a node with slow frames is not kept waiting** | 2,869 | 93.1 |
 | Never | 2,392 | 99.9 |
 
-The miss of the fourth came between 17 and 24 s, around a paused log leader, and was not traced. It needs a run on a quiet computer.
+The miss of the fourth came between 17 and 24 s, around a paused log leader, and was not traced. The first 40 s again, with 2,175 inside, had 99.9. It needs a run on a quiet computer.
 
 **Cost.** One node steps up to 4,500 bodies, about what a usual lot of a full house comes to with its halo. Its provisional pass is longer, which was not timed. With `bodies_per_node = 1500` that is three usual lots.
-Knots that gather and scatter are handed off more: 2,118 a second in `knots`, where it was 191, and 884 in `heap`, where it was 274. `chaos.toml` has fewer cuts than it had.
+Knots that gather and scatter are handed off more: 2,118 a second in `knots`, where it was 191, and 884 in `heap`, where it was 274. `house` has 2,725, where it had 1,948. `chaos.toml` has fewer cuts than it had.
 
 **What is left.** A thick crowd of over 4,500 must be cut somewhere. Faster plans do not save it:
 

@@ -33,6 +33,8 @@ const FAILED_FRAMES: u32 = 2;
 const FRAMES_TO_TELL: u32 = 8;
 /// So far into a period every node has told of its frames.
 const ALL_HEARD_AFTER: Duration = NODE_HEARTBEAT_EVERY.saturating_mul(2);
+/// After an overload in which sim nodes had too much to do, the crowd is shared out evenly for this long.
+const SHARED_OUT_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Overload {
@@ -57,6 +59,7 @@ pub struct Overload {
     overloaded: bool,
     /// How many periods in a row have disagreed with `overloaded`.
     against: u32,
+    shared_out_until: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -120,6 +123,16 @@ impl Overload {
     pub fn hear_timely(&mut self, director: DirectorId, ticks: u32) {
         let timely = self.timely_at.entry(director).or_default();
         *timely = timely.saturating_add(ticks);
+    }
+
+    /// Whether even lots matter more than whole islands, because the doors have lately been closed while a lot was too heavy. If the
+    /// venue is not full, that takes a lasting strain, as a node that catches up after a fault has too much to do too.
+    pub fn wants_even_lots(&mut self, now: Time, has_a_heavy_lot: bool, is_full: bool) -> bool {
+        let has_lasted = self.strained_for.values().any(|&periods| periods > TO_CLOSE);
+        if self.overloaded && has_a_heavy_lot && (is_full || has_lasted) {
+            self.shared_out_until = now + SHARED_OUT_FOR;
+        }
+        now < self.shared_out_until
     }
 
     pub fn take_suspects(&mut self) -> Vec<(NodeId, bool)> {
@@ -198,6 +211,21 @@ mod tests {
             overload.announced(now, tick, FINAL_WITHIN);
             overload.judge(now, &Assignment::default())
         })
+    }
+
+    #[test]
+    fn lots_are_even_for_a_minute_after_an_overload_but_only_if_one_was_too_heavy() {
+        let (mut overload, now) = (Overload::default(), Time(1 << 40));
+        assert!(!overload.wants_even_lots(now, true, true));
+        overload.declare();
+        overload.strained_for.insert(LotId(0), 1);
+        assert!(!overload.wants_even_lots(now, true, false), "a crash strains a lot for as long");
+        overload.strained_for.insert(LotId(0), TO_CLOSE + 1);
+        assert_eq!([false, true].map(|heavy| overload.wants_even_lots(now, heavy, false)), [false, true]);
+        overload.strained_for.clear();
+        let end = now + SHARED_OUT_FOR;
+        assert_eq!([end - TICK, end].map(|at| overload.wants_even_lots(at, false, false)), [true, false]);
+        assert!(overload.wants_even_lots(end, true, true));
     }
 
     #[test]

@@ -81,13 +81,11 @@ fn a_drain_that_outlasts_a_calm_show_loses_no_input() {
 }
 
 #[test]
-#[should_panic(expected = "is not playing again")]
 fn the_doors_open_again_though_there_are_as_many_lots_as_nodes() {
-    keep_their_promises([2011217].into_iter().map(Script::mixed));
+    keep_their_promises([2011217, 2012567, 2012945].into_iter().map(Script::mixed));
 }
 
 #[test]
-#[should_panic(expected = "is not playing again")]
 fn everyone_plays_again_soon_after_a_long_stall_on_a_lossy_network() {
     keep_their_promises([2006124].into_iter().map(Script::mixed));
 }

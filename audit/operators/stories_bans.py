@@ -41,7 +41,7 @@ async def old_bans_are_restored(s: Stage) -> None:
     s.control(f"the last of {sizes} lacks the old bans", sizes[max(sizes)] < 45 * BANS < max(sizes.values()))
     doomed = [file for file in segments(store) if max(opened, first - 60) < int(file.stem) <= last + 30]
     s.control("there are segments to lose", bool(doomed))
-    for file in doomed:
+    for file in [*doomed, *(store / "doubles").iterdir()]:
         file.unlink()
     said = await restore_later(s, "restored")
     s.expect("restore_loses_seconds", f"tick {last} is restored", said["whole_through"] > last or said)

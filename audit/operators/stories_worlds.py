@@ -285,6 +285,7 @@ async def restore_past(s, harm):
     await s.survey("before")
     s.blackout()
     harm(c.store)
+    shutil.rmtree(c.store / "doubles")
     ran = await c.run("replay", c.store)
     heir, said = await s.restore("restored", take_over=True)
     whole = said["whole_through"] >= last

@@ -51,6 +51,8 @@ pub struct Remains {
     pub unsealed: Option<TickEvents>,
     /// The last tick that each shard has sealed.
     pub seals: BTreeMap<Group, Tick>,
+    /// To be set before any log is read, if they are of format 2. Their entries must do what they did then.
+    pub precedes_format_5: bool,
 }
 
 impl Remains {
@@ -125,6 +127,7 @@ impl Remains {
     fn read_control(&mut self, snapshot: Option<&LogSnapshot>, entries: &[Entry]) {
         let mut state =
             snapshot.map(|snapshot| control::ControlState::restore(&snapshot.summary)).unwrap_or_default();
+        state.cues.precedes_format_5 = self.precedes_format_5;
         for control_entry in entries.iter().map(control::ControlEntry::of) {
             state.apply(&control_entry);
             self.tick_events.extend(

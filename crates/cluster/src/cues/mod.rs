@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::programme::Programme;
 use crate::protocol::cue_sheet::{CueSheet, PerformersCue, Posted};
-use crate::protocol::set_list::{BadSetList, Runner, SetChange, SetCommand};
+use crate::protocol::set_list::{BadSetList, Runner, SetChange, SetCommand, SetList};
 use crate::protocol::tick_events::TickEvents;
 
 /// A tick's events are sealed this many ticks after it starts.
@@ -43,6 +43,10 @@ pub struct CueBook {
     /// and performers may use any topic.
     #[serde(skip)]
     pub precedes_format_6: bool,
+    /// While a log of format 2 is read: a command ends all of the list's topics, whoever has taken them, and delays no cue.
+    /// The place that is lent to performers is one of the operator's.
+    #[serde(skip)]
+    pub precedes_format_5: bool,
 }
 
 impl CueBook {
@@ -58,12 +62,17 @@ impl CueBook {
         self.set_change.clone()
     }
 
+    pub fn runs(&self, list: &SetList) -> bool {
+        self.runner.as_ref().is_some_and(|runner| *runner.list == *list)
+    }
+
     /// Takes a cue from the operator, or `by` a performer, or changes nothing.
     pub fn give(&mut self, sealed: Tick, by: Option<BodyId>, draft: &CueDraft) -> CueVerdict {
         draft.check_size()?;
         // Calls take effect in the order of the log. So a cue that follows a command to the set list starts no earlier than
         // that does, and comes after all that the list gives for that tick.
-        let commanded = self.set_change.is_some().then_some(sealed.next() + USUAL_LEAD).filter(|&tick| {
+        let follows_a_command = self.set_change.is_some() && !self.precedes_format_5;
+        let commanded = follows_a_command.then_some(sealed.next() + USUAL_LEAD).filter(|&tick| {
             !self.precedes_format_6
                 || self.unrecorded.iter().any(|it| it.says.topic == draft.topic && it.says.tick == tick)
         });
@@ -77,7 +86,8 @@ impl CueBook {
         // The place that performers are lent for that is none of the operator's.
         let lent =
             count(&|it| it.cue.by.is_some() && it.ends > sealed).saturating_sub(MOST_OPEN_FOR_PERFORMERS);
-        let most_open = most_open + usize::from(replaces) + if by.is_none() { lent } else { 0 };
+        let lent = if by.is_none() && !self.precedes_format_5 { lent } else { 0 };
+        let most_open = most_open + usize::from(replaces) + lent;
         match () {
             () if by.is_some() && draft.topic.starts_with(OPERATORS_OWN) && !self.precedes_format_6 => {
                 Err(CueRefusal::NotAllowed)
@@ -110,11 +120,12 @@ impl CueBook {
         let tick = sealed.next() + USUAL_LEAD;
         let latest = self.sheet.latest_by_topic(tick);
         let is_its_own = |draft: &CueDraft| {
-            latest.get(&*draft.topic).is_some_and(|it| {
-                // What it gave on resuming has no place.
-                let is_the_same = it.cue.says.data == draft.data && it.cue.says.until() == draft.until();
-                it.place != ListPlace::NONE || (it.cue.by.is_none() && is_the_same)
-            })
+            self.precedes_format_5
+                || latest.get(&*draft.topic).is_some_and(|it| {
+                    // What it gave on resuming has no place.
+                    let is_the_same = it.cue.says.data == draft.data && it.cue.says.until() == draft.until();
+                    it.place != ListPlace::NONE || (it.cue.by.is_none() && is_the_same)
+                })
         };
         let was_playing = self.sheet.set.as_ref().is_some_and(|set| !set.paused);
         let drafts = Runner::obey(&mut self.runner, command, tick, is_its_own, self.precedes_format_6)?;

@@ -126,6 +126,20 @@ fn a_set_list_ends_no_topic_that_another_has_taken_from_it() {
 }
 
 #[test]
+fn in_a_log_of_e83258b_it_does_as_that_build_did_and_delays_no_cue() {
+    for command in [SetCommand::Stop, SetCommand::Pause, SetCommand::Skip] {
+        let mut log = Log::default();
+        log.command_then_run(SetCommand::Run(two_songs().into()), 100);
+        (log.book.precedes_format_5, log.book.precedes_format_6) = (true, true);
+        log.give(None, CueDraft { data: "house".into(), ..draft("song", 0, u32::MAX) }).unwrap();
+        log.book.command(log.sealed, &command).unwrap();
+        log.give(None, draft("song", 0, 9)).unwrap();
+        let given = log.book.unrecorded().iter().map(|it| (it.says.tick.0 - USUAL_LEAD, it.says.lasts));
+        assert_eq!(Vec::from_iter(given), [(100, u32::MAX), (101, 0), (100, 9)], "{command:?}");
+    }
+}
+
+#[test]
 fn nor_does_it_take_that_topic_back_when_it_is_paused_and_resumed() {
     for taker in [None, Some(draft("song", 0, u32::MAX)), Some(draft("song", 0, 0))] {
         let (mut log, mut list) = (Log::default(), two_songs());

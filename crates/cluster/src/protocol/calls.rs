@@ -365,6 +365,8 @@ pub enum Query {
     TicketKeys,
     Doors,
     Queue,
+    /// Like `Me`, but the reply is [`Reply::Maker`] if the caller has made a call with this id.
+    MakerOf(CallId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -407,6 +409,7 @@ pub enum Reply {
     /// None, if a newcomer would get in.
     Doors(Vec<Obstacle>),
     Queue(QueueFigures),
+    Maker(String),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

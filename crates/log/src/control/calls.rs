@@ -6,6 +6,7 @@ use quayside_cluster::protocol::calls::{
 };
 use quayside_cluster::protocol::ids::Epoch;
 use quayside_cluster::protocol::message::SessionEnd;
+use quayside_cluster::protocol::set_list::SetCommand;
 use quayside_wire::{Area, NO_BODY, PlayerId};
 use quayside_world::{BodyId, Ground, Lattice, Zone};
 
@@ -45,14 +46,24 @@ impl ControlState {
             let Some(action) = call.request.to_log() else { return Ok(answer(None)) };
             action.validate()?;
             match self.staff.record_of(call.id) {
-                Some(first) if first.by != by || !action.is_recorded_as(&first.action) => {
-                    Err(CallError::IdTaken)
-                }
+                Some(first) if first.by != by || !self.repeats(&action, first) => Err(CallError::IdTaken),
                 Some(first) => first.refused.map_or_else(|| Ok(answer(Some(first))), Err),
                 None => Ok(None),
             }
         };
         reply().transpose()
+    }
+
+    /// Build e83258b recorded only a few words of a venue or a set list. So one is confirmed by those only if it is in force.
+    fn repeats(&self, action: &Action, first: &CallRecord) -> bool {
+        action.is_recorded_as(&first.action)
+            && match (action, &first.action, first.refused) {
+                (Action::Venue(venue), Action::Note(_), None) => {
+                    *venue == self.open_cluster_state().venue.without_terrain()
+                }
+                (Action::Set(SetCommand::Run(list)), Action::Note(_), None) => self.cues.runs(list),
+                _ => true,
+            }
     }
 
     /// An action keeps its answer though its steward has been dismissed since. A director gives its id to nobody else.
@@ -205,7 +216,10 @@ impl ControlState {
 
     fn look_up(&self, query: &Query, caller: &str) -> Reply {
         match query {
-            Query::Me => Reply::Me(caller.into()),
+            Query::MakerOf(id) if self.staff.record_of(*id).is_some_and(|it| it.by == caller) => {
+                Reply::Maker(caller.into())
+            }
+            Query::Me | Query::MakerOf(_) => Reply::Me(caller.into()),
             Query::Find(search) => Reply::Players(self.find(search)),
             Query::Bans { from } => Reply::Calls(
                 self.bans.banned.range(from..).take(MOST_CALLS).map(|(_, it)| it.clone()).collect(),

@@ -60,6 +60,12 @@ impl KnownKeys {
         self.keys.drain(..self.keys.len().saturating_sub(MOST_KNOWN));
     }
 
+    /// For a tick that comes after lost ones. Any key may have been set in those, and be put away by this one.
+    pub(super) fn follow_after_a_loss(&mut self, tick_events: &TickEvents, in_force: &[TicketKey]) {
+        self.follow(tick_events, in_force);
+        self.is_complete &= !tick_events.calls.iter().any(|it| matches!(it.action, Action::KeyInFile(_)));
+    }
+
     /// A restore has put all others away for this one, which it has made.
     pub fn give_way_to(&mut self, made: TicketKey) {
         self.seen_in_file.push(made);
@@ -67,8 +73,7 @@ impl KnownKeys {
 
     /// For a history that ends with no call's keys in force, so that the file's would hold.
     pub fn may_have_put_away(&self, in_file: TicketKey) -> bool {
-        !self.seen_in_file.contains(&in_file)
-            && (self.keys.contains(&in_file) || (!self.is_complete && !self.seen_in_file.is_empty()))
+        !self.seen_in_file.contains(&in_file) && (self.keys.contains(&in_file) || !self.is_complete)
     }
 
     /// Whether all is as a lost last call of a rotation leaves it, and also as it is while both keys are meant to hold, or
@@ -190,9 +195,28 @@ mod tests {
 
     /// As that build leaves a history in which no call has set the keys.
     #[test]
-    #[should_panic(expected = "any key in the file is trusted")]
     fn nor_is_one_in_a_history_that_has_recorded_no_key() {
         assert!(KnownKeys::default().may_have_put_away(key(9)), "any key in the file is trusted");
+    }
+
+    /// Key 1 came and went in ticks that are lost, by a call or in the file alone.
+    #[test]
+    fn nor_is_one_that_was_set_only_in_a_damaged_segment() {
+        let salvaged = |actions: &[Action]| {
+            let record = |it: &Action| plain_record(CallId(0), Tick(500), OPERATOR.into(), it.clone());
+            let mut residents =
+                crate::Residents { known_keys: recorded_from(FIRST_RECORD), ..Default::default() };
+            residents.salvage(&TickEvents {
+                calls: actions.iter().map(record).collect(),
+                ..TickEvents::default()
+            });
+            residents.known_keys
+        };
+        let by_a_call = salvaged(&[Action::TicketKeys(vec![key(2)]), Action::KeyInFile(key(2))]);
+        assert_eq!([1, 2].map(|it| by_a_call.are_behind(&[key(2)], key(it))), [None, Some(false)]);
+        let in_the_file = salvaged(&[Action::KeyInFile(key(2))]);
+        assert_eq!([1, 2].map(|it| in_the_file.may_have_put_away(key(it))), [true, false]);
+        assert!(!salvaged(&[]).may_have_put_away(key(1)));
     }
 
     #[test]

@@ -104,7 +104,7 @@ impl Residents {
         };
         let calls = Vec::from_iter(tick_events.calls.iter().filter(stands_alone).cloned());
         calls.iter().for_each(|call| self.follow_call(call));
-        self.known_keys.follow(tick_events, &self.ticket_keys);
+        self.known_keys.follow_after_a_loss(tick_events, &self.ticket_keys);
         self.last_body = tick_events.joins.last().map_or(self.last_body, |join| join.body);
         self.is_off_air = tick_events.off_air.unwrap_or(self.is_off_air);
         calls

@@ -216,6 +216,7 @@ fn a_restore_keeps_answers_calls_and_cues_though_the_first_segment_has_rotted() 
         let mut bytes = fs::read(&first).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(first, bytes).unwrap();
+        fs::remove_dir_all(folder.join("show/history/doubles")).unwrap();
         copy(&folder.join("show/keys"), &folder.join("new/show/keys"));
         let said = succeed(folder, "restore --store show/history --data new/show");
         assert!(said.contains("Older history cannot be replayed") && said.contains("000060.bin"), "{said}");

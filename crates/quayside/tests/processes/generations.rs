@@ -369,6 +369,7 @@ fn a_passing_failure_of_the_store_leaves_no_opening_that_names_the_wrong_file() 
     for (tick, _) in history.segments().unwrap().into_iter().filter(|&(tick, _)| tick > last) {
         fs::remove_file(store.join(Kind::Segment.name(tick))).unwrap();
     }
+    fs::remove_dir_all(store.join("doubles")).unwrap();
     let lost = store.join(Kind::Segment.name(last - 120));
     fs::rename(&lost, folder.join("aside")).unwrap();
 
@@ -531,6 +532,7 @@ fn a_world_whose_disks_are_gone_goes_on_from_its_store_and_can_then_be_upgraded(
     // old cluster out.
     let _ = fs::remove_dir_all(store.join(Kind::Checkpoint.folder()));
     fs::remove_file(store.join(Kind::Segment.name(sound + 60))).unwrap();
+    fs::remove_dir_all(store.join("doubles")).unwrap();
     assert!(!quayside(&lost, "replay show").status.success());
     assert_eq!(quayside(&lost, "restore --store show/history --data show").status.code(), Some(2));
     let said = succeed(&lost, "restore --store show/history --data show --take-over");

@@ -55,6 +55,8 @@ pub struct Visit<'a> {
     pub name: String,
     /// If not, the last answer was [`calls::Unconfirmed`].
     pub is_confirmed: bool,
+    /// That under which build e83258b has recorded this request's key.
+    pub first_id: Option<CallId>,
     /// As in [`Call`].
     pub login: Option<LoginId>,
     caller: Caller,
@@ -111,6 +113,7 @@ impl Relay {
         let mut visit = Visit {
             name: String::new(),
             is_confirmed: true,
+            first_id: None,
             login: None,
             caller,
             relay: self,
@@ -119,7 +122,9 @@ impl Relay {
             heard,
             asked,
         };
-        Ok(match visit.ask(Query::Me)? {
+        let id = super::id_by_token(caller, request);
+        Ok(match visit.ask(id.map_or(Query::Me, Query::MakerOf))? {
+            Ok(Reply::Maker(name)) => Ok(Visit { name, first_id: id, ..visit }),
             Ok(Reply::Me(name)) => Ok(Visit { name, ..visit }),
             other => Err(other.err().ok_or(Silence)?),
         })
@@ -196,7 +201,7 @@ impl Visit<'_> {
         let answered = self.relay.wait_for(&call)?;
         // From then on an answer will do though it is not confirmed. The log checks the caller again with each call.
         let settles = match call.request {
-            calls::Request::Ask(Query::Me) => Instant::now(),
+            calls::Request::Ask(Query::Me | Query::MakerOf(_)) => Instant::now(),
             calls::Request::Ask(_) => Instant::now() + READS_WAIT,
             calls::Request::Act(_) => self.gives_up,
         };

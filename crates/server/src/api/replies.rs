@@ -125,7 +125,9 @@ pub(super) fn write(reply: calls::Reply, cluster: Option<ClusterId>) -> Reply {
     };
     match reply {
         calls::Reply::Done(call) => Reply::json(&Record::from(&call)),
-        calls::Reply::Me(name) => Reply::json(&Me { operator: name == calls::OPERATOR, name, cluster }),
+        calls::Reply::Me(name) | calls::Reply::Maker(name) => {
+            Reply::json(&Me { operator: name == calls::OPERATOR, name, cluster })
+        }
         calls::Reply::Players(found) => Reply::json(&Vec::from_iter(found.into_iter().map(player))),
         calls::Reply::Calls(calls) => Reply::json(&Vec::from_iter(calls.iter().map(Record::from))),
         calls::Reply::Cues(tick, sheet) => Reply::json(&Programme::of(tick, &sheet)),

@@ -6,6 +6,8 @@ use quayside_wire::{TicketIssuer, Time};
 
 use super::*;
 
+/// Of the key 1, under the token "ada's first".
+const ID_IN_E83258B: CallId = CallId(18118359799590988065);
 const OPERATOR: &str = "the operator's token";
 /// No clock of the director's says anything like it.
 const LEADERS_CLOCK: LeaderTime = LeaderTime { term: 5, time: Time(1 << 60) };
@@ -33,7 +35,7 @@ fn make_with(
     let relay = Arc::new_cyclic(|relay: &Weak<Relay>| {
         let (relay, sent) = (relay.clone(), sent.clone());
         let mut made = Relay::new(move |attempt| {
-            let stewards = [("ada", "ada"), ("ada's next", "ada"), ("eve", "eve")];
+            let stewards = [("ada", "ada"), ("ada's next", "ada"), ("ada's first", "ada"), ("eve", "eve")];
             let mut known = stewards.iter().map(|&(token, name)| (Caller::Steward(token_hash(token)), name));
             let name = known.find(|&(caller, _)| caller == attempt.call.caller).map(|(_, name)| name);
             let (id, at) = (attempt.call.id, LEADERS_CLOCK);
@@ -41,7 +43,8 @@ fn make_with(
                 _ if name.is_none() && attempt.call.caller != Caller::Operator => {
                     Err(CallError::UnknownCaller)
                 }
-                calls::Request::Ask(Query::Me) => {
+                calls::Request::Ask(Query::MakerOf(ID_IN_E83258B)) => Ok(calls::Reply::Maker("ada".into())),
+                calls::Request::Ask(Query::Me | Query::MakerOf(_)) => {
                     Ok(calls::Reply::Me(name.unwrap_or(calls::OPERATOR).into()))
                 }
                 calls::Request::Ask(Query::Venue) => {
@@ -153,6 +156,11 @@ fn callers_cannot_use_up_each_others_idempotency_keys() {
 #[test]
 fn a_stewards_key_stays_the_same_when_they_are_given_a_new_token() {
     assert_eq!(put("ada", "bans/7", "").call.id, put("ada's next", "bans/7", "").call.id);
+}
+
+#[test]
+fn and_across_an_upgrade_from_e83258b() {
+    assert_eq!(put("ada's first", "bans/7", "").call.id, ID_IN_E83258B);
 }
 
 #[test]

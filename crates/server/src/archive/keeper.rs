@@ -4,6 +4,7 @@ use quayside_archive::{Shipping, Tend, Tended, Upload};
 use quayside_cluster::protocol::catalogue::FileKind;
 use quayside_world::Tick;
 
+use super::doubles::Doubler;
 use super::own_copy::OwnCopy;
 use super::uptimes::UptimeNotes;
 use super::{History, HistoryError, Outbox, Reach, Uploader, Uptime};
@@ -19,12 +20,21 @@ pub(super) struct StoreKeeper {
     reached: Option<History>,
     uptime_notes: UptimeNotes,
     own_copy: OwnCopy,
+    doubler: Doubler,
 }
 
 impl StoreKeeper {
     pub fn new(uploader: Uploader, outbox: Outbox, reach: Reach) -> StoreKeeper {
         let (uptime_notes, own_copy) = Default::default();
-        StoreKeeper { uploader, outbox, reach, reached: None, uptime_notes, own_copy }
+        StoreKeeper {
+            uploader,
+            outbox,
+            reach,
+            reached: None,
+            uptime_notes,
+            own_copy,
+            doubler: Doubler::default(),
+        }
     }
 
     pub fn ship(&mut self, upload: &Upload) -> Shipping {
@@ -54,6 +64,11 @@ impl StoreKeeper {
         if let Err(error) = history.keep_reserve(self.uploader.last_shipped_bytes()) {
             tracing::debug!(%error, "cannot keep room for `prune`");
         }
+        self.uploader.last_segments().for_each(|(tick, bytes)| self.doubler.note(tick, bytes));
+        // History that is catching up needs all of a thin link.
+        if self.uploader.last_segments().count() <= 1 {
+            self.doubler.write_some(&history);
+        }
         let files = self.uploader.last_shipped().to_vec();
         let segments = files.iter().filter(|it| it.kind == FileKind::Segment).map(|it| it.tick).collect();
         let hole = if self.uploader.keeps_a_copy() {
@@ -76,6 +91,11 @@ impl StoreKeeper {
         if let Some(newest) = tend.received.0.iter().map(|(file, _)| file.tick).max().filter(|&it| it > ended)
         {
             self.note_uptime(&history, (ended.next(), newest));
+        }
+        if tended.trouble.is_none() {
+            let segments = tend.received.0.iter().filter(|(file, _)| file.kind == FileKind::Segment);
+            segments.for_each(|(file, bytes)| self.doubler.note(file.tick, bytes));
+            self.doubler.write_some(&history);
         }
         self.reached = Some(history);
         Ok(tended)

@@ -7,6 +7,7 @@ mod checkpoints;
 mod claim;
 mod clock;
 mod course;
+mod doubles;
 mod folder;
 mod format;
 mod history;
@@ -67,6 +68,7 @@ pub use place::StorePlace;
 pub use stored::{Cut, Damaged, Header, Kind, Opening, StoredFile, Unpacked, records};
 pub use uploader::{Outbox, Sharing, Uploader};
 pub use uptimes::Uptime;
+pub(crate) use whereabouts::Whereabouts;
 
 const ASK_STORE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 

@@ -30,6 +30,8 @@ use super::format::{Columns, Entry, Segment};
 const SEGMENT: Record<(Link, Option<IdleSpan>, Columns)> = Record::named("segment");
 const INPUTS: Record<Columns> = Record::named("inputs");
 const OPENING: Record<Opening> = Record::named("opening");
+/// It follows the opening of a prune's cut.
+const ORIGIN: Record<Schedule> = Record::named("origin");
 pub(super) const CHECKPOINT: Record<FullCheckpoint> = Record::named("checkpoint");
 pub(super) const CHECKPOINT_RECEIPT: Record<Option<Receipt>> = Record::named("checkpoint_receipt");
 const SEGMENT_RECEIPT: Record<Receipt> = Record::named("segment_receipt");
@@ -40,6 +42,7 @@ pub fn records(catalogue: &mut Catalogue) {
         .add(SEGMENT)
         .add(INPUTS)
         .add(OPENING)
+        .add(ORIGIN)
         .add(CHECKPOINT)
         .add(CHECKPOINT_RECEIPT)
         .add(SEGMENT_RECEIPT);
@@ -234,6 +237,12 @@ impl StoredFile {
         StoredFile::new(Kind::Opening, opening.tick, header, &OPENING.write(opening))
     }
 
+    /// A prune's opening, with the start of the history that it stands for.
+    pub fn cut(header: &Header, opening: &Opening, origin: Option<Schedule>) -> StoredFile {
+        let content = [OPENING.write(opening), origin.map_or_else(Vec::new, |it| ORIGIN.write(&it))].concat();
+        StoredFile::new(Kind::Opening, opening.tick, header, &content).0
+    }
+
     /// Of the segment that is named for `last`. Its events are left out.
     pub fn inputs(header: &Header, last: Tick, mut segment: Segment) -> StoredFile {
         for Entry { tick_events, .. } in &mut segment.entries {
@@ -347,6 +356,10 @@ impl Unpacked {
     /// It reads the same under any rules.
     pub fn opening(&self) -> Result<Opening, Damaged> {
         self.records(Kind::Opening)?.next(OPENING)
+    }
+
+    pub fn origin(&self) -> Result<Schedule, Damaged> {
+        self.records(Kind::Opening)?.skip(OPENING)?.next(ORIGIN)
     }
 
     fn records(&self, kind: Kind) -> Result<Records<'_>, Damaged> {

@@ -10,6 +10,7 @@ use quayside_wire::{Schedule, Time};
 use quayside_world::{BodyId, InputNumber, TICKS_PER_SECOND, Tick};
 
 use super::answers::{ANSWERED_TICKS, last_entries, note_answers};
+use super::origin::origin;
 use super::register::Register;
 use super::{Derivation, Ending, Findings, arithmetic};
 use crate::archive::abridged::put_back;
@@ -277,8 +278,16 @@ impl Archived {
         }
     }
 
-    /// The ticks that have been played count as much as the time since does. So it is the same however far the store had got.
-    fn horizon(&self, now: Time) -> Tick {
+    /// It grows with `now` alone, whatever the store has been given meanwhile.
+    fn horizon(&self, history: &History, now: Time) -> Result<Tick, HistoryError> {
+        let (stretches, _) = unless_lost(history.readable_stretches())?.unwrap_or_default();
+        let by_its_origin =
+            origin(history, &stretches)?.map(|it| it.tick + skipped_ticks(Some(it.starts), now));
+        Ok(self.least_horizon(now).max(by_its_origin.unwrap_or_default()))
+    }
+
+    /// As if this generation were the first, and had never stopped. It counts if the origin is lost, or its clock was ahead.
+    fn least_horizon(&self, now: Time) -> Tick {
         let Stretch { header, start, opening, last, .. } = &self.stretch;
         let opened = match opening {
             Some(opening) => {
@@ -325,7 +334,7 @@ impl Archived {
             legacy,
             header: self.stretch.header.clone(),
             link: self.link,
-            horizon: self.horizon(now),
+            horizon: self.horizon(history, now)?,
             account: format!("restored from a history that went up to tick {last}; what came after is lost."),
         })
     }
@@ -386,10 +395,11 @@ mod tests {
     use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
     use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head};
     use quayside_cluster::protocol::tick_events::TickEvents;
+    use quayside_log::stored::REGISTER;
     use quayside_world::{Digest, Input, Intent, RULES_VERSION, Venue};
 
     use super::*;
-    use crate::archive::{FolderStore, Segment, StoredFile};
+    use crate::archive::{FolderStore, Opening, Segment, StoredFile};
     use crate::files::{Access, File, FileSystem, Files};
     use crate::generation::prune;
 
@@ -683,13 +693,15 @@ mod tests {
         let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
         let at = |seconds| Time(1) + stopped + Duration::from_secs(seconds);
         play(&history, &mut head);
-        let shown = read(&history).horizon(at(80)) + HISTORY_CHECKPOINT_EVERY + 20 * TICKS_PER_SECOND;
+        let shown = read(&history).horizon(&history, at(80)).unwrap()
+            + HISTORY_CHECKPOINT_EVERY
+            + 20 * TICKS_PER_SECOND;
         let schedule = Some(Schedule { tick: Tick(1), starts: at(0) });
         (0..6).for_each(|_| play_as(&history, &mut head, true, |it| it.schedule = schedule));
-        let later = read(&history).horizon(at(100));
+        let later = read(&history).horizon(&history, at(100)).unwrap();
         assert!(later > shown, "the later restore starts among or before the earlier one's ticks");
         assert!(prune(&history, Time::NEVER, None).unwrap().begins_after > Tick::OPENING);
-        assert_eq!(read(&history).horizon(at(100)), later);
+        assert_eq!(read(&history).horizon(&history, at(100)).unwrap(), later);
     }
 
     #[test]
@@ -698,9 +710,45 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the later restore starts among or before the earlier one's ticks")]
     fn and_though_the_original_was_stopped_at_the_first_and_has_been_started_again() {
         assert_a_later_restore_starts_beyond_an_earlier(Duration::from_secs(19));
+    }
+
+    #[test]
+    fn and_though_it_has_gone_through_a_switch() {
+        let folder = tempfile::tempdir().unwrap();
+        let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
+        let at = |seconds| Time(1) + Duration::from_secs(seconds);
+        (0..6).for_each(|_| play(&history, &mut head));
+        let first = read(&history).horizon(&history, at(60)).unwrap();
+
+        let earlier = Header { rules: RULES_VERSION, ..Header::default() };
+        let (tick, header) =
+            (head.stored() + HISTORY_CHECKPOINT_EVERY, Header { generation: 2, ..earlier.clone() });
+        let opening = Opening { tick, after: (head.stored(), head.link), earlier, ..Opening::default() };
+        let checkpoint = Checkpoint { tick, ..Checkpoint::opening(Venue::plaza()) }.into();
+        let register =
+            REGISTER.write(&(Residents::default(), Schedule { tick: tick.next(), starts: at(61) }));
+        let state =
+            StoredFile::checkpoint(&header, &FullCheckpoint { checkpoint, lots: Vec::new() }, &register);
+        history.put(&[state, StoredFile::opening(&header, &opening).0]).unwrap();
+        let later = read(&history).horizon(&history, at(80)).unwrap();
+        assert!(
+            later > first + HISTORY_CHECKPOINT_EVERY + 20 * TICKS_PER_SECOND,
+            "{first}, and then {later}"
+        );
+    }
+
+    /// The second runs 20 s after the first, on a machine whose clock is as far behind.
+    #[test]
+    #[should_panic(expected = "both restores start at one tick")]
+    fn and_though_its_clock_is_wrong() {
+        let folder = tempfile::tempdir().unwrap();
+        let (history, ran) = (History::in_folder(folder.path()).unwrap(), Duration::from_secs(20));
+        play(&history, &mut Head::default());
+        let [first, later] =
+            [ENDED, ENDED + ran - ran].map(|now| read(&history).horizon(&history, now).unwrap());
+        assert!(later > first, "both restores start at one tick");
     }
 
     /// Each segment appoints a steward who is named for its last tick.

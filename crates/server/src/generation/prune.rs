@@ -11,6 +11,7 @@ use quayside_world::Tick;
 
 use super::answers;
 use super::dates::{first_unproven, first_young};
+use super::origin::origin;
 use super::register::Register;
 use crate::archive::{Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch, Uptime, unless_lost};
 
@@ -55,8 +56,9 @@ fn prune_before(
             chosen => chosen?,
         };
         let Some(tick) = chosen else { continue };
+        let began = origin(history, &stretches[..stretches.partition_point(|it| it.start.0 < tick)])?;
         let opening =
-            [StoredFile::opening(&stretch.header, &opening_at(history, &stretches, stretch, tick)?).0];
+            [StoredFile::cut(&stretch.header, &opening_at(history, &stretches, stretch, tick)?, began)];
         let cut = || answers::set_aside(history, &stretches, tick).and_then(|()| history.put(&opening));
         match cut() {
             Err(HistoryError::Store(_)) => {
@@ -114,6 +116,7 @@ fn prune_before(
         pruned.bytes += sizes.iter().sum::<u64>();
     }
     history.forget_uptimes_through(begins_after)?;
+    history.forget_doubles_through(begins_after)?;
     Ok(pruned)
 }
 

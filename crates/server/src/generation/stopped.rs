@@ -101,6 +101,7 @@ impl Stopped {
         store: &History,
     ) -> anyhow::Result<(Ending, Vec<StoredFile>, Head)> {
         let (mut remains, mut old) = (Remains::default(), first_format::Tail::default());
+        remains.precedes_format_5 = self.format == Format::Second;
         let (mut ends, mut marks) = (BTreeMap::new(), Vec::new());
         for group in [Group::Control].into_iter().chain(self.layout.shards().map(Group::Shard)) {
             let log = self.longest_log(group, log_of)?;

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
@@ -39,6 +39,9 @@ pub struct Stamp {
     /// That machine, by the cluster's file. On any other such a folder is a copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     bound_for: Option<String>,
+    /// Where the folder has run. In a prepared one, the only places on that machine where it is no copy, if any are known.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    paths: Vec<String>,
 }
 
 /// Every format's stamp has these.
@@ -68,6 +71,7 @@ impl Stamp {
             first_name: None,
             location: None,
             bound_for: None,
+            paths: Vec::new(),
         }
     }
 
@@ -79,12 +83,20 @@ impl Stamp {
     /// Notes in a prepared folder's stamp that it is to be moved to `destination` and run there, so that a copy is known for one.
     pub(crate) fn settle(folder: &Path, destination: &Path, host: &str) -> io::Result<()> {
         let location = Some(Location::at(destination, &folder.metadata()?, host));
-        Stamp { location, ..Stamp::prepared(folder)? }.write(&Files::real(), folder)
+        Stamp { location, paths: vec![destination.display().to_string()], ..Stamp::prepared(folder)? }
+            .write(&Files::real(), folder)
     }
 
-    /// The same for one that is to be carried to `host`, where it may have any path.
-    pub(crate) fn bind(folder: &Path, host: &str) -> io::Result<()> {
-        Stamp { bound_for: Some(host.into()), ..Stamp::prepared(folder)? }.write(&Files::real(), folder)
+    /// The same for one that is to be carried to `host`, and to one of `paths` there. With none it may have any.
+    pub(crate) fn bind(folder: &Path, host: &str, paths: &[PathBuf]) -> io::Result<()> {
+        let paths = paths.iter().map(|path| path.display().to_string()).collect();
+        Stamp { bound_for: Some(host.into()), paths, ..Stamp::prepared(folder)? }
+            .write(&Files::real(), folder)
+    }
+
+    /// Where the original of this folder belongs. Earlier releases did not note that.
+    pub(crate) fn paths_in(folder: &Path) -> Vec<PathBuf> {
+        Stamp::under_any_rules(folder).into_iter().flat_map(|stamp| stamp.paths).map(PathBuf::from).collect()
     }
 
     fn prepared(folder: &Path) -> io::Result<Stamp> {
@@ -143,7 +155,11 @@ impl Stamp {
     pub fn is_copy(folder: &Path, host: &str) -> bool {
         Stamp::under_any_rules(folder).is_some_and(|stamp| match stamp.location {
             Some(then) => Location::of(folder, host).ok() != Some(then),
-            None => stamp.bound_for.is_some_and(|own| own != host),
+            None => {
+                let is_at_its_path =
+                    stamp.paths.is_empty() || real_path(folder).is_ok_and(|it| stamp.paths.contains(&it));
+                !is_at_its_path || stamp.bound_for.is_some_and(|own| own != host)
+            }
         })
     }
 
@@ -178,9 +194,10 @@ impl Stamper {
         if !folder.join(FILE).exists() {
             Stamp::new(Lineage::default()).write(&files, folder)?;
         }
+        let paths = vec![real_path(folder)?];
         let (folder, location) = (folder.to_owned(), Some(Location::of(folder, host)?));
         let is_written = move |stamp: &Stamp| {
-            let stamp = Stamp { location, ..stamp.clone() };
+            let stamp = Stamp { location, paths: paths.clone(), ..stamp.clone() };
             Stamp::read(&folder).is_ok_and(|found| matches!(found, Found::Stamp(it) if it == stamp))
                 || stamp.write(&files, &folder).is_ok()
         };
@@ -209,6 +226,10 @@ impl Stamper {
     pub(super) fn starts(&self) -> u64 {
         self.starts.load(Ordering::Relaxed)
     }
+}
+
+fn real_path(folder: &Path) -> io::Result<String> {
+    Ok(folder.canonicalize()?.display().to_string())
 }
 
 fn json_in<T: DeserializeOwned>(folder: &Path) -> Option<T> {
@@ -243,7 +264,7 @@ impl Location {
         Ok(Location::at(&folder.canonicalize()?, &folder.metadata()?, host))
     }
 
-    fn at(path: &Path, metadata: &std::fs::Metadata, host: &str) -> Location {
+    pub fn at(path: &Path, metadata: &std::fs::Metadata, host: &str) -> Location {
         let born = metadata.created().ok().and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok());
         let born = born.unwrap_or_default().as_nanos();
         Location(hash(&format!("{host} {} {} {born}", path.display(), metadata.ino())))

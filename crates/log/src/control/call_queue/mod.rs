@@ -86,7 +86,7 @@ impl CallQueue {
         }
         let is_paid = match call.request {
             _ if is_stranger || call.caller == Caller::Operator => true,
-            Request::Ask(Query::Me) => true,
+            Request::Ask(Query::Me | Query::MakerOf(_)) => true,
             Request::Ask(_) => self.searches.take(now.time),
             Request::Act(_) => self.actions.take(now.time),
         };

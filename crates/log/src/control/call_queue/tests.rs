@@ -1,6 +1,7 @@
 use quayside_cluster::Message;
 use quayside_cluster::protocol::address::DirectorId;
-use quayside_cluster::protocol::calls::{CallId, Reply, TokenHash};
+use quayside_cluster::protocol::calls::{CallId, CallRecord, Reply, TokenHash};
+use quayside_cluster::protocol::set_list::{Item, SetCommand, SetList};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{PlayerId, Schedule, TICK};
 use quayside_world::{Block, Bounds, Venue};
@@ -267,6 +268,39 @@ fn another_venue_under_a_key_that_has_been_used_is_not_confirmed() {
         leader.calls = 0;
         assert_eq!(leader.act(with_a_block_at(x), Conditions::default()), answer);
     }
+}
+
+/// That build recorded only the words.
+#[test]
+fn nor_is_another_venue_or_set_list_under_a_key_that_e83258b_has_recorded() {
+    let list = |title: &str| {
+        let items = vec![Item { title: title.into(), ticks: 300, cues: Vec::new() }];
+        Action::Set(SetCommand::Run(SetList { items }.into()))
+    };
+    for [made, other] in [[10.0, 20.0].map(with_a_block_at), ["a", "b"].map(list)] {
+        let mut leader = Leader::new();
+        let Ok(Reply::Done(first)) = leader.act(made.clone(), Conditions::default()).remove(0) else {
+            panic!()
+        };
+        let first = CallRecord { id: CallId(9), action: Action::Note(made.to_string()), ..first };
+        leader.state.staff.record(first.clone());
+        for (action, answer) in [(other, Err(CallError::IdTaken)), (made, Ok(Reply::Done(first)))] {
+            leader.calls = 8;
+            assert_eq!(leader.act(action, Conditions::default()), [answer]);
+        }
+    }
+}
+
+#[test]
+fn a_steward_is_told_whether_a_call_is_their_own() {
+    let mut leader = Leader::new();
+    leader.hear(Caller::Steward(TOKEN), Request::Act(BAN), Conditions::default());
+    leader.commit();
+    leader.act(UNBAN, Conditions::default());
+    for id in [1, 2, 99].map(CallId) {
+        leader.hear(Caller::Steward(TOKEN), Request::Ask(Query::MakerOf(id)), Conditions::default());
+    }
+    assert!(matches!(leader.commit()[..], [Ok(Reply::Maker(_)), Ok(Reply::Me(_)), Ok(Reply::Me(_))]));
 }
 
 #[test]

@@ -10,15 +10,12 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | The line | Crate | Test |
 |---|---|---|
 | An input acts seconds after it was made | `log` | `no_input_that_is_made_in_an_outage_acts_seconds_later` |
-| A trial's copy takes the real store | `-p quayside` | `a_second_copy_on_its_own_host_is_known_for_one` |
-| A copy in the place of `parts/` | `server` | `nor_does_one_in_that_place_that_lacks_the_archives_folders` |
-| `restore` trusts the file's key | `log` | `nor_is_one_in_a_history_that_has_recorded_no_key` |
+| A trial's copy takes the real store | `-p quayside` | `a_second_copy_on_its_own_host_is_known_though_no_old_folder_says_where_it_ran` |
 | Pruned history on a standby's disk | `archive` | `no_standby_keeps_files_that_may_be_pruned_from_a_shared_store` |
-| Damage after the last sound checkpoint | `server` | `a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint` |
-| Two restores use the same tick numbers | `server` | `and_though_the_original_was_stopped_at_the_first_and_has_been_started_again` |
+| Two restores use the same tick numbers | `server` | `and_though_its_clock_is_wrong` |
 | The queue's order in an outage | `log` | `those_who_come_in_an_outage_keep_their_order` |
-| `replay --calls` on a bare store | `server` | `so_does_a_reader_who_has_only_the_store` |
-| A retry or a cue around an upgrade from e83258b; the last seconds before a switch; an id that equals a number; a copy that is taken for whole; spares and an archive's own copy; Undo on two floors; the console's focus; the intents that `check` misses | | **None** |
+| `replay --calls` on a bare store | `server` | `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` |
+| The last seconds before a switch; an id that equals a number; a copy that is taken for whole; spares and an archive's own copy; Undo on two floors; the console's focus; the intents that `check` misses | | **None** |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | ... or if a gate's machine loses most of its time | | **None.** It has shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
 | A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
@@ -434,6 +431,8 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [SDK-3, the clients' half](bug-sdk-3-a-leave-from-the-queue.md): a player who had left the queue was given a body
 - [sdk-5 and sdk-6](bug-sdk-5-the-broadcast-after-a-fault.md): the broadcast after a restart, and after a lost mount
 - [U11](bug-u11-up-gives-anybody-a-ticket.md): `up` gave anybody on its computer any ticket
+- [U17 and U44](bug-u17-u44-calls-of-e83258b.md): around an upgrade from e83258b a retry acted twice, and an ended cue held again
+- [A loan](bug-upgrade-ignores-a-loan.md): `upgrade` ignored that of a `claim` that was killed
 - [An empty `operator.token`](bug-an-empty-operators-token.md) made anybody the operator
 - [`change`'s checks](bug-what-a-change-did-not-check.md) let history, a spare and the last sim node go
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect

@@ -27,9 +27,29 @@ names exactly the ticks that are lost. `a_ban_in_a_rotten_segment_of_e83258b_is_
 ## Damage after the last checkpoint
 
 **What today's files cannot give.** The bodies of a later tick follow from the inputs of the lost segment, and no other file has those. Later segments have only digests of the result. To step on without them would give other states under the numbers of final ticks.
-Joins, moves, cues and changes to the venue build on what the lost ticks held. So the world still ends before the damage, and `a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint` is expected to fail. Only a second copy of each segment since the last checkpoint, or parity, would help. That is untried.
+Joins, moves, cues and changes to the venue build on what the lost ticks held. So without a second copy of the segment, as below, the world ends before the damage.
 
 **What they can.** A ban, an unban, a removal, an appointment, a dismissal, the ticket keys, the doors and the queue's rate each set a value, whatever it was before. `restore` now takes those from every sound segment of the same generation past the damage, and lists them.
 It stops at a fork. They are in the findings, so a second `--take-over` lists them too. The test is `a_restore_keeps_the_calls_of_every_sound_segment_past_damage_after_the_last_checkpoint`.
 
 **Cost.** The findings have a new field. Such a call holds, and is in the record of calls, though the feed and `replay --calls` lack its tick.
+
+## Doubles
+
+**Fix.** After an upload, the archive writes each segment again, to one of eleven files in `doubles/`. So does an archive that fetches segments for its own copy.
+`restore` reads a double in place of a segment that is damaged or missing, if it names the file before it, and the file after it does not. So one that is left from another course stands in for nothing.
+The copy of history gets the sound bytes, and so does a store that is taken over. `prune` deletes the doubles of what it deletes.
+
+| Not chosen | Why |
+|---|---|
+| A second file for each segment, deleted after the next checkpoint | Archives need no right to delete |
+| Parity over the segments since the checkpoint | It is written as often and is as large, and mends only one |
+| Reading the other archives' copies | `restore` cannot reach their machines, and a shared store has none. The docs say how to take a file from one |
+| Counting an upload only once its double is stored | A store that refuses to overwrite, or a thin link, would hold history up |
+
+**Tests.** `a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint` on real processes, `any_of_the_segments_since_the_last_checkpoint_are_read_from_their_doubles_and_mended`, `a_double_of_another_course_stands_in_for_nothing` and `prune_leaves_no_double_of_what_it_deletes`.
+Three older tests, and the stories that damage a young segment, now delete `doubles/` too, so that they still meet the damage.
+
+**Cost.** Each segment is uploaded twice, and a store is larger by eleven segments. Neither was measured in a full house.
+
+**Beyond that.** A segment has no double for a moment after it is stored, while history is catching up, or if an earlier release wrote it. Then, or if both copies are lost, the bytes are nowhere.

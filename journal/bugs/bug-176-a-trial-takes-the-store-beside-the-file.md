@@ -89,4 +89,16 @@ The claim that names the borrower is the one commit point.
 **Tests.** `nor_does_one_in_the_very_place_of_the_disks_unless_the_store_has_moved_too` and `a_store_that_is_on_loan_to_an_old_backup_stays_the_live_clusters`.
 
 **Cost.** A real move of `parts/` alone needs that `claim`, as it does with any other store. A copy has no note if it lacks the archives' folders, or if its generation had stored nothing. It then goes on in the store as before.
-`nor_does_one_in_that_place_that_lacks_the_archives_folders` is expected to fail.
+
+## A copy that has no note
+
+**Cause.** The note was in the very thing that had been replaced.
+
+**Fix.** It is in the store, as `location-for-archive-N`. A copied store has notes that no longer fit, and one that has stayed has notes that do, whatever is in `parts/`.
+`upgrade` and `restore` write them too, and so does an archive that only keeps a copy. A cluster that runs from copies is refused a store that has stayed, whoever has claimed it, or if nobody has.
+
+**Rejected.** The location of the whole folder in each stamp: a backup of both `parts/` and the store that is put back into that folder would be refused.
+
+**Tests.** `nor_does_one_in_that_place_that_lacks_the_archives_folders`, which was expected to fail, and on real processes `a_copy_in_the_place_of_disks_that_have_stored_nothing_does_not_take_the_store_beside_them`.
+
+**Cost.** Up to three small files in such a store. A new world's store has none until its first upload, and no history either.

@@ -27,8 +27,25 @@ They never share a cluster's name, and each restore ends every session, so no on
 
 **Rejected.** Ticks counted from a fixed date: every restore would then jump by some ten billion, and one clock that is a century ahead would use up the files' names.
 
-**What is left.** A wrong clock, and a stop of the original that ends between the two restores, as the store does not keep the length of every stop. `and_though_the_original_was_stopped_at_the_first_and_has_been_started_again` is expected to fail.
-For the stop a review has proposed a fix, which is untried: count 300 ticks a second from the generation's first start, and keep that time in the register and in a prune's cut.
+**What is left.** A wrong clock, and a stop of the original that ends between the two restores, as the store does not keep the length of every stop.
+The next section mends the stop.
 No rule can keep all restores apart: one that only reads is a function of the store, the clock and chance, and two may have the same store and read the same time.
 
 **Cost.** A restore skips 23 million more ticks for each day that its generation has run. The files' names last for a century of play.
+
+## A stop or a switch between two restores
+
+**Found by** a review of that fix. The switch was a lead from reading, and a test showed it.
+
+**Cause.** The sum was counted back from the last schedule, so a stop took its length off. And it began anew with each generation, so a switch took off nine times all that the last one had played.
+
+**Fix.** Ticks are counted at 300 a second from an *origin*: the world's first start, or its last restore. `restore` finds that by going back through upgrades and switches, and a prune stores it after its cut's opening.
+The old sum stays as a floor, for an origin that is lost, or whose clock was ahead.
+
+**Rejected.** The origin in the register, as proposed: it would change the shape of every control log and checkpoint, for something that history already has.
+
+**Tests.** `and_though_the_original_was_stopped_at_the_first_and_has_been_started_again`, which was expected to fail, and `and_though_it_has_gone_through_a_switch`.
+
+**Cost.** A restore skips 26 million ticks for each day since the origin. After a first start in 1970 that is over 500 billion, once.
+
+**What is left.** A wrong clock, by the argument above. `and_though_its_clock_is_wrong` is expected to fail. A store that loses its origin's file between two restores is like one whose world began later.

@@ -30,4 +30,17 @@ A history with no record of any key still takes the file's, as it has no other t
 
 **Cost.** In such a world, a restore that has lost a whole rotation needs that option.
 
-**Still open.** With no record of any key, a stolen one in an old `keys/` holds again. To refuse would ask for `--older-key` in every restore of such a history. `nor_is_one_in_a_history_that_has_recorded_no_key` is expected to fail.
+## A history that records no key, or has lost the record of one
+
+**Found by** a review of the fix above, and a reading of what `restore` keeps past damage.
+
+**Cause.** With no record of any key, the file's was taken, so a stolen one in an old `keys/` held again. And a record still called itself complete after lost ticks.
+A key that was set in a damaged segment, and put away in a sound one, was unknown, and so counted as the newest.
+
+**Fix.** An incomplete record vouches only for the key that it last saw in the file. A record stops being complete when it takes in a change of keys that follows lost ticks.
+
+**Rejected.** To trust a `keys/` that lies beside the store: a backup may have had its history copied every hour, and its keys once. To call the record incomplete after any damage: with no later change, an unknown key is newer than all known ones, as after any lost end.
+
+**Tests.** `nor_is_one_in_a_history_that_has_recorded_no_key`, which was expected to fail, and `nor_is_one_that_was_set_only_in_a_damaged_segment`.
+
+**Cost.** Every restore of an earlier release's history with one's own `keys/` needs `--older-key keep`, unless a call has set that key.

@@ -32,7 +32,7 @@ New are `nor_one_that_has_no_claim_until_an_operator_says_that_the_folders_have_
 **Cost.** One `claim`, if a restored folder is moved or the hosts are changed before the first start. `status` says so, and history waits in the live log.
 
 **What is left.** A copy that is run first on the very hosts. The real folders get there as copies too, under any path, so the two have the same bytes, hosts and store, and differ only in what the operator means by them.
-Only a `claim` after every such start would tell, and whoever forgot it would have no backup. That is untried. `a_second_copy_on_its_own_host_is_known_for_one` is expected to fail.
+Only a `claim` after every such start would tell, and whoever forgot it would have no backup. The last section narrows this.
 
 ## Folders that are upgraded beside their store
 
@@ -43,3 +43,18 @@ Only a `claim` after every such start would tell, and whoever forgot it would ha
 **Fix.** Folders that are upgraded where they ran get it with any store. The test is `so_is_a_copy_of_them_if_their_store_is_beside_them`.
 
 **Cost.** A whole folder that is moved between its upgrade and its first start takes a new name, as it does at any other time.
+
+## A copy on the cluster's own hosts
+
+**What was wrong.** "Under any path" is not so for gathered folders. Each goes back in the place of its old one, but a stamp had only a hash of that place.
+
+**Fix.** A stamp notes its folder's path. `upgrade` binds each new folder to that, and on one host also to the place where it is made. A part whose old folder is empty gets the others' places, as one folder that passes for an original vouches for every copy that it meets.
+
+**Test.** `a_second_copy_on_its_own_host_is_known_for_one`. It now runs a world first, so that there are paths to know.
+
+**Cost.** One `claim`, if all the folders are taken back to new paths.
+
+**What is left, and why.** No path is known after a `restore`, whose machines may be new, or in a folder of an earlier release. There, and at the very paths, take two courses of events: the operator carries the folders to the hosts and starts them as a trial, or does so for good.
+Every byte, path, host and command is the same in both, so the program does the same in both. It can refuse the first only by refusing the second, until a `claim`.
+That would leave every cluster that follows the released steps for several machines with no backup and a growing log, to guard against a step that the docs forbid. And a trial that followed the same steps would give that `claim` too.
+`a_second_copy_on_its_own_host_is_known_though_no_old_folder_says_where_it_ran` is the old expected failure, unchanged.

@@ -28,3 +28,12 @@ So the reader says what is true of both, which is the tick at which its list end
 A review found that this holds only if the checkpoints are lost too. Each is uploaded with a segment that reaches it, even in an idle venue, and an upload has at most one.
 So both lists now tell of one checkpoint past the last segment, and exit 1 for two. One alone does not fail, as a sound store has it during an upload, or after a kill in one.
 The test is `checkpoints_lie_past_the_end_if_segments_are_lost_but_not_if_ticks_are_idle`. It costs one more listing of the store.
+
+## What its doubles tell
+
+The newest segments now have [doubles](bug-04-restore-past-a-rotten-file.md#doubles), each written after its segment. So one that lies past the end shows a loss, and both lists exit 1.
+The test is `so_does_a_reader_who_has_only_the_store`, which was expected to fail, and now asks what the lists ask. `a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint` tries the command.
+
+**Cost.** Eleven more reads. A copy that is made while the show runs may have a double without its segment. Its list is short too, and exits 1.
+
+**What is left** is the case of the proof above: a store that has gone back with all its files. `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` is expected to fail.

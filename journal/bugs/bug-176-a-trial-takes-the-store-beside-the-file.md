@@ -95,7 +95,7 @@ The claim that names the borrower is the one commit point.
 **Cause.** The note was in the very thing that had been replaced.
 
 **Fix.** It is in the store, as `location-for-archive-N`. A copied store has notes that no longer fit, and one that has stayed has notes that do, whatever is in `parts/`.
-`upgrade` and `restore` write them too, and so does an archive that only keeps a copy. A cluster that runs from copies is refused a store that has stayed, whoever has claimed it, or if nobody has.
+`upgrade` and `restore` write them too, and so does an archive that only keeps a copy. A cluster that runs from copies is refused a store that has stayed, whoever has claimed it, or if nobody has. So is an `upgrade` of such a copy, without `--take-over`.
 
 **Rejected.** The location of the whole folder in each stamp: a backup of both `parts/` and the store that is put back into that folder would be refused.
 

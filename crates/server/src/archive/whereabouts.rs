@@ -26,7 +26,7 @@ impl Whereabouts {
     }
 
     /// Whether the store is the very folder that any archive has had. One that has never been on duty may have no note.
-    pub(super) fn store_has_stayed(config: &Config) -> bool {
+    pub fn store_has_stayed(config: &Config) -> bool {
         config.layout.archives().any(|it| Whereabouts::of(config, it).is_as_noted())
     }
 

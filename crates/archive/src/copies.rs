@@ -52,6 +52,15 @@ pub struct Tended {
     pub hole: Option<String>,
     /// Some of those that were wanted.
     pub read: HistoryFiles,
+    /// None until the copy has been surveyed.
+    pub unbroken: Option<Unbroken>,
+}
+
+/// The latest ticks, of which a copy lacks none, unless it has pruned them or an operator has accepted their loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unbroken {
+    pub after: Tick,
+    pub through: Tick,
 }
 
 pub(crate) struct Copies {
@@ -63,6 +72,10 @@ pub(crate) struct Copies {
     offers: BTreeMap<Address, (Arc<Catalogue>, Time)>,
     /// Worked out from those two when either changes.
     lacking: Catalogue,
+    /// Each archive's last offer of any files, however old.
+    last_offers: BTreeMap<Address, Arc<Catalogue>>,
+    /// Those that have nothing to fill this copy's holes with. It is worked out with `lacking`.
+    no_help: Vec<ArchiveId>,
     /// When it first found a file to fetch.
     first_lacked: Option<Time>,
     /// Who was last asked for files, and when the next may be.
@@ -74,7 +87,7 @@ pub(crate) struct Copies {
     worker: Worker,
     next_round: Time,
     /// What it has last reported.
-    told: [Event; 2],
+    told: [Event; 3],
     next_wake: Time,
 }
 
@@ -96,6 +109,8 @@ impl Copies {
             own: None,
             offers: BTreeMap::new(),
             lacking: Catalogue::default(),
+            last_offers: BTreeMap::new(),
+            no_help: Vec::new(),
             first_lacked: None,
             asked: None,
             fetch_at: Time::default(),
@@ -103,7 +118,11 @@ impl Copies {
             fetches: Vec::new(),
             worker: Worker::Idle,
             next_round: Time::default(),
-            told: [Event::CopyLacks { files: 0, why: None }, Event::StoreHasHole(None)],
+            told: [
+                Event::CopyLacks { files: 0, why: None },
+                Event::StoreHasHole(None),
+                Event::CopyCovers(Vec::new()),
+            ],
             next_wake: Time::NEVER,
         }
     }
@@ -128,6 +147,9 @@ impl Copies {
     pub fn hear(&mut self, now: Time, from: Address, message: Message) {
         match message {
             Message::OfferHistory(offer) => {
+                if offer.catalogue.count_through(Tick(u64::MAX)) > 0 {
+                    self.last_offers.insert(from, offer.catalogue.clone());
+                }
                 self.offers.insert(from, (offer.catalogue, now));
                 self.compare();
             }
@@ -169,7 +191,7 @@ impl Copies {
             self.compare();
         }
         let overdue = self.lacking.count_through(cluster_state.kept.tick - OVERDUE_TICKS);
-        self.report(overdue, out);
+        self.report(overdue, cluster_state.head, out);
         self.next_wake = self.tend(now, cluster_state, overdue == 0, out).min(self.fetch(now, out));
     }
 
@@ -180,15 +202,30 @@ impl Copies {
     fn compare(&mut self) {
         if let Some(own) = &self.own {
             self.lacking = own.catalogue.lacking(&Vec::from_iter(self.offers.values().map(|(it, _)| &**it)));
+            // An offer tells nothing of the ticks after it, and one that never came may be of a restored history.
+            let is_no_help = |&peer: &ArchiveId| {
+                own.unbroken.is_some_and(|Unbroken { after, .. }| {
+                    after == Tick::OPENING
+                        || self.last_offers.get(&Address::Archive(peer)).is_some_and(|its| {
+                            its.newest(1).iter().all(|file| file.tick >= after)
+                                && own.catalogue.lacking(&[its]).count_through(after) == 0
+                        })
+                })
+            };
+            let peers = (0..self.layout.archives).map(ArchiveId).filter(|&peer| peer != self.id);
+            self.no_help = peers.filter(is_no_help).collect();
         }
     }
 
     /// A gap is called a hole only if no other copy can fill it.
-    fn report(&mut self, overdue: u64, out: &mut Outbox<Job>) {
-        let Some(Tended { trouble, hole, .. }) = &self.own else { return };
+    fn report(&mut self, overdue: u64, head: Head, out: &mut Outbox<Job>) {
+        let Some(Tended { trouble, hole, unbroken, .. }) = &self.own else { return };
         let lacks = Event::CopyLacks { files: overdue, why: trouble.clone().filter(|_| overdue > 0) };
         let hole = Event::StoreHasHole(hole.clone().filter(|_| overdue == 0));
-        for (told, event) in self.told.iter_mut().zip([lacks, hole]).filter(|(told, it)| *told != it) {
+        let is_current = overdue == 0 && unbroken.is_some_and(|it| it.through >= head.stored());
+        let covers = Event::CopyCovers(if is_current { self.no_help.clone() } else { Vec::new() });
+        for (told, event) in self.told.iter_mut().zip([lacks, hole, covers]).filter(|(told, it)| *told != it)
+        {
             told.clone_from(&event);
             out.note(event);
         }

@@ -8,6 +8,7 @@ mod copies;
 mod history_checkpoint;
 mod history_writer;
 mod mark;
+mod outboxes;
 mod receipts;
 mod replayer;
 #[cfg(test)]
@@ -20,17 +21,21 @@ use std::sync::Arc;
 use bytes::Bytes;
 use checkpoint_store::CheckpointStore;
 use copies::Copies;
-pub use copies::{Tend, Tended};
+pub use copies::{Tend, Tended, Unbroken};
 use history_writer::HistoryWriter;
 pub use history_writer::MOST_SEGMENTS;
 use mark::KeptMark;
+use outboxes::Outboxes;
+pub use outboxes::{Completion, OutboxDone, OutboxJob};
 use quayside_cluster::control_client::ControlClient;
 use quayside_cluster::protocol::address::{ArchiveId, MachineId};
 use quayside_cluster::protocol::airing::Channel;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::history::Head;
 use quayside_cluster::protocol::lineage::Lineage;
-use quayside_cluster::protocol::message::{ArchivedReceipts, AskOpened, Receipt, SyncCheckpoint, TellOpened};
+use quayside_cluster::protocol::message::{
+    ArchivedReceipts, AskOpened, OfferOutbox, Receipt, SyncCheckpoint, TellOpened,
+};
 use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::{Address, Layout, Message, Outbox, Part};
@@ -95,6 +100,7 @@ pub enum Job {
     TrackTending,
     /// Sync this to the archive's own disk, in place of the last.
     SaveMark(Receipt),
+    Outbox(OutboxJob),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -120,6 +126,7 @@ pub enum Done {
     },
     /// The answer to both [`Job::Tend`] and [`Job::TrackTending`]. Nothing, while the work is under way.
     Tending(Option<Tended>),
+    Outbox(OutboxDone),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -159,6 +166,7 @@ pub struct Archive {
     history_writer: HistoryWriter,
     /// None if all archives write to one store.
     copies: Option<Copies>,
+    outboxes: Outboxes,
     verifier: Verifier,
     store: StoreSurvey,
     receipts: KeptReceipts,
@@ -173,6 +181,7 @@ impl Archive {
             checkpoint_store: CheckpointStore::new(layout, id),
             history_writer: HistoryWriter::new(layout, id),
             copies: None,
+            outboxes: Outboxes::new(layout, id),
             verifier: Verifier::new(layout, id, machine),
             store: StoreSurvey::Unknown,
             receipts: KeptReceipts::default(),
@@ -211,6 +220,12 @@ impl Archive {
     /// Gives it what the last [`Job::SaveMark`] has left on its disk.
     pub fn with_mark(self, on_disk: Option<Receipt>) -> Archive {
         Archive { mark: KeptMark::new(on_disk), ..self }
+    }
+
+    /// Tells it what `upgrade`, `restore` or a switch has left in its folder for the store.
+    pub fn with_outbox(mut self, outbox: OfferOutbox) -> Archive {
+        self.outboxes.found_on_disk(outbox);
+        self
     }
 
     /// For one that is started with a broadcast.
@@ -265,6 +280,13 @@ impl Part for Archive {
                 self.show_receipts(now, from, out)
             }
             Message::NotLeader(hint) => self.control.redirect(hint),
+            Message::OfferOutbox(offer) => {
+                if let Some(cluster_state) = self.control.cluster_state() {
+                    self.outboxes.hear_offer(now, from, offer, cluster_state, out)
+                }
+            }
+            Message::FetchOutboxFile(fetch) => self.outboxes.hear_fetch(from, fetch, out),
+            Message::OutboxFile(file) => self.outboxes.hear_file(file, out),
             other => {
                 if let Some(copies) = &mut self.copies {
                     copies.hear(now, from, other)
@@ -279,6 +301,7 @@ impl Part for Archive {
             Done::Loaded(tick, full_checkpoint) => self.checkpoint_store.loaded(tick, full_checkpoint),
             Done::Derived(opening) => self.checkpoint_store.derived(opening, out),
             Done::Discarded => {}
+            Done::Outbox(done) => self.outboxes.finish(now, done, out),
             Done::MarkSaved(mark) => self.mark.saved(mark),
             Done::HistorySought(found) => {
                 self.store = found.map_or(StoreSurvey::Unknown, StoreSurvey::HasHistory)
@@ -302,6 +325,7 @@ impl Part for Archive {
         if let Some(history_checkpoint) = self.checkpoint_store.take_history_checkpoint() {
             self.history_writer.history_checkpoint.replace(history_checkpoint);
         }
+        self.outboxes.wake(now, cluster_state.as_deref(), out);
         if let Some(cluster_state) = cluster_state {
             self.verifier.wake(now, &cluster_state, &self.checkpoint_store, out);
             self.copies.iter_mut().for_each(|copies| copies.wake(now, &cluster_state, out));
@@ -312,7 +336,7 @@ impl Part for Archive {
     }
 
     fn next_wake(&self) -> Time {
-        let own = self.control.next_wake().min(self.verifier.next_wake());
+        let own = self.control.next_wake().min(self.verifier.next_wake()).min(self.outboxes.next_wake());
         let own = own.min(self.copies.as_ref().map_or(Time::NEVER, Copies::next_wake));
         own.min(self.checkpoint_store.next_wake()).min(self.history_writer.next_wake())
     }

@@ -17,7 +17,7 @@ use quayside_world::{Body, BodyId, InputNumber, Intent, MemberHash, Place, State
 
 use super::*;
 use quayside_cluster::protocol::catalogue::{Catalogue, FileId, FileKind};
-use quayside_cluster::protocol::message::HistoryFiles;
+use quayside_cluster::protocol::message::{HistoryFiles, OutboxFile};
 
 const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 3 };
 fn arrived() -> Shipping {
@@ -39,8 +39,11 @@ struct Machine {
     /// Its own copy of the history, if it keeps one.
     copy: Option<Catalogue>,
     says_it_lacks: u64,
-    /// What an upgrade has left on its disk goes with any job that writes to the store, and in no other way.
-    has_emptied_its_outbox: bool,
+    outbox: OfferOutbox,
+    gathered: Vec<FileId>,
+    /// It hears no other archive.
+    is_deaf: bool,
+    says_it_covers: Vec<u8>,
     /// What it computes the generation's first checkpoint to be.
     derives: Option<FullCheckpoint>,
 }
@@ -151,7 +154,8 @@ impl Rig {
 
     fn start(&mut self, at: usize) {
         let new = if self.machines[at].copy.is_some() { Archive::with_own_copy } else { Archive::new };
-        self.machines[at].archive = Some(new(LAYOUT, ArchiveId(at as u8), Default::default()));
+        let archive = new(LAYOUT, ArchiveId(at as u8), Default::default());
+        self.machines[at].archive = Some(archive.with_outbox(self.machines[at].outbox.clone()));
     }
 
     fn offer(&mut self, at: usize, tick: u64) {
@@ -216,6 +220,8 @@ impl Rig {
                 self.machines[at].says_store_is_away = is_away;
             } else if let quayside_cluster::Event::CopyLacks { files, .. } = event {
                 self.machines[at].says_it_lacks = files;
+            } else if let quayside_cluster::Event::CopyCovers(others) = event {
+                self.machines[at].says_it_covers = others.iter().map(|it| it.0).collect();
             }
         }
         out.messages.into_iter().for_each(|(to, message)| self.deliver(at, to, message));
@@ -224,8 +230,27 @@ impl Rig {
 
     fn work(&mut self, at: usize, job: Job) -> Done {
         let machine = &mut self.machines[at];
-        machine.has_emptied_its_outbox |= matches!(job, Job::Ship(_) | Job::Tend(_));
         match job {
+            Job::Outbox(OutboxJob::Read(asker, file)) => {
+                let read =
+                    machine.outbox.files.contains(&file).then(|| OutboxFile { file, bytes: Bytes::new() });
+                Done::Outbox(OutboxDone::Read(asker, read))
+            }
+            Job::Outbox(OutboxJob::Gather { .. }) if machine.full => {
+                Done::Outbox(OutboxDone::Gathered(false))
+            }
+            Job::Outbox(OutboxJob::Gather { file, is_first, completes, .. }) => {
+                machine.gathered.retain(|_| !is_first);
+                machine.gathered.push(file);
+                if let Some(Completion { takes_over, .. }) = completes {
+                    machine.outbox = OfferOutbox { files: std::mem::take(&mut machine.gathered), takes_over };
+                }
+                Done::Outbox(OutboxDone::Gathered(true))
+            }
+            Job::Outbox(OutboxJob::Deliver(_)) => {
+                machine.outbox.files.retain(|_| self.shipping != arrived());
+                Done::Outbox(OutboxDone::Delivered(machine.outbox.files.is_empty()))
+            }
             Job::Save(full_checkpoint, _) => {
                 let tick = full_checkpoint.checkpoint.tick;
                 machine.disk.extend((!machine.full).then_some((tick, full_checkpoint)));
@@ -252,7 +277,16 @@ impl Rig {
                 let read =
                     tend.wanted.iter().filter(|&&it| copy.has(it)).take(5).map(|&it| (it, Bytes::new()));
                 let (read, trouble) = (HistoryFiles(read.collect()), machine.full.then(|| "full".into()));
-                Done::Tending(Some(Tended { catalogue: copy.clone().into(), trouble, hole: None, read }))
+                let through = copy.newest(1).first().map_or(Tick::OPENING, |it| it.tick);
+                let missing = segments(Tick(1).through(through)).filter(|&it| !copy.has(it)).last();
+                let unbroken = Some(Unbroken { after: missing.map_or(Tick::OPENING, |it| it.tick), through });
+                Done::Tending(Some(Tended {
+                    catalogue: copy.clone().into(),
+                    trouble,
+                    hole: None,
+                    read,
+                    unbroken,
+                }))
             }
             Job::TrackTending => unreachable!("it is done at once"),
             Job::Track if machine.unsent > 0.0 => Done::Shipping(Shipping::UnderWay),
@@ -282,11 +316,17 @@ impl Rig {
         let sealed = self.cluster_state.schedule.tick_at(self.now) - 10;
         self.sent += 1;
         let answer: Message = match (to, message) {
-            (_, Message::OfferHistory(_) | Message::FetchHistory(_) | Message::HistoryFiles(_))
-                if self.sent.is_multiple_of(11) =>
-            {
+            (
+                _,
+                Message::OfferHistory(_)
+                | Message::FetchHistory(_)
+                | Message::HistoryFiles(_)
+                | Message::FetchOutboxFile(_)
+                | Message::OutboxFile(_),
+            ) if self.sent.is_multiple_of(11) => {
                 return;
             }
+            (Address::Archive(peer), _) if self.machines[peer.index()].is_deaf => return,
             (Address::Archive(peer), message) => {
                 return self.mail.push_back((Address::Archive(ArchiveId(at as u8)), peer.index(), message));
             }
@@ -621,12 +661,105 @@ fn an_archive_helps_to_keep_no_checkpoint_until_the_log_has_its_word_on_the_broa
     }
 }
 
+const OPENS: Tick = Tick(600);
+
+impl Rig {
+    /// A generation has just opened, and no archive runs.
+    fn after_an_opening() -> Rig {
+        let mut rig = Rig::new();
+        let tick_log = |tick| TickLog {
+            tick_events: TickEvents { tick, ..Default::default() }.into(),
+            inputs: Vec::new(),
+        };
+        rig.store.extend(Tick(1).through(OPENS).map(|tick| (tick, tick_log(tick))));
+        (rig.cluster_state.archived, rig.cluster_state.head) = (OPENS, Head::at(OPENS, Default::default()));
+        rig.cluster_state.schedule.tick = OPENS;
+        Rig { machines: Default::default(), ..rig }
+    }
+
+    fn after_a_switch(shipping: Shipping) -> Rig {
+        let mut rig = Rig { shipping, ..Rig::after_an_opening() };
+        for at in 0..3 {
+            rig.machines[at].outbox = outbox();
+            rig.start(at);
+        }
+        rig
+    }
+}
+
+fn outbox() -> OfferOutbox {
+    let opening = FileId { tick: OPENS, kind: FileKind::Opening };
+    OfferOutbox { files: segments(Tick(1).through(OPENS)).chain([opening]).collect(), takes_over: true }
+}
+
 /// `prune` reaches only the store.
 #[test]
-#[should_panic(expected = "a standby keeps its outbox")]
 fn no_standby_keeps_files_that_may_be_pruned_from_a_shared_store() {
-    let mut rig = Rig::new();
-    rig.run(60_000);
-    assert!(rig.machines[0].has_emptied_its_outbox);
-    assert!(rig.machines.iter().all(|it| it.has_emptied_its_outbox), "a standby keeps its outbox");
+    let mut rig = Rig::after_a_switch(arrived());
+    rig.run(5_000);
+    assert!(rig.machines.iter().all(|it| it.outbox.files.is_empty()), "a standby keeps its outbox");
+}
+
+#[test]
+fn an_outbox_outlives_the_loss_of_each_archives_folder_in_turn_while_the_store_is_away() {
+    for away in [Shipping::UnderWay, Shipping::Failed] {
+        let mut rig = Rig::after_a_switch(away);
+        for at in 0..3 {
+            rig.machines[at] = Machine { full: true, ..Machine::default() };
+            rig.start(at);
+            rig.run(3_000);
+            rig.machines[at].full = false;
+            rig.run(20_000);
+            assert_eq!(rig.machines[at].outbox, outbox());
+        }
+    }
+}
+
+#[test]
+fn no_outbox_is_taken_once_history_has_passed_its_opening() {
+    let mut rig = Rig::after_an_opening();
+    rig.start(0);
+    rig.run(5_000);
+    let (from, file) = (Address::Archive(ArchiveId(1)), outbox().files[0]);
+    rig.mail.push_back((from, 0, outbox().into()));
+    rig.mail.push_back((from, 0, OutboxFile { file, bytes: Bytes::new() }.into()));
+    rig.run(100);
+    assert_eq!(rig.machines[0].gathered, []);
+}
+
+#[test]
+fn the_only_copy_of_a_restored_history_is_covered_by_no_other_until_they_have_fetched_it() {
+    for has_history in [true, false] {
+        let mut rig = Rig::after_an_opening();
+        (0..2).for_each(|at| rig.start_with_an_empty_copy(at));
+        rig.run(70_000);
+        assert_eq!([0, 1].map(|at| rig.machines[at].says_it_covers.clone()), [[1], [0]]);
+
+        rig.start_with_an_empty_copy(2);
+        rig.machines[2]
+            .copy
+            .as_mut()
+            .unwrap()
+            .extend(segments(Tick(1).through(OPENS)).filter(|_| has_history));
+        rig.run(20_000);
+        rig.machines[2] = Machine::default();
+        rig.run(70_000);
+        assert_eq!(rig.machines[0].says_it_covers, [1, 2]);
+        // Only a whole copy needs no memory of what the other had.
+        rig.start(0);
+        rig.run(10_000);
+        assert_eq!(rig.machines[0].says_it_covers.contains(&2), has_history);
+    }
+}
+
+#[test]
+fn an_archive_that_hears_no_other_covers_none_once_history_has_gone_on() {
+    let mut rig = Rig::with_a_copy_on_each_machine();
+    rig.run(10_000);
+    assert_eq!(rig.machines[1].says_it_covers, [0, 2]);
+    rig.machines[1].is_deaf = true;
+    rig.run(20_000);
+    rig.cluster_state.head = Head::at(rig.cluster_state.archived, Default::default());
+    rig.run(3_000);
+    assert_eq!((rig.machines[1].says_it_lacks, rig.machines[1].says_it_covers.len()), (0, 0));
 }

@@ -96,6 +96,7 @@ fn run_machine(mut launcher: Launcher, machine: MachineId, accepts_programs: boo
     let roster = Roster::watch(launcher.config.clone(), machine);
     let mut agent = Agent::start(&mut launcher, Some(machine), crate::BUILD, accepts_programs)?;
     let mut supervisor = Supervisor::new(launcher, parts);
+    supervisor.spare_the_parts_that_hold_a_world();
     while !interrupt.has_come() {
         if !agent.is_changing() {
             roster.tend(&mut supervisor).iter().for_each(|news| logging::say(news));

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use quayside_cluster::Address;
-use quayside_cluster::protocol::address::{Group, MachineId, ReplicaId};
+use quayside_cluster::protocol::address::{ArchiveId, Group, MachineId, ReplicaId};
 use quayside_cluster::vacancy::is_vacant;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,9 @@ pub struct Whereabouts {
     /// A control replica's: the directors and archives that it no longer hears.
     #[serde(default)]
     pub silent: Vec<String>,
+    /// An archive's: the others that it knows to have no history that its own copy lacks.
+    #[serde(default)]
+    pub covers: Vec<ArchiveId>,
 }
 
 impl Whereabouts {
@@ -84,12 +87,21 @@ fn is_lost(config: &Config, part: Address, answers: &Answers) -> bool {
     let is_silent = |part: Address| {
         2 * witnesses().filter(|it| it.silent.contains(&part.to_string())).count() > layout.replicas.into()
     };
-    // An outbox may be on no more than a majority of the archives' machines, and a restored copy on only one.
-    let is_shared = || StorePlace::of(config).is_ok_and(|it| Sharing::of(config, &it) == Sharing::Shared);
-    let is_needed = || {
-        !is_shared() || 2 * layout.archives().filter(|&it| !is_silent(it)).count() < layout.archives.into()
-    };
-    is_silent(part) && !answers.contains_key(&part) && !(matches!(part, Address::Archive(_)) && is_needed())
+    // An outbox may be on no more than a majority of the archives' machines.
+    let most_are_silent =
+        || 2 * layout.archives().filter(|&it| !is_silent(it)).count() < layout.archives.into();
+    is_silent(part)
+        && !answers.contains_key(&part)
+        && !(matches!(part, Address::Archive(_)) && most_are_silent())
+        && !may_strand_history(config, part, answers)
+}
+
+/// Whether it is an archive whose machine may have history that no running archive has. A moved archive never offers it again.
+fn may_strand_history(config: &Config, part: Address, answers: &Answers) -> bool {
+    let Address::Archive(id) = part else { return false };
+    let is_shared = StorePlace::of(config).is_ok_and(|it| Sharing::of(config, &it) == Sharing::Shared);
+    let mut running = config.layout.archives().filter_map(|it| answers.get(&it));
+    !is_shared && !running.any(|it| it.covers.contains(&id))
 }
 
 /// Since when each post has been vacant. An election interrupts that, so it ends only if the replica answers too.
@@ -121,7 +133,11 @@ impl Vacancies {
                     members.iter().filter(|it| !matches!(it, Address::Log(..)) && !answers.contains_key(it))
                 {
                     // One that cannot be here is left for the operator, to whom `status` names it.
-                    let _ = (config.parts[&other].machine == post.machine).then(|| config.move_to(other, me));
+                    if config.parts[&other].machine == post.machine
+                        && !may_strand_history(config, other, answers)
+                    {
+                        let _ = config.move_to(other, me);
+                    }
                 }
             }
         }
@@ -253,6 +269,7 @@ mod tests {
     fn takes_over(mut config: Config, spare: usize, missing: u16) -> Option<(u64, Config)> {
         let answer = |post: &Post| Whereabouts {
             misses: Vec::from_iter((post.machine.0 < missing).then_some(ReplicaId(2))),
+            covers: vec![ArchiveId(2)],
             ..Whereabouts::default()
         };
         let answers = config
@@ -305,6 +322,29 @@ mod tests {
     }
 
     #[test]
+    fn an_archive_with_its_own_copy_is_taken_over_just_if_another_covers_it_with_a_replica_or_without() {
+        for (has_replica, covered) in [(true, 1), (true, 2), (false, 1), (false, 2)] {
+            let mut config = Config { store: DEFAULT_STORE.into(), ..cluster("c") };
+            let word = match has_replica {
+                true => Whereabouts { misses: vec![ReplicaId(2)], ..Whereabouts::default() },
+                false => {
+                    Whereabouts { is_ready: true, silent: vec!["archive-2".into()], ..Whereabouts::default() }
+                }
+            };
+            let witnesses = config.layout.replicas_of(Group::Control).take(2);
+            let mut answers = Answers::from_iter(witnesses.map(|it| (it, word.clone())));
+            let covers = vec![ArchiveId(covered)];
+            answers.insert(Address::Archive(ArchiveId(0)), Whereabouts { covers, ..Whereabouts::default() });
+            let (mut vacancies, began, me) = (Vacancies::default(), Instant::now(), config.spares[0].clone());
+            for after in [0, 60] {
+                vacancies.fill(began + Duration::from_secs(after), &mut config, &me, &answers);
+            }
+            let is_taken = |name: &str| config.parts[&name.parse().unwrap()].machine == me.machine;
+            assert_eq!((is_taken("control-2"), is_taken("archive-2")), (has_replica, covered == 2));
+        }
+    }
+
+    #[test]
     fn a_move_is_known_though_the_parts_settings_have_changed_since() {
         let (_, mut config) = takes_over(cluster("c"), 0, 2).unwrap();
         let answer = Whereabouts { moves: config.moves(), ..Whereabouts::default() };
@@ -321,7 +361,7 @@ mod tests {
         let is_pending = told.map(|(name, moves)| {
             answers.insert(
                 name.parse().unwrap(),
-                Whereabouts { moves, misses: misses.clone(), is_ready: true, silent: Vec::new() },
+                Whereabouts { moves, misses: misses.clone(), is_ready: true, ..Whereabouts::default() },
             );
             confirm(&mut config, MachineId(3), &answers);
             config.parts[&part].is_pending

@@ -114,6 +114,7 @@ impl Disk {
                 Done::Shipping(Shipping::UnderWay)
             }
             Job::Tend(_) | Job::TrackTending => unreachable!("all archives reach one store"),
+            Job::Outbox(_) => unreachable!("no archive is given an outbox"),
             Job::SeekHistory => Done::HistorySought((!store.away).then_some(!store.uploads.is_empty())),
             Job::SaveMark(mark) => {
                 let synced = Some(mark).filter(|_| !self.is_full());

@@ -7,7 +7,7 @@ use quayside_wire::{Answer, Refusal};
 use quayside_world::{Digest, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::address::{NodeId, ReplicaId};
+use crate::protocol::address::{ArchiveId, NodeId, ReplicaId};
 use crate::protocol::assignment::Assignment;
 use crate::protocol::ids::{LotId, PlanId};
 use crate::protocol::lineage::Lineage;
@@ -102,6 +102,8 @@ pub enum Event {
     BroadcastFails(Option<String>),
     /// A director, as it announces its first tick and each that changes the number: the venue has this many bodies.
     Counted { bodies: u32 },
+    /// The other archives of which this one can tell that they have no history that its own copy lacks.
+    CopyCovers(Vec<ArchiveId>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

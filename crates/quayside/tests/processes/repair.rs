@@ -12,7 +12,8 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
 use quayside_server::config::{DEFAULT_STORE, Spare};
 use quayside_server::launcher::{Child, Home};
-use quayside_server::{Config, gate, process};
+use quayside_server::membership::Stamp;
+use quayside_server::{Config, Operator, gate, process};
 use tempfile::TempDir;
 
 use crate::generations::succeed;
@@ -265,9 +266,40 @@ fn repair_replaces_a_machine_that_has_no_replica() {
 }
 
 #[test]
+fn a_part_that_cannot_start_after_a_reboot_does_not_end_its_machines_replicas() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let config = machines.config();
+    let sim = config.parts_on(MachineId(2)).find(|it| matches!(it, Address::Sim(_))).unwrap();
+    let folder = Home(machines.disk(2)).disk("control-2".parse().unwrap());
+    wait_until("the machine has served", || Stamp::lineage_in(&folder).is_some());
+    machines.kill(2);
+    let squatter = TcpListener::bind(&config.parts[&sim].inner).unwrap();
+    machines.boot(2);
+    wait_until("it tells of the cause", || machines.has_said(2, "stop whatever has that port"));
+    let operator = Operator::new(config.clone()).unwrap();
+    wait_until("its replicas are ready", || {
+        assert!(machines.running[2].as_mut().unwrap().ended().is_none(), "the whole machine has ended");
+        let mut parts = config.parts_on(MachineId(2)).filter(|it| it.has_disk());
+        parts.all(|part| operator.status(part).is_ok_and(|it| it.ready))
+    });
+    drop(squatter);
+    machines.become_whole();
+}
+
+#[test]
 fn a_spare_takes_over_an_archive_and_a_director_whose_machine_has_no_replica() {
+    lose_a_machine_with_no_replica(|_| {});
+}
+
+#[test]
+fn so_it_does_if_that_archive_keeps_its_own_copy() {
+    lose_a_machine_with_no_replica(|config| config.store = DEFAULT_STORE.into());
+}
+
+fn lose_a_machine_with_no_replica(edit: impl FnOnce(&mut Config)) {
     let (_turn, names) = (take_turn(), ["director-2", "archive-2"]);
     let mut machines = Machines::start_with(|config, hosts| {
+        edit(config);
         let own = Spare { machine: MachineId(5), host: hosts[5].clone(), ..config.spares[0].clone() };
         for part in names.map(|it| it.parse().unwrap()) {
             config.move_to(part, &own).unwrap();

@@ -2,6 +2,7 @@
 
 use quayside_archive::{Shipping, Tend, Tended, Upload};
 use quayside_cluster::protocol::catalogue::FileKind;
+use quayside_cluster::protocol::lineage::Lineage;
 use quayside_world::Tick;
 
 use super::own_copy::OwnCopy;
@@ -43,6 +44,17 @@ impl StoreKeeper {
             self.own_copy.forget_listing();
             Tended { trouble: Some(error.to_string()), ..Tended::default() }
         })
+    }
+
+    /// Empties the outbox, as an upload would first.
+    pub fn deliver(&mut self, ours: &Lineage) -> Result<(), HistoryError> {
+        self.uploader.check_has_own_name(ours)?;
+        let history = self.open(self.uploader.keeps_a_copy())?;
+        self.uploader
+            .deliver(&self.outbox, &history, ours)
+            .inspect_err(|_| self.own_copy.forget_listing())?;
+        self.reached = Some(history);
+        Ok(())
     }
 
     fn try_to_ship(&mut self, upload: &Upload) -> Result<Shipping, HistoryError> {

@@ -15,6 +15,7 @@ mod keeper;
 mod last_stored;
 mod links;
 mod mark;
+mod outbox_exchange;
 mod own_copy;
 mod owned;
 mod place;
@@ -37,11 +38,14 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Context;
-use quayside_archive::{Archive, Done, Job, Shipping, StoreSearch, Tend, Tended, Upload};
+use quayside_archive::{
+    Archive, Done, Job, OutboxDone, OutboxJob, Shipping, StoreSearch, Tend, Tended, Upload,
+};
 use quayside_cluster::Address;
 use quayside_cluster::Worker;
 use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
+use quayside_cluster::protocol::lineage::Lineage;
 use quayside_cluster::protocol::message::Receipt;
 use quayside_world::Tick;
 
@@ -63,6 +67,7 @@ use keeper::StoreKeeper;
 pub use last_stored::LastStored;
 pub use links::StoredLinks;
 pub(crate) use mark::MarkFile;
+use outbox_exchange::OutboxExchange;
 pub use place::StorePlace;
 pub use stored::{Cut, Damaged, Header, Kind, Opening, StoredFile, Unpacked, records};
 pub use uploader::{Outbox, Sharing, Uploader};
@@ -84,7 +89,10 @@ pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let reach = move |may_create| if may_create { History::create(&place) } else { History::open(&place) };
     let worker =
         ArchiveWorker { disk: shell.monitor.disk_timer(), ..ArchiveWorker::open(&data, uploader, reach)? };
-    let archive = archive.with_mark(worker.mark.load());
+    // The lanes need their checkpoints all the same.
+    let outbox =
+        worker.outbox.contents().inspect_err(|error| tracing::warn!(%error, "cannot read the outbox"));
+    let archive = archive.with_mark(worker.mark.load()).with_outbox(outbox.unwrap_or_default());
     match &config.broadcast {
         Some(to) => drive(
             shell,
@@ -102,6 +110,7 @@ type Reach = Arc<dyn Fn(bool) -> Result<History, HistoryError> + Send + Sync>;
 enum StoreWrite {
     Ship(Arc<Upload>),
     Tend(Box<Tend>),
+    Deliver(Lineage),
 }
 
 /// Does an [`Archive`]'s jobs. Those that need the store have threads of their own, so no checkpoint waits for it.
@@ -112,6 +121,9 @@ pub struct ArchiveWorker {
     writes: SyncSender<StoreWrite>,
     shippings: Receiver<Shipping>,
     tendings: Receiver<Tended>,
+    outbox: OutboxExchange,
+    deliveries: Receiver<bool>,
+    is_delivering: bool,
     reach: Reach,
     rebuilding: Option<JoinHandle<Option<Done>>>,
     seeking: Option<JoinHandle<Option<bool>>>,
@@ -129,7 +141,8 @@ impl ArchiveWorker {
         reach: impl Fn(bool) -> Result<History, HistoryError> + Send + Sync + 'static,
     ) -> io::Result<ArchiveWorker> {
         let (checkpoints, reach) = (Checkpoints::open(Files::real(), folder)?, Arc::new(reach) as Reach);
-        let (writes, begun) = mpsc::sync_channel(2);
+        let (writes, begun) = mpsc::sync_channel(3);
+        let (delivered, deliveries) = mpsc::sync_channel(1);
         let ((shipped, shippings), (tended, tendings)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
         let receipt_on_disk = checkpoints.last_receipt()?;
         let mut keeper = StoreKeeper::new(uploader, Outbox::of(folder), reach.clone());
@@ -140,6 +153,12 @@ impl ArchiveWorker {
                 match write {
                     StoreWrite::Ship(upload) => _ = shipped.send(keeper.ship(&upload)),
                     StoreWrite::Tend(tend) => _ = tended.send(keeper.tend(&tend)),
+                    StoreWrite::Deliver(ours) => {
+                        let outcome = keeper.deliver(&ours);
+                        let outcome =
+                            outcome.inspect_err(|error| tracing::debug!(%error, "the outbox stays"));
+                        _ = delivered.send(outcome.is_ok())
+                    }
                 }
             }
         })?;
@@ -150,12 +169,37 @@ impl ArchiveWorker {
             writes,
             shippings,
             tendings,
+            outbox: OutboxExchange::in_folder(folder),
+            deliveries,
+            is_delivering: false,
             reach,
             rebuilding: None,
             seeking: None,
             receipt_on_disk,
             seeking_receipt: None,
         })
+    }
+
+    fn work_on_outbox(&mut self, job: OutboxJob) -> OutboxDone {
+        match job {
+            OutboxJob::Read(asker, file) => {
+                OutboxDone::Read(asker, self.disk.time(|| self.outbox.read(file)).ok())
+            }
+            OutboxJob::Gather { file, bytes, is_first, completes } => {
+                let kept = self.disk.time(|| self.outbox.gather(file, &bytes, is_first, completes));
+                let kept =
+                    kept.inspect_err(|error| tracing::warn!(?file, %error, "cannot take another's outbox"));
+                OutboxDone::Gathered(kept.is_ok())
+            }
+            OutboxJob::Deliver(ours) => {
+                if !self.is_delivering {
+                    self.writes.try_send(StoreWrite::Deliver(ours)).expect("one delivery is made at a time");
+                }
+                let outcome = self.deliveries.try_recv().ok();
+                self.is_delivering = outcome.is_none();
+                OutboxDone::Delivered(outcome == Some(true) && self.outbox.discard_gathered().is_ok())
+            }
+        }
     }
 
     fn seek_history(&mut self) -> Option<bool> {
@@ -276,6 +320,7 @@ impl Worker<Archive> for ArchiveWorker {
                 Done::Tending(None)
             }
             Job::TrackTending => Done::Tending(self.tendings.try_recv().ok()),
+            Job::Outbox(job) => Done::Outbox(self.work_on_outbox(job)),
             Job::SeekHistory => Done::HistorySought(self.seek_history()),
             Job::SaveMark(mark) => {
                 Done::MarkSaved(self.disk.time(|| self.mark.save(mark)).is_ok().then_some(mark))

@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 
-use quayside_archive::{Tend, Tended};
+use quayside_archive::{Tend, Tended, Unbroken};
 use quayside_cluster::protocol::catalogue::{Catalogue, FileId, FileKind};
-use quayside_cluster::protocol::history::Head;
+use quayside_cluster::protocol::history::{Head, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::Lineage;
 use quayside_cluster::protocol::message::HistoryFiles;
 use quayside_world::Tick;
@@ -30,6 +30,8 @@ pub(super) struct OwnCopy {
     hole: Option<String>,
     /// In any generation, and whether or not an operator has accepted it.
     first_missing: Option<Tick>,
+    /// By the last listing, and the segments that have followed it with no gap.
+    unbroken: Option<Unbroken>,
     turns_to_survey: usize,
     hole_finder: HoleFinder,
     scrubber: Scrubber,
@@ -84,6 +86,7 @@ impl OwnCopy {
             self.trouble = self.store(history, &tend.lineage, &tend.received).err().map(|it| it.to_string());
         }
         let read = self.read(history, &tend.wanted)?;
+        self.extend_unbroken();
         if tend.surveys {
             self.survey(history, claim)?;
         }
@@ -95,7 +98,44 @@ impl OwnCopy {
         let first_hole = rotten.chain(self.first_missing).filter(|&tick| tick > self.catalogue.cut).min();
         Arc::make_mut(&mut self.catalogue).first_hole = first_hole;
         let hole = self.hole.clone().or_else(|| self.scrubber.first_flaw(&claim.flawed));
-        Ok(Tended { catalogue: self.catalogue.clone(), trouble: self.trouble.clone(), hole, read })
+        let is_a_loss = |file: &FileId| {
+            file.kind != FileKind::Checkpoint
+                && file.tick > self.catalogue.cut
+                && !claim.flawed.contains(&Kind::from(file.kind).name(file.tick))
+        };
+        let last_loss = self.scrubber.flawed_files().filter(is_a_loss).map(|it| it.tick).max();
+        let unbroken =
+            self.unbroken.map(|it| Unbroken { after: it.after.max(last_loss.unwrap_or_default()), ..it });
+        Ok(Tended { catalogue: self.catalogue.clone(), trouble: self.trouble.clone(), hole, read, unbroken })
+    }
+
+    /// Only a survey can tell whether a gap is of idle ticks.
+    fn extend_unbroken(&mut self) {
+        let Some(Unbroken { through, .. }) = &mut self.unbroken else { return };
+        while self.catalogue.has(FileId { tick: *through + SEGMENT_TICKS, kind: FileKind::Segment }) {
+            *through = *through + SEGMENT_TICKS;
+        }
+        let later = self.catalogue.count_through(Tick(u64::MAX)) - self.catalogue.count_through(*through);
+        if self.catalogue.newest(later as usize).iter().any(|file| file.kind == FileKind::Segment) {
+            self.unbroken = None;
+        }
+    }
+
+    fn find_unbroken(
+        &mut self,
+        history: &History,
+        claim: &Claim,
+        segments: &[Tick],
+    ) -> Result<(), HistoryError> {
+        let opened = self.openings.iter().flatten().last().map_or(Tick::OPENING, |&(tick, _)| tick);
+        let through = segments.last().copied().unwrap_or_default().max(opened);
+        let mut holes = self.hole_finder.find(history, segments, through)?;
+        holes.retain(|hole| !claim.holes.iter().any(|it| it.covers(hole)));
+        // No hole is found before an opening that cannot be read.
+        let hidden = if unless_lost(history.stretches())?.is_some() { Tick::OPENING } else { opened };
+        self.unbroken =
+            Some(Unbroken { after: holes.iter().map(|it| it.through).fold(hidden, Ord::max), through });
+        Ok(())
     }
 
     fn listed_as(&self, head: Head) -> Option<FileId> {
@@ -118,7 +158,7 @@ impl OwnCopy {
                 break;
             }
         }
-        (self.catalogue, self.openings) = (catalogue.into(), Some(openings));
+        (self.catalogue, self.openings, self.unbroken) = (catalogue.into(), Some(openings), None);
         Ok(segments.into_iter().map(|(tick, _)| tick).collect())
     }
 
@@ -141,6 +181,7 @@ impl OwnCopy {
             history.put(std::slice::from_ref(&file))?;
             self.scrubber.forget(&file.name);
             self.note([id]);
+            self.unbroken.take_if(|it| tick <= it.after);
             if kind == FileKind::Segment && tick < end && self.hole.take().is_some() {
                 (self.turns_to_survey, self.hole_finder) = Default::default();
             }
@@ -187,6 +228,10 @@ impl OwnCopy {
             self.hole =
                 holes.first().map(|it| HistoryError::Hole(Kind::Segment.name(it.through)).to_string());
             self.scrubber.refill(history)?;
+            self.find_unbroken(history, claim, &segments)?;
+        } else if self.unbroken.is_none() {
+            let segments = self.list(history)?;
+            self.find_unbroken(history, claim, &segments)?;
         }
         self.scrubber.take_a_turn(history)
     }

@@ -11,6 +11,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::{Launcher, STOP_WITHIN, Signal, sims_last};
 use crate::keys::{Editions, edition_held};
+use crate::membership::Stamp;
 use crate::misuse;
 use crate::shell::DRAIN_WITHIN;
 
@@ -45,6 +46,8 @@ pub struct Supervisor {
     pub restarts_the_dead: bool,
     /// None if a show was under way by then.
     began: Option<Instant>,
+    /// Those that are not to be ended for another's failure at the outset, and have not failed themselves.
+    spared: BTreeSet<Address>,
     next_start: BTreeMap<Address, Instant>,
     /// Of the key with which each part last started.
     editions: BTreeMap<Address, u32>,
@@ -58,6 +61,7 @@ impl Supervisor {
             launcher,
             restarts_the_dead: true,
             began: Some(now),
+            spared: BTreeSet::new(),
             next_start: parts.into_iter().map(|part| (part, now)).collect(),
             editions: BTreeMap::new(),
             keys_read: now,
@@ -72,7 +76,10 @@ impl Supervisor {
             if !self.next_start.contains_key(&part) {
                 continue;
             } else if status.code() == Some(2) && self.is_at_the_outset() {
-                return Err(misuse!("{part} cannot start:\n{}", self.launcher.last_words(part)).into());
+                let refusal = format!("{part} cannot start:\n{}", self.launcher.last_words(part));
+                self.spared.remove(&part);
+                anyhow::ensure!(!self.spared.is_empty(), misuse!("{refusal}"));
+                news.push(refusal);
             }
             if !self.restarts_the_dead {
                 self.next_start.remove(&part);
@@ -88,7 +95,9 @@ impl Supervisor {
                     .insert(part, edition_held(&self.launcher.config.keys_folder(), part).unwrap_or(1));
                 match self.launcher.start(part) {
                     // To give up would end the parts that still run.
-                    Err(error) if !is_at_the_outset => news.push(format!("{error:#}")),
+                    Err(error) if !is_at_the_outset || !self.spared.is_empty() => {
+                        news.push(format!("{error:#}"))
+                    }
                     started => started?,
                 }
             }
@@ -127,6 +136,14 @@ impl Supervisor {
 
     fn is_at_the_outset(&self) -> bool {
         self.began.is_some_and(|began| began.elapsed() < OUTSET)
+    }
+
+    /// For a machine on which others depend: while a replica or an archive that has served a world can run, no other part's
+    /// failure ends it. Call it before any part is started.
+    pub fn spare_the_parts_that_hold_a_world(&mut self) {
+        let has_served =
+            |&part: &Address| part.has_disk() && Stamp::lineage_in(&self.launcher.home.disk(part)).is_some();
+        self.spared = self.next_start.keys().copied().filter(has_served).collect();
     }
 
     /// From now on, no one part's failure ends the others.

@@ -42,9 +42,10 @@ impl Route for Routes {
             _ if !request.is_secure => Reply::text(403, IN_THE_CLEAR),
             // A spare machine has no token.
             "/moves" => {
-                let (is_ready, told) = (self.monitor.status().ready, self.monitor.whereabouts().clone());
+                let (status, told) = (self.monitor.status(), self.monitor.whereabouts().clone());
                 let silent = self.monitor.silences().names(std::time::Instant::now());
-                Reply::json(&Whereabouts { is_ready, silent, ..told })
+                let covers = if status.out_of_touch { Vec::new() } else { status.copy_covers };
+                Reply::json(&Whereabouts { is_ready: status.ready, silent, covers, ..told })
             }
             "/challenge" => Reply::text(200, &self.challenge.lock().expect("no holder panics").to_string()),
             path if path.starts_with(api::PREFIX) => match &self.api {

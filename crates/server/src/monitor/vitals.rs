@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::WallOffset;
 use quayside_cluster::protocol::show::ShowHealth;
@@ -95,6 +96,9 @@ pub struct Status {
     /// For an archive that keeps its own copy of the history: how many files of other copies it lacks, and why it cannot take them.
     pub copy_lacks: u64,
     pub copy_trouble: Option<String>,
+    /// The other archives, by number, that it knows to have no history that its copy lacks.
+    #[serde(default)]
+    pub copy_covers: Vec<ArchiveId>,
     /// For an archive: why it cannot add to the broadcast.
     pub broadcast_trouble: Option<String>,
     /// For a log replica or an archive: its disk is full, fails or hangs.
@@ -175,6 +179,7 @@ impl Vitals {
             Event::CopyLacks { files, ref why } => {
                 (self.status.copy_lacks, self.status.copy_trouble) = (files, why.clone())
             }
+            Event::CopyCovers(ref others) => self.status.copy_covers.clone_from(others),
             Event::DiskRefuses(refuses) => self.status.disk_refuses = refuses,
             Event::Trusted => (self.status.unproven, self.status.waits) = (false, None),
             Event::Waits(ref what) => self.status.waits = Some(what.clone()),

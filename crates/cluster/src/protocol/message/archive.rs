@@ -96,6 +96,27 @@ pub struct FetchHistory {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryFiles(pub Vec<(FileId, Bytes)>);
 
+/// An archive to the others, again and again until history has passed the generation's opening: my outbox has these.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfferOutbox {
+    /// The opening comes last.
+    pub files: Vec<FileId>,
+    /// Whether it may go to a shared store that an earlier generation has claimed.
+    pub takes_over: bool,
+}
+
+/// An archive whose folder has no outbox, to one that has offered its own. The answer is an [`OutboxFile`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchOutboxFile {
+    pub file: FileId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutboxFile {
+    pub file: FileId,
+    pub bytes: Bytes,
+}
+
 /// One archive's answer to another's [`FetchCheckpointPart`] for a generation's first checkpoint, until a second has
 /// confirmed that: I have computed it myself, and it is what the log says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -203,6 +203,38 @@ fn no_switch_is_made_while_the_store_can_be_read_but_takes_no_history() {
 }
 
 #[test]
+fn the_last_ticks_before_a_switch_outlive_each_archives_folder_while_the_store_is_away() {
+    let mut cluster = Deployment::open(3, "--store store");
+    let (store, away) = (cluster.path("store"), cluster.path("away"));
+    wait_until("the change is made", || {
+        let lose_the_store = |_: &mut Deployment| fs::rename(&store, &away).unwrap();
+        let Err(why) = conduct(&mut cluster, Step::Computing, lose_the_store) else { return true };
+        assert!(was_too_slow(&format!("{why:#}")), "{why:#}");
+        fs::rename(&away, &store).unwrap();
+        assert_eq!(cluster.settle(), 1);
+        false
+    });
+    let (config, operator) = (cluster.config(), cluster.operator());
+    for archive in config.layout.archives() {
+        for &part in config.parts.keys() {
+            wait_until("it is ready", || operator.status(part).is_ok_and(|it| it.ready));
+        }
+        let machine = config.parts[&archive].machine.0;
+        let folder = cluster.home(machine).disk(archive);
+        cluster.kill(machine);
+        fs::remove_dir_all(&folder).unwrap();
+        cluster.start(machine);
+        wait_until("it has fetched the outbox", || folder.join("outbox").exists());
+    }
+    fs::rename(&away, &store).unwrap();
+    for archive in config.layout.archives() {
+        let outbox = cluster.home(config.parts[&archive].machine.0).disk(archive).join("outbox");
+        wait_until("a standby's outbox has gone too", || !outbox.exists());
+    }
+    cluster.close();
+}
+
+#[test]
 fn under_up_parts_whose_keys_are_replaced_start_again_with_them() {
     let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
     let up = Up::start(top.path(), 3);

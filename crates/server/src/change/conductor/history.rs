@@ -2,9 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use quayside_cluster::Address;
+use quayside_cluster::protocol::address::ArchiveId;
 use quayside_world::Tick;
+use serde::Deserialize;
 use serde_json::Value;
 
 use super::PATIENCE;
@@ -20,7 +22,7 @@ const HEARS_OTHERS_WITHIN: Duration = Duration::from_secs(6);
 /// A switch takes what the store lacks out of the replicated log, and leaves it in the archives' outboxes, which nobody
 /// rebuilds. So the store must be seen to take every tick that is final now.
 pub fn await_stored(old: &Config, token: &str) -> anyhow::Result<()> {
-    let mut directors = Directors::of(old, token)?;
+    let directors = Directors::of(old, token)?;
     see_stored(PATIENCE, |field| directors.tell(field))
 }
 
@@ -45,14 +47,31 @@ pub fn await_whole_copies(old: &Config, token: &str, leave: &[Address]) -> anyho
         return Ok(());
     }
     let (monitors, token) = (Monitors::new(old)?, viewer_token(token));
+    let status_of = |archive| {
+        let status = monitors.ask(archive, &token, "GET /status");
+        let status = status.with_context(|| format!("{archive} does not tell of its copy of the history"))?;
+        anyhow::Ok(serde_json::from_slice::<Value>(&status)?)
+    };
     see_hold(HEARS_OTHERS_WITHIN, PATIENCE, || {
-        old.layout.archives().try_for_each(|archive| {
-            let status = monitors.ask(archive, &token, "GET /status");
-            let status =
-                status.with_context(|| format!("{archive} does not tell of its copy of the history"))?;
-            check_copy(archive, &serde_json::from_slice(&status)?, leave.contains(&archive))
-        })
-    })
+        (old.layout.archives()).try_for_each(|it| check_copy(it, &status_of(it)?, leave.contains(&it)))
+    })?;
+    // Once is enough. It ceases for a moment whenever a new segment is on its way.
+    let mut stay = old.layout.archives().filter(|it| !leave.contains(it));
+    stay.try_for_each(|it| see_hold(Duration::ZERO, PATIENCE, || check_covers(it, &status_of(it)?, leave)))
+}
+
+/// An archive that hears no other knows of nothing that it lacks.
+fn check_covers(archive: Address, status: &Value, leave: &[Address]) -> anyhow::Result<()> {
+    let covered = Vec::<ArchiveId>::deserialize(&status["copy_covers"]).with_context(|| {
+        format!("{archive} does not tell whether its copy is whole; change the program first")
+    })?;
+    match leave.iter().find(|&&it| !covered.iter().any(|&id| it == Address::Archive(id))) {
+        Some(other) => bail!(
+            "{other} may have history that the copy at {archive} lacks; see that they reach each other, and mend what \
+             `quayside status` names"
+        ),
+        None => Ok(()),
+    }
 }
 
 /// The status may be another build's. A copy that is left may be behind, as a full disk is a reason to move.
@@ -99,6 +118,15 @@ mod tests {
         assert_eq!(told.next(), None);
         let stuck = |field: &str| Some(Tick(if field == "tick" { 200 } else { 180 }));
         assert!(see_stored(Duration::ZERO, stuck).unwrap_err().to_string().contains("lacks tick 200"));
+    }
+
+    #[test]
+    fn a_copy_that_knows_of_nothing_that_it_lacks_is_not_whole_for_that() {
+        let [stays, leaves] = ["archive-1", "archive-2"].map(|it| it.parse().unwrap());
+        let check =
+            |covers| check_covers(stays, &json!({ "copy_lacks": 0, "copy_covers": covers }), &[leaves]);
+        assert!(check(json!([0])).unwrap_err().to_string().contains("archive-2 may have history"));
+        assert!(check(json!([])).is_err() && check(json!(null)).is_err() && check(json!([0, 2])).is_ok());
     }
 
     #[test]

@@ -247,8 +247,7 @@ impl Conductor {
             tell(Step::Starting);
         }
         let measure = |halted: Instant| {
-            let mut directors =
-                Directors::of(&if goes { new.clone() } else { self.old_file() }, &self.token)?;
+            let directors = Directors::of(&if goes { new.clone() } else { self.old_file() }, &self.token)?;
             let goes_on = directors.see_pass("tick", course.opens_after.filter(|_| goes), PATIENCE);
             ensure!(goes_on, "no tick has become final since; see `quayside status`");
             let (stop, tls) = (halted.elapsed(), keys::monitor_client(new)?);

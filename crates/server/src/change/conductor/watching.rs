@@ -1,5 +1,6 @@
 //! What the command sees of the parts themselves.
 
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -7,6 +8,7 @@ use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_wire::TICK;
 use quayside_world::Tick;
+use serde_json::Value;
 
 use super::PATIENCE;
 use crate::change::plan::Plan;
@@ -25,31 +27,50 @@ pub fn until<T>(patience: Duration, mut found: impl FnMut() -> Option<T>) -> Opt
     }
 }
 
-/// The directors' statuses, which may be another build's.
+/// The directors' statuses, which may be another build's. Each is asked apart, so that one which hangs holds nothing up.
 pub struct Directors {
-    monitors: Monitors,
-    token: String,
-    /// The one that last answered comes first.
-    order: Vec<Address>,
+    /// What each last said, or null. None until it has been asked. Its thread ends once this has gone.
+    statuses: Vec<Arc<Mutex<Option<Value>>>>,
 }
 
 impl Directors {
     pub fn of(config: &Config, operator_token: &str) -> anyhow::Result<Directors> {
-        let order = config.layout.directors().collect();
-        Ok(Directors { monitors: Monitors::new(config)?, token: viewer_token(operator_token), order })
+        let (monitors, token) = (Arc::new(Monitors::new(config)?), viewer_token(operator_token));
+        Ok(Directors::asked_by(config.layout.directors().map(|director| {
+            let (monitors, token) = (monitors.clone(), token.clone());
+            move || serde_json::from_slice(&monitors.ask(director, &token, "GET /status").ok()?).ok()
+        })))
     }
 
-    /// One of the ticks in a status.
-    pub fn tell(&mut self, field: &str) -> Option<Tick> {
-        let status = self.monitors.ask(self.order[0], &self.token, "GET /status").ok();
-        let tick =
-            status.and_then(|it| serde_json::from_slice::<serde_json::Value>(&it).ok()?[field].as_u64());
-        self.order.rotate_left(tick.is_none().into());
-        tick.map(Tick)
+    /// Returns once most have been asked, so that the first word is not only that of one which is cut off.
+    fn asked_by(askers: impl Iterator<Item = impl FnMut() -> Option<Value> + Send + 'static>) -> Directors {
+        let statuses = Vec::from_iter(askers.map(|mut ask| {
+            let status = Arc::new(Mutex::new(None));
+            let wanted = Arc::downgrade(&status);
+            thread::spawn(move || {
+                while let Some(status) = wanted.upgrade() {
+                    let said = ask().unwrap_or_default();
+                    *status.lock().expect("no holder panics") = Some(said);
+                    thread::sleep(TICK / 2);
+                }
+            });
+            status
+        }));
+        let asked = || statuses.iter().filter(|it| it.lock().expect("no holder panics").is_some()).count();
+        until(PATIENCE, || (2 * asked() > statuses.len()).then_some(()));
+        Directors { statuses }
+    }
+
+    /// One of the ticks in a status: the latest, as a director that is cut off goes on telling of an old one.
+    pub fn tell(&self, field: &str) -> Option<Tick> {
+        let tick = |status: &Arc<Mutex<Option<Value>>>| {
+            status.lock().expect("no holder panics").as_ref()?[field].as_u64()
+        };
+        self.statuses.iter().filter_map(tick).max().map(Tick)
     }
 
     /// Waits until that tick has passed `least`, or else whatever it is now.
-    pub fn see_pass(&mut self, field: &str, mut least: Option<Tick>, patience: Duration) -> bool {
+    pub fn see_pass(&self, field: &str, mut least: Option<Tick>, patience: Duration) -> bool {
         until(patience, || self.tell(field).filter(|&tick| tick > *least.get_or_insert(tick))).is_some()
     }
 }
@@ -75,4 +96,24 @@ pub fn roll(plan: &Plan, mut tell: impl FnMut(Address)) -> anyhow::Result<()> {
         outcome.and_then(|()| awaited(part))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_director_that_is_cut_off_hides_no_progress() {
+        let directors = Directors::asked_by([0, 1, 1].into_iter().map(|step| {
+            let mut tick = 100 + 100 * step;
+            move || {
+                tick += step;
+                Some(json!({ "archived_tick": tick }))
+            }
+        }));
+        assert!(directors.tell("archived_tick") > Some(Tick(200)));
+        assert!(directors.see_pass("archived_tick", None, PATIENCE));
+    }
 }

@@ -81,7 +81,7 @@ One test was wrong. `a_show_outlives_the_loss_of_every_checkpoint…` looked onc
 Disks stay real, and four clusters still run at once. Property tests and the audit drew new cases in every run, so a run could fail for a bug that had nothing to do with the change. `./test` now fixes their seeds.
 `.ci/run` goes on after the lints have failed, and ends with every failure's name and first lines.
 
-Three tests still failed on a computer that many builds shared, at loads of 300 to 900, where syncs took seconds. Nothing was changed for them.
+Three tests still failed on a computer that many builds shared, at loads of 300 to 900, where syncs took seconds.
 
 | Test | How | What is known |
 |---|---|---|
@@ -90,3 +90,13 @@ Three tests still failed on a computer that many builds shared, at loads of 300 
 | `continuity::a_restore_just_after_an_upgrade…` | Its first call had no answer in 3 s | It tries once |
 
 `fleet::machines_that_share_only_a_plan…` failed once in the first way, at a load of about 80 on ten cores: its fault found no handoff to strike in, as the venue was overloaded.
+
+## Those four, traced
+
+| Test | Cause | What was done |
+|---|---|---|
+| The handoffs of `faults::` and `fleet::` | The tests'. A venue that is short of cores rightly has only 500 places, and a second lot takes over 750 bodies. At a load of 150 one run let in just 500, on one node | Their scenarios set `bodies_per_node = 1500`, so 500 bodies make two lots, and 1,000 make three where they made two. Crowds, faults and assertions are as before |
+| `continuity::` | The test's. A director gives the log 3 s, of which an unban takes one, and then says to repeat the call with its key. So the test asserted a speed | It repeats the call, and fails on any refusal |
+| `broadcast::` | Not found. It passed at that load. The wait that failed is `Show`'s own, for 120 players to be let in and have ten inputs accepted | Nothing |
+
+The six intents that ended early were not seen again.

@@ -13,12 +13,11 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A trial's copy takes the real store | `-p quayside` | `a_second_copy_on_its_own_host_is_known_for_one` |
 | A copy in the place of `parts/` | `server` | `nor_does_one_in_that_place_that_lacks_the_archives_folders` |
 | `restore` trusts the file's key | `log` | `nor_is_one_in_a_history_that_has_recorded_no_key` |
-| Pruned history on a standby's disk | `archive` | `no_standby_keeps_files_that_may_be_pruned_from_a_shared_store` |
 | Damage after the last sound checkpoint | `server` | `a_restore_goes_past_a_rotten_segment_after_the_last_checkpoint` |
 | Two restores use the same tick numbers | `server` | `and_though_the_original_was_stopped_at_the_first_and_has_been_started_again` |
 | The queue's order in an outage | `log` | `those_who_come_in_an_outage_keep_their_order` |
 | `replay --calls` on a bare store | `server` | `so_does_a_reader_who_has_only_the_store` |
-| A retry or a cue around an upgrade from e83258b; the last seconds before a switch; an id that equals a number; a copy that is taken for whole; spares and an archive's own copy; Undo on two floors; the console's focus; the intents that `check` misses | | **None** |
+| A retry or a cue around an upgrade from e83258b; an id that equals a number; Undo on two floors; the console's focus; the intents that `check` misses | | **None** |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | ... or if a gate's machine loses most of its time | | **None.** It has shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
 | A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
@@ -57,7 +56,8 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Islands are split after several faults | `placement` | `islands_are_whole_as_soon_as_a_fault_is_over` |
 | A thick crowd's islands have newcomers on other nodes | `placement` | `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd` |
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
-| A machine that dies just after a switch's vote | `log` | The same wait as in `after_a_power_cut_the_venue_goes_on_though_one_machine_does_not_boot`. **None** with a switch |
+| A machine that dies just after a switch's vote | `log` | `so_it_does_though_a_machine_dies_just_after_the_switchs_vote` |
+| A repair's new machine displaces running replicas | `log` | The same wait as in `so_it_does_if_a_replica_restarts_soon_after_another_has_fallen_silent`. **None** with a repair |
 | A ticket's seats, and a stolen gate key | | **None** |
 
 Some aims and limits have such a test too:
@@ -436,6 +436,11 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [U11](bug-u11-up-gives-anybody-a-ticket.md): `up` gave anybody on its computer any ticket
 - [An empty `operator.token`](bug-an-empty-operators-token.md) made anybody the operator
 - [`change`'s checks](bug-what-a-change-did-not-check.md) let history, a spare and the last sim node go
+- [An emptied broadcast](bug-an-emptied-broadcasts-index.md) got its old index back
+- [A cut-off director](bug-change-asks-a-cut-off-director.md) made `change` blame the store
+- [One part that could not start](bug-one-part-ends-its-machine.md) ended its machine's replicas
+- [A late repair](bug-a-late-repair-stops-the-show.md) shut out replicas that their groups needed (partly open)
+- [A machine that dies after a switch's vote](bug-a-machine-dies-after-the-vote.md) makes the venue wait (open)
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect
 - [`venue import`](bug-an-import-over-its-scene.md) wrote over the scene
 - [Slips in typed files](bug-slips-in-typed-files.md) and arguments went untold

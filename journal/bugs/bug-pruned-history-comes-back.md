@@ -10,5 +10,10 @@
 
 **Test.** `a_standbys_outbox_brings_back_nothing_that_has_been_pruned`.
 
-**What is left.** The files stay on a standby's own disk until it is on duty, or until an `upgrade`. A switch hands them on, as it does not read the store.
-`no_standby_keeps_files_that_may_be_pruned_from_a_shared_store` is expected to fail. It shows that a standby never has a job that empties an outbox.
+## The files stayed on the standby's disk
+
+A standby never had a job that empties an outbox. Now it delivers its own once the log says that history has passed the opening. To do so at once would have three archives share the link to the store.
+
+**Cost.** Each standby reads those few files from the store once. An archive that is down keeps them until it runs.
+
+**Test.** `no_standby_keeps_files_that_may_be_pruned_from_a_shared_store`.

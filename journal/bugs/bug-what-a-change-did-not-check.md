@@ -15,6 +15,26 @@
 
 **Cost.** A switch begins about 2 s later, and 6 s more if an archive leaves its copy behind. Ticks run meanwhile. Either wait takes a minute to refuse.
 
-**What is left.** A store that fails after the check, or that refuses writes while an idle venue has nothing to write, still leaves the opening and the last
-seconds in the outboxes alone. That is the same open bug as with `upgrade`: an empty archive fetches no outbox.
-An archive that hears the replicas but no other archive says that its copy lacks nothing.
+## An emptied archive fetched no outbox
+
+A store that failed after the check still left the opening and the last seconds in the outboxes alone, as did an `upgrade`. To replace the folders one at a time lost them.
+
+**Fix.** An archive offers its outbox twice a second until the log says that history has passed the opening. One that has none fetches it, file by file, into another folder, and renames that when the opening has come.
+It takes one only while the log's history ends at that opening, and only if the opening has the link that the log names.
+
+**Not chosen.** The exchange between own copies fetches the newest file first, so half an outbox would have had its opening and lacked its segments. It also runs on the thread that a hung store blocks.
+To keep the files in the new log would have changed a stored format.
+
+**Cost.** Three new messages, so the inner protocol is 11. Until the store has a generation's opening, a stolen archive's key can give an emptied archive false files of earlier ticks. `status` does not show a fetch that is under way.
+
+**Tests.** `the_last_ticks_before_a_switch_outlive_each_archives_folder_while_the_store_is_away` on real processes, and `an_outbox_outlives_the_loss_of_each_archives_folder_in_turn_while_the_store_is_away`.
+
+## A copy was taken for whole
+
+An archive knew what it lacked only from the others' offers. One that heard none said that it lacked nothing.
+
+**Fix.** Each archive that stays must also say that it [covers](bug-operator-3-no-spare-for-a-lone-archive.md#one-rule-for-both) each that leaves.
+
+**Cost.** An earlier build does not say so. Such a cluster must change its program before an archive leaves its copy.
+
+**Tests.** `an_archive_that_hears_no_other_covers_none_once_history_has_gone_on`, `a_copy_that_knows_of_nothing_that_it_lacks_is_not_whole_for_that`.

@@ -82,7 +82,8 @@ impl Options {
 }
 
 fn run_machine(mut launcher: Launcher, machine: MachineId, accepts_programs: bool) -> anyhow::Result<()> {
-    let parts: Vec<_> = launcher.config.parts_on(machine).collect();
+    let (pending, parts): (Vec<_>, Vec<_>) =
+        launcher.config.parts_on(machine).partition(|part| launcher.config.parts[part].is_pending);
     // One whose parts have all been moved away runs idle.
     if !Config::load(&launcher.config.path)?.machines_and_idle_ones().contains(&machine) {
         let file = launcher.config.path.display();
@@ -93,6 +94,9 @@ fn run_machine(mut launcher: Launcher, machine: MachineId, accepts_programs: boo
     let names = Vec::from_iter(parts.iter().map(Address::to_string)).join(", ");
     let names = if parts.is_empty() { "no part for now" } else { &names };
     logging::say(&format!("Running {names}. Their logs are in {}.", launcher.home.logs().display()));
+    for part in pending {
+        logging::say(&format!("{part} starts once a majority of each group are ready without this machine."));
+    }
     let roster = Roster::watch(launcher.config.clone(), machine);
     let mut agent = Agent::start(&mut launcher, Some(machine), crate::BUILD, accepts_programs)?;
     let mut supervisor = Supervisor::new(launcher, parts);

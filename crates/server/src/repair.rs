@@ -156,6 +156,22 @@ fn confirm(config: &mut Config, machine: MachineId, answers: &Answers) {
     }
 }
 
+/// Whether this machine's pending replicas could be let in. To start one shuts out whoever holds any of their posts, and a
+/// group that needs such a holder would never go on again.
+fn may_displace(config: &Config, machine: MachineId, answers: &Answers) -> bool {
+    let misses = |other| answers.get(&other).map(|it| it.misses.clone()).unwrap_or_default();
+    pending_on(config, machine).all(|part| {
+        let Address::Log(group, _) = part else { return true };
+        let others = config.layout.replicas_of(group).filter(|&it| it != part);
+        let ready = others.filter(|it| answers.get(it).is_some_and(|it| it.is_ready));
+        2 * ready.count() > config.layout.replicas.into() || is_vacant(config.layout, part, misses)
+    })
+}
+
+fn pending_on(config: &Config, machine: MachineId) -> impl Iterator<Item = Address> {
+    config.parts_on(machine).filter(|part| config.parts[part].is_pending)
+}
+
 /// Among the spares that may take it: first those in its own zone, and then as the file lists them.
 fn place_in_line(config: &Config, part: Address, me: &Spare) -> Option<u32> {
     let post = &config.parts[&part];
@@ -175,20 +191,22 @@ pub struct Roster {
 }
 
 impl Roster {
-    /// `config` must be [at home](Config::at_home).
+    /// `config` must be [at home](Config::at_home). Its pending replicas are left to this to start.
     pub fn watch(config: Config, machine: MachineId) -> Roster {
         let ((tell, changes), file) = (mpsc::channel(), Arc::new(Mutex::new(config.clone())));
         let latest = file.clone();
         let (mut vacancies, mut told) = (Vacancies::default(), config.moves());
         let home = config.home.clone().expect("it is at home");
+        let mut held = Vec::from_iter(pending_on(&config, machine));
         thread::spawn(move || {
             loop {
                 thread::sleep(LOOK_EVERY);
                 let mut config = latest.lock().expect("no holder panics").clone();
+                let mut may_start = false;
                 let mut look = || {
                     config.follow(&Moves::read(&home)?);
                     let me = config.spares.iter().find(|spare| spare.machine == machine).cloned();
-                    if me.is_some() || config.parts_on(machine).any(|part| config.parts[&part].is_pending) {
+                    if me.is_some() || pending_on(&config, machine).next().is_some() {
                         let mut newer = config.clone();
                         let answers = catch_up(&mut newer)?;
                         confirm(&mut newer, machine, &answers);
@@ -197,6 +215,7 @@ impl Roster {
                             newer.moves().save(&home)?;
                             config = newer;
                         }
+                        may_start = may_displace(&config, machine, &answers);
                         let mut own = config.moves();
                         own.0.retain(|part, post| {
                             post.machine == machine && !matches!(part, Address::Log(..))
@@ -211,11 +230,12 @@ impl Roster {
                     tracing::warn!("cannot look for parts that have moved: {error:#}");
                 }
                 told.0.retain(|part, _| config.parts.contains_key(part));
-                if told
-                    .merge(config.moves())
-                    .into_iter()
-                    .any(|part| tell.send((part, config.parts[&part].clone())).is_err())
-                {
+                let mut news = told.merge(config.moves());
+                held.retain(|part| config.parts.contains_key(part) && !news.contains(part));
+                if may_start {
+                    news.append(&mut held);
+                }
+                if news.into_iter().any(|part| tell.send((part, config.parts[&part].clone())).is_err()) {
                     return;
                 }
             }

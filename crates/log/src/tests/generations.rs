@@ -1,8 +1,10 @@
 //! What a restart keeps, the next generation keeps too.
 
+use quayside_cluster::Address;
 use quayside_cluster::cues::{CueBook, Programme};
 use quayside_cluster::protocol::calls::{Action, Call, TokenHash};
 use quayside_cluster::protocol::ids::SessionKey;
+use quayside_cluster::protocol::lineage::{Lineage, StartId};
 use quayside_cluster::protocol::message::SessionEnd;
 use quayside_wire::{Answer, Area, Cue, CueDraft, SessionId, TicketKey};
 use quayside_world::{Body, BodyId, Digest, InputNumber, Place, Tick};
@@ -169,4 +171,38 @@ fn an_upgrade_keeps_a_spectators_session() {
     assert_eq!(rig.watch(session), None);
     let Remains { residents, legacy, .. } = stop(&rig);
     assert!(open_next(residents, legacy).legacy.control.unwrap().spectators.has(session));
+}
+
+/// The next generation's replicas start for the first time, but for those of one machine if it `is_lost`.
+fn switch(is_lost: bool) {
+    let Remains { residents, legacy, lineage, .. } = stop(&Rig::new(1, 1, 3, u32::MAX).with_players(1));
+    let bodies = residents.players.keys().map(|&body| Body::arrive(body, Place::default())).collect();
+    let full_checkpoint = Genesis::full_checkpoint(OPENING, Digest(1), Venue::plaza(), vec![bodies]);
+    let lineage = Lineage::of_generation(lineage.world, 2, StartId(2));
+    let genesis = Genesis { lineage, full_checkpoint, link: Default::default(), residents, legacy };
+    let mut rig = Rig::new(2, 1, 3, u32::MAX);
+    for replica in rig.addresses() {
+        let Address::Log(group, id) = replica else { unreachable!() };
+        let mut disk = MemoryDisk::default();
+        disk.write(&genesis.first_write(rig.layout, group, rig.now)).unwrap();
+        rig.kill(replica);
+        rig.node(replica).disk = disk;
+        if !(is_lost && id.0 == 2) {
+            rig.start(replica);
+        }
+    }
+    rig.run_for(seconds(15));
+    assert!(rig.last_seal(SHARD) > OPENING + 15, "{:?}", rig.complaints);
+}
+
+#[test]
+fn a_new_generation_goes_on_from_its_opening() {
+    switch(false);
+}
+
+/// A disk that has never run looks like one that has gone back to the opening.
+#[test]
+#[should_panic(expected = "with an empty folder")]
+fn so_it_does_though_a_machine_dies_just_after_the_switchs_vote() {
+    switch(true);
 }

@@ -25,13 +25,17 @@ cues = [{ at_s = 1, do = "huddle", size = 10, period_s = 3 }]
 
 /// Each fault is `at_s`, `do`, `target`, and any other keys.
 fn rehearse_safely(players: u32, duration_s: u32, faults: &[(f64, &str, &str, &str)]) -> (TempDir, Manifest) {
+    rehearse_script_safely(&script(players, duration_s, faults))
+}
+
+fn script(players: u32, duration_s: u32, faults: &[(f64, &str, &str, &str)]) -> String {
     let mut scenario =
         format!("seed = 11\nduration_s = {duration_s}\nwarmup_s = 1\n{CROWD}count = {players}\n");
     for (at_s, harm, target, rest) in faults {
         let rest = rest.replace(", ", "\n");
         writeln!(scenario, "[[fault]]\nat_s = {at_s}\ndo = {harm:?}\ntarget = {target:?}\n{rest}").unwrap();
     }
-    rehearse_script_safely(&scenario)
+    scenario
 }
 
 fn rehearse_script_safely(scenario: &str) -> (TempDir, Manifest) {
@@ -89,7 +93,7 @@ fn no_fault_of_any_kind_makes_an_answer_wrong() {
 
 #[test]
 fn a_crash_or_a_pause_in_a_handoff_neither_loses_nor_doubles_a_body() {
-    let (folder, manifest) = rehearse_safely(
+    let script = script(
         1000,
         14,
         &[
@@ -97,6 +101,8 @@ fn a_crash_or_a_pause_in_a_handoff_neither_loses_nor_doubles_a_body() {
             (3.0, "pause", "machine", "when = 'handoff', for_s = 1"),
         ],
     );
+    // A busy computer lets in only 500, and handoffs take two lots.
+    let (folder, manifest) = rehearse_script_safely(&format!("bodies_per_node = 1500\n{script}"));
     let events = events_of(&folder);
     for Strike { struck, victims, .. } in manifest.strikes {
         let hits = |node| victims.contains(&Address::Sim(node));

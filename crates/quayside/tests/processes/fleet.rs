@@ -12,6 +12,8 @@ const MACHINES: usize = 8;
 const SCENARIO: &str = r#"
 duration_s = 9
 warmup_s = 1
+# A busy computer lets in only 500, and handoffs take two lots.
+bodies_per_node = 1500
 fault = [
   { at_s = 0, do = "pause", target = "sim", when = "handoff", for_s = 0.5 },
   { at_s = 3, do = "kill", target = "log-leader", count = 2, for_s = 1 },

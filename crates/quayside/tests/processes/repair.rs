@@ -266,6 +266,31 @@ fn repair_replaces_a_machine_that_has_no_replica() {
 }
 
 #[test]
+fn a_repairs_new_machine_does_not_shut_out_replicas_that_their_groups_need() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let old = machines.config();
+    let (operator, replicas) = (Operator::new(old.clone()).unwrap(), || {
+        old.parts.keys().filter(|it| matches!(it, Address::Log(..)))
+    });
+    machines.kill(2);
+    machines.insist(&format!("repair --machine 2 --host {}", machines.hosts[5]));
+    machines.boot(2);
+    wait_until("the old machine is back", || {
+        replicas().all(|&it| operator.status(it).is_ok_and(|it| it.ready))
+    });
+    machines.kill(1);
+    machines.boot(5);
+    wait_until("the new machine runs", || processes_in(&machines.disk(5)) > 1);
+    let (director, mut first) = ("director-0".parse().unwrap(), None);
+    wait_until("the show has gone on for five seconds", || {
+        let tick = operator.status(director).ok().and_then(|it| it.tick);
+        tick.is_some_and(|tick| tick > *first.get_or_insert(tick) + 150)
+    });
+    machines.boot(1);
+    machines.become_whole();
+}
+
+#[test]
 fn a_part_that_cannot_start_after_a_reboot_does_not_end_its_machines_replicas() {
     let (_turn, mut machines) = (take_turn(), Machines::start());
     let config = machines.config();

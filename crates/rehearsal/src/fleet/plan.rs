@@ -78,6 +78,7 @@ impl Plan {
             misuse!("{} exists; give --out another folder", config.path.display())
         );
         (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
+        config.bodies_per_node = scenario.bodies_per_node;
         config.broadcast = scenario.broadcast.then(Default::default);
         config.store = store.unwrap_or(config.store);
         self.place(&mut config, size, machines)?;

@@ -92,6 +92,7 @@ impl Rehearsal {
         make_ready(&self.folder, script)?;
         let mut config = Config::new(self.folder.home().config(), self.size.layout());
         (config.venue, config.capacity) = (self.scenario.venue.clone(), self.scenario.capacity);
+        config.bodies_per_node = self.scenario.bodies_per_node;
         config.supervisors.extend(self.scenario.changes_the_cluster().then(Default::default));
         config.broadcast = self.scenario.broadcast.then(Default::default);
         config.place_in_zones(self.size, Ports::local(), &self.zones)?;

@@ -42,6 +42,8 @@ pub struct Scenario {
     pub shows_overload: bool,
     /// The venue refuses joins past this many bodies.
     pub capacity: Option<u32>,
+    /// As in the cluster's file.
+    pub bodies_per_node: Option<std::num::NonZeroU16>,
     // Gains a measure of what a broadcast costs a show. Off, because the cost of a player is given without one. Turn it on
     // to rehearse a show that will have one. See journal/a-broadcast-of-files.md.
     /// The archives write a broadcast beside the cluster's file.
@@ -104,6 +106,7 @@ impl Scenario {
             "overloads",
             "shows_overload",
             "capacity",
+            "bodies_per_node",
             "broadcast",
             "venue",
             "rules",
@@ -125,6 +128,9 @@ impl Scenario {
             overloads: top.read("overloads", Field::flag)?.unwrap_or(false),
             shows_overload: top.read("shows_overload", Field::flag)?.unwrap_or(false),
             capacity: top.read("capacity", |capacity| capacity.whole(0..=u32::MAX))?,
+            bodies_per_node: top
+                .read("bodies_per_node", |it| it.whole(1..=u16::MAX))?
+                .and_then(std::num::NonZero::new),
             rules: top.read("rules", rules::read)?,
             broadcast: top.read("broadcast", Field::flag)?.unwrap_or(false),
             conditions: top.read("conditions", read_conditions)?.unwrap_or_default(),

@@ -229,7 +229,7 @@ impl Studio {
 
     fn open(&self, blank: &Index, was_there: bool) -> anyhow::Result<(Outlet, Index)> {
         let outlet = Outlet::open(&self.place)?;
-        let index = match outlet.index()? {
+        let index = match outlet.index_unless_emptied()? {
             Some(there) => self.adopt(there, blank)?,
             None => {
                 // One that somebody has deleted does not come back.
@@ -308,7 +308,7 @@ impl Studio {
                 self.desk.reach(last);
                 continue;
             }
-            let there = self.adopt(outlet.index()?.context("its index has gone")?, &index)?;
+            let there = self.adopt(outlet.index_unless_emptied()?.context("its index has gone")?, &index)?;
             index = index.merged_with(there)?;
             batch.retain(|take| take.last > index.through);
             outlet.put(&batch)?;

@@ -11,6 +11,8 @@ use crate::archive::{History, HistoryError, StorePlace};
 use crate::misuse;
 
 const INDEX: &str = "index.json";
+/// More clips than are written between the emptying of a place and the next look at its index.
+const LATEST_CLIPS: usize = 8;
 const FOR_EVER: &str = "max-age=31536000, immutable";
 const FOR_A_MOMENT: &str = "max-age=0, s-maxage=1";
 
@@ -37,6 +39,24 @@ impl Outlet {
         index
             .transpose()
             .with_context(|| misuse!("its {INDEX} is not a broadcast's; give the broadcast an empty place"))
+    }
+
+    /// None also if the place was emptied while that index was on its way. It then lacks its first clip, and one of the latest.
+    /// One lost file is no sign of that, and nor is the expiry of old ones.
+    pub(super) fn index_unless_emptied(&self) -> anyhow::Result<Option<Index>> {
+        let Some(index) = self.index()? else { return Ok(None) };
+        let mut clips = index.shows.iter().flat_map(|show| {
+            (1..=show.through.since(show.after) / Clip::TICKS).map(|nth| show.after + nth * Clip::TICKS)
+        });
+        let is_there = async |last| self.store.exists(&Clip::file_name(last)).await;
+        let (first, latest) = (clips.next(), Vec::from_iter(clips.rev().take(LATEST_CLIPS)));
+        let lacks_any = |clips: &[_]| {
+            anyhow::Ok(
+                self.store.wait(try_join_all(clips.iter().map(|&last| is_there(last))))?.contains(&false),
+            )
+        };
+        let is_emptied = lacks_any(first.as_slice())? && lacks_any(&latest)?;
+        Ok((!is_emptied).then_some(index))
     }
 
     /// Whether `ours` may take the place of `there`, which ends earlier. That is so if a slow twin has put an older index back,

@@ -126,6 +126,20 @@ fn an_older_index_that_a_slow_twin_has_put_back_is_put_right() {
 }
 
 #[test]
+fn an_index_that_lands_in_a_place_that_has_just_been_emptied_is_not_gone_on_with() {
+    let rig = Rig::new();
+    for (lost, is_emptied) in [(30..=570, true), (30..=120, false), (570..=570, false)] {
+        let ours = rig.mount(0, 600);
+        for last in lost.step_by(30) {
+            fs::remove_file(rig.place.path().join("live").join(Clip::file_name(Tick(last)))).unwrap();
+        }
+        assert_eq!(rig.publish(&ours, 630).is_err(), is_emptied);
+        rig.studio.open(&rig.blank, true).unwrap();
+        assert_eq!(rig.shows(), Vec::from_iter((!is_emptied).then_some((0, 630))));
+    }
+}
+
+#[test]
 fn nothing_is_left_out_for_a_store_that_was_away() {
     let mut rig = Rig::new();
     let put_back = rig.take_away("segments");

@@ -1,0 +1,18 @@
+# A repair's new machine shut out replicas that their groups needed
+
+**Found by** an independent check of clients' records under faults.
+
+**How it showed.** After `repair`, and before its new machine started, the old machine came back, or a spare took over. Another machine went down, and the new one was started. The show stopped, and stayed so when every machine ran.
+
+**Cause.** A pending replica tells of its move as it starts, which shuts out whoever holds the post. It is let in only by a trusted majority without it. `repair` checks that there is one, but that may be long before.
+
+**Fix.** `run --machine` makes the same check, and starts its pending replicas only once it holds for all of their groups. They could not have been let in sooner. To the log that is only a later start.
+
+**Not chosen.** To wait until the holder is missed would make `repair` unable to replace a machine that is sick but runs.
+
+**Cost.** The new replicas start half a second later, or up to two if a monitor is silent.
+
+**Test.** `a_repairs_new_machine_does_not_shut_out_replicas_that_their_groups_need`.
+
+**What is left.** A running holder is still displaced, and its group has two replicas for about 10 s. If one of them restarts then, it waits for the displaced one, which may not come back.
+To mend that, a pending move would have to be taken back, which is a change to consensus. A pending replica that is started by itself, with `run PART`, is not held back.

@@ -30,7 +30,7 @@ pub enum OutboxJob {
     Gather { file: FileId, bytes: Bytes, is_first: bool, completes: Option<Completion> },
     /// Start to empty the outbox into the store, or tell if that has been done. It must not wait for the store.
     /// Whatever has only been gathered is deleted.
-    Deliver(Lineage),
+    Deliver(Box<Lineage>),
 }
 
 /// The gathered files become the outbox, in one step.
@@ -168,7 +168,7 @@ impl Outboxes {
         if let Some(passed) =
             cluster_state.filter(|it| offer.files.iter().all(|file| file.tick < it.archived))
         {
-            out.begin(Job::Outbox(OutboxJob::Deliver(passed.lineage)));
+            out.begin(Job::Outbox(OutboxJob::Deliver(passed.lineage.into())));
         } else if matches!(self.state, State::Has(_)) {
             let peers = self.layout.archives().filter(|&peer| peer != Address::Archive(self.id));
             peers.for_each(|peer| out.send(peer, offer.clone()));

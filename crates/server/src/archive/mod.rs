@@ -110,7 +110,7 @@ type Reach = Arc<dyn Fn(bool) -> Result<History, HistoryError> + Send + Sync>;
 enum StoreWrite {
     Ship(Arc<Upload>),
     Tend(Box<Tend>),
-    Deliver(Lineage),
+    Deliver(Box<Lineage>),
 }
 
 /// Does an [`Archive`]'s jobs. Those that need the store have threads of their own, so no checkpoint waits for it.

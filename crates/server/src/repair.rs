@@ -183,8 +183,8 @@ fn place_in_line(config: &Config, part: Address, me: &Spare) -> Option<u32> {
 
 /// Keeps a machine's supervisor to the parts that are now its own.
 pub struct Roster {
-    /// Those that have moved, with their new posts.
-    changes: Receiver<(Address, Post)>,
+    /// Those that have moved, with their new posts, and whether they had been waiting to start here.
+    changes: Receiver<(Address, Post, bool)>,
     /// The launcher's, which a `change` may replace.
     file: Arc<Mutex<Config>>,
     machine: MachineId,
@@ -230,12 +230,14 @@ impl Roster {
                     tracing::warn!("cannot look for parts that have moved: {error:#}");
                 }
                 told.0.retain(|part, _| config.parts.contains_key(part));
-                let mut news = told.merge(config.moves());
+                let (mut news, waited) = (told.merge(config.moves()), held.clone());
                 held.retain(|part| config.parts.contains_key(part) && !news.contains(part));
                 if may_start {
                     news.append(&mut held);
                 }
-                if news.into_iter().any(|part| tell.send((part, config.parts[&part].clone())).is_err()) {
+                if news.into_iter().any(|part| {
+                    tell.send((part, config.parts[&part].clone(), waited.contains(&part))).is_err()
+                }) {
                     return;
                 }
             }
@@ -250,7 +252,7 @@ impl Roster {
             file.clone_from(&supervisor.launcher.config);
         }
         drop(file);
-        let apply = |(part, post): (Address, Post)| {
+        let apply = |(part, post, waited): (Address, Post, bool)| {
             // A part reads its post as it starts.
             let (ran, runs) = (supervisor.dismiss(part), post.machine == self.machine);
             if runs {
@@ -258,7 +260,7 @@ impl Roster {
             }
             let news = format!("{part} has moved to machine {}.", post.machine.0);
             supervisor.launcher.config.parts.insert(part, post);
-            (ran != runs).then_some(news)
+            (ran != runs || waited).then_some(news)
         };
         self.changes.try_iter().filter_map(apply).collect()
     }

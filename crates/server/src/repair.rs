@@ -90,10 +90,11 @@ fn is_lost(config: &Config, part: Address, answers: &Answers) -> bool {
     // An outbox may be on no more than a majority of the archives' machines.
     let most_are_silent =
         || 2 * layout.archives().filter(|&it| !is_silent(it)).count() < layout.archives.into();
-    is_silent(part)
-        && !answers.contains_key(&part)
-        && !(matches!(part, Address::Archive(_)) && most_are_silent())
-        && !may_strand_history(config, part, answers)
+    let is_needed = || {
+        matches!(part, Address::Archive(_))
+            && (most_are_silent() || may_strand_history(config, part, answers))
+    };
+    is_silent(part) && !answers.contains_key(&part) && !is_needed()
 }
 
 /// Whether it is an archive whose machine may have history that no running archive has. A moved archive never offers it again.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use quayside_cluster::Address;
-use quayside_cluster::protocol::address::{Group, MachineId, ReplicaId};
+use quayside_cluster::protocol::address::{ArchiveId, Group, MachineId, ReplicaId};
 use quayside_cluster::vacancy::is_vacant;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,9 @@ pub struct Whereabouts {
     /// A control replica's: the directors and archives that it no longer hears.
     #[serde(default)]
     pub silent: Vec<String>,
+    /// An archive's: the others that it knows to have no history that its own copy lacks.
+    #[serde(default)]
+    pub covers: Vec<ArchiveId>,
 }
 
 impl Whereabouts {
@@ -84,12 +87,22 @@ fn is_lost(config: &Config, part: Address, answers: &Answers) -> bool {
     let is_silent = |part: Address| {
         2 * witnesses().filter(|it| it.silent.contains(&part.to_string())).count() > layout.replicas.into()
     };
-    // An outbox may be on no more than a majority of the archives' machines, and a restored copy on only one.
-    let is_shared = || StorePlace::of(config).is_ok_and(|it| Sharing::of(config, &it) == Sharing::Shared);
+    // An outbox may be on no more than a majority of the archives' machines.
+    let most_are_silent =
+        || 2 * layout.archives().filter(|&it| !is_silent(it)).count() < layout.archives.into();
     let is_needed = || {
-        !is_shared() || 2 * layout.archives().filter(|&it| !is_silent(it)).count() < layout.archives.into()
+        matches!(part, Address::Archive(_))
+            && (most_are_silent() || may_strand_history(config, part, answers))
     };
-    is_silent(part) && !answers.contains_key(&part) && !(matches!(part, Address::Archive(_)) && is_needed())
+    is_silent(part) && !answers.contains_key(&part) && !is_needed()
+}
+
+/// Whether it is an archive whose machine may have history that no running archive has. A moved archive never offers it again.
+fn may_strand_history(config: &Config, part: Address, answers: &Answers) -> bool {
+    let Address::Archive(id) = part else { return false };
+    let is_shared = StorePlace::of(config).is_ok_and(|it| Sharing::of(config, &it) == Sharing::Shared);
+    let mut running = config.layout.archives().filter_map(|it| answers.get(&it));
+    !is_shared && !running.any(|it| it.covers.contains(&id))
 }
 
 /// Since when each post has been vacant. An election interrupts that, so it ends only if the replica answers too.
@@ -121,7 +134,11 @@ impl Vacancies {
                     members.iter().filter(|it| !matches!(it, Address::Log(..)) && !answers.contains_key(it))
                 {
                     // One that cannot be here is left for the operator, to whom `status` names it.
-                    let _ = (config.parts[&other].machine == post.machine).then(|| config.move_to(other, me));
+                    if config.parts[&other].machine == post.machine
+                        && !may_strand_history(config, other, answers)
+                    {
+                        let _ = config.move_to(other, me);
+                    }
                 }
             }
         }
@@ -140,6 +157,22 @@ fn confirm(config: &mut Config, machine: MachineId, answers: &Answers) {
     }
 }
 
+/// Whether this machine's pending replicas could be let in. To start one shuts out whoever holds any of their posts, and a
+/// group that needs such a holder would never go on again.
+fn may_displace(config: &Config, machine: MachineId, answers: &Answers) -> bool {
+    let misses = |other| answers.get(&other).map(|it| it.misses.clone()).unwrap_or_default();
+    pending_on(config, machine).all(|part| {
+        let Address::Log(group, _) = part else { return true };
+        let others = config.layout.replicas_of(group).filter(|&it| it != part);
+        let ready = others.filter(|it| answers.get(it).is_some_and(|it| it.is_ready));
+        2 * ready.count() > config.layout.replicas.into() || is_vacant(config.layout, part, misses)
+    })
+}
+
+fn pending_on(config: &Config, machine: MachineId) -> impl Iterator<Item = Address> {
+    config.parts_on(machine).filter(|part| config.parts[part].is_pending)
+}
+
 /// Among the spares that may take it: first those in its own zone, and then as the file lists them.
 fn place_in_line(config: &Config, part: Address, me: &Spare) -> Option<u32> {
     let post = &config.parts[&part];
@@ -151,28 +184,30 @@ fn place_in_line(config: &Config, part: Address, me: &Spare) -> Option<u32> {
 
 /// Keeps a machine's supervisor to the parts that are now its own.
 pub struct Roster {
-    /// Those that have moved, with their new posts.
-    changes: Receiver<(Address, Post)>,
+    /// Those that have moved, with their new posts, and whether they had been waiting to start here.
+    changes: Receiver<(Address, Post, bool)>,
     /// The launcher's, which a `change` may replace.
     file: Arc<Mutex<Config>>,
     machine: MachineId,
 }
 
 impl Roster {
-    /// `config` must be [at home](Config::at_home).
+    /// `config` must be [at home](Config::at_home). Its pending replicas are left to this to start.
     pub fn watch(config: Config, machine: MachineId) -> Roster {
         let ((tell, changes), file) = (mpsc::channel(), Arc::new(Mutex::new(config.clone())));
         let latest = file.clone();
         let (mut vacancies, mut told) = (Vacancies::default(), config.moves());
         let home = config.home.clone().expect("it is at home");
+        let mut held = Vec::from_iter(pending_on(&config, machine));
         thread::spawn(move || {
             loop {
                 thread::sleep(LOOK_EVERY);
                 let mut config = latest.lock().expect("no holder panics").clone();
+                let mut may_start = false;
                 let mut look = || {
                     config.follow(&Moves::read(&home)?);
                     let me = config.spares.iter().find(|spare| spare.machine == machine).cloned();
-                    if me.is_some() || config.parts_on(machine).any(|part| config.parts[&part].is_pending) {
+                    if me.is_some() || pending_on(&config, machine).next().is_some() {
                         let mut newer = config.clone();
                         let answers = catch_up(&mut newer)?;
                         confirm(&mut newer, machine, &answers);
@@ -181,6 +216,7 @@ impl Roster {
                             newer.moves().save(&home)?;
                             config = newer;
                         }
+                        may_start = may_displace(&config, machine, &answers);
                         let mut own = config.moves();
                         own.0.retain(|part, post| {
                             post.machine == machine && !matches!(part, Address::Log(..))
@@ -195,11 +231,14 @@ impl Roster {
                     tracing::warn!("cannot look for parts that have moved: {error:#}");
                 }
                 told.0.retain(|part, _| config.parts.contains_key(part));
-                if told
-                    .merge(config.moves())
-                    .into_iter()
-                    .any(|part| tell.send((part, config.parts[&part].clone())).is_err())
-                {
+                let (mut news, waited) = (told.merge(config.moves()), held.clone());
+                held.retain(|part| config.parts.contains_key(part) && !news.contains(part));
+                if may_start {
+                    news.append(&mut held);
+                }
+                if news.into_iter().any(|part| {
+                    tell.send((part, config.parts[&part].clone(), waited.contains(&part))).is_err()
+                }) {
                     return;
                 }
             }
@@ -214,7 +253,7 @@ impl Roster {
             file.clone_from(&supervisor.launcher.config);
         }
         drop(file);
-        let apply = |(part, post): (Address, Post)| {
+        let apply = |(part, post, waited): (Address, Post, bool)| {
             // A part reads its post as it starts.
             let (ran, runs) = (supervisor.dismiss(part), post.machine == self.machine);
             if runs {
@@ -222,7 +261,7 @@ impl Roster {
             }
             let news = format!("{part} has moved to machine {}.", post.machine.0);
             supervisor.launcher.config.parts.insert(part, post);
-            (ran != runs).then_some(news)
+            (ran != runs || waited).then_some(news)
         };
         self.changes.try_iter().filter_map(apply).collect()
     }
@@ -253,6 +292,7 @@ mod tests {
     fn takes_over(mut config: Config, spare: usize, missing: u16) -> Option<(u64, Config)> {
         let answer = |post: &Post| Whereabouts {
             misses: Vec::from_iter((post.machine.0 < missing).then_some(ReplicaId(2))),
+            covers: vec![ArchiveId(2)],
             ..Whereabouts::default()
         };
         let answers = config
@@ -305,6 +345,29 @@ mod tests {
     }
 
     #[test]
+    fn an_archive_with_its_own_copy_is_taken_over_just_if_another_covers_it_with_a_replica_or_without() {
+        for (has_replica, covered) in [(true, 1), (true, 2), (false, 1), (false, 2)] {
+            let mut config = Config { store: DEFAULT_STORE.into(), ..cluster("c") };
+            let word = match has_replica {
+                true => Whereabouts { misses: vec![ReplicaId(2)], ..Whereabouts::default() },
+                false => {
+                    Whereabouts { is_ready: true, silent: vec!["archive-2".into()], ..Whereabouts::default() }
+                }
+            };
+            let witnesses = config.layout.replicas_of(Group::Control).take(2);
+            let mut answers = Answers::from_iter(witnesses.map(|it| (it, word.clone())));
+            let covers = vec![ArchiveId(covered)];
+            answers.insert(Address::Archive(ArchiveId(0)), Whereabouts { covers, ..Whereabouts::default() });
+            let (mut vacancies, began, me) = (Vacancies::default(), Instant::now(), config.spares[0].clone());
+            for after in [0, 60] {
+                vacancies.fill(began + Duration::from_secs(after), &mut config, &me, &answers);
+            }
+            let is_taken = |name: &str| config.parts[&name.parse().unwrap()].machine == me.machine;
+            assert_eq!((is_taken("control-2"), is_taken("archive-2")), (has_replica, covered == 2));
+        }
+    }
+
+    #[test]
     fn a_move_is_known_though_the_parts_settings_have_changed_since() {
         let (_, mut config) = takes_over(cluster("c"), 0, 2).unwrap();
         let answer = Whereabouts { moves: config.moves(), ..Whereabouts::default() };
@@ -321,7 +384,7 @@ mod tests {
         let is_pending = told.map(|(name, moves)| {
             answers.insert(
                 name.parse().unwrap(),
-                Whereabouts { moves, misses: misses.clone(), is_ready: true, silent: Vec::new() },
+                Whereabouts { moves, misses: misses.clone(), is_ready: true, ..Whereabouts::default() },
             );
             confirm(&mut config, MachineId(3), &answers);
             config.parts[&part].is_pending

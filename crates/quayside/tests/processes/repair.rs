@@ -12,7 +12,8 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
 use quayside_server::config::{DEFAULT_STORE, Spare};
 use quayside_server::launcher::{Child, Home};
-use quayside_server::{Config, gate, process};
+use quayside_server::membership::Stamp;
+use quayside_server::{Config, Operator, gate, process};
 use tempfile::TempDir;
 
 use crate::generations::succeed;
@@ -265,9 +266,65 @@ fn repair_replaces_a_machine_that_has_no_replica() {
 }
 
 #[test]
+fn a_repairs_new_machine_does_not_shut_out_replicas_that_their_groups_need() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let old = machines.config();
+    let (operator, replicas) = (Operator::new(old.clone()).unwrap(), || {
+        old.parts.keys().filter(|it| matches!(it, Address::Log(..)))
+    });
+    machines.kill(2);
+    machines.insist(&format!("repair --machine 2 --host {}", machines.hosts[5]));
+    machines.boot(2);
+    wait_until("the old machine is back", || {
+        replicas().all(|&it| operator.status(it).is_ok_and(|it| it.ready))
+    });
+    machines.kill(1);
+    machines.boot(5);
+    wait_until("the new machine runs", || processes_in(&machines.disk(5)) > 1);
+    let (director, mut first) = ("director-0".parse().unwrap(), None);
+    wait_until("the show has gone on for five seconds", || {
+        let tick = operator.status(director).ok().and_then(|it| it.tick);
+        tick.is_some_and(|tick| tick > *first.get_or_insert(tick) + 150)
+    });
+    machines.boot(1);
+    machines.become_whole();
+}
+
+#[test]
+fn a_part_that_cannot_start_after_a_reboot_does_not_end_its_machines_replicas() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let config = machines.config();
+    let sim = config.parts_on(MachineId(2)).find(|it| matches!(it, Address::Sim(_))).unwrap();
+    let folder = Home(machines.disk(2)).disk("control-2".parse().unwrap());
+    wait_until("the machine has served", || Stamp::lineage_in(&folder).is_some());
+    machines.kill(2);
+    let squatter = TcpListener::bind(&config.parts[&sim].inner).unwrap();
+    machines.boot(2);
+    wait_until("it tells of the cause", || machines.has_said(2, "stop whatever has that port"));
+    let operator = Operator::new(config.clone()).unwrap();
+    wait_until("its replicas are ready", || {
+        assert!(machines.running[2].as_mut().unwrap().ended().is_none(), "the whole machine has ended");
+        let mut parts = config.parts_on(MachineId(2)).filter(|it| it.has_disk());
+        parts.all(|part| operator.status(part).is_ok_and(|it| it.ready))
+    });
+    drop(squatter);
+    machines.become_whole();
+}
+
+#[test]
 fn a_spare_takes_over_an_archive_and_a_director_whose_machine_has_no_replica() {
+    lose_a_machine_with_no_replica(|_| {});
+}
+
+#[test]
+fn so_it_does_if_that_archive_keeps_its_own_copy() {
+    lose_a_machine_with_no_replica(|config| config.store = DEFAULT_STORE.into());
+}
+
+fn lose_a_machine_with_no_replica(edit: impl FnOnce(&mut Config)) {
     let (_turn, names) = (take_turn(), ["director-2", "archive-2"]);
     let mut machines = Machines::start_with(|config, hosts| {
+        edit(config);
         let own = Spare { machine: MachineId(5), host: hosts[5].clone(), ..config.spares[0].clone() };
         for part in names.map(|it| it.parse().unwrap()) {
             config.move_to(part, &own).unwrap();

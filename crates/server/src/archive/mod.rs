@@ -24,7 +24,7 @@ mod s3_setup;
 mod scrub;
 pub(crate) mod stored;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod uploader;
 mod uptimes;
 mod whereabouts;

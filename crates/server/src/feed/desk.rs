@@ -9,10 +9,10 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::message::{AskFeed, FeedOutcome, FeedPage};
 use quayside_world::Tick;
 
-use super::lister::Lister;
+use super::lister::{Lister, Reach};
 use super::{Feed, FeedError, MOST_EVENTS};
 use crate::Config;
-use crate::archive::{History, Sharing, StorePlace};
+use crate::archive::{History, HistoryError, Sharing, StorePlace};
 use crate::process::Priority;
 
 /// After this long a director asks the next archive too. A quarter of it goes to stepping, as others may be waiting.
@@ -44,21 +44,29 @@ impl Desk {
 
 pub(super) struct Clerk {
     is_a_copy: bool,
-    place: StorePlace,
+    reach: Reach,
     feed: Feed,
     reached: Option<History>,
 }
 
 impl Clerk {
     pub fn new(is_a_copy: bool, place: StorePlace) -> Clerk {
-        let store = place.clone();
-        let lister = Lister::apart(Arc::new(move || History::open(&store)));
-        Clerk { is_a_copy, place, feed: Feed { lister, ..Feed::default() }, reached: None }
+        Clerk::reaching(is_a_copy, move || History::open(&place))
+    }
+
+    /// Nothing is given up for a file that is withheld: only the reader passes a gap.
+    pub fn reaching(
+        is_a_copy: bool,
+        open: impl Fn() -> Result<History, HistoryError> + Send + Sync + 'static,
+    ) -> Clerk {
+        let reach: Reach = Arc::new(move || open().map(History::passing_over_withheld_files));
+        let lister = Lister::apart(reach.clone());
+        Clerk { is_a_copy, reach, feed: Feed { lister, ..Feed::default() }, reached: None }
     }
 
     /// After a failure the store is opened anew, as a share may have been mounted meanwhile.
     pub fn serve(&mut self, ask: &AskFeed) -> FeedOutcome {
-        match self.reached.take().map_or_else(|| History::open(&self.place), Ok) {
+        match self.reached.take().map_or_else(&*self.reach, Ok) {
             Ok(history) => {
                 let outcome = answer(&mut self.feed, &history, self.is_a_copy, ask);
                 self.reached = Some(history).filter(|_| !matches!(outcome, FeedOutcome::Failed(_)));

@@ -8,13 +8,17 @@ use quayside_archive::Replayer;
 use quayside_cluster::protocol::calls::Action;
 use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, SEGMENT_TICKS};
 use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_log::Residents;
 use quayside_wire::{PlayerId, Profile, Schedule};
 use quayside_world::{BodyId, PlayerRole, TICKS_PER_SECOND, Tick, World};
 use serde::Serialize;
 
 use super::Cursor;
 use crate::api::replies::Record;
-use crate::archive::{Entry, Header, History, HistoryError, Stretch, unless_lost};
+use crate::archive::{Entry, Header, History, HistoryError, Kind, Stretch, unless_lost};
+
+/// In a history without registers no later checkpoint knows what a damaged file held, so the feed must go on without it.
+const READS_UNTIL_LOST: usize = 16;
 
 #[derive(Debug, Serialize)]
 pub struct Event {
@@ -61,20 +65,40 @@ pub(super) struct Chronicler {
 }
 
 impl Chronicler {
-    /// `tick` is a checkpoint's in the last of `stretches`, or the start of that.
+    /// `tick` is a checkpoint's in the last of `stretches`, or the start of that. It fails if a damaged file may hold what it
+    /// has not learnt, as the next read of that may be sound.
     pub fn at(history: &History, stretches: &[Stretch], tick: Tick) -> Result<Chronicler, HistoryError> {
         let stretch = stretches.last().expect("a history has a stretch");
-        let replayer = Replayer::new(&history.state(stretch, tick)?).under(stretch.rules()?);
+        let rules = stretch.rules()?;
+        let replayer = Replayer::new(&history.state(stretch, tick)?).under(rules);
         let (header, zones) = (stretch.header.clone(), zones_of(replayer.world()));
         let mut chronicler = Chronicler { header, replayer, players: BTreeMap::new(), schedule: None, zones };
+        let register = if tick == Tick::OPENING { None } else { register_at(history, tick)? };
+        let has_registers = register.is_some();
+        let mut damage = Damage { first: None, reads: if has_registers { 1 } else { READS_UNTIL_LOST } };
+        chronicler.learn(register.filter(|_| tick.0.is_multiple_of(HISTORY_CHECKPOINT_EVERY)));
         for stretch in stretches.iter().rev() {
-            chronicler.look_back(history, stretch, tick.min(stretch.last))?;
+            chronicler.look_back(history, stretch, tick.min(stretch.last), &mut damage)?;
         }
-        Ok(chronicler)
+        let lacks_players = chronicler.players.len() < chronicler.world().bodies().len();
+        damage.first.filter(|_| has_registers && lacks_players).map_or(Ok(chronicler), Err)
+    }
+
+    fn learn(&mut self, register: Option<(Residents, Schedule)>) {
+        if let Some((residents, schedule)) = register {
+            self.schedule.get_or_insert(schedule);
+            self.meet(residents.players, &residents.profiles);
+        }
     }
 
     /// Learns whose the bodies are. A checkpoint's register lacks those who are about to leave, and the oldest stores have none.
-    fn look_back(&mut self, history: &History, stretch: &Stretch, from: Tick) -> Result<(), HistoryError> {
+    fn look_back(
+        &mut self,
+        history: &History,
+        stretch: &Stretch,
+        from: Tick,
+        damage: &mut Damage,
+    ) -> Result<(), HistoryError> {
         for tick in
             (stretch.start.0.0..=from.0.next_multiple_of(SEGMENT_TICKS)).rev().step_by(SEGMENT_TICKS as usize)
         {
@@ -82,18 +106,14 @@ impl Chronicler {
             if self.schedule.is_some() && self.players.len() == self.world().bodies().len() {
                 break;
             }
-            if tick.0.is_multiple_of(HISTORY_CHECKPOINT_EVERY)
-                && tick <= from
-                && let Some((_, (residents, schedule))) = history.stored_register(tick)?
-            {
-                self.schedule.get_or_insert(schedule);
-                self.meet(residents.players, &residents.profiles);
+            if tick.0.is_multiple_of(HISTORY_CHECKPOINT_EVERY) && tick <= from && tick < self.world().tick() {
+                self.learn(damage.pass_over(|| register_at(history, tick))?.flatten());
             }
             if let Some(opening) = stretch.opening.as_ref().filter(|_| tick == stretch.start.0) {
                 self.schedule = self.schedule.or(opening.pruned.as_ref().map(|cut| cut.schedule));
                 self.meet(opening.players.iter().copied(), &opening.profiles);
             } else if self.schedule.is_none() || self.players.len() < self.world().bodies().len() {
-                let segment = unless_lost(history.segment(tick))?;
+                let segment = damage.pass_over(|| history.segment(tick))?;
                 for Entry { tick_events, .. } in segment.iter().flat_map(|it| it.entries.iter().rev()) {
                     self.schedule = self.schedule.or(tick_events.schedule);
                     self.meet_joiners(tick_events);
@@ -196,6 +216,33 @@ impl Chronicler {
             who,
         };
         (1..).zip(facts).map(event).collect()
+    }
+}
+
+fn register_at(history: &History, tick: Tick) -> Result<Option<(Residents, Schedule)>, HistoryError> {
+    history.read(Kind::Checkpoint, tick, |file| Ok(file.register().ok()))
+}
+
+struct Damage {
+    /// What was wrong with the first file that was there, and could not be read.
+    first: Option<HistoryError>,
+    /// How often such a file is tried.
+    reads: usize,
+}
+
+impl Damage {
+    fn pass_over<T>(
+        &mut self,
+        read: impl Fn() -> Result<T, HistoryError>,
+    ) -> Result<Option<T>, HistoryError> {
+        let mut earlier = std::iter::repeat_with(&read).take(self.reads - 1);
+        match earlier.find(|it| !matches!(it, Err(HistoryError::Damaged(..)))).unwrap_or_else(&read) {
+            Err(damage @ HistoryError::Damaged(..)) => {
+                self.first.get_or_insert(damage);
+                Ok(None)
+            }
+            read => unless_lost(read),
+        }
     }
 }
 

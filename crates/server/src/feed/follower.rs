@@ -244,8 +244,9 @@ pub(super) fn gap(
     let next = || {
         let Some(Listing { stretches, checkpoints, .. }) = listing else { return Ok(None) };
         for &tick in checkpoints.iter().filter(|&&tick| tick > after.tick) {
-            if let Some(stretch) = stretches.iter().rfind(|it| (it.start.0..=it.last).contains(&tick))
-                && unless_lost(history.state(stretch, tick))?.is_some()
+            if let Some(nth) = stretches.iter().rposition(|it| (it.start.0..=it.last).contains(&tick))
+                && let stretch = &stretches[nth]
+                && unless_lost(Chronicler::at(history, &stretches[..=nth], tick))?.is_some()
                 && unless_lost(history.follow(stretch, tick).next().transpose())?.is_some()
             {
                 return Ok(Some(Cursor::after(&stretch.header, tick)));

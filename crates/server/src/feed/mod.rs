@@ -197,7 +197,7 @@ impl Feed {
             match follower.fill(history, stored, (after, most), until) {
                 Ok(more) => break more,
                 // It may know too little: of a prune, or of the file that follows idle ticks.
-                Err(error) if follower.doubts < Some(follower.reached()) => {
+                Err(error) if error.is_in_the_history() && follower.doubts < Some(follower.reached()) => {
                     let failed_at = follower.reached();
                     follower = match self.open_afresh(history, [after, failed_at], (began, until)) {
                         Err(FeedError::Listing) => {

@@ -16,6 +16,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::*;
+use crate::archive::tests::buckets::Bucket;
 use crate::archive::{Entry, Header, Kind, Segment, StoredFile};
 
 const LAST: Tick = Tick(1500);
@@ -424,4 +425,105 @@ fn every_reader_is_answered_while_the_store_is_being_listed() {
     let told = until_told(|| ask(Some(390)));
     assert!(matches!(&told, FeedOutcome::Gap { next, .. } if *next == at(600)), "{told:?}");
     assert!(has_events(until_told(|| ask(None))));
+}
+
+/// With all of its events.
+fn show_in_a_bucket() -> (Bucket, History, Vec<Value>) {
+    let ((_folder, original, _), bucket) = (show(None), Bucket::default());
+    let history = bucket.open("show");
+    for kind in [Kind::Segment, Kind::Checkpoint] {
+        for (tick, _) in original.ticks(kind).unwrap() {
+            history.put(&[original.file(kind, tick).unwrap()]).unwrap();
+        }
+    }
+    (bucket, history, read(&original, None, 1000).0)
+}
+
+#[test]
+fn reads_that_come_back_damaged_change_no_event() {
+    assert_damaged_reads_change_nothing(show_in_a_bucket());
+}
+
+#[test]
+fn nor_do_they_in_a_history_without_registers() {
+    let (bucket, history, all) = show_in_a_bucket();
+    let old = bucket.open("old");
+    for (tick, _) in history.segments().unwrap() {
+        old.put(&[history.file(Kind::Segment, tick).unwrap()]).unwrap();
+    }
+    let header = history.last_stretch().unwrap().header;
+    for (tick, _) in history.checkpoints().unwrap() {
+        let bare = StoredFile::checkpoint(&header, &history.checkpoint(tick).unwrap(), &[]);
+        old.put(&[bare]).unwrap();
+    }
+    assert_damaged_reads_change_nothing((bucket, old, all));
+}
+
+fn assert_damaged_reads_change_nothing((bucket, history, all): (Bucket, History, Vec<Value>)) {
+    *bucket.cuts_short.lock().unwrap() = Some(fastrand::Rng::with_seed(1));
+    let mut served = 0;
+    for tick in [300, 600].repeat(150) {
+        let after = Cursor::new(Default::default(), 1, Tick(tick));
+        let Ok(page) = Feed::default().page(&history, None, (Some(after), 5), None) else { continue };
+        for (event, truly) in page.events.iter().zip(all.iter().filter(|it| cursor(it) > after)) {
+            assert_eq!(serde_json::to_value(event).unwrap(), *truly);
+            served += 1;
+        }
+    }
+    assert!(served > 300, "{served}");
+}
+
+/// Only these two files name the body that leaves in tick 602.
+#[test]
+fn a_gap_ends_where_no_damaged_file_is_needed_to_name_a_player() {
+    let (folder, history, _) = show(None);
+    let all = read(&history, None, 1000).0;
+    for name in [Kind::Segment.name(Tick(240)), Kind::Checkpoint.name(Tick(300))] {
+        std::fs::write(folder.path().join(name), "rot").unwrap();
+    }
+    let Some(FeedError::Gap { next, .. }) = read(&history, None, 1000).1 else { panic!("no gap") };
+    assert_eq!(next.tick, Tick(900));
+    assert_eq!(read(&history, Some(next), 1000).0, all[all.partition_point(|it| cursor(it) <= next)..]);
+}
+
+fn told_by_a_bucket_that_answers(to: &'static str, status: u16, after: Tick) -> FeedOutcome {
+    let (bucket, ..) = show_in_a_bucket();
+    bucket.answers(to, status);
+    let stored = Stored { world: Default::default(), generation: 1, through: LAST };
+    let ask =
+        AskFeed { id: 1, after: Some(Cursor::new(stored.world, 1, after).to_string()), most: 1, stored };
+    let mut clerk = desk::Clerk::reaching(false, move || Ok(bucket.open("show")));
+    until_told(|| clerk.serve(&ask))
+}
+
+#[test]
+fn a_segment_that_a_bucket_withholds_is_a_gap() {
+    let told = told_by_a_bucket_that_answers("segments/000000000420", 500, Tick(340));
+    let after_it = Cursor::new(Default::default(), 1, Tick(600)).to_string();
+    assert!(matches!(&told, FeedOutcome::Gap { next, .. } if *next == after_it), "{told:?}");
+}
+
+#[test]
+fn a_checkpoint_that_a_bucket_withholds_is_passed_over() {
+    let told = told_by_a_bucket_that_answers("checkpoints/000000000300", 500, Tick(340));
+    assert!(page_of(&told).is_some_and(|page| page["events"][0]["tick"] == 350), "{told:?}");
+}
+
+/// The reader would be given an empty page, and be told to ask again at once.
+#[test]
+fn a_failure_to_reach_the_store_is_told_without_waiting_for_another_listing() {
+    let (bucket, history, _) = show_in_a_bucket();
+    let (_never, ended) = std::sync::mpsc::channel::<()>();
+    let ended = std::sync::Mutex::new(ended);
+    let lister = Lister::apart(Arc::new(move || {
+        _ = ended.lock().unwrap().recv();
+        Err(HistoryError::Unnamed)
+    }));
+    let (mut feed, after) =
+        (Feed { lister, ..Feed::default() }, Cursor::new(Default::default(), 1, Tick(340)));
+    feed.page(&history, None, (None, 1), None).unwrap();
+    bucket.answers("segments/000000000420", 403);
+    let ask = |_| feed.page(&history, None, (Some(after), 9), Some(Instant::now())).err();
+    let told = (0..1000).find_map(ask);
+    assert!(matches!(told, Some(FeedError::History(HistoryError::Store(_)))), "{told:?}");
 }

@@ -15,10 +15,12 @@ const PAGE: &str = r#"<?xml version="1.0"?><html><body>Maintenance</body></html>
 
 /// It needs no socket.
 #[derive(Clone, Debug, Default)]
-struct Bucket {
+pub(crate) struct Bucket {
     files: Arc<Mutex<BTreeMap<String, Vec<u8>>>>,
     /// Requests whose address has this in it get that status, and a page.
     amiss: Arc<Mutex<Option<(&'static str, u16)>>>,
+    /// If there is one, it picks the reads that are cut short.
+    pub cuts_short: Arc<Mutex<Option<fastrand::Rng>>>,
     /// How many writes have begun, and how many have ended, if the link is so thin that those which share it fail.
     thin_link: Option<Arc<Mutex<(u32, u32)>>>,
 }
@@ -33,7 +35,7 @@ impl Bucket {
         (bucket, history)
     }
 
-    fn open(&self, prefix: &str) -> History {
+    pub fn open(&self, prefix: &str) -> History {
         let s3 = AmazonS3Builder::new().with_access_key_id("test").with_secret_access_key("test");
         History::in_s3_by(self.clone(), s3.with_endpoint("https://store.invalid"), "bucket", prefix).unwrap()
     }
@@ -48,7 +50,7 @@ impl Bucket {
         begun == ended && writes.0 == begun + 1
     }
 
-    fn answers(&self, to: &'static str, status: u16) {
+    pub fn answers(&self, to: &'static str, status: u16) {
         *self.amiss.lock().unwrap() = Some((to, status));
     }
 }
@@ -90,7 +92,8 @@ impl HttpService for Bucket {
             );
             return reply(status(200), format!("<ListBucketResult>{rows}</ListBucketResult>").as_bytes());
         }
-        match files.get(&name) {
+        let is_cut_short = self.cuts_short.lock().unwrap().as_mut().is_some_and(|it| it.f32() < 0.3);
+        match files.get(&name).map(|it| &it[..it.len() >> u8::from(is_cut_short)]) {
             Some(bytes) => reply(status(200).header("etag", "1"), bytes),
             None => reply(status(404), b"<Error><Code>NoSuchKey</Code></Error>"),
         }

@@ -1,4 +1,4 @@
-mod buckets;
+pub(crate) mod buckets;
 mod folders;
 mod idle;
 mod stores;

@@ -85,6 +85,8 @@ pub struct Status {
     /// How much of the time its thread would lately have had no rest, had it sent every frame.
     pub busy_percent: u8,
     pub overloaded: bool,
+    /// It has lately lacked some lot's provisional scenes.
+    pub is_blind: bool,
     /// It has no players, and nothing that still needs the log.
     pub idle: bool,
     /// A ticket waits for a lease that was asked for no sooner than this.
@@ -234,6 +236,7 @@ impl Backend {
             offered: [offered.clone().min(), offered.max()].map(Option::unwrap_or_default),
             sent: self.frontends.iter().map(|frontend| frontend.sent).min().unwrap_or_default(),
             overloaded: self.is_overloaded(),
+            is_blind: self.frontends.iter().any(|frontend| frontend.is_blind),
             address: Some(self.me.address.as_str()).filter(|_| !self.draining),
         };
         self.updates.extend(self.peers.wake(now, cluster_state.schedule, own, out).map(Update::Peers));

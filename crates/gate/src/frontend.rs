@@ -461,7 +461,7 @@ impl Frontend {
             && self.sessions.pending.is_idle();
         let (players, sent) = (self.connections.players.served() as u32, self.egress.sent());
         // However idle it is, it has no room for the players whom it has just sent away.
-        let is_failing = self.egress.is_behind() && self.sessions.partners.has_a_refuge();
+        let is_failing = self.egress.plight().is_some_and(|it| self.sessions.partners.has_a_refuge(it));
         Status {
             players,
             silent: self.silent,
@@ -469,6 +469,7 @@ impl Frontend {
             offered: self.egress.offered(),
             busy_percent: self.egress.at_full_pace(self.busy_percent).max(if is_failing { 100 } else { 0 }),
             overloaded: self.egress.is_overloaded(),
+            is_blind: self.egress.was_lately_blind(),
             idle,
             doubted: self.sessions.pending.doubts.latest(),
         }

@@ -81,6 +81,8 @@ pub struct PeerState {
     pub stands_still: bool,
     /// It has just said that its own players are sent final ticks in time.
     pub is_steady: bool,
+    /// It has said that it lacks some lot's provisional scenes.
+    pub is_blind: bool,
     /// It has told of none for as long as its players wait.
     pub is_silent: bool,
     /// No heartbeat has come for as long as its players wait, so nobody is given it as a new partner.
@@ -127,6 +129,7 @@ pub struct Own<'a> {
     /// By its slowest thread, and its quickest.
     pub offered: [Tick; 2],
     pub overloaded: bool,
+    pub is_blind: bool,
     /// None while it is leaving.
     pub address: Option<&'a str>,
 }
@@ -328,6 +331,7 @@ impl Peer {
             covered: self.we_cover.clone(),
             is_covering: now < self.covering_until,
             is_steady,
+            is_blind: own.is_blind,
             wants_reply,
             address: own.address.filter(|_| is_heard).map(str::to_owned),
         })
@@ -348,6 +352,7 @@ impl Peer {
             covering_until: self.covering_until,
             stands_still: (self.went_on + STILL_AFTER..self.went_on + ORPHANS_MOVE_WITHIN).contains(&now),
             is_steady: self.last.is_steady && self.heard.is_some_and(|heard| now < heard + LONGEST_LAPSE),
+            is_blind: self.last.is_blind,
             is_away: self.heard.is_some_and(|heard| now >= heard + PLAYERS_WAIT_FOR),
             is_silent: now >= self.went_on + PLAYERS_WAIT_FOR,
         }

@@ -1,5 +1,5 @@
 //! Sends players on: to the gate that the leading director names, or to a steady partner if this gate can send them only
-//! stale final ticks. That gate becomes their partner first, and then their own, so they lose no frame.
+//! stale final ticks, or no provisional state. That gate becomes their partner first, and then their own, so they lose no frame.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use quayside_wire::Time;
 
 use crate::outgoing::Outgoing;
 use crate::peers::PeerState;
-use crate::players::{Duty, Matchmaker, Player, Players};
+use crate::players::{Duty, Matchmaker, Player, Players, Plight};
 
 /// A referral of newcomers holds until the next is due.
 const NEWCOMERS_WITHIN: Duration = Duration::from_millis(250);
@@ -74,11 +74,12 @@ impl Referrals {
     }
 }
 
-/// For a player who is sent only stale final ticks. It waits for no director and asks for no room: to them the gate has
-/// failed, and partners take the players of one that has. Returns whether they were asked to move.
+/// For a player who is sent only stale final ticks, or no provisional state. It waits for no director and asks for no room:
+/// to them the gate has failed, and partners take the players of one that has. Returns whether they were asked to move.
 #[cold]
 pub fn send_to_a_refuge(
     now: Time,
+    plight: Plight,
     player: &mut Player,
     partners: &mut Matchmaker,
     outgoing: &mut Outgoing,
@@ -87,7 +88,8 @@ pub fn send_to_a_refuge(
     if now < player.sight.sent_on + ASK_AGAIN_AFTER {
         return false;
     }
-    let Some(PeerState { gate, address: Some(address), .. }) = partners.refuge_for(partnership) else {
+    let Some(PeerState { gate, address: Some(address), .. }) = partners.refuge_for(partnership, plight)
+    else {
         return false;
     };
     player.sight.sent_on = now;

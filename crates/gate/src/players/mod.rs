@@ -34,7 +34,7 @@ pub use self::cue_cursor::CueCursor;
 pub use self::heard::LastHeard;
 pub use self::meter::PlayerMeter;
 pub use self::orphanhood::Orphanhood;
-pub use self::partnership::{Duty, Matchmaker, Partnership};
+pub use self::partnership::{Duty, Matchmaker, Partnership, Plight};
 pub use self::player::Player;
 use self::rows::{ColdRow, EgressRow, IngressRow, Link, SessionRow};
 pub use self::sight::{Range, ShownBodies};

@@ -215,14 +215,14 @@ impl Matchmaker {
         self.peers.iter().any(is_fit)
     }
 
-    /// Whether some gate would serve players better than one that is behind.
-    pub fn has_a_refuge(&self) -> bool {
-        self.peers.iter().any(is_a_refuge)
+    /// Whether some gate would serve players better than one in this plight.
+    pub fn has_a_refuge(&self, plight: Plight) -> bool {
+        self.peers.iter().any(|peer| is_a_refuge(peer, plight))
     }
 
     /// Which of those a player is sent to: if it can be their partner, as that takes no handshake.
-    pub fn refuge_for(&mut self, partnership: &Partnership) -> Option<PeerState> {
-        let mut refuges = self.peers.iter().filter(|peer| is_a_refuge(peer));
+    pub fn refuge_for(&mut self, partnership: &Partnership, plight: Plight) -> Option<PeerState> {
+        let mut refuges = self.peers.iter().filter(|peer| is_a_refuge(peer, plight));
         let partner = refuges.clone().find(|peer| partnership.holds_with(peer));
         self.dealt += usize::from(partner.is_none());
         partner.or_else(|| refuges.nth(self.dealt % refuges.clone().count().max(1))).cloned()
@@ -247,8 +247,17 @@ impl Matchmaker {
     }
 }
 
-fn is_a_refuge(peer: &PeerState) -> bool {
-    is_fit(peer) && peer.is_steady
+/// Why a gate sends its players to another.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Plight {
+    /// Its final ticks are stale.
+    Behind,
+    /// They are in time, but it lacks some lot's provisional scenes.
+    Blind,
+}
+
+fn is_a_refuge(peer: &PeerState, plight: Plight) -> bool {
+    is_fit(peer) && peer.is_steady && !(plight == Plight::Blind && peer.is_blind)
 }
 
 fn is_fit(peer: &PeerState) -> bool {

@@ -26,6 +26,10 @@ fn gate_with_players() -> Rig {
 
 /// With three partners, of which these are steady.
 fn run_beside(rig: &mut Rig, steady: &[u16], span: Duration) {
+    run_beside_the_blind(rig, steady, &[], span);
+}
+
+fn run_beside_the_blind(rig: &mut Rig, steady: &[u16], blind: &[u16], span: Duration) {
     let end = rig.now + span;
     while rig.now < end {
         rig.tell(
@@ -34,8 +38,9 @@ fn run_beside(rig: &mut Rig, steady: &[u16], span: Duration) {
         );
         for gate in 1..=3 {
             let (heard, address) = (rig.tick(), Some(format!("gate:{gate}")));
-            let is_steady = steady.contains(&gate);
-            let heartbeat = GateHeartbeat { heard, sent: heard, address, is_steady, ..Default::default() };
+            let (is_steady, is_blind) = (steady.contains(&gate), blind.contains(&gate));
+            let heartbeat =
+                GateHeartbeat { heard, sent: heard, address, is_steady, is_blind, ..Default::default() };
             rig.tell(Address::Gate(GateId(gate)), heartbeat.into());
         }
         rig.run(ms(30));
@@ -238,4 +243,36 @@ fn a_gate_does_not_deny_a_tick_whose_window_closed_during_a_break_in_its_watch()
     rig.say(1, Seat(0), Up::AskExact { tick, body });
     rig.run(ms(5));
     assert!(rig.heard(1).any(|(_, it)| it == Down::Exact { tick, body, finding: Finding::TryAgain }));
+}
+
+/// It is cut from the lot's owner, and an understudy sends it the final scenes.
+#[test]
+fn a_gate_that_gets_final_scenes_but_no_provisional_ones_sends_its_players_on() {
+    let mut rig = gate_with_players();
+    rig.predict_after = |_| ms(60_000);
+    run_beside(&mut rig, &[1, 2], ms(600));
+    assert_eq!(PLAYERS.filter_map(|player| first_move(&rig, player)).count(), 0);
+    run_beside(&mut rig, &[1, 2], ms(500));
+    assert_eq!(PLAYERS.filter(|&player| first_move(&rig, player).is_none()).count(), 0, "players were kept");
+    assert_eq!(rig.gate.frontends[0].status().busy_percent, 100);
+}
+
+#[test]
+fn a_gate_that_lacks_provisional_scenes_says_so_and_is_a_refuge_only_from_stale_ticks() {
+    let mut rig = gate_with_players();
+    let says_so = |rig: &Rig| matches!(rig.to_gates.last(), Some(Message::GateHeartbeat(it)) if it.is_blind);
+    rig.predict_after = |_| ms(60_000);
+    run_beside_the_blind(&mut rig, &[1, 2], &[1, 2], ms(500));
+    assert!(says_so(&rig));
+    run_beside_the_blind(&mut rig, &[1, 2], &[1, 2], ms(1500));
+    rig.predict_after = |_| ms(10);
+    run_beside_the_blind(&mut rig, &[1, 2], &[1, 2], ms(300));
+    assert!(says_so(&rig));
+    run_beside(&mut rig, &[1, 2], ms(500));
+    assert!(!says_so(&rig));
+    assert_eq!(PLAYERS.filter_map(|player| first_move(&rig, player)).count(), 0);
+
+    rig.announce_after = |_| ms(600);
+    run_beside_the_blind(&mut rig, &[1, 2], &[1, 2], ms(1000));
+    assert_eq!(PLAYERS.filter(|&player| first_move(&rig, player).is_none()).count(), 0, "players were kept");
 }

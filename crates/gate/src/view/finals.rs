@@ -46,6 +46,8 @@ pub struct FinalView {
     pub tick: Tick,
     pub digest: Digest,
     pub everyone: MergedScene,
+    /// Those that have anyone in them.
+    pub lots: Vec<LotId>,
 }
 
 #[derive(Debug, Default)]
@@ -194,6 +196,9 @@ impl Finals {
         let layout = Layout { row_steps, with_heights: self.announcements.has_ceilings(tick) };
         Some(self.pool.fill(|view| {
             (view.tick, view.digest) = (tick, digest);
+            view.lots.clear();
+            let is_peopled = |lot: &LotId| scenes.get(lot).is_some_and(|(_, records)| !records.is_empty());
+            view.lots.extend(lots.iter().map(|(lot, _)| *lot).filter(is_peopled));
             view.everyone.draw(lots.iter().filter_map(|(lot, _)| Some(scenes.remove(lot)?.1)), layout);
         }))
     }

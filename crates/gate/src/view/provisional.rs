@@ -36,6 +36,8 @@ pub struct ProvisionalView {
     pub round: Tick,
     /// The newest lot's. Each record's age counts back from it.
     pub tick: Tick,
+    /// The tick of each lot's scene.
+    pub lots: BTreeMap<LotId, Tick>,
     pub everyone: MergedScene,
     /// The share of the crowd whose turn it is to be shown to those who are far from it.
     pub in_turn: SpatialIndex,
@@ -161,6 +163,7 @@ impl ProvisionalScenes {
         self.serial += 1;
         self.pool.fill(|view| {
             (view.serial, view.round, view.tick) = (self.serial, self.round, tick);
+            view.lots.clone_from(&self.drawn);
             view.everyone.draw_sifted(scenes, &mut self.sieve, layout);
 
             // Every record is written, and the count advances only for those that are kept. A branch here would often

@@ -61,6 +61,12 @@ impl Snapshots {
         self.provisional.iter().find(|view| view.round <= round).unwrap_or(&self.provisional[2])
     }
 
+    /// Whether some lot's final scenes have overtaken its provisional ones, which only its owner sends.
+    pub fn is_blind(&self) -> bool {
+        let (newest, shown) = (self.finals_from(None).next(), &self.provisional[0].lots);
+        newest.is_some_and(|view| view.lots.iter().any(|lot| shown.get(lot) < Some(&view.tick)))
+    }
+
     /// Where a body is, as best known.
     pub fn place_of(&self, body: BodyId) -> Option<Place> {
         let everyone = &self.provisional[0].everyone;

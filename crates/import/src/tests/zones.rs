@@ -127,3 +127,28 @@ fn what_may_have_been_meant_as_a_rule_and_is_none_is_named() {
         assert!(problems.iter().any(|it| it.what.contains(word)), "{name}: {problems:?}");
     }
 }
+
+#[test]
+fn a_zone_that_reaches_down_through_its_floor_holds_below_only_if_a_problem_says_so() {
+    for (half_height, holds_below, is_told) in [(1.0, false, false), (2.5, true, true), (3.6, true, false)] {
+        let mut model = staged();
+        model.solid("balcony", &Shape::cuboid([10.0, 15.0, 30.0, 25.0], 3.3, 3.6));
+        let ramp = [[1.0, 15.0, 0.0], [10.0, 15.0, 3.6], [10.0, 18.0, 3.6], [1.0, 18.0, 0.0]];
+        model.solid("ramp", &Shape::prism(&ramp, -1.0));
+        model.node(json!({
+            "name": "zone_vip",
+            "translation": [20.0, 3.6, -20.0],
+            "scale": [5.0, half_height, 3.0],
+            "extras": { "admits": "performer" },
+        }));
+        let site = Site::of(&model.glb());
+        let heights = site.0.file.venue.zones["vip"].heights;
+        assert_eq!(
+            [0.0, 3.6].map(|z| heights.hold(quayside_world::units(z))),
+            [holds_below, true],
+            "{half_height}"
+        );
+        let tells = site.0.problems.iter().any(|it| it.what.contains("holds on the floor below too"));
+        assert_eq!(tells, is_told, "{half_height}: {:?}", site.0.problems);
+    }
+}

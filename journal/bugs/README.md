@@ -437,6 +437,10 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [An empty `operator.token`](bug-an-empty-operators-token.md) made anybody the operator
 - [`change`'s checks](bug-what-a-change-did-not-check.md) let history, a spare and the last sim node go
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect
+- [The feed and a faulty bucket](bug-the-feed-and-damaged-reads.md): null players, and endless empty pages
+- [A gate that is cut from a lot's owner](bug-a-gate-without-provisional-scenes.md): it kept its players, with no provisional state
+- [A zone's empty on a balcony](bug-a-zone-through-its-floor.md): it closed the floor below
+- [The probe](bug-the-probe-and-blocked-tcp.md) passed with TCP blocked
 - [`venue import`](bug-an-import-over-its-scene.md) wrote over the scene
 - [Slips in typed files](bug-slips-in-typed-files.md) and arguments went untold
 - [U26](bug-u26-a-lease-outlasts-a-suspend.md): a gate's lease on bans and keys outlasted a suspend

@@ -1,9 +1,10 @@
 //! One visit to the venue, by the same client that players use.
 
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use quayside_client::transport::{Transport, Trust};
+use quayside_client::transport::{Route, Transport, Trust};
 use quayside_client::{Client, Error, Update};
 use quayside_wire::{Answer, Tier, Turnaway};
 use quayside_world::Intent;
@@ -24,10 +25,17 @@ pub enum Outcome {
 
 /// As a spectator, who has no body and leaves nothing in the history.
 pub fn watch(gate: &str, trust: &Trust, ticket: &str) -> Outcome {
-    visit(&[gate], trust, ticket, async |client| {
+    let outcome = visit(&[gate], trust, ticket, async |client| {
         while !matches!(client.next().await?, Update::Venue(_)) {}
         Ok(())
-    })
+    });
+    let takes_tcp = |route: &Route| TcpStream::connect_timeout(&route.address, PATIENCE).is_ok();
+    if matches!(outcome, Outcome::Served { transport: Transport::WebTransport, .. })
+        && !Route::resolve_all(gate).is_ok_and(|routes| routes.iter().any(takes_tcp))
+    {
+        return Outcome::Failed(format!("{gate} takes UDP but no TCP, which players with a WebSocket need"));
+    }
+    outcome
 }
 
 /// As a player, who stands still until that input is final.

@@ -97,6 +97,28 @@ fn the_hook_starts_no_second_gate_beside_a_machines_unit_and_says_what_is_left_t
 }
 
 #[test]
+fn the_probe_fails_a_gate_to_which_only_udp_is_forwarded() {
+    let size = Size { nodes: 3, gates: 2, gate_threads: Some(1), shards: 1, machines: 3 };
+    let (_show, config) = Show::without_a_crowd(size, &[]);
+    let (gate, inner) = config.gates().next().unwrap();
+    let (inner, outer) = (inner.parse().unwrap(), std::net::UdpSocket::bind("127.0.0.2:0").unwrap());
+    let mut forwarded = Config { path: config.beside("forwarded.toml"), ..config.clone() };
+    forwarded.parts.get_mut(&gate).unwrap().public = Some(outer.local_addr().unwrap().to_string());
+    forwarded.save().unwrap();
+    std::thread::spawn(move || {
+        let (mut packet, mut client) = ([0; 65_536], inner);
+        while let Ok((length, from)) = outer.recv_from(&mut packet) {
+            client = if from == inner { client } else { from };
+            _ = outer.send_to(&packet[..length], if from == inner { client } else { inner });
+        }
+    });
+    wait_until("the probe says that TCP is blocked", || {
+        let output = Command::new(PROGRAM).args(["probe", "--config"]).arg(&forwarded.path).output().unwrap();
+        output.status.code() == Some(1) && String::from_utf8_lossy(&output.stdout).contains("but no TCP")
+    });
+}
+
+#[test]
 fn the_probe_refuses_a_certificate_that_players_would_refuse() {
     let size = Size { nodes: 3, gates: 2, gate_threads: Some(1), shards: 1, machines: 3 };
     let (mut show, config) = Show::without_a_crowd(size, &[]);

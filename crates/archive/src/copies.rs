@@ -76,6 +76,10 @@ pub(crate) struct Copies {
     last_offers: BTreeMap<Address, Arc<Catalogue>>,
     /// Those that have nothing to fill this copy's holes with. It is worked out with `lacking`.
     no_help: Vec<ArchiveId>,
+    /// Those that may have a file from before this archive started, which its copy lacks. At first that is all of them.
+    awaited: Vec<ArchiveId>,
+    /// The kept checkpoint's tick then. No later one had been stored.
+    started_at: Option<Tick>,
     /// When it first found a file to fetch.
     first_lacked: Option<Time>,
     /// Who was last asked for files, and when the next may be.
@@ -87,7 +91,7 @@ pub(crate) struct Copies {
     worker: Worker,
     next_round: Time,
     /// What it has last reported.
-    told: [Event; 3],
+    told: [Event; 4],
     next_wake: Time,
 }
 
@@ -103,6 +107,7 @@ enum Worker {
 
 impl Copies {
     pub fn new(layout: Layout, id: ArchiveId) -> Copies {
+        let others = Vec::from_iter((0..layout.archives).map(ArchiveId).filter(|&peer| peer != id));
         Copies {
             layout,
             id,
@@ -111,6 +116,8 @@ impl Copies {
             lacking: Catalogue::default(),
             last_offers: BTreeMap::new(),
             no_help: Vec::new(),
+            awaited: others.clone(),
+            started_at: None,
             first_lacked: None,
             asked: None,
             fetch_at: Time::default(),
@@ -122,6 +129,7 @@ impl Copies {
                 Event::CopyLacks { files: 0, why: None },
                 Event::StoreHasHole(None),
                 Event::CopyCovers(Vec::new()),
+                Event::CopyAwaits(others),
             ],
             next_wake: Time::NEVER,
         }
@@ -187,6 +195,9 @@ impl Copies {
     }
 
     pub fn wake(&mut self, now: Time, cluster_state: &ClusterState, out: &mut Outbox<Job>) {
+        if *self.started_at.get_or_insert(cluster_state.kept.tick) == Tick::OPENING {
+            self.awaited.clear();
+        }
         if self.offers.extract_if(.., |_, (_, came)| now >= *came + OFFER_HOLDS).count() > 0 {
             self.compare();
         }
@@ -214,6 +225,10 @@ impl Copies {
             };
             let peers = (0..self.layout.archives).map(ArchiveId).filter(|&peer| peer != self.id);
             self.no_help = peers.filter(is_no_help).collect();
+            self.awaited.retain(|&peer| {
+                let offer = self.offers.get(&Address::Archive(peer)).zip(self.started_at);
+                offer.is_none_or(|((its, _), tick)| self.lacking.clone().among(its).count_through(tick) > 0)
+            });
         }
     }
 
@@ -224,8 +239,8 @@ impl Copies {
         let hole = Event::StoreHasHole(hole.clone().filter(|_| overdue == 0));
         let is_current = overdue == 0 && unbroken.is_some_and(|it| it.through >= head.stored());
         let covers = Event::CopyCovers(if is_current { self.no_help.clone() } else { Vec::new() });
-        for (told, event) in self.told.iter_mut().zip([lacks, hole, covers]).filter(|(told, it)| *told != it)
-        {
+        let events = [lacks, hole, covers, Event::CopyAwaits(self.awaited.clone())];
+        for (told, event) in self.told.iter_mut().zip(events).filter(|(told, it)| *told != it) {
             told.clone_from(&event);
             out.note(event);
         }

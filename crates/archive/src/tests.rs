@@ -44,6 +44,7 @@ struct Machine {
     /// It hears no other archive.
     is_deaf: bool,
     says_it_covers: Vec<u8>,
+    says_it_has_caught_up: bool,
     /// What it computes the generation's first checkpoint to be.
     derives: Option<FullCheckpoint>,
 }
@@ -220,6 +221,8 @@ impl Rig {
                 self.machines[at].says_store_is_away = is_away;
             } else if let quayside_cluster::Event::CopyLacks { files, .. } = event {
                 self.machines[at].says_it_lacks = files;
+            } else if let quayside_cluster::Event::CopyAwaits(others) = event {
+                self.machines[at].says_it_has_caught_up = others.is_empty();
             } else if let quayside_cluster::Event::CopyCovers(others) = event {
                 self.machines[at].says_it_covers = others.iter().map(|it| it.0).collect();
             }
@@ -612,6 +615,21 @@ fn history_outlives_the_loss_of_each_archives_disk_in_turn() {
         rig.start_with_an_empty_copy(at);
         rig.run(20_000);
         rig.assert_every_copy_is_whole();
+    }
+}
+
+#[test]
+fn an_empty_copy_has_not_caught_up_while_it_hears_no_other_or_lacks_even_young_files() {
+    for (age, is_deaf) in [(7_000, false), (30_000, true)] {
+        let mut rig = Rig::with_a_copy_on_each_machine();
+        rig.run(age);
+        rig.machines[1] = Machine { is_deaf, full: !is_deaf, ..Machine::default() };
+        rig.start_with_an_empty_copy(1);
+        rig.run(3_000);
+        assert_eq!((rig.machines[1].says_it_lacks, rig.machines[1].says_it_has_caught_up), (0, false));
+        (rig.machines[1].is_deaf, rig.machines[1].full) = (false, false);
+        rig.run(10_000);
+        assert!(rig.machines.iter().all(|it| it.says_it_has_caught_up));
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{Group, MachineId};
 use quayside_server::config::{Spare, address};
-use quayside_server::repair::{Answers, announce, catch_up};
+use quayside_server::repair::{Airs, Answers, announce, catch_up};
 use quayside_server::{Config, bundles, keys, misuse};
 
 /// For a replica to sync what it has been told.
@@ -45,6 +45,7 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        quayside_server::change::finish_earlier_change(&self.config)?;
         let mut config = Config::load(&self.config)?;
         bundles::check_holds_only_copies(&config)?;
         keys::operator_token(&config)?;
@@ -93,6 +94,9 @@ impl Options {
                 "too few control replicas answer to be told of the move; start them, or repair their machines first"
             )
         );
+        if parts.iter().any(|it| matches!(it, Address::Archive(_))) {
+            check_broadcast(config, answers)?;
+        }
         let ports = parts.iter().filter_map(|part| Some(address::split(&config.parts[part].inner)?.1));
         let first_port = self.first_port.or(ports.min()).expect("a part has a port");
         // Two numbers for one host would pass for two machines.
@@ -137,6 +141,23 @@ impl Options {
         );
         Ok(())
     }
+}
+
+/// The file may hold an edit that the operator has yet to apply, so it is not overwritten.
+fn check_broadcast(config: &Config, answers: &Answers) -> anyhow::Result<()> {
+    let Some(Airs { broadcast }) = Airs::unlike(config, answers) else { return Ok(()) };
+    let advice = match broadcast {
+        Some(it) => {
+            format!(
+                "put `broadcast = {{ to = {:?}, topics = {:?} }}` at its top",
+                it.to,
+                Vec::from_iter(&it.topics)
+            )
+        }
+        None => "it has been switched off, so take `broadcast` out".into(),
+    };
+    let file = config.path.display();
+    Err(misuse!("the broadcast is not as {file} says, and the new archive would change it; {advice}, and run this again").into())
 }
 
 fn is_most_of_control(config: &Config, counts: impl Fn(Address) -> bool) -> bool {

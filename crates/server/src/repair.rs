@@ -11,13 +11,18 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{ArchiveId, Group, MachineId, ReplicaId};
+use quayside_cluster::protocol::airing::{Airing, Channel};
 use quayside_cluster::vacancy::is_vacant;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
+use crate::archive::broadcast::Broadcast;
 use crate::archive::{Sharing, StorePlace};
+use crate::change::unused;
 use crate::config::{Moves, Post, Spare, teams};
-use crate::launcher::Supervisor;
+use crate::files::Files;
+use crate::launcher::{Home, Supervisor};
+use crate::membership::{Found, Stamp};
 use crate::mesh::tell_of_moves;
 use crate::monitor::Monitors;
 use crate::process::at_once;
@@ -39,6 +44,30 @@ pub struct Whereabouts {
     /// An archive's: the others that it knows to have no history that its own copy lacks.
     #[serde(default)]
     pub covers: Vec<ArchiveId>,
+    #[serde(default)]
+    pub airs: Option<Airs>,
+}
+
+/// The broadcast, as the log has it. An archive's file counts as the operator's word on that, so a new archive's must agree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Airs {
+    /// None if it has been switched off.
+    pub broadcast: Option<Broadcast>,
+}
+
+impl Airs {
+    /// `own` is what the part's file has. None if there has never been a broadcast, or it is not that one.
+    pub(crate) fn of(airing: &Airing, own: Option<Broadcast>) -> Option<Airs> {
+        let broadcast = own.filter(|it| airing.on_after(Channel::of(&it.to)).is_some());
+        (broadcast.is_some() || airing.is_switched_off).then_some(Airs { broadcast })
+    }
+
+    /// What the running archives tell of, if `config` has something else. Of those that differ, one that says off is believed.
+    pub fn unlike(config: &Config, answers: &Answers) -> Option<Airs> {
+        let told = config.layout.archives().filter_map(|it| answers.get(&it)?.airs.as_ref());
+        let believed = told.min_by_key(|it| (it.broadcast.is_some(), it.broadcast != config.broadcast));
+        believed.filter(|it| it.broadcast != config.broadcast).cloned()
+    }
 }
 
 impl Whereabouts {
@@ -144,6 +173,40 @@ impl Vacancies {
     }
 }
 
+/// Readies a spare for a part that it has chosen to take. That comes before the move is noted, so no crash can skip it.
+fn make_ready_for(part: Address, config: &Config, home: &Home, answers: &Answers) {
+    if let Err(error) = set_aside(part, home) {
+        tracing::warn!(
+            "cannot set the old folder of {part} aside; empty it if that part is refused: {error}"
+        );
+    }
+    if matches!(part, Address::Archive(_))
+        && let Err(error) = take_up_broadcast(config, answers)
+    {
+        tracing::warn!("cannot give this machine's file the other archives' `broadcast`: {error:#}");
+    }
+}
+
+/// A folder from when this machine last had the part may be of an earlier generation or format, which would be refused.
+fn set_aside(part: Address, home: &Home) -> std::io::Result<()> {
+    let (folder, aside) = (home.disk(part), home.0.join("parts.replaced"));
+    if Stamp::read(&folder)? != Found::Nothing {
+        Files::real().create_dir_all(&aside)?;
+        Files::real().rename(&folder, &unused(aside.join(part.to_string())))?;
+        tracing::info!("the old folder of {part} is now in {}", aside.display());
+    }
+    Ok(())
+}
+
+fn take_up_broadcast(config: &Config, answers: &Answers) -> anyhow::Result<()> {
+    let file = Config::load(&config.path)?;
+    if let Some(Airs { broadcast }) = Airs::unlike(&file, answers) {
+        Config { broadcast, ..file }.save()?;
+        tracing::info!("{} now has the `broadcast` of the other archives", config.path.display());
+    }
+    Ok(())
+}
+
 /// Lets this machine's pending replicas into their groups. Only those count who have synced the move, and so refuse the old one.
 fn confirm(config: &mut Config, machine: MachineId, answers: &Answers) {
     for (&part, post) in
@@ -210,7 +273,11 @@ impl Roster {
                         let mut newer = config.clone();
                         let answers = catch_up(&mut newer)?;
                         confirm(&mut newer, machine, &answers);
+                        let had = Vec::from_iter(newer.parts_on(machine));
                         me.as_ref().inspect(|me| vacancies.fill(Instant::now(), &mut newer, me, &answers));
+                        for part in newer.parts_on(machine).filter(|part| !had.contains(part)) {
+                            make_ready_for(part, &newer, &Home(home.clone()), &answers);
+                        }
                         if newer.moves() != config.moves() {
                             newer.moves().save(&home)?;
                             config = newer;
@@ -268,7 +335,7 @@ impl Roster {
 mod tests {
     use super::*;
     use crate::config::{DEFAULT_STORE, Ports, Size};
-    use crate::launcher::{Home, Launcher};
+    use crate::launcher::Launcher;
 
     /// Three machines in the zones a, b and c, and spares in these.
     fn cluster(spares: &str) -> Config {

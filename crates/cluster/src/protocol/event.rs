@@ -104,6 +104,8 @@ pub enum Event {
     Counted { bodies: u32 },
     /// The other archives of which this one can tell that they have no history that its own copy lacks.
     CopyCovers(Vec<ArchiveId>),
+    /// The other archives whose copies of the history this one has yet to catch up with, since it started.
+    CopyAwaits(Vec<ArchiveId>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -57,6 +57,7 @@ impl Diagnosis<'_> {
         problems.extend(self.history().filter(|_| store.is_empty()));
         problems.extend(store);
         problems.extend(self.copies_behind());
+        problems.extend(self.copies_in_doubt());
         problems.extend(self.hole());
         problems
     }
@@ -125,6 +126,24 @@ impl Diagnosis<'_> {
             format!(
                 "the copy of the history at {archive} is behind, and lacks {} of the others' files; {why}",
                 status.copy_lacks
+            )
+        })
+    }
+
+    /// An archive that has just started knows of nothing that it lacks. One that is down has nothing to give it.
+    fn copies_in_doubt(&self) -> impl Iterator<Item = String> {
+        let may_lack = |status: &Status| {
+            let is_alone = status.copy_awaits.len() + 1 == usize::from(self.config.layout.archives);
+            status.copy_awaits.iter().any(|&other| {
+                let runs = self.running(|part| part == Address::Archive(other)).next().is_some();
+                (runs || is_alone) && !status.copy_covers.contains(&other)
+            })
+        };
+        let in_doubt = self.running(|_| true).filter(move |(_, it)| it.copy_lacks == 0 && may_lack(it));
+        by_words(in_doubt.map(|(archive, _)| ((), archive))).map(|((), archives)| {
+            format!(
+                "the copy of the history at {archives} has yet to be compared with the others, and may lack files; if \
+                 that lasts, see that the archives reach each other"
             )
         })
     }
@@ -423,6 +442,15 @@ mod tests {
         assert!(problems(&[stale, gone("archive-0"), gone("archive-2")]).contains("1 of 3 archives run"));
         let later: Change = ("director", |it| it.tick = Some(Tick(2800)));
         assert!(problems(&[stale, later, gone("archive")]).contains("history only up to tick 600"));
+    }
+
+    #[test]
+    fn a_copy_is_not_taken_for_whole_until_it_has_caught_up_with_those_that_run() {
+        use quayside_cluster::protocol::address::ArchiveId;
+        let awaits: Change = ("archive-0", |it| it.copy_awaits = vec![ArchiveId(2)]);
+        assert!(problems(&[awaits]).contains("at archive-0 has yet to be compared"));
+        assert_eq!(problems(&[awaits, gone("archive-2")]), "");
+        assert_eq!(problems(&[awaits, ("archive-0", |it| it.copy_covers = vec![ArchiveId(2)])]), "");
     }
 
     #[test]

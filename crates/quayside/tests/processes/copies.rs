@@ -107,6 +107,21 @@ fn history_replays_and_restores_from_any_machine_though_each_disk_is_lost_in_tur
 }
 
 #[test]
+fn a_replaced_disk_is_never_said_to_be_level_before_it_has_the_old_history() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let operator = Operator::new(machines.config.clone()).unwrap();
+    wait_until("all have the first file", || (0..3).all(|it| machines.segment(it, 60).exists()));
+    machines.running[2] = None;
+    fs::remove_dir_all(machines.disk(2)).unwrap();
+    machines.boot(2);
+    wait_until("it says that it is level", || {
+        let status = operator.status("archive-2".parse().unwrap());
+        status.is_ok_and(|it| it.copy_lacks == 0 && it.copy_awaits.is_empty())
+    });
+    assert!(machines.segment(2, 60).exists());
+}
+
+#[test]
 fn a_copy_mends_itself_from_the_others_and_status_names_what_cannot_be_mended() {
     let (_turn, machines) = (take_turn(), Machines::start());
     let read = |machine, tick| fs::read(machines.segment(machine, tick)).ok();

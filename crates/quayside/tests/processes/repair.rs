@@ -10,6 +10,7 @@ use std::time::Duration;
 use quayside_client::Client;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
+use quayside_server::archive::broadcast::Broadcast;
 use quayside_server::config::{DEFAULT_STORE, Spare};
 use quayside_server::launcher::{Child, Home};
 use quayside_server::membership::Stamp;
@@ -250,6 +251,67 @@ fn dead_machines_are_replaced_by_spares_and_by_one_command_though_each_step_is_c
         let calls = quayside(&top, "replay store --calls");
         calls.status.success() && String::from_utf8_lossy(&calls.stdout).contains("ban player 9")
     });
+}
+
+#[test]
+fn an_edit_to_a_repaired_replica_takes_effect() {
+    let (_turn, mut machines) = (take_turn(), Machines::start_with(|config, _| config.spares.clear()));
+    machines.kill(2);
+    machines.replace(2, 3);
+    let (part, monitor) = ("control-2".parse().unwrap(), Some(format!("{}:12439", machines.hosts[3])));
+    machines.edit(|config| config.parts.get_mut(&part).unwrap().monitor.clone_from(&monitor));
+    machines.insist("change");
+    assert_eq!(machines.config().parts[&part].monitor, monitor);
+    assert!(std::net::TcpStream::connect(monitor.unwrap()).is_ok(), "it listens where it did");
+}
+
+#[test]
+fn a_spare_sets_aside_its_folders_of_another_generation() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    machines.boot(3);
+    let names = ["control-2", "shard0-2", "archive-2"];
+    for name in names {
+        let [live, old] = [2, 3].map(|it| Home(machines.disk(it)).disk(name.parse().unwrap()));
+        wait_until("it is stamped", || Stamp::lineage_in(&live).is_some());
+        let mut lineage = Stamp::lineage_in(&live).unwrap();
+        lineage.generation += 1;
+        fs::create_dir_all(&old).unwrap();
+        Stamp::new(lineage).write(&quayside_server::files::Files::real(), &old).unwrap();
+    }
+    machines.kill(2);
+    machines.see_move(3, 3);
+    assert!(names.iter().all(|it| machines.disk(3).join("parts.replaced").join(it).exists()));
+    machines.boot(2);
+    machines.see_move(2, 3);
+    machines.become_whole();
+}
+
+#[test]
+fn neither_a_spare_nor_repair_switches_off_a_broadcast_that_only_the_archives_files_have() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let place = machines.top.path().join("watch");
+    let broadcast = Some(Broadcast { to: place.display().to_string(), ..Broadcast::default() });
+    for machine in 0..3 {
+        machines.kill(machine);
+        let file = Config::load(&machines.disk(machine).join("cluster.toml")).unwrap();
+        Config { broadcast: broadcast.clone(), ..file }.save().unwrap();
+        machines.boot(machine);
+    }
+    machines.become_whole();
+    let (_player, clips) = (machines.play(), || fs::read_dir(place.join("clips")).map_or(0, Iterator::count));
+    wait_until("it is on", || clips() > 0);
+    machines.kill(2);
+    let repair = format!("repair --config show/cluster.toml --machine 2 --host {}", machines.hosts[5]);
+    wait_until("the line is asked for", || {
+        let output = quayside(machines.top.path(), &repair);
+        assert!(!output.status.success(), "the bundle lacks the broadcast");
+        String::from_utf8_lossy(&output.stderr).contains("put `broadcast = { to = ")
+    });
+    machines.boot(3);
+    machines.see_move(3, 3);
+    assert_eq!(Config::load(&machines.disk(3).join("cluster.toml")).unwrap().broadcast, broadcast);
+    let before = clips();
+    wait_until("it goes on", || clips() > before + 5);
 }
 
 #[test]

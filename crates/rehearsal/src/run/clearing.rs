@@ -33,13 +33,14 @@ pub fn make_ready(folder: &RunFolder, script: &[u8]) -> anyhow::Result<()> {
 }
 
 /// Where a rehearsal keeps its world and its record.
-fn world(folder: &RunFolder) -> [PathBuf; 7] {
+fn world(folder: &RunFolder) -> [PathBuf; 8] {
     let (home, beside) = (folder.home(), |name| folder.0.join(name));
     [
         home.config(),
         home.disks(),
         beside("keys"),
         beside("history"),
+        beside("broadcast"),
         folder.events(),
         folder.bots(),
         folder.machines(),
@@ -80,6 +81,18 @@ mod tests {
         ["cluster.toml", "keys/authority.key", "notes.txt"].iter().for_each(|name| write(path, name));
         make_ready(&run, b"another").unwrap();
         assert!(!path.join("keys").exists() && path.join("notes.txt").exists());
+    }
+
+    #[test]
+    fn an_earlier_rehearsals_broadcast_goes_and_no_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let [ours, theirs] = ["ours", "theirs"].map(|name| RunFolder::new(&folder.path().join(name)));
+        make_ready(&ours, b"script").unwrap();
+        for (run, is_cleared) in [(ours, true), (theirs, false)] {
+            write(&run.0, "broadcast/index.json");
+            assert_eq!(make_ready(&run, b"script").is_ok(), is_cleared);
+            assert_eq!(run.0.join("broadcast").exists(), !is_cleared);
+        }
     }
 
     #[test]

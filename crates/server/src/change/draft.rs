@@ -42,6 +42,21 @@ pub fn has_unfinished_draft(config: &Path) -> bool {
     draft.change().is_some() && !draft.path(ADOPTED).exists()
 }
 
+/// For a command on a stopped cluster, whose machines cannot be asked. With `up` the supervisor has settled the draft.
+pub fn check_has_no_draft(config: &Config) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        config.is_on_one_computer() || !has_unfinished_draft(&config.path),
+        misuse!(
+            "a `change` was cut short, so {file} and its keys may be out of date. While the cluster runs, `quayside keys` \
+             settles that. Otherwise see whether the machines' file is {draft}/cluster.toml, and if so copy that and \
+             {draft}/keys/* over yours. Then remove {draft}, and run this again",
+            file = config.path.display(),
+            draft = Draft::beside(&config.path).0.0.0.display()
+        )
+    );
+    Ok(())
+}
+
 impl Draft {
     pub fn beside(config: &Path) -> Draft {
         Draft(Staging(Home(Home(config.with_file_name("")).changes().join("draft"))))

@@ -98,10 +98,15 @@ impl Config {
         Moves(moved.map(|(&part, post)| (part, post.clone())).collect())
     }
 
+    /// A move that the file has already is only confirmed, as its settings may have been edited there since.
     pub fn follow(&mut self, moves: &Moves) {
         for (part, post) in &moves.0 {
             if let Some(known) = self.parts.get_mut(part).filter(|known| post.supersedes(known)) {
-                known.clone_from(post);
+                if (&known.inner, &known.replaces) == (&post.inner, &post.replaces) {
+                    (known.machine, known.is_pending) = (post.machine, post.is_pending);
+                } else {
+                    known.clone_from(post);
+                }
             }
         }
     }

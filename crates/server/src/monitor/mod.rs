@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 
 use mio::Waker;
 use quayside_cluster::permissions::Denial;
+use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::calls;
 use quayside_cluster::protocol::message::{AskFeed, Stored, WallOffset};
 use quayside_cluster::{Address, Event, Message};
@@ -44,7 +45,7 @@ pub use self::usage::Usage;
 pub use self::vitals::Status;
 use self::vitals::Vitals;
 use crate::api::{FeedRelay, Relay};
-use crate::archive::StoredLinks;
+use crate::archive::{Sharing, StorePlace, StoredLinks};
 use crate::config::Moves;
 use crate::feed::Desk;
 use crate::gate::certificate;
@@ -118,6 +119,13 @@ impl Monitor {
         monitor.vitals().certificate_ends =
             certificate::ends(config).filter(|_| matches!(me, Address::Gate(_)));
         monitor.vitals().status.unproven = matches!(me, Address::Log(..));
+        if let Address::Archive(id) = *me {
+            if Sharing::of(config, &StorePlace::of(config)?) == Sharing::Scattered {
+                let others = (0..config.layout.archives).map(ArchiveId).filter(|&other| other != id);
+                monitor.vitals().status.copy_awaits = others.collect();
+            }
+            monitor.vitals().broadcast.clone_from(&config.broadcast);
+        }
         monitor.vitals().status.build = build.to_string();
         let vitals = Arc::downgrade(&monitor.vitals);
         machine::watch(launch, move |machine| {

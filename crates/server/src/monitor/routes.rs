@@ -13,7 +13,7 @@ use super::{Call, Monitor};
 use crate::api::{self, Api};
 use crate::http::{Reply, Request, Route};
 use crate::operator::{Deed, is_not_done};
-use crate::repair::Whereabouts;
+use crate::repair::{Airs, Whereabouts};
 use crate::{Config, Operator};
 
 pub const NOT_THE_OPERATOR: &str = "use `quayside operate`, with the cluster's keys/operator.token";
@@ -45,7 +45,10 @@ impl Route for Routes {
                 let (status, told) = (self.monitor.status(), self.monitor.whereabouts().clone());
                 let silent = self.monitor.silences().names(std::time::Instant::now());
                 let covers = if status.out_of_touch { Vec::new() } else { status.copy_covers };
-                Reply::json(&Whereabouts { is_ready: status.ready, silent, covers, ..told })
+                let own = self.monitor.vitals().broadcast.clone();
+                let state = self.monitor.with_console_cache(|it| it.cluster_state.clone());
+                let airs = state.filter(|_| !status.out_of_touch).and_then(|it| Airs::of(&it.airing, own));
+                Reply::json(&Whereabouts { is_ready: status.ready, silent, covers, airs, ..told })
             }
             "/challenge" => Reply::text(200, &self.challenge.lock().expect("no holder panics").to_string()),
             path if path.starts_with(api::PREFIX) => match &self.api {

@@ -99,6 +99,9 @@ pub struct Status {
     /// The other archives, by number, that it knows to have no history that its copy lacks.
     #[serde(default)]
     pub copy_covers: Vec<ArchiveId>,
+    /// Those that it has yet to catch up with, since it started. Till then `copy_lacks` may be too low.
+    #[serde(default)]
+    pub copy_awaits: Vec<ArchiveId>,
     /// For an archive: why it cannot add to the broadcast.
     pub broadcast_trouble: Option<String>,
     /// For a log replica or an archive: its disk is full, fails or hangs.
@@ -146,6 +149,8 @@ pub(super) struct Vitals {
     pub round_trips: BTreeMap<Address, Timings>,
     pub usage_told: Option<Instant>,
     pub certificate_ends: Option<Time>,
+    /// For an archive: what its file has.
+    pub broadcast: Option<crate::archive::broadcast::Broadcast>,
     pub wall_offset: WallOffset,
     /// Whether the timekeepers' wall clocks are far from the venue's clock, and this machine's from theirs.
     pub clocks_apart: [bool; 2],
@@ -180,6 +185,7 @@ impl Vitals {
                 (self.status.copy_lacks, self.status.copy_trouble) = (files, why.clone())
             }
             Event::CopyCovers(ref others) => self.status.copy_covers.clone_from(others),
+            Event::CopyAwaits(ref others) => self.status.copy_awaits.clone_from(others),
             Event::DiskRefuses(refuses) => self.status.disk_refuses = refuses,
             Event::Trusted => (self.status.unproven, self.status.waits) = (false, None),
             Event::Waits(ref what) => self.status.waits = Some(what.clone()),

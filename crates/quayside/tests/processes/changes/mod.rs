@@ -162,6 +162,31 @@ fn a_cluster_is_changed_after_a_repair_and_takes_replaced_keys() {
 }
 
 #[test]
+fn no_command_goes_by_a_file_that_a_killed_change_has_outdated() {
+    let (mut cluster, program) = (Deployment::open(3, "--store store"), Path::new(PROGRAM));
+    wait_until("a command is killed after the vote", || {
+        cluster.await_supervisors();
+        let mut command = cluster.command(program, "--shards 2").stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(command.stdout.take().unwrap()).lines();
+        lines.any(|line| line.unwrap().contains("Decided"));
+        command.kill().and_then(|()| command.wait()).unwrap();
+        cluster.settle() == 2
+    });
+    // On a busy computer the signal may come only after the command has brought the file up to date.
+    if cluster.config().layout.shards == 1 {
+        for line in ["upgrade --data show --anew", "restore --store store --data show"] {
+            let said = String::from_utf8(quayside(cluster.top.path(), line).stderr).unwrap();
+            assert!(said.contains("a `change` was cut short"), "{line}: {said}");
+        }
+    }
+    cluster.kill(2);
+    let host = cluster.config().parts[&part("control-0")].host().to_owned() + "9";
+    let repair = format!("repair --config show/cluster.toml --machine 2 --host {host} --no-disk-is-old");
+    wait_until("the others answer", || quayside(cluster.top.path(), &repair).status.success());
+    assert_eq!(Config::load(&cluster.path("show/machines/3/cluster.toml")).unwrap().layout.shards, 2);
+}
+
+#[test]
 fn a_spare_that_is_off_is_not_left_behind() {
     let (cluster, program) = (Deployment::open(3, "--spares 127.0.0.9"), Path::new(PROGRAM));
     let (code, said) = cluster.try_change(program, "--shards 2");

@@ -251,12 +251,16 @@ fn finish_draft(config: &Config) -> anyhow::Result<()> {
     let Some(change) = draft.change() else { return Ok(()) };
     let tls = keys::client_trusting(&[config.keys_folder(), draft.keys()])?;
     let has_no_record = |(&voter, address): (_, &String)| {
-        Line::new(voter, address, &tls)
-            .get(&ballot_path(&change), "")
-            .is_ok_and(|it: serde_json::Value| it.is_null())
+        let ballot = Line::new(voter, address, &tls).get(&ballot_path(&change), "");
+        ballot.ok().map(|it: serde_json::Value| it.is_null())
+    };
+    // Every voter has a record before any votes to go. So a dead one, which is to be repaired, need not be heard.
+    let never_began = || {
+        let heard = Vec::from_iter(change.voters.iter().filter_map(has_no_record));
+        2 * heard.len() > change.voters.len() && !heard.contains(&false)
     };
     let outcome = watching::until(PATIENCE, || {
-        ask_voters(&change, &tls).or_else(|| change.voters.iter().all(has_no_record).then_some(Outcome::Back))
+        ask_voters(&change, &tls).or_else(|| never_began().then_some(Outcome::Back))
     });
     let outcome =
         outcome.with_context(|| format!("an earlier change is undecided ({}): {UNDECIDED}", change.what))?;
@@ -273,7 +277,7 @@ fn finish_draft(config: &Config) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// For a command that is about to edit the operator's keys, which a `change` that was killed may have left out of date.
+/// For a command that is about to edit the operator's file or keys, which a `change` that was killed may have left out of date.
 pub fn finish_earlier_change(config: &Path) -> anyhow::Result<()> {
     if has_unfinished_draft(config) {
         let config = Config::load(config)?;

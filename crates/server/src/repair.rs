@@ -119,10 +119,11 @@ fn is_lost(config: &Config, part: Address, answers: &Answers) -> bool {
     // An outbox may be on no more than a majority of the archives' machines.
     let most_are_silent =
         || 2 * layout.archives().filter(|&it| !is_silent(it)).count() < layout.archives.into();
-    is_silent(part)
-        && !answers.contains_key(&part)
-        && !(matches!(part, Address::Archive(_)) && most_are_silent())
-        && !may_strand_history(config, part, answers)
+    let is_needed = || {
+        matches!(part, Address::Archive(_))
+            && (most_are_silent() || may_strand_history(config, part, answers))
+    };
+    is_silent(part) && !answers.contains_key(&part) && !is_needed()
 }
 
 /// Whether it is an archive whose machine may have history that no running archive has. A moved archive never offers it again.
@@ -246,8 +247,8 @@ fn place_in_line(config: &Config, part: Address, me: &Spare) -> Option<u32> {
 
 /// Keeps a machine's supervisor to the parts that are now its own.
 pub struct Roster {
-    /// Those that have moved, with their new posts.
-    changes: Receiver<(Address, Post)>,
+    /// Those that have moved, with their new posts, and whether they had been waiting to start here.
+    changes: Receiver<(Address, Post, bool)>,
     /// The launcher's, which a `change` may replace.
     file: Arc<Mutex<Config>>,
     machine: MachineId,
@@ -297,12 +298,14 @@ impl Roster {
                     tracing::warn!("cannot look for parts that have moved: {error:#}");
                 }
                 told.0.retain(|part, _| config.parts.contains_key(part));
-                let mut news = told.merge(config.moves());
+                let (mut news, waited) = (told.merge(config.moves()), held.clone());
                 held.retain(|part| config.parts.contains_key(part) && !news.contains(part));
                 if may_start {
                     news.append(&mut held);
                 }
-                if news.into_iter().any(|part| tell.send((part, config.parts[&part].clone())).is_err()) {
+                if news.into_iter().any(|part| {
+                    tell.send((part, config.parts[&part].clone(), waited.contains(&part))).is_err()
+                }) {
                     return;
                 }
             }
@@ -317,7 +320,7 @@ impl Roster {
             file.clone_from(&supervisor.launcher.config);
         }
         drop(file);
-        let apply = |(part, post): (Address, Post)| {
+        let apply = |(part, post, waited): (Address, Post, bool)| {
             // A part reads its post as it starts.
             let (ran, runs) = (supervisor.dismiss(part), post.machine == self.machine);
             if runs {
@@ -325,7 +328,7 @@ impl Roster {
             }
             let news = format!("{part} has moved to machine {}.", post.machine.0);
             supervisor.launcher.config.parts.insert(part, post);
-            (ran != runs).then_some(news)
+            (ran != runs || waited).then_some(news)
         };
         self.changes.try_iter().filter_map(apply).collect()
     }

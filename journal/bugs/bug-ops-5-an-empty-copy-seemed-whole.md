@@ -4,7 +4,7 @@
 
 **Cause.** An archive began by saying that it lacked no file, and learnt better only from another's offer, which comes every 2 s. Nor did that count include files younger than 10 s.
 
-**Fix.** From the moment that its monitor opens, an archive lists all others in `copy_awaits`. One leaves the list when it has made an offer, and the copy lacks none of those files up to the tick that was kept at the start.
+**Fix.** From the moment that its monitor opens, an archive lists all others in `copy_awaits`. One leaves the list when it has made an offer, and the copy lacks none of those files up to the tick that was kept or archived at the start.
 `status` names a problem while an awaited archive runs, or none has been heard, unless the copy is known to cover it.
 
 **Not chosen.** `copy_covers` alone would make `status` flicker, as it ceases whenever a segment is on its way. To await dead archives too would keep it at 1 for as long as one is down. A fixed wait is wrong for an archive that is cut off.

@@ -78,7 +78,7 @@ pub(crate) struct Copies {
     no_help: Vec<ArchiveId>,
     /// Those that may have a file from before this archive started, which its copy lacks. At first that is all of them.
     awaited: Vec<ArchiveId>,
-    /// The kept checkpoint's tick then. No later one had been stored.
+    /// The last tick that had been kept or archived then.
     started_at: Option<Tick>,
     /// When it first found a file to fetch.
     first_lacked: Option<Time>,
@@ -195,7 +195,9 @@ impl Copies {
     }
 
     pub fn wake(&mut self, now: Time, cluster_state: &ClusterState, out: &mut Outbox<Job>) {
-        if *self.started_at.get_or_insert(cluster_state.kept.tick) == Tick::OPENING {
+        if *self.started_at.get_or_insert(cluster_state.kept.tick.max(cluster_state.archived))
+            == Tick::OPENING
+        {
             self.awaited.clear();
         }
         if self.offers.extract_if(.., |_, (_, came)| now >= *came + OFFER_HOLDS).count() > 0 {

@@ -91,12 +91,12 @@ Three tests still failed on a computer that many builds shared, at loads of 300 
 
 `fleet::machines_that_share_only_a_plan…` failed once in the first way, at a load of about 80 on ten cores: its fault found no handoff to strike in, as the venue was overloaded.
 
-## Those four, traced
+## What is known of those four
 
 | Test | Cause | What was done |
 |---|---|---|
 | The handoffs of `faults::` and `fleet::` | The tests'. A venue that is short of cores rightly has only 500 places, and a second lot takes over 750 bodies. At a load of 150 one run let in just 500, on one node | Their scenarios set `bodies_per_node = 1500`, so 500 bodies make two lots, and 1,000 make three where they made two. Crowds, faults and assertions are as before |
-| `continuity::` | The test's. A director gives the log 3 s, of which an unban takes one, and then says to repeat the call with its key. So the test asserted a speed | It repeats the call, and fails on any refusal |
+| `continuity::` | A director gives the log 3 s, of which an unban takes one, and then says to repeat the call with its key. Why the log took longer was not traced, though syncs took seconds | Nothing. A retry for 60 s was added, and taken out again: it eased the test, and fixed nothing |
 | `broadcast::` | Not found. It passed at that load. The wait that failed is `Show`'s own, for 120 players to be let in and have ten inputs accepted | Nothing |
 
-The six intents that ended early were not seen again.
+The six intents that ended early were never traced, and were not seen again.

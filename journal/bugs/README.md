@@ -12,6 +12,8 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A trial's copy takes the real store | `-p quayside` | `a_second_copy_on_its_own_host_is_known_though_no_old_folder_says_where_it_ran` |
 | Two restores use the same tick numbers | `server` | `and_though_its_clock_is_wrong` |
 | `replay --calls` on a bare store | `server` | `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` |
+| A gate that restarts in an outage loses the queue's order | `simulator` | `so_they_do_though_the_gates_restart_in_that_outage` |
+| Undo can move the wrong person | | **None** |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | ... or if a gate's machine loses most of its time | | **None.** It has shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
 | A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
@@ -19,7 +21,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `or_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
 | On three cores the doors let in a little too many | | **None.** It takes real cores: `twice-the-load.toml` |
 | The doors close after a fault | | **None** |
-| Catching up is slow on a lossy network | `simulator` | `everyone_plays_again_soon_after_a_long_stall_on_a_lossy_network` |
+| Catching up is slow on a lossy network | `simulator` | `so_is_one_on_a_lossy_network` |
 | A sudden flood of inputs | `simulator` | `nor_does_one_of_twenty_times` |
 | The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds`, `so_it_does_while_the_venue_waits_for_a_checkpoint` |
 | Acknowledgements over 50 ms | | `far-side` in `audit/quick.txt`, for bad lines. **None** for a flood or a rush |
@@ -35,6 +37,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A long queue on a line loses final ticks | `transport` | `nor_one_of_three_that_builds_up_over_eight_seconds`, `nor_one_of_four_seconds` |
 | A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other`, `long_cues_are_in_time_then_at_100_kbit`, `and_none_of_those_cues_is_ever_late` |
 | Over four tabs displace each other | `gate` | `five_tabs_that_join_at_once_wait_side_by_side_as_four_do` |
+| A fan who withholds a spectator's ticket | | **None.** The venue sees only what it sees of a fan whose login service is down, who must stay in: the first case of the gate's `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` |
 | Above 48,000 bodies, some are missing | `wire` | `wherever_a_player_stands_their_district_holds_their_nearest_40_000` |
 | A wild crowd is drawn too far out | `gate` | `and_within_45_cm_however_many_they_are_and_however_sharply_they_turn` |
 | The far crowd after a gate's death, with no partner | `gate` | `and_so_does_each_of_twelve_such_players` |
@@ -42,10 +45,12 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A gate that misses a tick | `gate` | `one_tick_that_a_gate_never_gets_spoils_no_frame` |
 | A thin line is late at times | `gate` | `on_a_line_of_110_kbit_provisional_state_is_as_fresh_as_its_guard_asks` |
 | Overlap along cuts | | **None.** It was seen once |
+| Islands are split after several faults | `placement` | `so_they_are_at_once_in_a_crowd_that_is_cut` |
 | A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `so_it_is_in_a_thick_crowd_that_no_node_could_step` |
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
 | A machine that dies just after a switch's vote | `log` | `so_it_does_though_a_machine_dies_just_after_the_switchs_vote` |
 | A repair's new machine displaces running replicas | `log` | The same wait as in `so_it_does_if_a_replica_restarts_soon_after_another_has_fallen_silent`. **None** with a repair |
+| A part over 500 ms away never learns the time | `cluster` | `a_process_learns_the_time_though_its_round_trips_take_600_ms` |
 | A ticket's seats, and a stolen gate key | | **None** |
 
 Some aims and limits have such a test too:
@@ -441,6 +446,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [U50 to U53](bug-u50-u53-what-check-waived.md): `check` waived more than the promises do
 - [Islands](bug-islands-in-a-thick-crowd.md): in a thick crowd they had newcomers on other nodes (partly open)
 - [As many lots as nodes](bug-as-many-lots-as-nodes.md): the doors stayed shut after a fault
+- [A far part](bug-a-far-part-never-learns-the-time.md) never learns the time (open)
 - [Two floors](bug-two-floors-counted-as-one.md): landings and arms took them for one, and a ceiling kept a body in a block
 - [W1 and W2](bug-w1-w2-changes-that-failed-now-and-then.md): two stories of `change` failed in one run of CI
 - [W4](bug-w4-a-takeover-that-never-came.md): a busy connection could stay on quinn for good

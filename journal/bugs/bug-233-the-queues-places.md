@@ -31,4 +31,4 @@ It believes times back to 10 s before the venue stood still, for two minutes aft
 
 **Cost.** A gate thread keeps up to 16,384 more tickets. One who gave up in the outage gets a place, and is passed over 15 s after it.
 
-**Limit.** Nothing can be logged without a majority, so a gate that restarts in the outage takes its times with it.
+**Still open.** Nothing can be logged without a majority, so a gate that restarts in the outage takes its times with it. `so_they_do_though_the_gates_restart_in_that_outage` is expected to fail. The signed time above might close it, and has not been tried.

@@ -67,5 +67,6 @@ When it catches up, the inputs that waited have the 30 ms for which a seal waits
 An input is acknowledged within about 50 ms, and its tick is final after about 300. Let every machine stop in between, for a minute. P2 says that the input is applied, and nothing can be applied before the minute is over.
 Up to the acknowledgement that run is the same as one with no fault, in which P3 has it accepted. So some input acts a minute after it was made, unless answers wait for finality, which the guard on acknowledgements forbids.
 That now concerns the inputs of the first 200 ms, which leaves room for an election, and those of ticks that the control group had sealed. Those ticks keep their times, and are only late.
+It seals 45 without a paused shard, so an input that is made 1 s into that pause is accepted when it ends, though one at 1.4 s is refused: `one_that_is_made_as_a_shards_pause_begins_is_accepted_afterwards`. They had no answer before it, so the argument above does not cover them.
 
 A client that breaks the protocol can still show an old stamp for the first time, on a seat that outlived the outage, in that tick's new window. Its packet is to the byte that of an input made just then.

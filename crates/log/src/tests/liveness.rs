@@ -497,6 +497,15 @@ fn nor_does_one_that_waits_for_a_paused_shard() {
     }
 }
 
+/// Its tick is among those 45.
+#[test]
+fn one_that_is_made_as_a_shards_pause_begins_is_accepted_afterwards() {
+    for after in [0, 250, 1000].map(ms) {
+        let (answer, _) = make_in_an_outage(&[SHARD], Intent::default(), after, seconds(6));
+        assert!(matches!(answer, Some(Answer::Accepted(_))), "{answer:?} after {after:?}");
+    }
+}
+
 #[test]
 fn nor_one_that_reaches_its_shard_after_the_new_schedule() {
     let (mut rig, body) = running_player();

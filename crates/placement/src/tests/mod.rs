@@ -17,9 +17,20 @@ fn opened(name: &str) -> (Trial, impl FnMut(&mut Scene)) {
 }
 
 fn opened_with(sizing: Sizing, name: &str) -> (Trial, impl FnMut(&mut Scene)) {
+    opened_as(sizing, false, name)
+}
+
+/// As in the minute after an overload, when a throng is not gathered on one node.
+fn opened_strained(name: &str) -> (Trial, impl FnMut(&mut Scene)) {
+    let (trial, cues) = opened_as(Sizing { usual_lot: 1_500 }, true, name);
+    assert!(peopled(&trial) > 1, "the crowd is not cut");
+    (trial, cues)
+}
+
+fn opened_as(sizing: Sizing, is_strained: bool, name: &str) -> (Trial, impl FnMut(&mut Scene)) {
     let show = shows::all().into_iter().find(|show| show.name == name).expect("there is such a show");
     let (mut trial, mut cues) = (Trial::new(show.scene(5), show.nodes), show.cues(5));
-    trial.sizing = sizing;
+    (trial.sizing, trial.is_strained) = (sizing, is_strained);
     trial.run(shows::JOINING_S + 2, &mut cues);
     (trial, cues)
 }
@@ -122,6 +133,13 @@ fn a_pit_whose_size_flickers_about_the_budget_is_whole_whenever_it_fits() {
     assert!(wholeness.share() >= Some(0.95), "{wholeness:?}");
 }
 
+#[test]
+fn so_is_such_a_pit_in_a_crowd_that_is_cut() {
+    let (mut trial, cues) = opened_strained("brink");
+    let wholeness = trial.run(36, cues).wholeness.by_contact;
+    assert!(wholeness.share() >= Some(0.95), "{wholeness:?}");
+}
+
 /// An island that has lasted a second has strangers in it, whom no plan can have foreseen.
 #[test]
 fn all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd() {
@@ -170,7 +188,17 @@ fn a_throng_that_is_too_much_for_its_node_is_shared_out() {
 /// The guard is waived for the 2 s that a fault may take, and no longer.
 #[test]
 fn islands_are_whole_as_soon_as_a_fault_is_over() {
-    let (mut trial, mut cues) = opened("gig");
+    assert_whole_after_two_seconds_without_plans(opened("gig"));
+}
+
+/// An open bug: see `journal/bugs/bug-94-islands-split-after-a-fault.md`.
+#[test]
+#[should_panic(expected = "islands were left split")]
+fn so_they_are_at_once_in_a_crowd_that_is_cut() {
+    assert_whole_after_two_seconds_without_plans(opened_strained("gig"));
+}
+
+fn assert_whole_after_two_seconds_without_plans((mut trial, mut cues): (Trial, impl FnMut(&mut Scene))) {
     let whole = trial.run(5, &mut cues).wholeness.by_contact.share();
     assert!(whole >= Some(0.95), "{whole:?} with no fault");
     trial.is_held_up = true;
@@ -182,7 +210,15 @@ fn islands_are_whole_as_soon_as_a_fault_is_over() {
 
 #[test]
 fn islands_are_whole_two_seconds_after_a_fault_that_holds_up_plans_for_one() {
-    let (mut trial, mut cues) = opened("gig");
+    assert_whole_a_second_after_one_without_plans(opened("gig"));
+}
+
+#[test]
+fn so_they_are_by_then_in_a_crowd_that_is_cut() {
+    assert_whole_a_second_after_one_without_plans(opened_strained("gig"));
+}
+
+fn assert_whole_a_second_after_one_without_plans((mut trial, mut cues): (Trial, impl FnMut(&mut Scene))) {
     let whole = trial.run(5, &mut cues).wholeness.by_contact.share();
     assert!(whole >= Some(0.95), "{whole:?} with no fault");
     trial.is_held_up = true;

@@ -157,17 +157,8 @@ fn first_gate(config: &Config) -> Route {
     Route::resolve(config.gates().next().unwrap().1).unwrap()
 }
 
-/// A director gives the log 3 s. A call that has no answer by then is repeated with its key, as the API asks.
 fn unban_with_a_key(config: &Config) -> Vec<u8> {
-    let (api, began) = (Operator::new(config.clone()).unwrap().api, Instant::now());
-    loop {
-        match api.forward("DELETE", "bans/9", Some("one key"), b"{}") {
-            Err(error) if !error.is::<quayside_server::monitor::Refused>() && began.elapsed() < PATIENCE => {
-                std::thread::sleep(DIAL_EVERY)
-            }
-            answer => return answer.unwrap().1,
-        }
-    }
+    Operator::new(config.clone()).unwrap().api.forward("DELETE", "bans/9", Some("one key"), b"{}").unwrap().1
 }
 
 /// `go_on` takes the stopped world in this folder to its next generation, and says in which folder that is.

@@ -49,16 +49,31 @@ fn a_venue_that_has_emptied_in_overload_opens_again_to_its_queue() {
 }
 
 /// Those from the third to the thirteenth come while the control group has no majority, and go from gate to gate.
-#[test]
-fn those_who_come_in_an_outage_get_in_in_the_order_in_which_they_came() {
+fn assert_in_order_through_an_outage(other_faults: &[Fault]) {
     let script = |seed| {
         let harm = [Harm::Kill, Harm::Pause][seed as usize % 2];
         let mut script = queueing(story(seed, &[0, 1].map(|it| (harm, control(it), 2_500, 17_000))));
         (script.habits.come_every, script.habits.queue_pace) = (Some(ms(1_500)), Some(500));
         script.habits.line = Some((ms(15)..ms(80), ms(5), 0.0));
+        script.faults.extend(other_faults);
         Script { players: 16, capacity: 2, length: ms(70_000), ..script }
     };
     for show in shows(0..6, script) {
-        assert!(show.first_entries.len() == 16 && show.first_entries.is_sorted(), "{:?}", show.first_entries);
+        assert_eq!(show.first_entries.len(), 16);
+        assert!(show.first_entries.is_sorted(), "they got in out of order: {:?}", show.first_entries);
     }
+}
+
+#[test]
+fn those_who_come_in_an_outage_get_in_in_the_order_in_which_they_came() {
+    assert_in_order_through_an_outage(&[]);
+}
+
+/// An open bug: see `journal/bugs/bug-233-the-queues-places.md`.
+#[test]
+#[should_panic(expected = "they got in out of order")]
+fn so_they_do_though_the_gates_restart_in_that_outage() {
+    assert_in_order_through_an_outage(
+        &[0, 1].map(|it| Fault::plain(ms(16_000), Harm::Kill, Victim::Part(gate(it)), ms(500))),
+    );
 }

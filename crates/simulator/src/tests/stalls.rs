@@ -497,3 +497,29 @@ fn the_doors_open_again_after_a_storm_on_slow_disks() {
         panic!("{breach}");
     }
 }
+
+/// Every sim node is dead for 19 s, which is just too short to restart the schedule.
+fn assert_soon_caught_up(loss: f64) {
+    let (faults, stall) = (vec![fault(Harm::Kill, Victim::AllSims, 3, 19)], seconds(19));
+    let shows = shows(6, |mut calm| {
+        calm.network.loss = loss;
+        Script { length: seconds(32), players: 12, faults: faults.clone(), ..calm }
+    });
+    let took = Vec::from_iter(shows.iter().map(|show| {
+        let behind = show.lags.0.iter().filter(|&&lag| lag > seconds(1)).count();
+        Duration::from_secs_f64(behind as f64 / TICKS_PER_SECOND as f64).saturating_sub(stall)
+    }));
+    assert!(took.iter().all(|&it| it <= seconds(2)), "catching up took {took:.1?}");
+}
+
+#[test]
+fn a_long_stall_is_caught_up_with_in_two_seconds() {
+    assert_soon_caught_up(0.0);
+}
+
+/// An open bug: see `journal/shows-that-mix-features.md`.
+#[test]
+#[should_panic(expected = "catching up took")]
+fn so_is_one_on_a_lossy_network() {
+    assert_soon_caught_up(0.05);
+}

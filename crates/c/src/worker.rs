@@ -19,7 +19,7 @@ use crate::types::{Event, EventKind, Viewing};
 
 /// A picture is drawn as soon as the last is taken, and also after this long, so that a slow game gets no old one.
 const REDRAW_AFTER: Duration = Duration::from_millis(100);
-/// For the game to answer [`EventKind::Renew`], before it may be asked again.
+/// For the game to answer [`EventKind::Renew`], before it is asked again. After that it has twice as long.
 const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
 
 /// While the game has so many events to take, further news waits in a [`Backlog`], which has a bound.
@@ -97,7 +97,8 @@ impl Shared {
 }
 
 pub struct Worker {
-    events: mpsc::Sender<Event>,
+    /// The thread that asks for renewals holds it weakly, and so stops with the worker.
+    events: Arc<mpsc::Sender<Event>>,
     news: Backlog,
     shared: Arc<Shared>,
     stage: Stage,
@@ -113,7 +114,7 @@ pub struct Worker {
 impl Worker {
     pub fn new(events: mpsc::Sender<Event>, shared: Arc<Shared>) -> Worker {
         let (news, stage, crowd, drawn, clock, wish, cluster, replies) = Default::default();
-        Worker { events, news, shared, stage, crowd, drawn, clock, wish, cluster, replies }
+        Worker { events: events.into(), news, shared, stage, crowd, drawn, clock, wish, cluster, replies }
     }
 
     /// Returns the last event.
@@ -197,9 +198,15 @@ impl Worker {
         queues: bool,
         renewals: Option<mpsc::Receiver<Admission>>,
     ) -> Result<Option<Client>, Error> {
-        let (events, shared) = (self.events.clone(), self.shared.clone());
+        let (events, shared) = (Arc::downgrade(&self.events), self.shared.clone());
         let renew = renewals.map(|answers| {
-            let ask = move || shared.has_room().then(|| shared.tell(&events, Event::new(EventKind::Renew)));
+            let ask = move || {
+                let events = events.upgrade()?;
+                if shared.has_room() {
+                    shared.tell(&events, Event::new(EventKind::Renew));
+                }
+                Some(())
+            };
             Box::new(asking_the_game(ask, answers, RENEWAL_PATIENCE)) as Box<_>
         });
         let Admission { gates, trust, ticket } = &admission;
@@ -335,22 +342,23 @@ impl Worker {
     }
 }
 
-/// A game that is slow to answer is asked again, and may answer both. The spare answer would be out of date by the next renewal.
+/// Listens until the game answers, however late, or `ask` says that the session is over. A slow game is asked again, and
+/// may answer both. The spare answer would be out of date by the next renewal.
 fn asking_the_game(
     mut ask: impl FnMut() -> Option<()>,
     answers: mpsc::Receiver<Admission>,
     patience: Duration,
 ) -> impl FnMut() -> Option<Admission> {
-    let mut is_owed = false;
     move || {
-        let late = answers.try_iter().last().filter(|_| is_owed);
-        let answer = late.or_else(|| {
+        answers.try_iter().for_each(drop);
+        let mut wait = patience;
+        loop {
             ask()?;
-            let first = answers.recv_timeout(patience).ok()?;
-            answers.try_iter().last().or(Some(first))
-        });
-        is_owed = answer.is_none();
-        answer
+            match answers.recv_timeout(wait) {
+                Err(mpsc::RecvTimeoutError::Timeout) => wait = 2 * patience,
+                first => return answers.try_iter().last().or(first.ok()),
+            }
+        }
     }
 }
 
@@ -401,16 +409,14 @@ mod tests {
     #[test]
     fn a_game_that_once_answers_late_is_not_one_answer_behind_for_ever() {
         let (game, answers) = mpsc::channel();
-        let mut replies = [&[][..], &["late"], &["new"], &[]].into_iter();
+        let mut replies = [&[][..], &["late"], &["new"], &[], &[], &["later"]].into_iter();
         let answer = |ticket: &str| game.send(admission(String::new(), ticket)).unwrap();
         let ask = || replies.next().map(|tickets| tickets.iter().copied().for_each(answer));
         let mut renew = asking_the_game(ask, answers, Duration::ZERO);
         let mut ticket = || renew().map_or(String::new(), |it| it.ticket);
-        assert_eq!([ticket(), ticket()], ["", "late"]);
+        assert_eq!(ticket(), "late", "nobody listens between two calls");
         answer("spare");
-        assert_eq!([ticket(), ticket()], ["new", ""]);
-        answer("later");
-        assert_eq!(ticket(), "later");
+        assert_eq!([ticket(), ticket(), ticket()], ["new", "later", ""]);
     }
 
     #[test]

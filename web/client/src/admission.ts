@@ -47,6 +47,8 @@ export class Renewal {
   #isAccepted = false;
   /** The ticket whose expiry has been planned for, and when it is to be renewed. */
   #planned = { ticket: "", due: Infinity };
+  /** A reply may give the same ticket back, as a cache does. It is renewed again for as long as it lasts. */
+  #mustPlanAgain = false;
 
   get #rest(): number {
     return Math.min(LONGEST_REST_MS, REST_MS * 2 ** this.#tries) * (1 + Math.random());
@@ -54,10 +56,12 @@ export class Renewal {
 
   /** Whether it is time to ask, which is then taken to be done. It stays due until there is a reply. */
   ask(now: number, ticket: string, venueMs: number | undefined): boolean {
-    if (venueMs !== undefined && ticket !== this.#planned.ticket) {
+    if (venueMs !== undefined && (this.#mustPlanAgain || ticket !== this.#planned.ticket)) {
       const left = expiryOf(ticket) - venueMs;
       const ahead = (Math.min(RENEW_AHEAD_MS, left / 2) * (1 + Math.random())) / 2;
-      this.#planned = { ticket, due: now + Math.max(REST_MS, left - ahead) };
+      const isSpent = ticket === this.#planned.ticket && left < REST_MS;
+      this.#planned = { ticket, due: isSpent ? Infinity : now + Math.max(REST_MS, left - ahead) };
+      this.#mustPlanAgain = false;
     }
     if (now < Math.min(this.#due, this.#planned.due)) return false;
     if (now >= this.#planned.due) this.#planned.due = Infinity;
@@ -71,6 +75,7 @@ export class Renewal {
     const wasRefused = this.#refusedAt !== undefined;
     if (!this.#hasMissedAGate) this.#tries = 0;
     [this.#due, this.#refusedAt, this.#hasMissedAGate] = [Infinity, undefined, false];
+    this.#mustPlanAgain = true;
     return wasRefused;
   }
 

@@ -100,9 +100,11 @@ export class Client {
   #venueGiven: Update | undefined;
   /** The session forgets that when its ticket is refused. */
   #isLeaving = false;
-  /** For a player who has left the queue, and has not been found to have a body: when to stop asking. */
+  /** For a player who is leaving, and has not been found to have a body: when to stop asking. */
   #asksForBodyUntil = Infinity;
-  #hasReachedGate = false;
+  /** Connections that have opened, less those whose gate only refused the ticket. */
+  #chancesOfABody = 0;
+  #hasQueued = false;
   #closedBy: ConstructorParameters<typeof QuaysideError> | undefined;
 
   /** Starts to connect, and keeps trying, also when it is turned away, until it is closed or ended. */
@@ -116,7 +118,7 @@ export class Client {
     this.setBudget(options.budgetKbit ?? 300);
     this.#board = new Switchboard(options.dial ?? dial, {
       opened: (role) => {
-        this.#hasReachedGate = true;
+        this.#chancesOfABody += 1;
         if (role === "standby") session.standby.onOpen(micros());
         else session.opened(micros());
       },
@@ -398,12 +400,12 @@ export class Client {
   /** Waits for every answer, takes the body out of the venue, and closes. Fails as `Unreachable` after 90 s with no reply. */
   async leave(): Promise<void> {
     // Once a hello has left, there may be a body that the client has yet to hear of.
-    const isOutside = this.#closedBy || !this.#hasReachedGate || this.#rejoinsAt < Infinity;
+    const isOutside = this.#closedBy || this.#chancesOfABody === 0 || this.#rejoinsAt < Infinity;
     if (this.body === undefined && isOutside) return this.close();
     this.#isLeaving = true;
     this.#session.leave(micros());
     const left = this.#first(this.body === undefined ? ["left", "turnedAway"] : ["left"], () => true);
-    if (this.queuePlace) this.#turn();
+    if (this.body === undefined) this.#turn();
     await left.catch((error) => this.#asksForBodyUntil < Infinity || Promise.reject(error));
   }
 
@@ -416,15 +418,8 @@ export class Client {
   #turn(): void {
     if (this.#closedBy) return;
     const [now, session] = [performance.now(), this.#session];
-    if (this.#isLeaving && this.body === undefined && this.queuePlace) {
-      this.#asksForBodyUntil = now + GIVE_UP_AFTER_MS;
-      if (!session.leaveQueue(micros())) return this.close();
-    }
-    if (now >= this.#asksForBodyUntil) {
-      this.#asksForBodyUntil = Infinity;
-      return this.#end("Unreachable");
-    }
-    if (this.#renewal.isHopeless(now, this.#isLeaving)) return this.#giveUp();
+    if (now >= this.#asksForBodyUntil || this.#renewal.isHopeless(now, this.#isLeaving))
+      return this.#giveUp();
     const [expired] = session.expire(micros());
     if (expired) return this.#handle(expired);
     session.renewTicket(this.admission.ticket);
@@ -440,6 +435,16 @@ export class Client {
     if (now >= (this.#catchesUpUntil ?? now)) {
       this.#catchesUpUntil = undefined;
       this.#runConnectionActions();
+    }
+    // One who is leaving begins no new try to come in, which could take the body from a later session of theirs.
+    if (
+      this.#isLeaving &&
+      this.body === undefined &&
+      this.#asksForBodyUntil === Infinity &&
+      !session.isAtTheDoor
+    ) {
+      this.#asksForBodyUntil = now + GIVE_UP_AFTER_MS;
+      if (!session.leaveQueue(micros())) return this.close();
     }
     const input = session.actAgain(micros());
     this.#transmit();
@@ -477,6 +482,7 @@ export class Client {
 
   #giveUp(): void {
     const why = this.#refusal;
+    this.#asksForBodyUntil = Infinity;
     if (why === undefined) return this.#end("Unreachable");
     this.#publish({ kind: "ended", reason: "BadTicket", why });
     this.#end("BadTicket", why);
@@ -501,6 +507,7 @@ export class Client {
       this.#renewal.onAccepted();
       this.#refusal = undefined;
     }
+    if (event.kind === "queued") this.#hasQueued = true;
     if (event.kind === "frame") this.#passedTick = passedTick(event.sections) || this.#passedTick;
     if (event.kind === "seated") {
       this.#asksForBodyUntil = Infinity;
@@ -524,6 +531,7 @@ export class Client {
     const isRefused = event.kind === "ended" && event.reason === "BadTicket";
     if (isRefused && this.#renew && this.#renewal.onRefused(performance.now())) {
       this.#refusal = event.why;
+      if (this.body === undefined && !this.#hasQueued) this.#chancesOfABody -= 1;
       return this.#stepOut(Infinity);
     }
     if (event.kind === "ended" && this.#asksForBodyUntil < Infinity) return this.close();

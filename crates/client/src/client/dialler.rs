@@ -64,7 +64,8 @@ pub struct Dialler {
     was_refused: bool,
     /// A call has ended, or been given up, before it opened, or its host is not on the list.
     pub has_missed_a_gate: bool,
-    pub has_reached_a_gate: bool,
+    /// Connections that have opened, less those whose gate only refused the ticket.
+    pub chances_of_a_body: u32,
     cuts: u32,
     prefers_websocket_until: Duration,
     seed: usize,
@@ -114,7 +115,7 @@ impl Dialler {
             last_failure: "nothing came back".into(),
             was_refused: false,
             has_missed_a_gate: false,
-            has_reached_a_gate: false,
+            chances_of_a_body: 0,
             cuts: 0,
             prefers_websocket_until: Duration::ZERO,
             seed,
@@ -227,7 +228,7 @@ impl Dialler {
         let call = self.calls[role as usize].as_mut().expect("the connection has this role");
         let (won, raced) = (call.line != Some(id), Vec::from_iter(call.connections()));
         (call.line, call.rivals, call.untried, call.is_open) = (Some(id), Vec::new(), Vec::new(), true);
-        self.has_reached_a_gate = true;
+        self.chances_of_a_body += 1;
         self.last_failure = "a gate took the call, and the venue has not answered".into();
         for loser in raced.into_iter().filter(|&other| other != id) {
             self.hub.close(loser, "the player has another connection");

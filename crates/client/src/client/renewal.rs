@@ -32,6 +32,8 @@ pub struct Renewal {
     due: Duration,
     /// When the ticket is to be renewed, once that has been worked out.
     expiry_due: Option<Duration>,
+    /// The last reply gave the same ticket back, as a cache may. It is renewed again for as long as it lasts.
+    is_same_ticket: bool,
     tries: u32,
     refusals: u32,
     /// Until there is a reply.
@@ -49,6 +51,7 @@ impl Renewal {
         Renewal {
             due: NEVER,
             expiry_due: None,
+            is_same_ticket: false,
             tries: 0,
             refusals: 0,
             refused_at: None,
@@ -63,7 +66,11 @@ impl Renewal {
     pub fn ask(&mut self, now: Duration, lasts: impl FnOnce() -> Option<Duration>) -> bool {
         let renew_at = |left: Duration| {
             let ahead = RENEW_AHEAD.min(left / 2).mul_f32(self.spread / 2.0);
-            now.saturating_add(REST.max(left - ahead))
+            if self.is_same_ticket && left < REST {
+                NEVER
+            } else {
+                now.saturating_add(REST.max(left - ahead))
+            }
         };
         self.expiry_due = self.expiry_due.or_else(|| lasts().map(renew_at));
         let expires = self.expiry_due.is_some_and(|due| due <= now);
@@ -80,7 +87,7 @@ impl Renewal {
     /// Returns whether the player was waiting for it to join again.
     pub fn on_reply(&mut self, has_new_ticket: bool) -> bool {
         self.due = NEVER;
-        self.expiry_due.take_if(|_| has_new_ticket);
+        (self.expiry_due, self.is_same_ticket) = (None, !has_new_ticket);
         if !std::mem::take(&mut self.has_missed_a_gate) {
             self.tries = 0;
         }
@@ -153,6 +160,16 @@ mod tests {
         assert_eq!([(); 6].map(|()| wait(&mut renewal, &mut now, true)), [1, 2, 4, 8, 16, 16]);
         let mut redial = || (renewal.on_redial(), wait(&mut renewal, &mut now, true)).1;
         assert_eq!([redial(), redial()], [1, 2]);
+    }
+
+    #[test]
+    fn a_service_that_gives_the_same_ticket_back_is_asked_again_until_that_expires() {
+        let (mut renewal, expires) = (Renewal::new(0), Duration::from_secs(300));
+        let asked = (0..600).filter(|&second| {
+            let now = Duration::from_secs(second);
+            renewal.ask(now, || Some(expires.saturating_sub(now))) && !renewal.on_reply(false)
+        });
+        assert_eq!(Vec::from_iter(asked), [240, 286, 297, 300]);
     }
 
     #[test]

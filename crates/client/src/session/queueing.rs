@@ -24,6 +24,8 @@ pub struct Queueing {
     pub is_wanted: bool,
     /// What the present gate last said.
     pub is_called: Option<bool>,
+    /// A hello has been written in the present attempt.
+    pub has_knocked: bool,
     pub must_hang_up: bool,
     /// No gate is dialled before this.
     pub away_until: Duration,
@@ -43,7 +45,14 @@ impl Session {
         self.queueing.place
     }
 
-    /// Stops waiting, for good. Returns whether the venue may be letting the player in just now. The session then hangs up, and
+    /// Whether a hello has left for the present gate, which is about to decide it. If not, one who has no body and is
+    /// leaving must [give up](Session::leave_queue) before anything more is sent.
+    pub fn is_at_the_door(&self) -> bool {
+        let Queueing { has_knocked, place, .. } = self.queueing;
+        has_knocked && place.is_none() && matches!(self.line, Line::Greeting { is_open: true, .. })
+    }
+
+    /// Stops waiting or joining, for good. Returns whether the venue may be letting the player in just now. The session then hangs up, and
     /// resumes once that is decided: it either leaves with the body, or is ended as unknown.
     pub fn leave_queue(&mut self, now: Duration) -> bool {
         let is_away = now < self.queueing.away_until;

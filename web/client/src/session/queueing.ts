@@ -20,6 +20,8 @@ export class Queueing {
   isWanted = false;
   /** What the present gate last said. */
   isCalled: boolean | undefined;
+  /** A hello has been written in the present attempt. */
+  hasKnocked = false;
   mustHangUp = false;
   /** No gate is dialled before this. */
   awayUntil = 0;

@@ -189,7 +189,16 @@ export class Session {
   }
 
   /**
-   * Stops waiting, for good. Returns whether the venue may be letting the player in just now. The session then hangs up, and
+   * Whether a hello has left for the present gate, which is about to decide it. If not, one who has no body and is
+   * leaving must give up, by `leaveQueue`, before anything more is sent.
+   */
+  get isAtTheDoor(): boolean {
+    const [{ hasKnocked, place }, line] = [this.queueing, this.#line];
+    return hasKnocked && !place && line.is === "greeting" && line.isOpen;
+  }
+
+  /**
+   * Stops waiting or joining, for good. Returns whether the venue may be letting the player in just now. The session then hangs up, and
    * resumes once that is decided: it either leaves with the body, or is ended as unknown.
    */
   leaveQueue(now: number): boolean {
@@ -281,6 +290,7 @@ export class Session {
     const restsUntil = this.queueing.isCalled === false ? now + this.roundTrip + ASK_AGAIN_AFTER : undefined;
     if (line.is === "greeting" && line.helloDue <= now) {
       const join = this.queueing.purpose;
+      this.queueing.hasKnocked = true;
       line.helloDue = restsUntil ?? now + HELLO_EVERY;
       const lastInput = this.#inputs?.lastNumber;
       messages.push(this.#hello(lastInput === undefined ? join : { purpose: "Resume", lastInput }));
@@ -528,6 +538,7 @@ export class Session {
     this.#line = { is: "greeting", isOpen: false, takesInputs, helloDue: now };
     [this.#attempt, this.#pingDue, this.#askedToMove] = [this.#attempt + 1, AT_ONCE, undefined];
     [this.queueing.isCalled, this.queueing.awayUntil] = [undefined, 0];
+    this.queueing.hasKnocked = false;
     this.#watch.onNewGate(wordDue);
     this.standby.onNewGate();
     this.#finals.onNewGate();

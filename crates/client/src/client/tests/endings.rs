@@ -1,8 +1,8 @@
 //! However a session ends, the program goes on, and every call is told why.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::task::{Context, Poll, Wake, Waker};
 
 use quayside_wire::{Answer, Close, Down, Purpose, Reason, Stamped, Standing, Up};
@@ -192,5 +192,40 @@ fn one_who_leaves_the_queue_takes_out_a_body_that_was_made_just_then() {
             },
         );
         assert_eq!((left, has_said_leave), (Ok(()), has_a_body));
+    }
+}
+
+#[test]
+fn a_join_that_is_cancelled_never_asks_to_come_in_again() {
+    for reason in [Reason::BadTicket, Reason::Displaced] {
+        let ((has_heard, hello), (cancel, cancelled)) = (mpsc::channel(), mpsc::channel::<()>());
+        let (mut first, mut joins_again) = (None, false);
+        let left = serve(
+            async move |gates, trust| {
+                let old = Admission { gates, trust, ticket: "old".into() };
+                let new = Admission { ticket: "new".into(), ..old.clone() };
+                let waiting = Client::queue_renewing(&old, move || Some(new.clone())).await?;
+                hello.recv().unwrap();
+                let mut left = pin!(waiting.leave());
+                let at_once = left.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+                drop(cancel);
+                if let Poll::Ready(left) = at_once { left } else { left.await }
+            },
+            |message| match message {
+                Up::Hello { attempt, .. } if attempt == *first.get_or_insert(attempt) => {
+                    let _ = (has_heard.send(()), cancelled.recv());
+                    vec![Down::Close(Close { attempt, reason, why: "" })]
+                }
+                Up::Hello { attempt, purpose: Purpose::Resume { .. }, .. } => {
+                    vec![Down::Close(Close { attempt, reason: Reason::ShownOut, why: "" })]
+                }
+                Up::Hello { attempt, .. } => {
+                    joins_again = true;
+                    vec![welcome(attempt)]
+                }
+                message => take_only_a_new_ticket(message),
+            },
+        );
+        assert_eq!((left, joins_again), (Ok(()), false), "{reason:?}");
     }
 }

@@ -454,3 +454,5 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Change](bug-what-a-change-left-behind.md): what a change undid, or left behind
 - [A thin link](bug-thin-link-to-the-store.md): after an outage, history never caught up
 - [`status`'s last line](bug-the-last-line-of-status.md): it was no longer the summary
+- [A cancelled join](bug-a-cancelled-join-and-late-renewals.md): it went on to join, and renewals were late
+- [Undo and a riser](bug-undo-and-a-riser.md): the band was left in the pit

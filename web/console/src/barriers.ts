@@ -15,6 +15,8 @@ interface Block {
   underside: number;
   /** As it is called in a sentence. */
   name: string;
+  /** The venue's other blocks, when it was picked. */
+  others: { rect: Rect; height: number }[];
 }
 
 export interface Bystander {
@@ -94,7 +96,10 @@ export class Barriers {
     const isUnder = (zone: Rect) => covers(zone, middleOf(rect), 0) && covers(rect, middleOf(zone), 0);
     const name = zones.stage && isUnder(zones.stage) ? `the stage (block ${block})` : `block ${block}`;
     const [height, underside] = [heights[block]!, undersides[block]!];
-    this.propose({ rect, of: { picked: { block, was: rect }, height, underside, name } });
+    const others = blocks
+      .map((it, at) => ({ rect: it, height: heights[at]! }))
+      .filter((_, at) => at !== block);
+    this.propose({ rect, of: { picked: { block, was: rect }, height, underside, name, others } });
   }
 
   /** Lets go of a block that has been picked, unless it has been dragged. */
@@ -128,12 +133,15 @@ export class Barriers {
   }
 
   /** None if the draft has been dropped meanwhile, or a button pressed again. */
-  private async occupantsOf({ picked, height }: Block): Promise<Occupants | undefined> {
+  private async occupantsOf({ picked, height, name, others }: Block): Promise<Occupants | undefined> {
     const [all, draft] = [this.bodiesIn(picked.was), (this.draft = { ...this.draft! })];
     if (all.length === 0) return { riders: [], doubtful: 0 };
+    toast(`Asking who stands on ${name}…`);
     const isOnIt = await onFloor(height, this.tickShown());
     if (this.draft !== draft) return;
-    const riders = all.filter(({ body }) => isOnIt?.(body));
+    const topsAt = (place: Point): number[] =>
+      others.filter((it) => covers(it.rect, place, 0)).map((it) => it.height);
+    const riders = all.filter(({ body, place }) => isOnIt?.(body, topsAt(place)));
     return { riders, doubtful: isOnIt ? 0 : all.length };
   }
 
@@ -213,6 +221,7 @@ async function numberNow({ picked, height, underside }: Block, rect: Rect): Prom
 
 /** A block that comes back eases out by the side whoever is in its place, which would put the band in the pit. */
 async function putBackOnTop({ picked, height }: Block, fallen: Bystander[], doubtful: number): Promise<void> {
+  let areAllBack = true;
   for (const { body, place } of fallen) {
     const found = await ask<Player[]>(`players?body=${body}`).catch(() => undefined);
     const move = ({ player }: Player) =>
@@ -222,9 +231,11 @@ async function putBackOnTop({ picked, height }: Block, fallen: Bystander[], doub
         { to: [...wellInside(picked.was, place), height] },
         "The block is back, with those who fell from it.",
       );
-    if (!found || (found[0] && !(await move(found[0]))))
-      return toast("The block is back, but not all who fell from it. Find them, and use Move.");
+    if (!found || (found[0] && !(await move(found[0])))) areAllBack = false;
+    // A cluster that does not answer would keep the page waiting for each of the rest.
+    if (!found) break;
   }
+  if (!areAllBack) toast("The block is back, but not all who fell from it. Find them, and use Move.");
   if (doubtful)
     toast("The block is back. It was not known who stood on it, so any who fell are still below.");
 }

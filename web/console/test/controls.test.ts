@@ -99,6 +99,38 @@ test.each([
   expect([api.call.mock.calls.length, api.act.mock.calls.map((it) => it[2].to)]).toEqual([2, moves]);
 });
 
+test("one who is on a riser does not stand on the stage", async () => {
+  const { venue } = openConsole().board;
+  Object.assign(venue, { blocks: [STAGE, [4, 4, 6, 6]], heights: [2, 2.4], undersides: [0, 0] });
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [[1, 2.4, false]] });
+  await point(9, 9);
+  await press("draft-remove");
+  await press("undo");
+  expect([api.call.mock.calls.length, api.act.mock.calls.length]).toEqual([2, 0]);
+});
+
+test("a move that is refused does not keep Undo from putting the others back", async () => {
+  openConsole().board.venue.blocks[1] = [0, 0, 10, 30];
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [1, 2].map((body) => [body, 2, false]) });
+  api.act.mockResolvedValueOnce(false);
+  await point(8, 8);
+  await press("draft-remove");
+  await press("undo");
+  expect(api.act).toHaveBeenCalledTimes(2);
+  expect(element("toast").textContent).toContain("not all");
+});
+
+test("Remove says what it waits for, and waits only three seconds for archives that are silent", async () => {
+  openConsole();
+  api.fetchElevations.mockReturnValue(new Promise(() => {}));
+  await point(8, 8);
+  void press("draft-remove");
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(element("toast").textContent).toContain("who stands on");
+  await vi.advanceTimersByTimeAsync(2010);
+  expect(element("question-words").textContent).toContain("At most 1 person");
+});
+
 test.each([true, false])(
   "Undo finds a moved block under a new number, and gives up one that is gone (%s)",
   async (isGone) => {

@@ -136,8 +136,17 @@ impl ControlState {
                     return Err(CallError::NotAdmitted);
                 }
                 let is_within = |zone: &Zone| {
-                    bounds(to, &venue)
-                        .is_some_and(|it| zone.rect.contains(it.rect.min) && zone.rect.contains(it.rect.max))
+                    bounds(to, &venue).is_some_and(|it| {
+                        zone.rect.contains(it.rect.min)
+                            && zone.rect.contains(it.rect.max)
+                            && match *to {
+                                Area::Floor(_, z) => zone.heights.hold(z),
+                                _ => {
+                                    zone.heights.bottom < it.heights.top
+                                        && it.heights.bottom < zone.heights.top
+                                }
+                            }
+                    })
                 };
                 let otherwise = || match venue.zones.values().any(|zone| bars(zone) && is_within(zone)) {
                     true => CallError::NotAdmitted,

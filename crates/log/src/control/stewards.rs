@@ -98,6 +98,21 @@ fn a_look_up_is_answered_only_once_it_is_on_record() {
 }
 
 #[test]
+fn a_move_to_where_there_is_no_floor_does_not_blame_a_zone_on_another() {
+    let mut venue = Venue::hall(Place::from_metres(100.0, 100.0), Vec::new());
+    let (mut stage, metre) =
+        (Zone::stage(Bounds::from_metres([0.0, 0.0, 20.0, 20.0])), Place::from_metres(1.0, 0.0).x);
+    stage.heights.top = 3 * metre;
+    venue.zones.insert("stage".into(), stage);
+    let mut state = with_a_steward(venue);
+    let refusals = [(1, 0), (2, 8 * metre)].map(|(id, z)| {
+        let to = Area::Floor(Bounds::from_metres([9.0, 9.0, 10.0, 10.0]), z);
+        commit(&mut state, &call(id, Request::Act(Action::Move { player: PlayerId(1), to }))).unwrap_err()
+    });
+    assert_eq!(refusals, [CallError::NotAdmitted, CallError::NoGround]);
+}
+
+#[test]
 fn a_move_into_a_zone_that_does_not_admit_the_player_says_so() {
     let mut venue = Venue::hall(Place::from_metres(100.0, 100.0), Vec::new());
     venue.zones.insert("stage".into(), Zone::stage(Bounds::from_metres([0.0, 0.0, 20.0, 20.0])));

@@ -113,6 +113,14 @@ groups:
           summary: "The object store has lost a file of history, and a replay would stop there"
           runbook: docs/worlds.md#the-store-has-one-live-cluster
 
+      - alert: QuaysideBroadcastFails
+        expr: quayside_broadcast_trouble == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The broadcast gets nothing from {{ $labels.part }}"
+          runbook: docs/operating.md#the-broadcast-gets-nothing
+
       - alert: QuaysideHistoryCopyBehind
         expr: quayside_copy_lacks > 0
         for: 1m

@@ -192,7 +192,7 @@ fn register_machine(registry: &mut Registry, machine: &Machine) {
 /// A gauge's name, help and value.
 type Reading = (&'static str, &'static str, i64);
 
-fn own_gauges(status: &Status) -> [Reading; 19] {
+fn own_gauges(status: &Status) -> [Reading; 20] {
     let tick = status.tick.unwrap_or_default().0 as i64;
     [
         ("healthy", "1 if its loop turns", status.healthy.into()),
@@ -206,6 +206,11 @@ fn own_gauges(status: &Status) -> [Reading; 19] {
             "store_hole",
             "1 if this archive has found older history to be missing",
             status.store_hole.is_some().into(),
+        ),
+        (
+            "broadcast_trouble",
+            "1 if this archive cannot add to the broadcast",
+            status.broadcast_trouble.is_some().into(),
         ),
         ("copy_lacks", "Files that this archive's own copy of the history lacks", status.copy_lacks as i64),
         ("unproven", "1 if this replica has yet to show that its disk lacks nothing", status.unproven.into()),

@@ -38,3 +38,17 @@ If every connection that opened has only refused the ticket, there can be no bod
 **Cost.** Such a service gets three to seven more requests for each ticket.
 
 **Tests.** `a_service_that_gives_the_same_ticket_back_is_asked_again_until_that_expires`, and its like in TypeScript.
+
+## The wrong clock
+
+**How it showed.** A cluster started with wall clocks 150 s out, which were then set right. If they had been behind, performers were cut off at each expiry. If ahead, clients renewed every second.
+
+**Cause.** Gates end tickets by the date, and clients planned by the venue's clock, which keeps its first error.
+
+**Fix.** A client also reckons by its own clock, and heeds the sooner end that is still to come. Its own clock alone would not do, as players' are often wrong.
+
+**Cost.** A player whose clock is ahead renews sooner than is needed.
+
+**Tests.** `one_wrong_clock_neither_puts_a_renewal_off_nor_calls_for_one_at_once`, and `a ticket is renewed in time, and not at once, …` in TypeScript.
+
+**Left.** Both clocks may be wrong. To mend that too a gate would have to tell its date, which changes the players' protocol. That was not tried.

@@ -33,6 +33,15 @@ const REPLACED_WITHIN_MS = 300_000;
 const REPLACED_TO_LEAVE_WITHIN_MS = 10_000;
 
 /**
+ * Gates go by the date, and either the venue's clock or the player's may be far from that. So the sooner end counts, but
+ * for one that is past: a ticket that has really expired is refused.
+ */
+function timeLeft(ticket: string, venueMs: number): number {
+  const byEachClock = [venueMs, Date.now()].map((it) => expiryOf(ticket) - it).filter((it) => it >= REST_MS);
+  return byEachClock.length > 0 ? Math.min(...byEachClock) : 0;
+}
+
+/**
  * When to ask the login service again: before the ticket expires, when it is refused, and when a gate cannot be
  * reached, since addresses or certificates may have changed. Times are readings of `performance.now()`.
  */
@@ -57,7 +66,7 @@ export class Renewal {
   /** Whether it is time to ask, which is then taken to be done. It stays due until there is a reply. */
   ask(now: number, ticket: string, venueMs: number | undefined): boolean {
     if (venueMs !== undefined && (this.#mustPlanAgain || ticket !== this.#planned.ticket)) {
-      const left = expiryOf(ticket) - venueMs;
+      const left = timeLeft(ticket, venueMs);
       const ahead = (Math.min(RENEW_AHEAD_MS, left / 2) * (1 + Math.random())) / 2;
       const isSpent = ticket === this.#planned.ticket && left < REST_MS;
       this.#planned = { ticket, due: isSpent ? Infinity : now + Math.max(REST_MS, left - ahead) };

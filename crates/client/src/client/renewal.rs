@@ -27,6 +27,12 @@ pub struct Admission {
     pub ticket: String,
 }
 
+/// How long a ticket has left, given that by the venue's clock and by the player's. Gates go by the date, and either clock
+/// may be far from that. So the sooner end counts, but for one that is past: a ticket that has really expired is refused.
+pub fn time_left(by_each_clock: [Duration; 2]) -> Duration {
+    by_each_clock.into_iter().filter(|left| *left >= REST).min().unwrap_or_default()
+}
+
 #[derive(Debug)]
 pub struct Renewal {
     due: Duration,
@@ -170,6 +176,12 @@ mod tests {
             renewal.ask(now, || Some(expires.saturating_sub(now))) && !renewal.on_reply(false)
         });
         assert_eq!(Vec::from_iter(asked), [240, 286, 297, 300]);
+    }
+
+    #[test]
+    fn one_wrong_clock_neither_puts_a_renewal_off_nor_calls_for_one_at_once() {
+        let left = |by_each: [u64; 2]| time_left(by_each.map(Duration::from_secs)).as_secs();
+        assert_eq!([[180, 30], [0, 30], [30, 180], [30, 0], [0, 0]].map(left), [30, 30, 30, 30, 0]);
     }
 
     #[test]

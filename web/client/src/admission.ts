@@ -33,6 +33,15 @@ const REPLACED_WITHIN_MS = 300_000;
 const REPLACED_TO_LEAVE_WITHIN_MS = 10_000;
 
 /**
+ * Gates go by the date, and either the venue's clock or the player's may be far from that. So the sooner end counts, but
+ * for one that is past: a ticket that has really expired is refused.
+ */
+function timeLeft(ticket: string, venueMs: number): number {
+  const byEachClock = [venueMs, Date.now()].map((it) => expiryOf(ticket) - it).filter((it) => it >= REST_MS);
+  return byEachClock.length > 0 ? Math.min(...byEachClock) : 0;
+}
+
+/**
  * When to ask the login service again: before the ticket expires, when it is refused, and when a gate cannot be
  * reached, since addresses or certificates may have changed. Times are readings of `performance.now()`.
  */
@@ -47,6 +56,8 @@ export class Renewal {
   #isAccepted = false;
   /** The ticket whose expiry has been planned for, and when it is to be renewed. */
   #planned = { ticket: "", due: Infinity };
+  /** A reply may give the same ticket back, as a cache does. It is renewed again for as long as it lasts. */
+  #mustPlanAgain = false;
 
   get #rest(): number {
     return Math.min(LONGEST_REST_MS, REST_MS * 2 ** this.#tries) * (1 + Math.random());
@@ -54,10 +65,12 @@ export class Renewal {
 
   /** Whether it is time to ask, which is then taken to be done. It stays due until there is a reply. */
   ask(now: number, ticket: string, venueMs: number | undefined): boolean {
-    if (venueMs !== undefined && ticket !== this.#planned.ticket) {
-      const left = expiryOf(ticket) - venueMs;
+    if (venueMs !== undefined && (this.#mustPlanAgain || ticket !== this.#planned.ticket)) {
+      const left = timeLeft(ticket, venueMs);
       const ahead = (Math.min(RENEW_AHEAD_MS, left / 2) * (1 + Math.random())) / 2;
-      this.#planned = { ticket, due: now + Math.max(REST_MS, left - ahead) };
+      const isSpent = ticket === this.#planned.ticket && left < REST_MS;
+      this.#planned = { ticket, due: isSpent ? Infinity : now + Math.max(REST_MS, left - ahead) };
+      this.#mustPlanAgain = false;
     }
     if (now < Math.min(this.#due, this.#planned.due)) return false;
     if (now >= this.#planned.due) this.#planned.due = Infinity;
@@ -71,6 +84,7 @@ export class Renewal {
     const wasRefused = this.#refusedAt !== undefined;
     if (!this.#hasMissedAGate) this.#tries = 0;
     [this.#due, this.#refusedAt, this.#hasMissedAGate] = [Infinity, undefined, false];
+    this.#mustPlanAgain = true;
     return wasRefused;
   }
 

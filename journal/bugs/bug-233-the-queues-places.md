@@ -29,6 +29,10 @@ It believes times back to 10 s before the venue stood still, for two minutes aft
 **Tests.** `those_who_come_in_an_outage_get_in_in_the_order_in_which_they_came`, in the simulator, which failed without the gate's part, and `those_who_come_in_an_outage_keep_their_order`.
 `a_gates_word_of_when_a_player_came_moves_nobody_forward_in_a_venue_that_has_been_running` holds the limit.
 
+**With several threads.** An independent test of that fix found 2 to 21% of 100 or 300 players overtaken, in seven runs of seven, and none with one thread to a gate. A client that comes back to a gate may get another thread.
+Its place was told to all threads, so the first forgot a hello that it had not reported; and the leader kept only the last request of each gate. Now a place ends only a hello of the last half second, and the leader merges requests:
+`two_threads_of_a_gate_do_not_undo_each_others_word`. So a player whose place takes longer than that costs one more request.
+
 **Cost.** A gate thread keeps up to 16,384 more tickets. One who gave up in the outage gets a place, and is passed over 15 s after it.
 
 **Still open.** Nothing can be logged without a majority, so a gate that restarts in the outage takes its times with it. `so_they_do_though_the_gates_restart_in_that_outage` is expected to fail. The signed time above might close it, and has not been tried.

@@ -61,6 +61,13 @@ impl FirstHellos {
         }
     }
 
+    /// They have a place. It may be for a later hello, which another thread has heard, so an old one has still to be told.
+    pub fn note_a_place(&mut self, now: Time, session: SessionKey) {
+        if self.came(session.player).is_some_and(|came| now <= came + GONE_AFTER) {
+            self.forget(session);
+        }
+    }
+
     pub fn next_telling(&self) -> Time {
         if self.by_player.is_empty() { Time::NEVER } else { self.next_telling }
     }

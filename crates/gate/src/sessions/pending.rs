@@ -424,7 +424,7 @@ impl PendingSessions {
         standing: Standing,
         connections: &mut Connections,
     ) {
-        self.first_hellos.forget(session);
+        self.first_hellos.note_a_place(now, session);
         self.rouse(session);
         let joining = self.joining.get_mut(&session).filter(|it| connections.is_waiting(it.caller));
         let Some(Joining { waiter: Some(waiter), caller, asked, is_awaited, .. }) = joining else { return };

@@ -96,6 +96,20 @@ pub struct JoinQueue {
     next_expiry: Time,
 }
 
+impl Unchecked {
+    /// Each of a gate's threads speaks for itself. The earliest hello counts, and word that the player has gone from one
+    /// thread does not replace the request of another.
+    fn after(mut self, held: &Unchecked) -> Unchecked {
+        let Some(wait) = self.request.wait else { return self };
+        if wait.has_gone && held.request.wait.is_none_or(|it| !it.has_gone) {
+            (self.request, self.crowded) = (held.request.clone(), held.crowded);
+        }
+        let came = held.request.wait.map_or(wait.came, |it| it.came.min(wait.came));
+        self.request.wait.iter_mut().for_each(|it| it.came = came);
+        self
+    }
+}
+
 impl Joiner {
     fn hear(&mut self, Unchecked { gate, request, crowded }: &Unchecked) {
         self.came = request.wait.map_or(self.came, |it| it.came.min(self.came));
@@ -144,6 +158,10 @@ impl JoinQueue {
         }
         let share = MOST_UNCHECKED_OF_A_GATE.min(MOST_UNCHECKED / self.requests.len().max(1));
         let requests = self.requests.entry(gate).or_default();
+        let unchecked = match requests.get(&session) {
+            Some(held) => unchecked.after(held),
+            None => unchecked,
+        };
         if has_room_for(session, requests, share)
             && has_room_for(session, &self.joiners, MOST_WAITING)
             && requests.insert(session, unchecked).is_none()
@@ -394,6 +412,29 @@ mod tests {
         }
         let first = queue.joiners.values().min_by_key(|it| (it.came, it.session.player)).unwrap();
         assert!(first.session.player == PlayerId(2), "the later came first");
+    }
+
+    #[test]
+    fn two_threads_of_a_gate_do_not_undo_each_others_word() {
+        let (now, session) = (Time(1 << 50), SessionKey { player: PlayerId(1), id: SessionId(1) });
+        let first = now - Duration::from_secs(5);
+        for words in [[(first, true), (now, false)], [(now, false), (first, true)]] {
+            let mut queue = JoinQueue::default();
+            for (came, has_gone) in words {
+                let ticket = issuer().issue(&Ticket::new(session.player, Area::Anywhere, Time::NEVER)).into();
+                let wait = Some(quayside_cluster::protocol::message::WaitRequest {
+                    came,
+                    priority: 0,
+                    is_ready: false,
+                    has_gone,
+                });
+                let request = JoinRequest { session, ticket, asked: now, beside: None, wait };
+                queue.push(now, Address::Gate(GateId(0)), request, false);
+            }
+            queue.check(now, &issuer().checker());
+            let joiner = &queue.joiners[&session];
+            assert_eq!((joiner.came, joiner.gates.len()), (first, 1));
+        }
     }
 
     #[test]

@@ -102,3 +102,5 @@ The claim that names the borrower is the one commit point.
 **Tests.** `nor_does_one_in_that_place_that_lacks_the_archives_folders`, which was expected to fail, and on real processes `a_copy_in_the_place_of_disks_that_have_stored_nothing_does_not_take_the_store_beside_them`.
 
 **Cost.** Up to three small files in such a store. A new world's store has none until its first upload, and no history either.
+
+An independent test found that moving the note into the store had taken this guard from worlds that last ran on e5ef20a8, whose note is in the archive's folder. Either note now counts: `nor_one_whose_archive_has_the_note_of_where_the_store_is`.

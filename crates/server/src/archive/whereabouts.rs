@@ -27,7 +27,12 @@ impl Whereabouts {
 
     /// Whether the store is the very folder that any archive has had. One that has never been on duty may have no note.
     pub fn store_has_stayed(config: &Config) -> bool {
-        config.layout.archives().any(|it| Whereabouts::of(config, it).is_as_noted())
+        config.layout.archives().any(|archive| {
+            let in_the_store = Whereabouts::of(config, archive);
+            // Some folders of format 6 have it there instead.
+            let note = Home(config.beside("")).disk(archive).join("store-location");
+            in_the_store.is_as_noted() || Whereabouts { note, ..in_the_store }.is_as_noted()
+        })
     }
 
     /// For a generation that has yet to store anything. Its folder, `made`, will be renamed to `destination`.

@@ -32,6 +32,7 @@ It believes times back to 10 s before the venue stood still, for two minutes aft
 **With several threads.** An independent test of that fix found 2 to 21% of 100 or 300 players overtaken, in seven runs of seven, and none with one thread to a gate. A client that comes back to a gate may get another thread.
 Its place was told to all threads, so the first forgot a hello that it had not reported; and the leader kept only the last request of each gate. Now a place ends only a hello of the last half second, and the leader merges requests:
 `two_threads_of_a_gate_do_not_undo_each_others_word`. So a player whose place takes longer than that costs one more request.
+That was not enough: 9 of 100 were still overtaken. The leader's "noted" went to all threads too, so it now names the hello's time. Then none was, in three runs. The gate's part has no test but that script.
 
 **Cost.** A gate thread keeps up to 16,384 more tickets. One who gave up in the outage gets a place, and is passed over 15 s after it.
 

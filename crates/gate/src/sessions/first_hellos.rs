@@ -63,7 +63,12 @@ impl FirstHellos {
 
     /// They have a place. It may be for a later hello, which another thread has heard, so an old one has still to be told.
     pub fn note_a_place(&mut self, now: Time, session: SessionKey) {
-        if self.came(session.player).is_some_and(|came| now <= came + GONE_AFTER) {
+        self.forget_unless_before(session, now - GONE_AFTER);
+    }
+
+    /// The control group has heard of a hello at `known`. Every thread is told so, whichever of them had it.
+    pub fn forget_unless_before(&mut self, session: SessionKey, known: Time) {
+        if self.came(session.player) >= Some(known) {
             self.forget(session);
         }
     }

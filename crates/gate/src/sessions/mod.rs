@@ -286,7 +286,9 @@ impl Sessions {
         for (session, standing) in session_reply.standings {
             self.pending.tell_standing(context.now, session, standing, connections);
         }
-        session_reply.noted.into_iter().for_each(|session| self.pending.first_hellos.forget(session));
+        for (session, came) in session_reply.noted {
+            self.pending.first_hellos.forget_unless_before(session, came);
+        }
         for (body, session) in session_reply.surplus {
             if let Some(SeatAttempt { outlet, seat, .. }) = connections.players.seat_of(session, body) {
                 connections.displace(outlet, seat);

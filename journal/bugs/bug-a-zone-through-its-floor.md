@@ -13,3 +13,5 @@
 **Test.** `a_zone_that_reaches_down_through_its_floor_holds_below_only_if_a_problem_says_so`, which failed without the fix.
 
 **Cost.** Such a scene gives another zone when it is imported again.
+
+A second independent test found that a zone which ended less than a step above the deck still closed the ground floor in silence. Any height above it now counts, and the same test has that case.

@@ -130,14 +130,19 @@ fn what_may_have_been_meant_as_a_rule_and_is_none_is_named() {
 
 #[test]
 fn a_zone_that_reaches_down_through_its_floor_holds_below_only_if_a_problem_says_so() {
-    for (half_height, holds_below, is_told) in [(1.0, false, false), (2.5, true, true), (3.6, true, false)] {
+    for (middle, half_height, holds_below, is_told) in [
+        (3.35, 0.45, false, false),
+        (3.6, 1.0, false, false),
+        (3.6, 2.5, true, true),
+        (3.6, 3.6, true, false),
+    ] {
         let mut model = staged();
         model.solid("balcony", &Shape::cuboid([10.0, 15.0, 30.0, 25.0], 3.3, 3.6));
         let ramp = [[1.0, 15.0, 0.0], [10.0, 15.0, 3.6], [10.0, 18.0, 3.6], [1.0, 18.0, 0.0]];
         model.solid("ramp", &Shape::prism(&ramp, -1.0));
         model.node(json!({
             "name": "zone_vip",
-            "translation": [20.0, 3.6, -20.0],
+            "translation": [20.0, middle, -20.0],
             "scale": [5.0, half_height, 3.0],
             "extras": { "admits": "performer" },
         }));

@@ -36,3 +36,5 @@ Most are now enough if none that answers has a record, since every voter has one
 
 `upgrade` and `restore` had the same gap. Their cluster is stopped, and machines with new disks would deny a change that went through. So they refuse, and say how to settle it.
 Test: `no_command_goes_by_a_file_that_a_killed_change_has_outdated`.
+
+A second independent test found that `change` still ignored a lower `inner` port for a moved part, as the greater address wins between two moves. That edit is now refused, in `an_edit_to_a_repaired_replica_takes_effect`.

@@ -263,6 +263,12 @@ fn an_edit_to_a_repaired_replica_takes_effect() {
     machines.insist("change");
     assert_eq!(machines.config().parts[&part].monitor, monitor);
     assert!(std::net::TcpStream::connect(monitor.unwrap()).is_ok(), "it listens where it did");
+
+    let lower = format!("{}:10001", machines.hosts[3]);
+    machines.edit(|config| config.parts.get_mut(&part).unwrap().inner.clone_from(&lower));
+    let said =
+        String::from_utf8(quayside(machines.top.path(), "change --config show/cluster.toml").stderr).unwrap();
+    assert!(said.contains("only `repair` can move it again"), "{said}");
 }
 
 #[test]

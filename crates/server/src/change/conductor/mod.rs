@@ -216,12 +216,33 @@ impl Written {
         let mut new = self.new.clone();
         for mut made in [self.now.moves(), moves.clone()] {
             made.0.retain(|part, _| present.is_none_or(|it| it.contains(part)));
+            check_keeps_their_ports(&self.new, &made)?;
             new.follow(&made);
         }
         new.lay_out_anew(wish.shards, wish.replicas)?;
         let text = if new == self.new { self.text } else { toml::to_string(&new)? };
         Ok((new, text, moves))
     }
+}
+
+/// An edit to a moved part's port would be taken for a rival move, and may lose to the one that has been made.
+fn check_keeps_their_ports(new: &Config, made: &Moves) -> anyhow::Result<()> {
+    for (part, post) in &made.0 {
+        let is_undone = new.parts.get(part).is_some_and(|wanted| {
+            (wanted.host(), &wanted.replaces) == (post.host(), &post.replaces)
+                && wanted.machine == post.machine
+                && wanted.inner != post.inner
+                && post.supersedes(wanted)
+        });
+        ensure!(
+            !is_undone,
+            misuse!(
+                "{part} has been moved, and only `repair` can move it again; put its `inner` back to {}",
+                post.inner
+            )
+        );
+    }
+    Ok(())
 }
 
 /// One that was told nothing would keep a file and keys with which it could repair nothing.

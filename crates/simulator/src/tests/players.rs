@@ -23,17 +23,33 @@ fn a_second_tab_takes_over_with_no_wrong_answer_and_a_vanished_players_body_stop
     }
 }
 
-/// Shards accept inputs for 4 s beyond their last seal, and the new schedule puts those ticks in the future.
-#[test]
-fn an_input_from_an_outage_does_not_undo_a_newer_one() {
+fn with_an_outage(seed: u64) -> Script {
     let four = Duration::from_secs(4);
-    let shows = shows(4, |seed| Script {
+    Script {
         profile: FaultProfile::Storm,
         length: Duration::from_secs(14),
         faults: vec![Fault::plain(four, Harm::Kill, Victim::Timekeepers, four)],
         ..Script::with_profile(FaultProfile::Calm, seed)
+    }
+}
+
+/// Only those that are accepted before the shards can know of it are put in the future by the new schedule.
+#[test]
+fn few_inputs_from_an_outage_come_after_a_newer_one() {
+    assert!(shows(4, with_an_outage).iter().all(|show| show.overtaken < 20));
+}
+
+/// Players whose lines have just grown shorter stamp ahead, and the new schedule puts those ticks in the future.
+#[test]
+fn an_input_from_an_outage_does_not_undo_a_newer_one() {
+    let ms = Duration::from_millis;
+    let shows = shows(24, |seed| {
+        let mut script = with_an_outage(seed);
+        (script.habits.eager, script.habits.lag) = (true, (ms(1000)..ms(3500), ms(800), 0.0));
+        script
     });
-    assert!(shows.iter().all(|show| show.overtaken > 100), "the danger did not arise");
+    let overtaken: u64 = shows.iter().map(|show| show.overtaken).sum();
+    assert!(overtaken > 400, "the danger arose only {overtaken} times");
 }
 
 /// The oracle looks for each input in every frame. Those who come back know the time, and act before their first tick is final.

@@ -100,3 +100,6 @@ Three tests still failed on a computer that many builds shared, at loads of 300 
 | `broadcast::` | Not found. It passed at that load. The wait that failed is `Show`'s own, for 120 players to be let in and have ten inputs accepted | Nothing |
 
 The six intents that ended early were never traced, and were not seen again.
+
+Seven more failed beside builds, at loads of over 100 on 32 cores: four of `membership::`, one each of `changes::` and `worlds::`, and one of the console. The first six waited in vain for everyone to play, and the last was told that the venue was too busy.
+In the two whose logs were read, the show had only just opened. Gates' loads were up to 186%, and leaders changed every few seconds, so the doors were rightly shut. These tests need idle cores, and none was changed.

@@ -50,3 +50,21 @@ Knots that gather and scatter are handed off more: 2,118 a second in `knots`, wh
 
 **Tests.** `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd`, `islands_are_whole_as_soon_as_a_fault_is_over`, `a_throng_stays_in_its_lot_and_whoever_lands_in_it_is_given_to_that_lot`
 and `a_throng_that_is_too_much_for_its_node_is_shared_out`. `so_it_is_in_a_thick_crowd_that_no_node_could_step` is expected to fail.
+
+## On quiet cores
+
+`quayside rehearse scenarios/chaos.toml --nodes 8`, three times each in turn, on an idle virtual machine of 32 AMD EPYC cores:
+
+| | e5ef20a8 | 6402eee0 |
+|---|---|---|
+| Verdict | Fails, for this guard alone | Passes, with 39 guards of 39 |
+| With all of their island, nothing excused | 62.5, 51.7, 62.3% | 99.90, 99.92, 99.96% |
+| Bodies handed off a second | 1,137, 1,777, 1,745 | 636, 364, 478 |
+| Server cores | 3.50, 3.58, 3.53 | 3.67, 3.31, 3.23 |
+| Mean age of provisional state, ms | 23.9, 24.2, 24.1 | 29.3, 26.8, 26.4 |
+| Mean age of final state, ms | 326.2, 326.2, 326.4 | 331.5, 328.9, 328.2 |
+| Finality at p99, ms | 315.6, 315.7, 315.7 | 316.1, 315.4, 315.0 |
+
+So state reaches players about 2.5 ms later. The second build has other fixes too, and its first run had a noisier host.
+
+An earlier run of e5ef20a8 was void, with 35 late ticks unexcused and ten guards missed, on a computer that we took for quiet. Its own report says that the host took 14% of the time, and 52% in the worst second.

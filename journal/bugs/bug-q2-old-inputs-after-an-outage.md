@@ -58,7 +58,7 @@ The last was once turned down, as it refuses timely inputs of those who change g
 
 Three tests of lapses needed accepted inputs that lie ahead after a restart, and got them by this bug. They now stamp the same ticks ahead as the outage begins.
 `a_shard_answers_no_input_until_it_reaches_a_disk_of_the_control_group` counted inputs that were accepted 4 s into an outage. It now counts the answers that were withheld.
-`an_input_from_an_outage_does_not_undo_a_newer_one` needed over 100 overtaken inputs in each of four shows, and the fix leaves 0 to 4. It now gets over 400 in all from 24 shows whose players stamp ahead, and the old shows must have few.
+`an_input_from_an_outage_does_not_undo_a_newer_one` needed over 100 overtaken inputs in each of four shows, and the fix leaves 0 to 4. It now gets over 400 in all from 80 shows whose players stamp ahead (24 gave 219), and the old shows must have few.
 
 **Cost.** Five bytes for each input between a gate and a shard. While the control group is overdue, answers wait, for up to about 1.6 s, when the gate submits the input as late.
 When it catches up, the inputs that waited have the 30 ms for which a seal waits, so a busy shard may refuse some as late. That was not measured.

@@ -43,7 +43,7 @@ fn few_inputs_from_an_outage_come_after_a_newer_one() {
 #[test]
 fn an_input_from_an_outage_does_not_undo_a_newer_one() {
     let ms = Duration::from_millis;
-    let shows = shows(24, |seed| {
+    let shows = shows(80, |seed| {
         let mut script = with_an_outage(seed);
         (script.habits.eager, script.habits.lag) = (true, (ms(1000)..ms(3500), ms(800), 0.0));
         script

@@ -200,7 +200,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Rehearsals](runs/rehearsals.md): every report, the bad ones too.
 - [Old worlds and old programs](runs/old-worlds-and-programs.md): what earlier releases stored and documented, tried on this one.
 - [A long night](runs/a-long-night.md): two hours, with 60 faults.
-- [A record of clients against the promises](runs/a-record-against-the-promises.md).
+- [A record of clients against the promises](runs/a-record-against-the-promises.md), and [what the fixes after it cost](runs/what-the-fixes-since-e5ef20a8-cost.md).
 - [From a clean clone](runs/from-a-clean-clone.md): the tutorial, another game, and files as people save them.
 - [Runs of the audit](runs/audit.md), and [of the simulator](runs/simulator.md).
 - [Small measurements](runs/small-measurements.md): the page, the fuzzers, the step and the tests.

@@ -44,7 +44,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A gate whose threads lose half their time; thousands who join a full house | | **None.** Both take a full house: `cargo bench -p quayside-gate --bench whole_crowd` has the second |
 | A gate that misses a tick | `gate` | `one_tick_that_a_gate_never_gets_spoils_no_frame` |
 | A thin line is late at times | `gate` | `on_a_line_of_110_kbit_provisional_state_is_as_fresh_as_its_guard_asks` |
-| Overlap along cuts | | **None.** It was seen once |
+| Overlap along cuts | | **None.** Some runs of `club.toml` show it |
 | Islands are split after several faults | `placement` | `so_they_are_at_once_in_a_crowd_that_is_cut` |
 | A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `so_it_is_in_a_thick_crowd_that_no_node_could_step` |
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |

@@ -154,14 +154,6 @@ impl History {
         Ok(Stretch::first(first?, last, stored))
     }
 
-    /// A checkpoint is uploaded with a segment that reaches it, idle or not. So one may be of an upload that is not finished,
-    /// but two show that the store lacks segments.
-    pub fn checkpoints_past_the_end(&self) -> Result<Vec<Tick>, HistoryError> {
-        // In this order, as the store may grow meanwhile.
-        let (checkpoints, end) = (self.checkpoints()?, self.last_stretch()?.last);
-        Ok(checkpoints.into_iter().map(|(tick, _)| tick).filter(|&tick| tick > end).collect())
-    }
-
     /// That of the generation with this header, whose opening is lost. It can be followed from any of its checkpoints.
     pub fn stretch_without_opening(&self, header: Header, last: Tick) -> Result<Stretch, HistoryError> {
         Ok(Stretch::first(header, last, self.segments()?.into_iter().map(|(tick, _)| tick).collect()))

@@ -9,7 +9,7 @@ use object_store::PutMode;
 use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Link, SEGMENT_TICKS};
 use quayside_world::Tick;
 
-use super::{Header, History, HistoryError, Kind, Unpacked, unless_lost};
+use super::{Header, History, HistoryError, Kind, Stretch, Unpacked, unless_lost};
 
 const FOLDER: &str = "doubles";
 const BETWEEN_CHECKPOINTS: u64 = HISTORY_CHECKPOINT_EVERY / SEGMENT_TICKS;
@@ -51,20 +51,24 @@ struct Double {
     /// What its segment is named for.
     tick: Tick,
     header: Header,
+    /// What the file before it is named for.
+    follows: Tick,
     previous: Link,
+    link: Link,
     bytes: Vec<u8>,
 }
 
 impl History {
     /// From now on a segment that is lost or damaged is read from its double, if that fits into the chain. Nothing is written.
     pub fn with_doubles(mut self) -> Result<History, HistoryError> {
-        let mut doubles = Vec::new();
-        for name in self.names_of_doubles()? {
-            doubles.extend(self.double(&name).inspect_err(|_| self.note_withheld(&name)).unwrap_or_default());
-        }
-        doubles.sort_by_key(|double| double.tick);
-        for double in doubles {
-            if self.link_named_by(double.tick)?.is_none() && self.has_a_place_for(&double)? {
+        let mut foreign = Vec::new();
+        for double in self.sound_doubles()? {
+            if self.link_named_by(double.tick)?.is_some() {
+                continue;
+            }
+            if foreign.contains(&double.previous) || !self.has_a_place_for(&double)? {
+                foreign.push(double.link);
+            } else {
                 tracing::warn!(
                     "{} is lost or damaged, and is read from its double",
                     Kind::Segment.name(double.tick)
@@ -82,17 +86,22 @@ impl History {
         })
     }
 
-    /// Fails if a double shows that history had gone further than the store's segments do.
-    pub fn check_reaches_its_doubles(&self) -> Result<(), HistoryError> {
-        // In this order, as the store may grow meanwhile.
-        let doubles: Vec<_> =
-            self.names_of_doubles()?.iter().map(|name| self.double(name)).collect::<Result<_, _>>()?;
-        let live = self.last_stretch()?;
-        let ours = doubles.iter().flatten().filter(|it| it.header.world == live.header.world);
-        match ours.map(|it| it.tick).max().filter(|&tick| tick > live.last) {
-            Some(tick) => Err(HistoryError::Hole(Kind::Segment.name(tick))),
-            None => Ok(()),
+    /// The segments that have a sound double, and whose each is.
+    pub(super) fn doubled(&self) -> Result<Vec<(Tick, Header)>, HistoryError> {
+        Ok(self.sound_doubles()?.into_iter().map(|it| (it.tick, it.header)).collect())
+    }
+
+    /// Oldest first.
+    fn sound_doubles(&self) -> Result<Vec<Double>, HistoryError> {
+        let mut doubles = Vec::new();
+        for name in self.names_of_doubles()? {
+            match self.double(&name) {
+                Err(_) if self.passes_over(&name) => {}
+                read => doubles.extend(read?),
+            }
         }
+        doubles.sort_by_key(|double| double.tick);
+        Ok(doubles)
     }
 
     /// For `prune`. One that is damaged goes too, as it may be as old.
@@ -112,9 +121,12 @@ impl History {
     fn double(&self, name: &str) -> Result<Option<Double>, HistoryError> {
         let read = |bytes: Vec<u8>| {
             let file = Unpacked::of(&bytes).ok()?;
-            let (previous, _, segment) = file.segment().ok()?;
+            let (previous, idle, segment) = file.segment().ok()?;
+            let tick = segment.entries.last()?.tick_events.tick;
             Some(Double {
-                tick: segment.entries.last()?.tick_events.tick,
+                tick,
+                follows: idle.map_or(tick - SEGMENT_TICKS, |it| it.after),
+                link: file.link(),
                 header: file.header,
                 previous,
                 bytes,
@@ -124,6 +136,7 @@ impl History {
     }
 
     /// Whether it goes on from the file before it, and the one after it does not. It may be left from another course.
+    /// If the file before it is lost too, it must be of the latest generation, and no sound segment may go on from another.
     fn has_a_place_for(&self, double: &Double) -> Result<bool, HistoryError> {
         let (segments, openings) = (self.segments()?, self.ticks(Kind::Opening)?);
         let before = |files: &[(Tick, u64)]| files.iter().map(|it| it.0).rfind(|&tick| tick < double.tick);
@@ -135,8 +148,21 @@ impl History {
             (None, _) => Ok(Link::default()),
         };
         let next = segments.iter().find(|it| it.0 > double.tick).map(|it| self.link_named_by(it.0));
-        Ok(unless_lost(previous)? == Some(double.previous)
-            && next.transpose()?.flatten() != Some(double.previous))
+        let (previous, next) = (unless_lost(previous)?, next.transpose()?.flatten());
+        if previous == Some(double.previous) {
+            return Ok(next != Some(double.previous));
+        }
+        let last_before = before(&segments).max(before(&openings)).unwrap_or_default();
+        let follows_a_loss =
+            last_before < double.follows || (last_before == double.follows && previous.is_none());
+        let is_of = |Stretch { header, start, .. }| {
+            header.world == double.header.world
+                && header.generation <= double.header.generation
+                && start.0 < double.tick
+        };
+        Ok(follows_a_loss
+            && next.is_none_or(|it| it == double.link)
+            && unless_lost(self.last_stretch())?.is_none_or(is_of))
     }
 
     /// None if that segment is lost or damaged.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quayside_cluster::protocol::calls::CallRecord;
 use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_log::{Legacy, MOST_JOINS_IN_A_TICK, Residents};
 use quayside_wire::{Schedule, Time};
 use quayside_world::{BodyId, InputNumber, TICKS_PER_SECOND, Tick};
@@ -14,7 +15,9 @@ use super::origin::origin;
 use super::register::Register;
 use super::{Derivation, Ending, Findings, arithmetic};
 use crate::archive::abridged::put_back;
-use crate::archive::{Entry, Header, History, HistoryError, Hole, Kind, Stretch, unless_lost};
+use crate::archive::{
+    Entry, Header, History, HistoryError, Hole, Kind, Shortfall, Stretch, Traces, unless_lost,
+};
 
 /// A body may have had inputs that were never stored. This is three days' worth.
 const SKIPPED_INPUT_NUMBERS: u32 = 1 << 24;
@@ -46,6 +49,7 @@ pub struct Archived {
     gaps: Vec<Hole>,
     /// The calls after `last` that the register has all the same.
     salvaged: Vec<CallRecord>,
+    shortfall: Option<Shortfall>,
 }
 
 /// A sound checkpoint of history that has its register.
@@ -57,8 +61,20 @@ struct Foothold {
 }
 
 impl Archived {
-    /// Finds the latest generation, by its checkpoints if its opening is lost.
+    /// Last segments that are known to be lost are a hole like any other. An upload that may only be unfinished is none, as
+    /// to go on from its checkpoint would leave a history that cannot be replayed.
     pub fn open(history: &History) -> Result<Archived, HistoryError> {
+        let traces = Traces::of(history)?;
+        let mut archived = Archived::latest(history)?;
+        archived.shortfall = traces.beyond(&archived.stretch, history)?;
+        if let Some(loss) = archived.shortfall.as_ref().filter(|it| it.is_a_loss()) {
+            archived.stretch.last = loss.reached;
+        }
+        Ok(archived)
+    }
+
+    /// Finds the latest generation, by its checkpoints if its opening is lost.
+    fn latest(history: &History) -> Result<Archived, HistoryError> {
         let last_of = |kind| history.ticks(kind).map(|all| all.last().map_or(Tick::OPENING, |it| it.0));
         let opened = last_of(Kind::Opening)?;
         let (last, named) = (last_of(Kind::Segment)?.max(opened), history.last_stretch());
@@ -106,6 +122,7 @@ impl Archived {
             passed_over: None,
             gaps: Vec::new(),
             salvaged: Vec::new(),
+            shortfall: None,
         }
     }
 
@@ -145,17 +162,24 @@ impl Archived {
             }
             self.passed_over.get_or_insert(error.to_string());
         }
+        if let Some(shortfall) = self.shortfall.as_ref().filter(|it| it.reached > self.last) {
+            self.flaw = Some(shortfall.to_string());
+            self.salvage(history)?;
+        }
         Ok(())
     }
 
     /// Bodies cannot be stepped past lost inputs. But a ban, say, holds whatever came before it.
     fn salvage(&mut self, history: &History) -> Result<(), HistoryError> {
-        let mut reached = self.last;
+        let later = self.register_beyond_the_end(history)?;
+        let recorded = later.iter().flat_map(|it| &it.calls).filter(|call| call.tick > self.last);
+        let mut recorded = VecDeque::from_iter(recorded.cloned());
+        let (mut reached, stretch) = (self.last, self.stretch.clone());
         for (tick, _) in history.segments()? {
             if tick <= reached {
                 continue;
             }
-            for read in history.follow(&self.stretch, tick - SEGMENT_TICKS) {
+            for read in history.follow(&stretch, tick - SEGMENT_TICKS) {
                 let entries = match read {
                     Ok((segment, _)) => segment.entries,
                     Err(HistoryError::Fork(_)) => return Ok(()),
@@ -163,12 +187,33 @@ impl Archived {
                     Err(error) => return Err(error),
                 };
                 for Entry { tick_events, .. } in entries {
-                    self.salvaged.extend(self.register.residents.salvage(&tick_events));
                     reached = tick_events.tick;
+                    let due = recorded.drain(..recorded.partition_point(|call| call.tick <= reached));
+                    self.salvage_calls(due.filter(|call| call.tick < reached));
+                    self.salvaged.extend(self.register.residents.salvage(&tick_events));
                 }
             }
         }
+        self.salvage_calls(recorded);
+        if let Some(Residents { ticket_keys, known_keys, last_body, is_off_air, .. }) = later {
+            let so_far = std::mem::take(&mut self.register.residents);
+            self.register.residents = Residents { ticket_keys, known_keys, last_body, is_off_air, ..so_far };
+        }
         Ok(())
+    }
+
+    fn salvage_calls(&mut self, calls: impl IntoIterator<Item = CallRecord>) {
+        for call in calls {
+            let tick_events = TickEvents { tick: call.tick, calls: vec![call], ..TickEvents::default() };
+            self.salvaged.extend(self.register.residents.salvage(&tick_events));
+        }
+    }
+
+    /// That of the newest sound checkpoint which no segment reaches. It has the record of calls.
+    fn register_beyond_the_end(&self, history: &History) -> Result<Option<Residents>, HistoryError> {
+        let ticks = self.shortfall.iter().flat_map(|it| &it.checkpoints).filter(|&&tick| tick > self.last);
+        let newest = ticks.rev().find_map(|&tick| history.stored_register(tick).transpose()).transpose()?;
+        Ok(newest.map(|(_, (residents, _))| residents))
     }
 
     /// No checkpoint can be completed from others. The next still has the latest bans, and what has been followed has the oldest.
@@ -261,7 +306,7 @@ impl Archived {
         let own = Findings {
             whole_through: self.last,
             flaw: self.flaw.clone(),
-            last_stored: self.stretch.last,
+            last_stored: self.shortfall.as_ref().map_or(self.stretch.last, |it| it.reached),
             passed_over: self.passed_over.clone(),
             gaps: self.gaps.clone(),
             salvaged: self.salvaged.clone(),
@@ -394,7 +439,6 @@ mod tests {
     use quayside_cluster::protocol::calls::{Action, CallId, OPERATOR, TokenHash};
     use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
     use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head};
-    use quayside_cluster::protocol::tick_events::TickEvents;
     use quayside_log::stored::REGISTER;
     use quayside_world::{Digest, Input, Intent, RULES_VERSION, Venue};
 
@@ -784,6 +828,72 @@ mod tests {
             assert_eq!(Vec::from_iter(findings.salvaged.iter().map(|it| it.tick.0)), kept);
             let stewards = archived.residents().stewards.keys().map(|it| it.parse::<u64>().unwrap());
             assert_eq!(Vec::from_iter(stewards), [&[60, 120, 180, 240, 300][..], &kept].concat());
+        }
+    }
+
+    /// Fifty seconds, in which each segment bans a player who is numbered as its last tick. Then the segments after
+    /// `left` are lost, and so are the checkpoints after `last_checkpoint` and all doubles but those of `doubled`.
+    fn after_losing_the_end(left: u64, last_checkpoint: u64, doubled: &[u64]) -> (Findings, Vec<u64>) {
+        let folder = tempfile::tempdir().unwrap();
+        let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
+        let ban = |it: &mut TickEvents| {
+            let (reason, message, body, name, cue, login, refused) = Default::default();
+            let action = Action::Ban { player: quayside_wire::PlayerId(it.tick.0), reason, message };
+            let (id, tick, by) = (CallId(it.tick.0), it.tick, OPERATOR.into());
+            let call = CallRecord { id, tick, by, action, body, name, cue, login, refused };
+            it.calls.extend(tick.0.is_multiple_of(SEGMENT_TICKS).then_some(call));
+        };
+        (0..5).for_each(|_| play_as(&history, &mut head, true, ban));
+        let (header, mut residents) = (history.last_stretch().unwrap().header, Residents::default());
+        for (tick, _) in history.segments().unwrap() {
+            history.segment(tick).unwrap().entries.iter().for_each(|it| residents.follow(&it.tick_events));
+            if let Ok(state) = history.checkpoint(tick) {
+                let register = REGISTER.write(&(residents.clone(), Schedule { tick, starts: Time(1) }));
+                let file = StoredFile::checkpoint(&header, &state, &register);
+                history.delete(vec![file.name.clone()]).unwrap();
+                history.put((tick.0 <= last_checkpoint).then_some(file).as_slice()).unwrap();
+            }
+            let StoredFile { name, bytes } = history.file(Kind::Segment, tick).unwrap();
+            let double = StoredFile { name: format!("doubles/{}", tick.0 / SEGMENT_TICKS % 11), bytes };
+            history.put(doubled.contains(&tick.0).then_some(double).as_slice()).unwrap();
+            history.delete(Vec::from_iter((tick.0 > left).then_some(name))).unwrap();
+        }
+        let history = history.with_doubles().unwrap();
+        let archived = read(&history);
+        let banned = archived.residents().banned.keys().map(|it| it.0).collect();
+        (archived.findings(&history).unwrap().0, banned)
+    }
+
+    fn segments(first: u64, last: u64) -> Vec<u64> {
+        (first..=last).step_by(SEGMENT_TICKS as usize).collect()
+    }
+
+    #[test]
+    fn a_restore_reaches_the_end_though_more_segments_are_lost_than_have_doubles() {
+        for left in [0, 420] {
+            let (findings, banned) = after_losing_the_end(left, 1200, &segments(900, 1500));
+            assert_eq!(banned, segments(60, 1500));
+            assert_eq!((findings.whole_through, findings.flaw), (Tick(1500), None));
+            assert!(findings.passed_over.is_some());
+        }
+    }
+
+    #[test]
+    fn without_doubles_it_reaches_the_last_checkpoint() {
+        let (findings, banned) = after_losing_the_end(420, 1200, &[]);
+        assert_eq!((findings.whole_through, banned), (Tick(1200), segments(60, 1200)));
+        assert!(findings.passed_over.is_some());
+    }
+
+    #[test]
+    fn what_it_cannot_reach_is_told_and_the_bans_of_every_sound_file_hold() {
+        for (last_checkpoint, doubled, last) in [(1200, &[1440, 1500][..], 1500), (1500, &[], 1500)] {
+            let (findings, banned) = after_losing_the_end(1260, last_checkpoint, doubled);
+            let salvaged = if doubled.is_empty() { segments(1320, last) } else { doubled.to_vec() };
+            assert_eq!(banned, [segments(60, 1260), salvaged.clone()].concat());
+            assert_eq!(Vec::from_iter(findings.salvaged.iter().map(|it| it.tick.0)), salvaged);
+            assert_eq!([findings.whole_through.0, findings.last_stored.0], [1260, last]);
+            assert!(findings.flaw.is_some());
         }
     }
 }

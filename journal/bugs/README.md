@@ -468,5 +468,6 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Undo and a riser](bug-undo-and-a-riser.md): the band was left in the pit
 - [A failed sync aborted `restore` and `upgrade`](bug-a-failed-sync-aborts-the-tools.md)
 - [The feed never told of a gap in a store that is slow to list](bug-a-gap-in-a-slow-store.md)
+- [The feed took a cursor of one restore for one of another](bug-a-cursor-of-another-restore.md)
 - [Pruned history came back when another archive took over](bug-pruned-history-comes-back.md)
 - [A leave that joined, renewals that lagged, and names that were looked up once](bug-sdk-leaves-renewals-and-names.md)

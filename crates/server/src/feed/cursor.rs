@@ -1,5 +1,6 @@
 //! A place in the feed.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
@@ -7,27 +8,70 @@ use quayside_cluster::protocol::lineage::WorldId;
 use quayside_world::Tick;
 use serde::{Serialize, Serializer};
 
-use crate::archive::Header;
+use crate::archive::{Header, Stretch};
+use crate::generation::SKIPPED_TICKS;
 
 /// Just after an event, or after a whole tick. Those of one history are in its order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug)]
 pub struct Cursor {
     pub(super) world: WorldId,
     pub(super) generation: u32,
     pub(super) tick: Tick,
     /// How many of that tick's events lie behind it.
     pub(super) seen: u32,
+    /// The last one before it. Each restore from one history numbers its generation alike, and this tells them apart.
+    pub(super) restore: Option<Restore>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Restore {
+    /// The last tick that it has kept.
+    pub from: Tick,
+    /// That of its opening.
+    pub to: Tick,
+}
+
+/// The first and last cursor of each generation, oldest first: those that have been pruned, and then one for each stretch.
+pub(super) fn spans(stretches: &[Stretch]) -> Vec<[Cursor; 2]> {
+    let cuts = stretches[0].opening.iter().filter_map(|opening| opening.pruned.as_ref());
+    let kept = stretches.iter().map(|it| (it.header.generation, it.start.0, it.last));
+    let mut all = cuts.flat_map(|cut| cut.spans.iter().copied()).chain(kept).peekable();
+    let opening = stretches[0].opening.as_ref().filter(|it| it.pruned.is_none());
+    let before = opening.map(|it| it.after.0).or(all.peek().map(|it| it.1)).unwrap_or_default();
+    let mut end = Cursor::after(&stretches[0].header, before);
+    Vec::from_iter(all.map(|(generation, start, last)| {
+        let first = end.crossing_to(generation, start);
+        end = first.at(last);
+        [first, end]
+    }))
 }
 
 impl Cursor {
     const WHOLE: u32 = u32::MAX;
 
     pub(super) fn new(world: WorldId, generation: u32, tick: Tick) -> Cursor {
-        Cursor { world, generation, tick, seen: Cursor::WHOLE }
+        Cursor { world, generation, tick, seen: Cursor::WHOLE, restore: None }
     }
 
-    pub(super) fn after(header: &Header, tick: Tick) -> Cursor {
+    fn after(header: &Header, tick: Tick) -> Cursor {
         Cursor::new(header.world, header.generation, tick)
+    }
+
+    /// After a tick of the last of these stretches.
+    pub(super) fn within(stretches: &[Stretch], tick: Tick) -> Cursor {
+        spans(stretches).pop().expect("a history has a stretch")[0].at(tick)
+    }
+
+    /// After another tick of its generation.
+    pub(super) fn at(self, tick: Tick) -> Cursor {
+        Cursor { tick, seen: Cursor::WHOLE, ..self }
+    }
+
+    /// From the end of one generation to the opening of the next. Only a restore skips so many ticks.
+    pub(super) fn crossing_to(self, generation: u32, opening: Tick) -> Cursor {
+        let restore =
+            (opening.since(self.tick) >= SKIPPED_TICKS).then_some(Restore { from: self.tick, to: opening });
+        Cursor { generation, restore: restore.or(self.restore), ..self.at(opening) }
     }
 
     pub(super) fn is_within_its_tick(self) -> bool {
@@ -35,9 +79,32 @@ impl Cursor {
     }
 }
 
+/// By their places alone, which means something only within one history.
+impl Ord for Cursor {
+    fn cmp(&self, other: &Cursor) -> Ordering {
+        let place = |it: &Cursor| (it.world, it.generation, it.tick, it.seen);
+        place(self).cmp(&place(other))
+    }
+}
+
+impl PartialOrd for Cursor {
+    fn partial_cmp(&self, other: &Cursor) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Cursor {
+    fn eq(&self, other: &Cursor) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Cursor {}
+
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}-{:08x}-{:012x}-{:08x}", self.world, self.generation, self.tick.0, self.seen)
+        write!(f, "{}-{:08x}-{:012x}-{:08x}", self.world, self.generation, self.tick.0, self.seen)?;
+        self.restore.map_or(Ok(()), |Restore { from, to }| write!(f, "-{:012x}-{:012x}", from.0, to.0))
     }
 }
 
@@ -56,9 +123,12 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Cursor, BadCursor> {
         let mut numbers = text.split('-').map(|it| u64::from_str_radix(it, 16).ok());
-        let [world, generation, tick, seen] = [(); 4].map(|()| numbers.next().flatten().unwrap_or(0));
-        let (world, tick) = (WorldId(world), Tick(tick % (1 << 48)));
-        let cursor = Cursor { world, generation: generation as u32, tick, seen: seen as u32 };
+        let [world, generation, tick, seen, from, to] =
+            [(); 6].map(|()| numbers.next().flatten().unwrap_or(0));
+        let [tick, from, to] = [tick, from, to].map(|it| Tick(it % (1 << 48)));
+        let restore = (from < to && to <= tick).then_some(Restore { from, to });
+        let cursor =
+            Cursor { world: WorldId(world), generation: generation as u32, tick, seen: seen as u32, restore };
         // One that has been cut short must not pass for an earlier one.
         if cursor.to_string() == text { Ok(cursor) } else { Err(BadCursor) }
     }

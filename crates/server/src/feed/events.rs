@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use super::Cursor;
 use crate::api::replies::Record;
-use crate::archive::{Entry, Header, History, HistoryError, Kind, Stretch, unless_lost};
+use crate::archive::{Entry, History, HistoryError, Kind, Stretch, unless_lost};
 
 /// In a history without registers no later checkpoint knows what a damaged file held, so the feed must go on without it.
 const READS_UNTIL_LOST: usize = 16;
@@ -56,7 +56,8 @@ type Facts = Vec<(Fact, Option<Who>)>;
 
 /// Steps a world through its history, and tells what happens. It tells the same, whichever checkpoint it has begun at.
 pub(super) struct Chronicler {
-    header: Header,
+    /// One of the generation that it is in.
+    began: Cursor,
     replayer: Replayer,
     players: BTreeMap<BodyId, (PlayerId, Profile)>,
     schedule: Option<Schedule>,
@@ -71,8 +72,8 @@ impl Chronicler {
         let stretch = stretches.last().expect("a history has a stretch");
         let rules = stretch.rules()?;
         let replayer = Replayer::new(&history.state(stretch, tick)?).under(rules);
-        let (header, zones) = (stretch.header.clone(), zones_of(replayer.world()));
-        let mut chronicler = Chronicler { header, replayer, players: BTreeMap::new(), schedule: None, zones };
+        let (began, zones) = (Cursor::within(stretches, tick), zones_of(replayer.world()));
+        let mut chronicler = Chronicler { began, replayer, players: BTreeMap::new(), schedule: None, zones };
         let register = if tick == Tick::OPENING { None } else { register_at(history, tick)? };
         let has_registers = register.is_some();
         let mut damage = Damage { first: None, reads: if has_registers { 1 } else { READS_UNTIL_LOST } };
@@ -145,7 +146,7 @@ impl Chronicler {
     }
 
     pub fn cursor(&self) -> Cursor {
-        Cursor::after(&self.header, self.world().tick())
+        self.began.at(self.world().tick())
     }
 
     pub fn step(&mut self, Entry { tick_events, inputs }: &Entry) -> Vec<Event> {
@@ -171,7 +172,8 @@ impl Chronicler {
 
     /// Goes on into the next generation, whose first state is `replayer`'s.
     pub fn cross(&mut self, next: &Stretch, replayer: Replayer) -> Vec<Event> {
-        (self.header, self.replayer) = (next.header.clone(), replayer);
+        (self.began, self.replayer) =
+            (self.cursor().crossing_to(next.header.generation, next.start.0), replayer);
         let account = next.opening.as_ref().map(|it| it.account.clone()).unwrap_or_default();
         let mut facts = vec![(Fact::Generation { generation: next.header.generation, account }, None)];
         let gone = Vec::from_iter(self.players.keys().copied().filter(|&it| self.world().body(it).is_none()));

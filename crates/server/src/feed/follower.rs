@@ -10,6 +10,7 @@ use quayside_cluster::protocol::history::HISTORY_CHECKPOINT_EVERY;
 use quayside_cluster::protocol::message::Stored;
 use quayside_world::Digest;
 
+use super::cursor::{Restore, spans};
 use super::events::{Chronicler, Event};
 use super::listing::Listing;
 use super::{Cursor, FeedError};
@@ -195,18 +196,37 @@ impl Ledger {
 
 /// Which of them the cursor lies in.
 fn stretch_of(stretches: &[Stretch], after: Cursor) -> Result<usize, FeedError> {
-    let span = |it: &Stretch| [it.start.0, it.last].map(|tick| Cursor::after(&it.header, tick));
-    let kept = Vec::from_iter(stretches.iter().map(span));
-    let cuts = stretches[0].opening.iter().filter_map(|opening| opening.pruned.as_ref());
-    let pruned = cuts.flat_map(|cut| &cut.spans).map(|&(generation, start, last)| {
-        [start, last].map(|tick| Cursor::new(stretches[0].header.world, generation, tick))
-    });
+    let all = spans(stretches);
     // What is undone is told first, as the reader must act on that too.
-    let all = Vec::from_iter(pruned.chain(kept.iter().copied()));
+    check_is_of_this_course(&all, after)?;
     if after >= all[0][0] {
         span_of(&all, after)?;
     }
-    span_of(&kept, after)
+    span_of(&all[all.len() - stretches.len()..], after)
+}
+
+/// Fails if the cursor follows a restore that this history has not been through. Its generation and tick say nothing then:
+/// the reader has only what came before that restore in common with this history, and perhaps not all of that.
+fn check_is_of_this_course(spans: &[[Cursor; 2]], after: Cursor) -> Result<(), FeedError> {
+    let (start, end) = (spans[0][0], spans[spans.len() - 1][1]);
+    let has_left = |it: &Restore| end.restore.is_some_and(|ours| ours.to > it.to);
+    // It may lie before all that is known here, or its opening may be on its way to this store.
+    let would_show = |it: &Restore| {
+        after.world == start.world
+            && it.to > start.tick
+            && (after.generation <= end.generation || has_left(it))
+    };
+    let is_ours = spans.iter().any(|[first, _]| first.restore == after.restore);
+    let Some(Restore { from, .. }) = after.restore.filter(|it| would_show(it) && !is_ours) else {
+        return Ok(());
+    };
+    let shared = spans.iter().rfind(|[first, _]| first.tick <= from);
+    let next = shared.map_or(start, |[_, last]| last.at(from.min(last.tick)));
+    let why = format!(
+        "this cursor follows another restore than this history does, so the events that you have read since tick {} are undone",
+        next.tick
+    );
+    Err(FeedError::Gap { why, next })
 }
 
 /// Each generation has its first and last cursor. A restore gives the lost generations' numbers again, but not their ticks.
@@ -249,7 +269,7 @@ pub(super) fn gap(
                 && unless_lost(Chronicler::at(history, &stretches[..=nth], tick))?.is_some()
                 && unless_lost(history.follow(stretch, tick).next().transpose())?.is_some()
             {
-                return Ok(Some(Cursor::after(&stretch.header, tick)));
+                return Ok(Some(Cursor::within(&stretches[..=nth], tick)));
             }
         }
         Ok::<_, HistoryError>(None)

@@ -38,7 +38,7 @@ impl Listing {
     }
 
     fn start(&self) -> Cursor {
-        Cursor::after(&self.stretches[0].header, self.stretches[0].start.0)
+        Cursor::within(&self.stretches[..1], self.stretches[0].start.0)
     }
 
     pub fn will_do_for(&self, after: Option<Cursor>) -> bool {

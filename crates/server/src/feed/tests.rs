@@ -527,3 +527,41 @@ fn a_failure_to_reach_the_store_is_told_without_waiting_for_another_listing() {
     let told = (0..1000).find_map(ask);
     assert!(matches!(told, Some(FeedError::History(HistoryError::Store(_)))), "{told:?}");
 }
+
+/// The show's world as it is restored from a backup that ends at `last`, and then upgraded. Gives its events too.
+fn restored(last: u64, opens: u64) -> (TempDir, History, Vec<Value>) {
+    let (folder, history, _) = show_through(Tick(last), None);
+    for tick in [opens, opens + HISTORY_CHECKPOINT_EVERY].map(Tick) {
+        let before = history.last_stretch().unwrap();
+        let link = history.read(Kind::Segment, before.last, |file| Ok(file.link())).unwrap_or(before.start.1);
+        let ended = history.replay_to(&before, before.last).unwrap();
+        let state = crate::generation::first_state(&ended, tick, |_| true);
+        let header = Header { generation: before.header.generation + 1, ..before.header.clone() };
+        let (after, earlier) = ((before.last, link), before.header);
+        let opening = crate::archive::Opening { tick, after, earlier, ..Default::default() };
+        let files = [StoredFile::checkpoint(&header, &state, &[]), StoredFile::opening(&header, &opening).0];
+        history.put(&files).unwrap();
+    }
+    let (events, error) = read(&history, None, 1000);
+    assert!(error.is_none(), "{error:?}");
+    (folder, history, events)
+}
+
+#[test]
+fn a_reader_of_one_restore_who_does_as_told_by_another_ends_with_that_ones_events() {
+    let (early, late) = (150_000_000, 180_000_000);
+    let worlds = [(300, early), (300, late), (600, early), (600, late)].map(|it| restored(it.0, it.1));
+    for (from, (.., known)) in worlds.iter().enumerate() {
+        for (to, (_, history, all)) in worlds.iter().enumerate() {
+            for mut events in [&known[..known.len() - 1], known].map(<[Value]>::to_vec) {
+                let (mut rest, told) = read(history, events.last().map(cursor), 1000);
+                assert_eq!(told.is_some(), from != to, "from world {from} to {to}: {told:?}");
+                if let Some(FeedError::Gap { next, .. }) = told {
+                    events.retain(|it| it["cursor"].as_str() <= Some(&next.to_string()));
+                    rest = read(history, Some(next), 1000).0;
+                }
+                assert!([events, rest].concat() == *all, "from world {from} to {to}");
+            }
+        }
+    }
+}

@@ -23,7 +23,7 @@ use crate::archive::{
 const SKIPPED_INPUT_NUMBERS: u32 = 1 << 24;
 /// The lost cluster may have gone on beyond what it stored. No clock is trusted to say how far, so every restore leaves it
 /// thirty days' worth.
-const SKIPPED_TICKS: u64 = 30 * DAY.as_secs() * TICKS_PER_SECOND;
+pub(crate) const SKIPPED_TICKS: u64 = 30 * DAY.as_secs() * TICKS_PER_SECOND;
 /// So may a world that was restored from this store before, which leaves no mark in it. So more are skipped, faster than
 /// any world can have used them.
 const SKIPPED_TICKS_A_SECOND: u64 = 10 * TICKS_PER_SECOND;

@@ -150,7 +150,7 @@ fn folder(archive: &Path, tick: Tick) -> PathBuf {
 }
 
 /// Of the generation that opens at `tick`, after one that has `ended` so. Everyone who stays stands still where they were.
-pub(super) fn first_state(ended: &Replayer, tick: Tick, stays: impl Fn(BodyId) -> bool) -> FullCheckpoint {
+pub(crate) fn first_state(ended: &Replayer, tick: Tick, stays: impl Fn(BodyId) -> bool) -> FullCheckpoint {
     let at_rest =
         |bodies: &[Body]| Vec::from_iter(bodies.iter().filter(|it| stays(it.id)).map(Body::at_rest));
     let lots = ended.lots().iter().map(|(_, bodies)| at_rest(bodies)).filter(|it| !it.is_empty()).collect();

@@ -36,6 +36,9 @@ impl Outlet {
 
     pub fn index(&self) -> anyhow::Result<Option<Index>> {
         let index = self.store.wait(self.store.get(INDEX))?.map(|bytes| serde_json::from_slice(&bytes));
+        if index.is_none() {
+            self.store.wait(self.store.confirm_absence(INDEX))?;
+        }
         index
             .transpose()
             .with_context(|| misuse!("its {INDEX} is not a broadcast's; give the broadcast an empty place"))
@@ -48,7 +51,10 @@ impl Outlet {
         let mut clips = index.shows.iter().flat_map(|show| {
             (1..=show.through.since(show.after) / Clip::TICKS).map(|nth| show.after + nth * Clip::TICKS)
         });
-        let is_there = async |last| self.store.exists(&Clip::file_name(last)).await;
+        let is_there = async |last| match self.store.exists(&Clip::file_name(last)).await? {
+            true => Ok(true),
+            false => self.store.confirm_absence(&Clip::file_name(last)).await.map(|()| false),
+        };
         let (first, latest) = (clips.next(), Vec::from_iter(clips.rev().take(LATEST_CLIPS)));
         let lacks_any = |clips: &[_]| {
             anyhow::Ok(
@@ -123,5 +129,23 @@ mod tests {
         let said =
             format!("{:#}", Outlet::open(&StorePlace::Folder(file.path().join("live"))).err().unwrap());
         assert!(said.contains("os error") && !said.contains("history"), "{said}");
+    }
+
+    #[test]
+    fn a_bucket_that_denies_having_files_which_it_lists_is_not_taken_for_emptied() {
+        let bucket = crate::archive::tests::buckets::Bucket::default();
+        let mut outlet = Outlet { store: bucket.open("live"), venue: None };
+        assert_eq!(outlet.index_unless_emptied().unwrap(), None);
+        let files = Some((b"clip".into(), VenuePlan::of(&quayside_world::Venue::plaza()).into()));
+        let mut index = Index::new(Default::default(), Default::default(), Default::default());
+        let take =
+            Take { last: index.after + Clip::TICKS, time: Default::default(), is_in_a_break: false, files };
+        index.add(&take);
+        outlet.put(&[take]).and_then(|()| outlet.put_index(&index)).unwrap();
+        for denied in ["live/index.json", "live/clips", "live"] {
+            *bucket.denies.lock().unwrap() = Some(denied);
+            let said = outlet.index_unless_emptied().unwrap_err().to_string();
+            assert!(said.contains("lists"), "{said}");
+        }
     }
 }

@@ -19,6 +19,8 @@ pub(crate) struct Bucket {
     files: Arc<Mutex<BTreeMap<String, Vec<u8>>>>,
     /// Requests whose address has this in it get that status, and a page.
     amiss: Arc<Mutex<Option<(&'static str, u16)>>>,
+    /// It says that it has no file whose name begins so, though it lists them.
+    pub denies: Arc<Mutex<Option<&'static str>>>,
     /// If there is one, it picks the reads that are cut short.
     pub cuts_short: Arc<Mutex<Option<fastrand::Rng>>>,
     /// How many writes have begun, and how many have ended, if the link is so thin that those which share it fail.
@@ -93,7 +95,8 @@ impl HttpService for Bucket {
             return reply(status(200), format!("<ListBucketResult>{rows}</ListBucketResult>").as_bytes());
         }
         let is_cut_short = self.cuts_short.lock().unwrap().as_mut().is_some_and(|it| it.f32() < 0.3);
-        match files.get(&name).map(|it| &it[..it.len() >> u8::from(is_cut_short)]) {
+        let is_denied = self.denies.lock().unwrap().is_some_and(|it| name.starts_with(it));
+        match files.get(&name).filter(|_| !is_denied).map(|it| &it[..it.len() >> u8::from(is_cut_short)]) {
             Some(bytes) => reply(status(200).header("etag", "1"), bytes),
             None => reply(status(404), b"<Error><Code>NoSuchKey</Code></Error>"),
         }

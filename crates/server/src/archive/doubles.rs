@@ -23,6 +23,8 @@ const WRITTEN_AT_ONCE: usize = 2;
 pub(super) struct Doubler {
     waiting: BTreeMap<Tick, Vec<u8>>,
     newest: Tick,
+    /// Those that it has written since it last looked for a cut.
+    written: Vec<Tick>,
     has_failed: bool,
 }
 
@@ -37,14 +39,35 @@ impl Doubler {
     /// History is whole without them, so a failure holds nothing up.
     pub fn write_some(&mut self, history: &History) {
         for (tick, bytes) in std::iter::from_fn(|| self.waiting.pop_last()).take(WRITTEN_AT_ONCE) {
-            let name = format!("{FOLDER}/{}", tick.0 / SEGMENT_TICKS % FILES);
-            let written = history.wait(history.put_with(&name, &bytes, PutMode::Overwrite.into()));
+            self.written.retain(|&it| name_of(it) != name_of(tick));
+            self.written.push(tick);
+            let written = history.wait(history.put_with(&name_of(tick), &bytes, PutMode::Overwrite.into()));
             if let (false, Err(error)) = (std::mem::replace(&mut self.has_failed, written.is_err()), written)
             {
                 tracing::warn!(%error, "cannot keep a second copy of the newest segments");
             }
         }
+        if let Err(error) = self.empty_the_pruned(history) {
+            tracing::debug!(%error, "cannot make sure that no double is of pruned history");
+        }
     }
+
+    /// `prune` stores its cut before it looks for doubles, and this looks for a cut after it has written them. So one of
+    /// the two sees what the other has done. Any other opening makes up for the segments before it too.
+    fn empty_the_pruned(&mut self, history: &History) -> Result<(), HistoryError> {
+        if !self.written.is_empty() {
+            let cut = history.ticks(Kind::Opening)?.last().map(|it| it.0);
+            for &tick in self.written.iter().filter(|&&tick| Some(tick) <= cut) {
+                history.wait(history.put_with(&name_of(tick), &[], PutMode::Overwrite.into()))?;
+            }
+            self.written.clear();
+        }
+        Ok(())
+    }
+}
+
+fn name_of(segment: Tick) -> String {
+    format!("{FOLDER}/{}", segment.0 / SEGMENT_TICKS % FILES)
 }
 
 struct Double {

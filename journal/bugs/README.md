@@ -450,6 +450,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [U50 to U53](bug-u50-u53-what-check-waived.md): `check` waived more than the promises do
 - [Islands](bug-islands-in-a-thick-crowd.md): in a thick crowd they had newcomers on other nodes (partly open)
 - [As many lots as nodes](bug-as-many-lots-as-nodes.md): the doors stayed shut after a fault
+- [A power cut could undo `prune`'s steps out of order](bug-prune-did-not-sync.md)
 - [A far part](bug-a-far-part-never-learns-the-time.md) never learns the time (open)
 - [Two floors](bug-two-floors-counted-as-one.md): landings and arms took them for one, and a ceiling kept a body in a block
 - [W1 and W2](bug-w1-w2-changes-that-failed-now-and-then.md): two stories of `change` failed in one run of CI

@@ -1,11 +1,13 @@
 //! An object store in a folder. `object_store` reads it, and [`Files`] lists and writes it.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 use std::{fmt, io};
 
 use futures_core::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
@@ -93,8 +95,22 @@ impl ObjectStore for FolderStore {
         }
     }
 
+    /// None is told of before all are synced, so a power cut undoes nothing that a caller has gone on from.
     fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
-        self.reader.delete_stream(locations)
+        let (files, root, deleting) =
+            (self.files.clone(), self.root.clone(), self.reader.delete_stream(locations));
+        let synced = async move {
+            let deleted: Vec<Path> = deleting.try_collect().await?;
+            let folders = deleted.iter().filter_map(|it| Some(root.join(it.as_ref()).parent()?.to_owned()));
+            for folder in BTreeSet::from_iter(folders) {
+                files.system().sync_dir(&folder).map_err(|error| {
+                    let source = format!("cannot sync {}: {error}", folder.display()).into();
+                    Error::Generic { store: "folder", source }
+                })?;
+            }
+            Ok::<_, Error>(stream::iter(deleted).map(Ok))
+        };
+        stream::once(synced).try_flatten().boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

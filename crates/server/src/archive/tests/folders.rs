@@ -93,3 +93,43 @@ fn an_outbox_gives_a_store_only_files_of_history() {
     }
     assert_eq!(outbox.files().unwrap(), [file()]);
 }
+
+/// Notes the names that a power cut would leave in the folder that was synced last.
+struct Synced(Arc<std::sync::Mutex<Vec<std::path::PathBuf>>>, Files);
+
+impl FileSystem for Synced {
+    fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn File>> {
+        self.1.system().open(path, access)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.1.system().rename(from, to)
+    }
+
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.1.system().link(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.1.system().remove(path)
+    }
+
+    fn create_dir(&self, path: &Path) -> io::Result<()> {
+        self.1.system().create_dir(path)
+    }
+
+    fn sync_dir(&self, path: &Path) -> io::Result<()> {
+        self.1.list(path).map(|names| *self.0.lock().unwrap() = names)
+    }
+}
+
+#[test]
+fn a_power_cut_brings_back_no_file_that_has_been_deleted() {
+    let (folder, synced) = (tempfile::tempdir().unwrap(), Arc::default());
+    let files = Files::over(Synced(Arc::clone(&synced), Files::real()));
+    let history = History::over_folder(FolderStore::open(files, folder.path()).unwrap()).unwrap();
+    history.put(&[file()]).unwrap();
+    assert!(synced.lock().unwrap().iter().any(|it| it.ends_with(file().name)));
+    history.delete(vec![file().name]).unwrap();
+    assert!(synced.lock().unwrap().is_empty());
+}

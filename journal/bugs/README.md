@@ -450,10 +450,12 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [U50 to U53](bug-u50-u53-what-check-waived.md): `check` waived more than the promises do
 - [Islands](bug-islands-in-a-thick-crowd.md): in a thick crowd they had newcomers on other nodes (partly open)
 - [As many lots as nodes](bug-as-many-lots-as-nodes.md): the doors stayed shut after a fault
+- [A power cut could undo `prune`'s steps out of order](bug-prune-did-not-sync.md)
 - [A far part](bug-a-far-part-never-learns-the-time.md) never learns the time (open)
 - [Two floors](bug-two-floors-counted-as-one.md): landings and arms took them for one, and a ceiling kept a body in a block
 - [W1 and W2](bug-w1-w2-changes-that-failed-now-and-then.md): two stories of `change` failed in one run of CI
 - [W4](bug-w4-a-takeover-that-never-came.md): a busy connection could stay on quinn for good
+- [A double could outlive `prune`](bug-a-double-outlives-a-prune.md)
 - [clients-1, and 3 to 7](bug-clients-1-the-console-and-the-page.md): the console's Undo made a deck solid, and other faults of the console and the page
 - [clients-2](bug-clients-2-a-c-game-cannot-leave-the-queue.md): a C game could not leave the queue
 - [W5](bug-w5-the-consoles-map-jumps.md): the console's map jumped under the pointer, and other things that it showed were not so
@@ -461,11 +463,14 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [ops-5](bug-ops-5-an-empty-copy-seemed-whole.md): `status` was well while a replaced disk had no history
 - [ops-1, 2, 3 and 6](bug-ops-1-what-a-moved-part-was-made-from.md): a moved part got old settings, an old folder or an old layout
 - [ops-4](bug-ops-4-a-second-rehearsals-broadcast.md): a second rehearsal kept the first one's broadcast
+- [A false 404 cost the broadcast's index its earlier shows](bug-a-false-404-for-the-index.md)
 - [A thin link](bug-thin-link-to-the-store.md): after an outage, history never caught up
+- [`restore` and `replay` took a store that had lost its end for whole](bug-a-store-that-lost-its-end.md)
 - [`status`'s last line](bug-the-last-line-of-status.md): it was no longer the summary
 - [A cancelled join](bug-a-cancelled-join-and-late-renewals.md): it went on to join, and renewals were late
 - [Undo and a riser](bug-undo-and-a-riser.md): the band was left in the pit
 - [A failed sync aborted `restore` and `upgrade`](bug-a-failed-sync-aborts-the-tools.md)
 - [The feed never told of a gap in a store that is slow to list](bug-a-gap-in-a-slow-store.md)
+- [The feed took a cursor of one restore for one of another](bug-a-cursor-of-another-restore.md)
 - [Pruned history came back when another archive took over](bug-pruned-history-comes-back.md)
 - [A leave that joined, renewals that lagged, and names that were looked up once](bug-sdk-leaves-renewals-and-names.md)

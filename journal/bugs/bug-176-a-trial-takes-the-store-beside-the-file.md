@@ -57,7 +57,7 @@ The name is in every cluster state, so an archive with an empty folder knows it.
 **The standbys.** If each machine is to have its own store, `restore` leaves a claim in its copy of the history. So every archive goes on unasked in a store that was filled from that copy.
 
 **Tests.** `nor_does_its_archive_that_has_lost_its_folder` passes. Its set-up now draws the copy's start as a control replica does. New are `a_copy_is_known_by_its_name_however_often_it_has_started`, and on real processes
-`a_trial_that_has_lost_an_archives_folder_writes_to_no_machines_store_but_one_that_its_history_was_copied_to`. The first and the last were seen to fail without the fix.
+`a_trial_that_has_lost_an_archives_folder_writes_to_no_machines_store`. The first and the last were seen to fail without the fix.
 
 **On real processes,** one run each. A restored world went on unasked, on each archive in turn, with a shared store, with `parts/` beside the file, and with the history copied to each machine or to one host.
 So did a world of e83258b that was gathered and upgraded with `--take-over`. With a shared store, with `parts/` beside the file, and in that upgraded world, so did an archive with an emptied folder, and one on a replaced machine.

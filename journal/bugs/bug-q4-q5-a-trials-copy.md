@@ -57,4 +57,25 @@ Only a `claim` after every such start would tell, and whoever forgot it would ha
 **What is left, and why.** No path is known after a `restore`, whose machines may be new, or in a folder of an earlier release. There, and at the very paths, take two courses of events: the operator carries the folders to the hosts and starts them as a trial, or does so for good.
 Every byte, path, host and command is the same in both, so the program does the same in both. It can refuse the first only by refusing the second, until a `claim`.
 That would leave every cluster that follows the released steps for several machines with no backup and a growing log, to guard against a step that the docs forbid. And a trial that followed the same steps would give that `claim` too.
-`a_second_copy_on_its_own_host_is_known_though_no_old_folder_says_where_it_ran` is the old expected failure, unchanged.
+The next section takes that cost after all.
+
+## Folders with no known place
+
+**What was wrong.** The choice above. A missing `claim` loses nothing, and `status` exits 1 until it is given. A trial that takes the store puts its calls in the real history for good, and nothing says so.
+
+**Fix.** A prepared folder is an original only at a path that its stamp names. With none, every carried copy takes a name of its own, and is refused the store as any moved cluster is. `restore` and `upgrade` print the `claim` to run.
+If all hosts are one computer, the place where the folders were made is such a path.
+
+The new test then failed in 12 runs of 20, by an older fault: `claim --data` refused a copy that had an earlier generation's claim and no file yet, as it looked for the world's name in a segment. It now goes by that claim, and the test always has such a copy.
+
+**Not chosen.** To keep the name, and only hold the store back until a `claim`. That would let in every other copy of the name too.
+
+**Tests.** `a_trial_on_the_very_machines_leaves_the_store_to_the_cluster_that_claims_it` and `so_it_does_the_copy_of_history_on_each_machine` run a trial and then the real cluster. Without the fix both fail with "the trial has taken the store".
+`a_second_copy_on_its_own_host_is_known_though_no_old_folder_says_where_it_ran` was expected to fail. `folders_that_are_made_for_several_machines_are_free_to_move_only_to_their_own` asserted its opposite,
+and is now `folders_that_are_carried_to_no_known_place_are_copies_on_any_host_and_their_tool_says_so`.
+`a_trial_that_has_lost_an_archives_folder_writes_to_no_machines_store` ended by asserting that a carried copy has the name in the restored history's claim, which is this bug for a restore without `--take-over`. It now asserts that only the folders as made have it.
+
+**Cost.** One `claim` after a restore for several machines, and after an upgrade of gathered folders of an earlier release. Such a cluster has a copy's name. So its broadcast needs an empty place,
+and if its archives keep their own copies away from their disks, a machine that replaces one needs a `claim` too.
+
+**What is left.** A copy that is put in the very place of the old folders is the real cluster, as that is the documented step.

@@ -41,7 +41,7 @@ impl Options {
             .ok()
             .filter(|it| data.canonicalize().is_ok_and(|data| it.starts_with(data)));
         let upgrade = Upgrade { folder: &data, shards, replicas, anew, take_over, build: crate::BUILD };
-        let Some(Upgraded { lineage, opens_after, bodies, account, earlier_build, old_parts }) =
+        let Some(Upgraded { lineage, opens_after, bodies, account, earlier_build, old_parts, claim_step }) =
             upgrade.run()?
         else {
             println!("{} is up to date.", data.display());
@@ -57,6 +57,7 @@ impl Options {
             report +=
                 "On several machines, each needs the new cluster.toml and its keys too, as in its bundle.\n";
         }
+        report.extend(claim_step.map(|step| step + "\n"));
         if let Some(here) = here {
             crate::logging::say(&format!(
                 "Your shell is still in the folder that was replaced. Run `cd {}`.",

@@ -82,7 +82,7 @@ fn interfaces(host: &str) -> Option<Vec<IpAddr>> {
     }
 }
 
-fn is_meant_for_loopback(host: &str) -> bool {
+pub(crate) fn is_meant_for_loopback(host: &str) -> bool {
     interfaces(host).is_some_and(|all| all[0].is_loopback())
 }
 

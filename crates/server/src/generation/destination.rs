@@ -1,5 +1,5 @@
 //! Where a new generation's folders are to run. Their stamps say so, so that a copy which is tried out elsewhere takes a
-//! name of its own, and is refused the store.
+//! name of its own, and is refused the store. Where no place is known that holds for the real cluster too, until its `claim`.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -8,14 +8,17 @@ use std::path::{Path, PathBuf};
 use quayside_cluster::Address;
 
 use crate::Config;
+use crate::archive::{Sharing, StorePlace};
 use crate::launcher::Home;
+use crate::listen::is_meant_for_loopback;
 use crate::membership::Stamp;
 
 pub(super) enum Destination<'a> {
     /// They will be renamed into this folder.
     Here(&'a Home),
-    /// An operator will carry each to its host. If the old folders have been gathered in this one, it goes in its old one's place.
-    TheirHosts(Option<&'a Home>),
+    /// An operator will carry each from this folder to its host. If the old folders have been gathered here, it goes in its old
+    /// one's place.
+    TheirHosts(&'a Home),
 }
 
 impl Destination<'_> {
@@ -25,16 +28,35 @@ impl Destination<'_> {
             let folder = parts.join(part.to_string());
             match self {
                 Destination::Here(home) => Stamp::settle(&folder, &home.disk(part), post.host()),
-                Destination::TheirHosts(None) => Stamp::bind(&folder, post.host(), &[]),
-                Destination::TheirHosts(Some(old)) => {
+                Destination::TheirHosts(old) => {
                     Stamp::bind(&folder, post.host(), &paths_for(part, config, old))
                 }
             }
         })
     }
+
+    /// What the operator must do, if nothing will tell the real cluster from a trial.
+    pub fn claim_step(&self, config: &Config) -> anyhow::Result<Option<String>> {
+        let is_known = match self {
+            Destination::Here(_) => true,
+            Destination::TheirHosts(old) => {
+                config.parts.keys().any(|&part| !Stamp::paths_in(&old.disk(part)).is_empty())
+            }
+        };
+        let command = match Sharing::of(config, &StorePlace::of(config)?) {
+            _ if is_known => return Ok(None),
+            Sharing::Shared => "`quayside claim --config FILE` once",
+            Sharing::Private if is_on_one_host(config) => return Ok(None),
+            _ => "`quayside claim --config FILE --data DIR` once on each archive's machine",
+        };
+        Ok(Some(format!(
+            "Once these folders have been carried elsewhere, nothing tells them from a trial's copies. So when the real \
+             cluster has started there, run {command}. Until then history waits in the live log, and has no backup."
+        )))
+    }
 }
 
-/// None if no old folder says where it ran. One that is empty goes by the others, as a single folder that passed for an
+/// Where the old folder ran, if it says. One that is empty goes by the others, as a single folder that passed for an
 /// original anywhere would vouch for all the copies that it met.
 fn paths_for(part: Address, config: &Config, gathered: &Home) -> Vec<PathBuf> {
     let mut paths = Stamp::paths_in(&gathered.disk(part));
@@ -42,8 +64,9 @@ fn paths_for(part: Address, config: &Config, gathered: &Home) -> Vec<PathBuf> {
         let others = config.parts.keys().flat_map(|&other| Stamp::paths_in(&gathered.disk(other)));
         paths.extend(BTreeSet::from_iter(others.map(|path| path.with_file_name(part.to_string()))));
     }
-    // The folder of a cluster on one host may have been moved here for good.
-    if !paths.is_empty() && is_on_one_host(config) && !paths.contains(&gathered.disk(part)) {
+    // The folder of a cluster on one computer may be here for good.
+    let is_local = paths.is_empty() && config.parts.values().all(|post| is_meant_for_loopback(post.host()));
+    if (is_on_one_host(config) || is_local) && !paths.contains(&gathered.disk(part)) {
         paths.push(gathered.disk(part));
     }
     paths

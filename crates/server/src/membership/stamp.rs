@@ -39,7 +39,7 @@ pub struct Stamp {
     /// That machine, by the cluster's file. On any other such a folder is a copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     bound_for: Option<String>,
-    /// Where the folder has run. In a prepared one, the only places on that machine where it is no copy, if any are known.
+    /// Where the folder has run. In a prepared one, the only places on that machine where it is no copy.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     paths: Vec<String>,
 }
@@ -87,7 +87,7 @@ impl Stamp {
             .write(&Files::real(), folder)
     }
 
-    /// The same for one that is to be carried to `host`, and to one of `paths` there. With none it may have any.
+    /// The same for one that is to be carried to `host`, and to one of `paths` there. With none it is a copy everywhere.
     pub(crate) fn bind(folder: &Path, host: &str, paths: &[PathBuf]) -> io::Result<()> {
         let paths = paths.iter().map(|path| path.display().to_string()).collect();
         Stamp { bound_for: Some(host.into()), paths, ..Stamp::prepared(folder)? }
@@ -155,11 +155,9 @@ impl Stamp {
     pub fn is_copy(folder: &Path, host: &str) -> bool {
         Stamp::under_any_rules(folder).is_some_and(|stamp| match stamp.location {
             Some(then) => Location::of(folder, host).ok() != Some(then),
-            None => {
-                let is_at_its_path =
-                    stamp.paths.is_empty() || real_path(folder).is_ok_and(|it| stamp.paths.contains(&it));
-                !is_at_its_path || stamp.bound_for.is_some_and(|own| own != host)
-            }
+            None => stamp.bound_for.is_some_and(|own| {
+                own != host || !real_path(folder).is_ok_and(|it| stamp.paths.contains(&it))
+            }),
         })
     }
 

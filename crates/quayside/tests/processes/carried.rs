@@ -1,0 +1,118 @@
+//! Folders that `restore` has made are carried to their machines twice: for a trial, and then for good.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use quayside_cluster::protocol::address::MachineId;
+use quayside_server::archive::History;
+use quayside_server::launcher::{Home, Launcher};
+use quayside_server::{Config, Operator};
+
+use crate::generations::succeed;
+use crate::worlds::{archived, copy};
+use crate::{PROGRAM, quayside, take_turn, wait_until};
+
+fn file_of(top: &Path, machine: MachineId) -> PathBuf {
+    top.join(format!("show/machines/{}/cluster.toml", machine.0))
+}
+
+/// Each machine runs from its bundle's file, and from a folder of this name, which gets copies of whatever is restored.
+fn start(top: &Path, config: &Config, name: &str) -> Vec<Launcher> {
+    let boot = |machine: MachineId| {
+        let home = Home(top.join(format!("{name}-{}", machine.0)));
+        let own = Config::load(&file_of(top, machine)).unwrap();
+        let mut launcher = Launcher::new(Path::new(PROGRAM), own, home.clone());
+        for part in config.parts_on(machine) {
+            let restored = Home(top.join("show")).disk(part);
+            if restored.exists() {
+                copy(&restored, &home.disk(part));
+            }
+            launcher.start(part).unwrap();
+        }
+        launcher
+    };
+    config.machines().into_iter().map(boot).collect()
+}
+
+fn ban(top: &Path, player: u64) {
+    let line = format!("operate --config show/cluster.toml ban {player}");
+    wait_until("a ban is confirmed", || quayside(top, &line).status.success());
+}
+
+fn try_out_and_then_go_on(is_shared: bool) {
+    let (_turn, top, network) = (take_turn(), tempfile::tempdir().unwrap(), fastrand::u16(..).to_le_bytes());
+    let top = top.path();
+    let hosts = [1, 2, 3].map(|host| format!("127.{}.{}.{host}", network[0] | 1, network[1])).join(",");
+    let sizes = "--nodes 3 --players 100 --gate-threads 2 --first-port 12400";
+    let (option, store) = match is_shared {
+        true => (format!(" --store {}", top.join("store").display()), "store"),
+        false => (String::new(), "show/machines/0/history"),
+    };
+    succeed(top, &format!("init --hosts {hosts} {sizes} --out show{option}"));
+    let config = Config::load(&top.join("show/cluster.toml")).unwrap();
+    let has_ban = |player: u64| {
+        let calls = quayside(top, &format!("replay {store} --calls")).stdout;
+        String::from_utf8_lossy(&calls).contains(&format!("ban player {player}"))
+    };
+    let lost = start(top, &config, "lost");
+    ban(top, 1);
+    wait_until("it is stored", || has_ban(1));
+    drop(lost);
+
+    let source = if is_shared { store } else { "show/history" };
+    if !is_shared {
+        let _ = fs::remove_dir(top.join(source));
+        copy(&top.join(store), &top.join(source));
+        // One copy had been claimed, and had yet to fetch anything.
+        let behind = top.join("show/machines/1/history");
+        let _ = fs::remove_dir_all(&behind);
+        copy(&top.join(store).join("claims"), &behind.join("claims"));
+    }
+    let said = succeed(top, &format!("restore --store {source} --data show --take-over"));
+    let summary: serde_json::Value = serde_json::from_str(said.lines().last().unwrap()).unwrap();
+    let opens_after = summary["opens_after"].as_u64().unwrap();
+    let new_segments = || {
+        let stores = config.machines().into_iter().map(|it| Config::load(&file_of(top, it)).unwrap());
+        let segments = stores.flat_map(|it| History::of(&it).unwrap().segments().unwrap());
+        BTreeSet::from_iter(segments.map(|(tick, _)| tick).filter(|tick| tick.0 > opens_after))
+    };
+    let asks_for_a_claim = || {
+        let status = quayside(top, "status --config show/cluster.toml");
+        !status.status.success() && String::from_utf8_lossy(&status.stdout).contains("quayside claim")
+    };
+
+    let trial = start(top, &config, "trial");
+    ban(top, 2);
+    let operator = Operator::new(config.clone()).unwrap();
+    wait_until("it has segments to store", || {
+        operator.cluster_state().is_ok_and(|it| it.kept.tick.0 > opens_after + 120)
+    });
+    wait_until("it has tried", || asks_for_a_claim() || !new_segments().is_empty());
+    drop(trial);
+    assert!(new_segments().is_empty(), "the trial has taken the store");
+
+    let _real = start(top, &config, "real");
+    ban(top, 3);
+    wait_until("status asks for a claim", asks_for_a_claim);
+    if is_shared {
+        wait_until("it is claimed", || quayside(top, "claim --config show/cluster.toml").status.success());
+    }
+    for machine in config.machines().into_iter().filter(|_| !is_shared) {
+        let line = format!("claim --config {} --data real-{}", file_of(top, machine).display(), machine.0);
+        wait_until("it is claimed", || quayside(top, &line).status.success());
+    }
+    wait_until("what waited is stored", || archived(&config).0 > opens_after && has_ban(3));
+    assert_eq!([1, 2].map(has_ban), [true, false]);
+    wait_until("history replays", || quayside(top, &format!("replay {store}")).status.success());
+}
+
+#[test]
+fn a_trial_on_the_very_machines_leaves_the_store_to_the_cluster_that_claims_it() {
+    try_out_and_then_go_on(true);
+}
+
+#[test]
+fn so_it_does_the_copy_of_history_on_each_machine() {
+    try_out_and_then_go_on(false);
+}

@@ -401,6 +401,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Q10](bug-q10-ready-with-a-disk-that-hangs.md): a replica whose syncs hung said that it was ready
 - [Q2](bug-q2-old-inputs-after-an-outage.md): after an outage, inputs that were seconds old were accepted
 - [Q4 and Q5](bug-q4-q5-a-trials-copy.md): a trial's copy took the real store, and its log was taken for the real one
+- [Deleted drafts](bug-deleted-drafts-come-back.md) of `upgrade` and `restore` came back after a power cut
 - [Q6, L6, L7 and L10](bug-q6-a-proxy-answers-for-the-store.md): answers from S3 that were misread
 - [Q7 and U25](bug-q7-a-short-list-of-calls.md): `replay --calls` exited 0 with a short list
 - [Q9](bug-q9-up-overwrites-hosts.md): `up` wrote loopback over the hosts of a cluster's file

@@ -17,6 +17,7 @@ use crate::misuse;
 pub(super) struct Draft {
     old: Home,
     new: Home,
+    files: Files,
     /// The inodes of the files that it was filled with.
     linked: BTreeSet<u64>,
 }
@@ -24,8 +25,12 @@ pub(super) struct Draft {
 impl Draft {
     /// Removes what an earlier upgrade has left there.
     pub fn beside(old: &Home) -> anyhow::Result<Draft> {
+        Draft::beside_on(Files::real(), old)
+    }
+
+    pub fn beside_on(files: Files, old: &Home) -> anyhow::Result<Draft> {
         old.check_is_not_set_aside()?;
-        let draft = Draft { old: old.clone(), new: old.beside_for_upgrade(), linked: BTreeSet::new() };
+        let draft = Draft { old: old.clone(), new: old.beside_for_upgrade(), files, linked: BTreeSet::new() };
         if draft.new.0.try_exists()? {
             draft.remove()?;
         }
@@ -83,9 +88,11 @@ impl Draft {
         let _ = self.remove();
     }
 
-    /// Not until a power cut can no longer put it back in the cluster's place.
+    /// Not until a power cut can no longer put it back in the cluster's place. It has keys, so it must stay away too.
     fn remove(&self) -> io::Result<()> {
-        self.sync_above().and_then(|()| fs::remove_dir_all(&self.new.0))
+        self.sync_above()?;
+        fs::remove_dir_all(&self.new.0)?;
+        self.sync_above()
     }
 
     /// A file of the old folder that the draft knows nothing of.
@@ -109,7 +116,7 @@ impl Draft {
     }
 
     fn sync_above(&self) -> io::Result<()> {
-        Files::real().sync_name(&self.old.0)
+        self.files.sync_name(&self.old.0)
     }
 
     fn needs(&self) -> String {

@@ -56,9 +56,13 @@ impl Handover {
 
     /// Each step can be made again.
     pub fn finish(&self, home: &Home) -> anyhow::Result<()> {
+        self.finish_on(&Files::real(), home)
+    }
+
+    pub(super) fn finish_on(&self, files: &Files, home: &Home) -> anyhow::Result<()> {
         let steps = || {
             let config = Config::load(&home.config())?;
-            Files::real().sync_name(&home.disks())?;
+            files.sync_name(&home.disks())?;
             if self.makes_keys {
                 let has_one = keys::ticket_issuer(&config).is_ok() || keys::ticket_checker(&config).is_ok();
                 if let Some(pem) = self.ticket_key.as_ref().filter(|_| !has_one) {
@@ -69,6 +73,10 @@ impl Handover {
             match io::stdout().write_all(self.report.as_bytes()) {
                 Err(error) if error.kind() != ErrorKind::BrokenPipe => return Err(error.into()),
                 _ => fs::remove_file(home.disks().join(FILE))?,
+            }
+            // A second run would find nothing to finish.
+            if let Err(error) = files.sync_name(&home.disks().join(FILE)) {
+                tracing::warn!("the world is restored, but a power cut may bring back parts/{FILE}: {error}");
             }
             anyhow::Ok(())
         };

@@ -434,6 +434,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [An emptied broadcast](bug-an-emptied-broadcasts-index.md) got its old index back
 - [A cut-off director](bug-change-asks-a-cut-off-director.md) made `change` blame the store
 - [One part that could not start](bug-one-part-ends-its-machine.md) ended its machine's replicas
+- [A spare and a mount point](bug-a-spare-and-a-mount-point.md): it could not set its old folder aside
 - [A late repair](bug-a-late-repair-stops-the-show.md) shut out replicas that their groups needed (partly open)
 - [A machine that dies after a switch's vote](bug-a-machine-dies-after-the-vote.md) makes the venue wait (open)
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect

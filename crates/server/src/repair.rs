@@ -3,6 +3,7 @@
 //! A spare decides for itself, by what the replicas' monitors say. So one that is dead or cut off is never chosen.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -22,7 +23,7 @@ use crate::change::unused;
 use crate::config::{Moves, Post, Spare, teams};
 use crate::files::Files;
 use crate::launcher::{Home, Supervisor};
-use crate::membership::{Found, Stamp};
+use crate::membership::{Found, STAMP_FILE, Stamp};
 use crate::mesh::tell_of_moves;
 use crate::monitor::Monitors;
 use crate::process::at_once;
@@ -31,6 +32,8 @@ const USUAL_REPAIR_AFTER_S: u16 = 60;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Each spare waits so much longer than the one before it, which is time to hear that it has acted.
 const TURN: Duration = Duration::from_secs(5);
+/// In a part's folder that could not be moved: what it held before.
+const REPLACED: &str = "replaced";
 
 /// A part's answer to `GET /moves`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -176,7 +179,7 @@ impl Vacancies {
 
 /// Readies a spare for a part that it has chosen to take. That comes before the move is noted, so no crash can skip it.
 fn make_ready_for(part: Address, config: &Config, home: &Home, answers: &Answers) {
-    if let Err(error) = set_aside(part, home) {
+    if let Err(error) = set_aside(&home.disk(part), &home.0.join("parts.replaced")) {
         tracing::warn!(
             "cannot set the old folder of {part} aside; empty it if that part is refused: {error}"
         );
@@ -189,12 +192,31 @@ fn make_ready_for(part: Address, config: &Config, home: &Home, answers: &Answers
 }
 
 /// A folder from when this machine last had the part may be of an earlier generation or format, which would be refused.
-fn set_aside(part: Address, home: &Home) -> std::io::Result<()> {
-    let (folder, aside) = (home.disk(part), home.0.join("parts.replaced"));
-    if Stamp::read(&folder)? != Found::Nothing {
-        Files::real().create_dir_all(&aside)?;
-        Files::real().rename(&folder, &unused(aside.join(part.to_string())))?;
-        tracing::info!("the old folder of {part} is now in {}", aside.display());
+fn set_aside(folder: &Path, aside: &Path) -> std::io::Result<()> {
+    if Stamp::read(folder)? == Found::Nothing {
+        return Ok(());
+    }
+    let (files, mut kept) = (Files::real(), unused(aside.join(folder.file_name().unwrap_or_default())));
+    if files.create_dir_all(aside).and_then(|()| files.system().rename(folder, &kept)).is_ok() {
+        files.sync_name(&kept).and_then(|()| files.sync_name(folder))?;
+    } else {
+        kept = unused(folder.join(REPLACED));
+        empty_into(&files, folder, &kept)?;
+    }
+    tracing::info!("what was in {} is now in {}", folder.display(), kept.display());
+    Ok(())
+}
+
+/// For a folder that is a mount point, or on another disk. Its stamp goes last, as that shows that there is more to do.
+fn empty_into(files: &Files, folder: &Path, within: &Path) -> std::io::Result<()> {
+    let mut paths = files.list(folder)?;
+    paths.sort_by_key(|path| path.ends_with(STAMP_FILE));
+    files.create_dir(within)?;
+    for path in paths {
+        let name = path.file_name().unwrap_or_default();
+        if name != "lost+found" && name.to_string_lossy().trim_end_matches('+') != REPLACED {
+            files.rename(&path, &within.join(name)).and_then(|()| files.sync_name(&path))?;
+        }
     }
     Ok(())
 }
@@ -336,9 +358,13 @@ impl Roster {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::io::Write;
+
     use super::*;
     use crate::config::{DEFAULT_STORE, Ports, Size};
     use crate::launcher::Launcher;
+    use crate::tests::storage::mounted::Mount;
 
     /// Three machines in the zones a, b and c, and spares in these.
     fn cluster(spares: &str) -> Config {
@@ -431,6 +457,33 @@ mod tests {
             }
             let is_taken = |name: &str| config.parts[&name.parse().unwrap()].machine == me.machine;
             assert_eq!((is_taken("control-2"), is_taken("archive-2")), (has_replica, covered == 2));
+        }
+    }
+
+    /// Where nothing may be mounted, a file in the way stands in for the mount.
+    #[test]
+    fn a_spare_sets_aside_what_is_in_a_folder_that_cannot_be_moved() {
+        let (mount, plain) =
+            (Mount::new("mount -t tmpfs -o size=1m tmpfs disk"), tempfile::tempdir().unwrap());
+        fs::create_dir(plain.path().join("disk")).unwrap();
+        fs::write(plain.path().join("aside"), "").unwrap();
+        let mounted =
+            mount.as_ref().inspect_err(|why| _ = writeln!(std::io::stderr(), "SKIPPED: cannot mount: {why}"));
+        for top in mounted.map(|it| it.0.path()).into_iter().chain([plain.path()]) {
+            let folder = top.join("disk");
+            fs::create_dir(folder.join("lost+found")).unwrap();
+            for log in ["first", "second"] {
+                fs::create_dir(folder.join("log")).unwrap();
+                fs::write(folder.join("log/entries"), log).unwrap();
+                fs::write(folder.join("owner"), "control-2").unwrap();
+                Stamp::new(Default::default()).write(&Files::real(), &folder).unwrap();
+                set_aside(&folder, &top.join("aside")).unwrap();
+                assert_eq!(Stamp::read(&folder).unwrap(), Found::Nothing);
+            }
+            let left = ["lost+found", "replaced", "replaced+"].map(|it| folder.join(it));
+            assert_eq!(Files::real().list(&folder).unwrap(), left);
+            let logs = [&left[1], &left[2]].map(|it| fs::read_to_string(it.join("log/entries")).unwrap());
+            assert_eq!(logs, ["first", "second"]);
         }
     }
 

@@ -24,6 +24,7 @@ use crate::files::Files;
 use crate::log::owner;
 use crate::{Launch, Misuse, misuse};
 
+pub(crate) const STAMP_FILE: &str = stamp::FILE;
 const TELL_OF_STAMP_EVERY: Duration = Duration::from_secs(1);
 
 /// What a part says of itself in its hello.

@@ -1,7 +1,7 @@
 //! The real storage of the log, of checkpoints and of history, on disks that fail.
 
 pub mod faulty;
-mod mounted;
+pub mod mounted;
 mod workloads;
 
 use std::collections::BTreeMap;

@@ -12,10 +12,10 @@ use super::workloads::{Log, SavedCheckpoints, StoredHistory, Workload};
 use crate::files::Files;
 
 /// Mounted on `disk` in this folder, until it is dropped.
-struct Mount(TempDir);
+pub struct Mount(pub TempDir);
 
 impl Mount {
-    fn new(script: &str) -> Result<Mount, String> {
+    pub fn new(script: &str) -> Result<Mount, String> {
         let folder = tempfile::tempdir().unwrap();
         shell(&format!("mkdir disk && {script}"), folder.path()).map(|()| Mount(folder))
     }

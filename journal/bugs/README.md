@@ -49,7 +49,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
 | A machine that dies just after a switch's vote | `log` | `so_it_does_though_a_machine_dies_just_after_the_switchs_vote` |
 | A repair's new machine displaces running replicas | `log` | The same wait as in `so_it_does_if_a_replica_restarts_soon_after_another_has_fallen_silent`. **None** with a repair |
-| A part over 500 ms away never learns the time | `cluster` | `a_process_learns_the_time_though_its_round_trips_take_600_ms` |
 | A ticket's seats, and a stolen gate key | | **None** |
 
 Some aims and limits have such a test too:
@@ -451,7 +450,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [U50 to U53](bug-u50-u53-what-check-waived.md): `check` waived more than the promises do
 - [Islands](bug-islands-in-a-thick-crowd.md): in a thick crowd they had newcomers on other nodes (partly open)
 - [As many lots as nodes](bug-as-many-lots-as-nodes.md): the doors stayed shut after a fault
-- [A far part](bug-a-far-part-never-learns-the-time.md) never learns the time (open)
+- [A far part](bug-a-far-part-never-learns-the-time.md) never learnt the time
 - [Two floors](bug-two-floors-counted-as-one.md): landings and arms took them for one, and a ceiling kept a body in a block
 - [W1 and W2](bug-w1-w2-changes-that-failed-now-and-then.md): two stories of `change` failed in one run of CI
 - [W4](bug-w4-a-takeover-that-never-came.md): a busy connection could stay on quinn for good

@@ -14,6 +14,8 @@
 //!
 //! An answer says only that the time was read between question and answer, and a clock that lies in that
 //! span is left alone. A slow answer, or a pause, therefore makes a wide span and never a wrong one.
+//! A process that has only ever had slow answers takes the earliest time that they allow. So it is never ahead, which could
+//! move other clocks, and the first quick answer puts it right at once.
 
 #[cfg(test)]
 mod tests;
@@ -32,8 +34,10 @@ const ASK_EVERY_AT_FIRST: Duration = Duration::from_millis(40);
 const HASTY_ROUNDS: u32 = 5;
 /// A timekeeper's reading counts for this long.
 const READING_COUNTS_FOR: Duration = Duration::from_millis(3500);
-/// An answer that took longer is no basis for setting the clock.
+/// An answer that took longer is a poor basis for setting the clock.
 const SLOWEST_ANSWER: Duration = Duration::from_millis(500);
+/// How long a new process goes on asking for a quicker one.
+const SETTLES_FOR_SLOW_AFTER: Duration = Duration::from_secs(5);
 /// Half of the quickest round trip is taken to be spent each way, but no more than this.
 const SURE_TRANSIT: Duration = Duration::from_millis(1);
 /// How long a majority of timekeepers waits for the others, one of which may have the time already.
@@ -77,7 +81,11 @@ impl Reading {
         let (earliest, latest) =
             (offset_at(self.answered - self.transit), offset_at(self.asked + self.transit));
         let guess = Some(local.wall_offset()).filter(|&wall| wall <= offset_at(self.asked));
-        ours.or(guess).unwrap_or(earliest).clamp(earliest, latest)
+        ours.or(guess.filter(|_| !self.is_slow())).unwrap_or(earliest).clamp(earliest, latest)
+    }
+
+    fn is_slow(&self) -> bool {
+        self.answered - self.asked > SLOWEST_ANSWER
     }
 }
 
@@ -94,6 +102,9 @@ pub struct Clock {
     life: u64,
     /// The latest from each timekeeper but this one.
     readings: Vec<Option<Reading>>,
+    first_answer: Option<Duration>,
+    /// Whether a quick answer has told it the venue's time. From then on no slow one counts.
+    has_been_near: bool,
     offset: Option<Offset>,
     setting: Setting,
     /// How far ahead the clock was at `corrected`. It loses that gradually, as it may not run backwards.
@@ -116,6 +127,8 @@ impl Clock {
             me,
             life,
             readings: vec![None; layout.replicas.into()],
+            first_answer: None,
+            has_been_near: false,
             offset: None,
             setting: Setting::default(),
             excess: 0,
@@ -218,10 +231,22 @@ impl Clock {
         let Address::Log(Group::Control, timekeeper) = from else { return };
         let Some(latest) = self.readings.get_mut(timekeeper.index()) else { return };
         let Some(took) = local.uptime.checked_sub(question.asked) else { return };
-        let timely = question.life == self.life && took <= SLOWEST_ANSWER;
-        if timely && latest.is_none_or(|latest| latest.asked < question.asked) {
+        if question.life != self.life {
+            return;
+        }
+        let has_waited =
+            question.asked >= *self.first_answer.get_or_insert(local.uptime) + SETTLES_FOR_SLOW_AFTER;
+        let is_quick = took <= SLOWEST_ANSWER;
+        if (is_quick || (has_waited && !self.has_been_near))
+            && latest.is_none_or(|latest| latest.asked < question.asked)
+        {
             let transit = latest.map_or(SURE_TRANSIT, |latest| latest.transit).min(took / 2);
             *latest = Some(Reading { asked: question.asked, answered: local.uptime, transit, wall, venue });
+            if is_quick && venue.is_some() {
+                // Their wide spans would outvote it.
+                self.readings.iter_mut().for_each(|reading| _ = reading.take_if(|it| it.is_slow()));
+                self.has_been_near = true;
+            }
             self.correct(local);
             // Timekeepers that were each set, and agree, come to name one setting, and the others copy it.
             let agrees = |(ours, theirs): (Time, Time)| ours.since(theirs).max(theirs.since(ours)) <= APART;

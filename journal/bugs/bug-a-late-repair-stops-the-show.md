@@ -16,3 +16,4 @@
 
 **What is left.** A running holder is still displaced, and its group has two replicas for about 10 s. If one of them restarts then, it waits for the displaced one, which may not come back.
 To mend that, a pending move would have to be taken back, which is a change to consensus. A pending replica that is started by itself, with `run PART`, is not held back.
+`the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` shows the stop on real processes, and is expected to fail.

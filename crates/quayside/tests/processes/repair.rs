@@ -358,6 +358,36 @@ fn a_repairs_new_machine_does_not_shut_out_replicas_that_their_groups_need() {
     machines.become_whole();
 }
 
+/// An open bug: see `journal/bugs/bug-a-late-repair-stops-the-show.md`.
+#[test]
+#[should_panic(expected = "the venue has stopped")]
+fn the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let old = machines.config();
+    let operator = Operator::new(old.clone()).unwrap();
+    machines.kill(2);
+    machines.insist(&format!("repair --machine 2 --host {}", machines.hosts[5]));
+    machines.boot(2);
+    let (director, mut first) = ("director-0".parse().unwrap(), None);
+    let tick = || operator.status(director).ok().and_then(|it| it.tick);
+    wait_until("the old machine has been back for five seconds", || {
+        let is_back = old.parts.keys().all(|&it| operator.status(it).is_ok_and(|it| it.ready));
+        is_back && tick().is_some_and(|tick| tick > *first.get_or_insert(tick) + 150)
+    });
+    machines.boot(5);
+    wait_until("its replicas are displaced", || {
+        let moves = fs::read_to_string(machines.disk(0).join("moves.json")).unwrap_or_default();
+        moves.contains("control-2") && moves.contains("shard0-2")
+    });
+    machines.kill(1);
+    machines.boot(1);
+    let (began, mut first) = (std::time::Instant::now(), None);
+    wait_until("the show goes on", || {
+        assert!(began.elapsed() < Duration::from_secs(25), "the venue has stopped");
+        tick().is_some_and(|tick| tick > *first.get_or_insert(tick) + 60)
+    });
+}
+
 #[test]
 fn a_part_that_cannot_start_after_a_reboot_does_not_end_its_machines_replicas() {
     let (_turn, mut machines) = (take_turn(), Machines::start());

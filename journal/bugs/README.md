@@ -9,7 +9,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 
 | The line | Crate | Test |
 |---|---|---|
-| A trial's copy takes the real store | `-p quayside` | `a_second_copy_on_its_own_host_is_known_though_no_old_folder_says_where_it_ran` |
 | Two restores use the same tick numbers | `server` | `and_though_its_clock_is_wrong` |
 | `replay --calls` on a bare store | `server` | `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` |
 | A gate that restarts in an outage loses the queue's order | `simulator` | `so_they_do_though_the_gates_restart_in_that_outage` |
@@ -49,8 +48,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `so_it_is_in_a_thick_crowd_that_no_node_could_step` |
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
 | A machine that dies just after a switch's vote | `log` | `so_it_does_though_a_machine_dies_just_after_the_switchs_vote` |
-| A repair's new machine displaces running replicas | `log` | The same wait as in `so_it_does_if_a_replica_restarts_soon_after_another_has_fallen_silent`. **None** with a repair |
-| A part over 500 ms away never learns the time | `cluster` | `a_process_learns_the_time_though_its_round_trips_take_600_ms` |
+| A repair's new machine displaces running replicas | `-p quayside` | `the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` |
 | A ticket's seats, and a stolen gate key | | **None** |
 
 Some aims and limits have such a test too:
@@ -402,6 +400,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Q10](bug-q10-ready-with-a-disk-that-hangs.md): a replica whose syncs hung said that it was ready
 - [Q2](bug-q2-old-inputs-after-an-outage.md): after an outage, inputs that were seconds old were accepted
 - [Q4 and Q5](bug-q4-q5-a-trials-copy.md): a trial's copy took the real store, and its log was taken for the real one
+- [Deleted drafts](bug-deleted-drafts-come-back.md) of `upgrade` and `restore` came back after a power cut
 - [Q6, L6, L7 and L10](bug-q6-a-proxy-answers-for-the-store.md): answers from S3 that were misread
 - [Q7 and U25](bug-q7-a-short-list-of-calls.md): `replay --calls` exited 0 with a short list
 - [Q9](bug-q9-up-overwrites-hosts.md): `up` wrote loopback over the hosts of a cluster's file
@@ -434,6 +433,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [An emptied broadcast](bug-an-emptied-broadcasts-index.md) got its old index back
 - [A cut-off director](bug-change-asks-a-cut-off-director.md) made `change` blame the store
 - [One part that could not start](bug-one-part-ends-its-machine.md) ended its machine's replicas
+- [A spare and a mount point](bug-a-spare-and-a-mount-point.md): it could not set its old folder aside
 - [A late repair](bug-a-late-repair-stops-the-show.md) shut out replicas that their groups needed (partly open)
 - [A machine that dies after a switch's vote](bug-a-machine-dies-after-the-vote.md) makes the venue wait (open)
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect
@@ -451,7 +451,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Islands](bug-islands-in-a-thick-crowd.md): in a thick crowd they had newcomers on other nodes (partly open)
 - [As many lots as nodes](bug-as-many-lots-as-nodes.md): the doors stayed shut after a fault
 - [A power cut could undo `prune`'s steps out of order](bug-prune-did-not-sync.md)
-- [A far part](bug-a-far-part-never-learns-the-time.md) never learns the time (open)
+- [A far part](bug-a-far-part-never-learns-the-time.md) never learnt the time
 - [Two floors](bug-two-floors-counted-as-one.md): landings and arms took them for one, and a ceiling kept a body in a block
 - [W1 and W2](bug-w1-w2-changes-that-failed-now-and-then.md): two stories of `change` failed in one run of CI
 - [W4](bug-w4-a-takeover-that-never-came.md): a busy connection could stay on quinn for good

@@ -458,6 +458,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [clients-2](bug-clients-2-a-c-game-cannot-leave-the-queue.md): a C game could not leave the queue
 - [W5](bug-w5-the-consoles-map-jumps.md): the console's map jumped under the pointer, and other things that it showed were not so
 - [Change](bug-what-a-change-left-behind.md): what a change undid, or left behind
+- [A switch aged the endings of sessions](bug-a-switch-ages-endings.md)
 - [ops-5](bug-ops-5-an-empty-copy-seemed-whole.md): `status` was well while a replaced disk had no history
 - [ops-1, 2, 3 and 6](bug-ops-1-what-a-moved-part-was-made-from.md): a moved part got old settings, an old folder or an old layout
 - [ops-4](bug-ops-4-a-second-rehearsals-broadcast.md): a second rehearsal kept the first one's broadcast

@@ -107,6 +107,13 @@ impl PastSessions {
         }
     }
 
+    /// For a new generation. The ticks that it leaves out never happened, and age nothing.
+    pub fn skip(&mut self, ticks: u64) {
+        for Past { ends: _, last_end, refilled, ended } in self.players.values_mut() {
+            ended.iter_mut().chain([last_end, refilled]).for_each(|tick| *tick = *tick + ticks);
+        }
+    }
+
     /// Called for every tick.
     pub fn forget_old(&mut self, tick: Tick) {
         if tick.0.is_multiple_of(FORGET_EVERY) {

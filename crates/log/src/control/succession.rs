@@ -259,8 +259,9 @@ impl ControlState {
         assert_eq!(left_out, None, "a generation would open without some of its bans");
         let ControlState {
             cluster_state: ended,
+            sealed,
             members,
-            past,
+            mut past,
             spectators,
             mut waitlist,
             places_held,
@@ -276,7 +277,6 @@ impl ControlState {
             known_keys: _,
             cues: _,
             // These follow from the rest, or from the checkpoint.
-            sealed: _,
             bodies: _,
             ground: _,
             member_hashes: _,
@@ -298,6 +298,7 @@ impl ControlState {
         });
 
         waitlist.rate = queue_rate;
+        past.skip(tick.since(sealed));
         let member = |body: BodyId, lot: LotId| {
             let session = SessionKey { player: players[&body], id: SessionId(lineage.cluster.0) };
             let waiting = Member { session, epoch: Epoch(0), since: tick, lot };

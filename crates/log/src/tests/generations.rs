@@ -6,8 +6,9 @@ use quayside_cluster::protocol::calls::{Action, Call, TokenHash};
 use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::protocol::lineage::{Lineage, StartId};
 use quayside_cluster::protocol::message::SessionEnd;
+use quayside_cluster::timeouts::SESSIONS_KEPT_TICKS;
 use quayside_wire::{Answer, Area, Cue, CueDraft, SessionId, TicketKey};
-use quayside_world::{Body, BodyId, Digest, InputNumber, Place, Tick};
+use quayside_world::{Body, BodyId, Digest, InputNumber, Place, TICKS_PER_SECOND, Tick};
 
 use super::*;
 use crate::control::{ControlEntry, ControlState};
@@ -69,8 +70,12 @@ pub(super) fn stop(rig: &Rig) -> Remains {
 
 /// What the logs of the next generation hold as it opens, with three shards.
 fn open_next(residents: Residents, legacy: Legacy) -> Remains {
+    open_at(OPENING, residents, legacy)
+}
+
+fn open_at(opening: Tick, residents: Residents, legacy: Legacy) -> Remains {
     let bodies = residents.players.keys().map(|&body| Body::arrive(body, Place::default())).collect();
-    let full_checkpoint = Genesis::full_checkpoint(OPENING, Digest(1), Venue::plaza(), vec![bodies]);
+    let full_checkpoint = Genesis::full_checkpoint(opening, Digest(1), Venue::plaza(), vec![bodies]);
     let genesis =
         Genesis { lineage: Default::default(), full_checkpoint, link: Default::default(), residents, legacy };
     let layout = Layout { shards: 3, replicas: 3, directors: 1, archives: 1 };
@@ -88,23 +93,39 @@ fn comparable(residents: &Residents) -> (Residents, Vec<Cue>) {
     (Residents { programme: Programme::default(), ..residents.clone() }, cues)
 }
 
+/// Adds to every tick in what `Debug` has written.
+fn with_later_ticks(text: &str, by: u64) -> String {
+    let mut pieces = text.split("Tick(");
+    let first = pieces.next().unwrap().to_owned();
+    pieces.fold(first, |text, piece| {
+        let (tick, rest) = piece.split_once(')').unwrap();
+        format!("{text}Tick({}){rest}", tick.parse::<u64>().unwrap() + by)
+    })
+}
+
 #[test]
 fn an_upgrade_keeps_every_session_call_and_answer_also_with_other_shards() {
     let rig = eventful_show();
     let (old, Remains { residents, legacy, .. }) = (stop(&rig), stop(&rig));
     let new = open_next(residents, legacy);
 
-    let kept = |remains: &Remains| {
+    let kept = |remains: &Remains, skipped: u64| {
         let ControlState { members, past, spectators, staff, bans, profiles, last_body, .. } =
             remains.legacy.control.as_ref().unwrap();
         let members = Vec::from_iter(members.iter().map(|(body, it)| (body, it.session, it.epoch, it.since)));
         // Without its count of seals, which goes on.
         let staff =
             (&staff.stewards, Vec::from_iter(staff.latest().map(|call| (call, staff.record_of(call.id)))));
-        format!("{members:?} {past:?} {spectators:?} {staff:?} {bans:?} {profiles:?} {last_body:?}")
+        let past = with_later_ticks(&format!("{past:?}"), skipped);
+        format!("{members:?} {past} {spectators:?} {staff:?} {bans:?} {profiles:?} {last_body:?}")
     };
-    assert_eq!(kept(&new), kept(&old));
-    assert!(kept(&old).contains("Epoch(1)") && kept(&old).contains("Replaced"), "nobody took a body over");
+    let skipped = OPENING.since(old.legacy.control.as_ref().unwrap().sealed);
+    assert_eq!(kept(&new, 0), kept(&old, skipped));
+    assert_ne!(kept(&old, 0), kept(&old, skipped));
+    assert!(
+        kept(&old, 0).contains("Epoch(1)") && kept(&old, 0).contains("Replaced"),
+        "nobody took a body over"
+    );
     assert_eq!(comparable(&new.residents).0, comparable(&old.residents).0);
     assert_eq!(new.residents.calls.len(), 12);
 
@@ -171,6 +192,33 @@ fn an_upgrade_keeps_a_spectators_session() {
     assert_eq!(rig.watch(session), None);
     let Remains { residents, legacy, .. } = stop(&rig);
     assert!(open_next(residents, legacy).legacy.control.unwrap().spectators.has(session));
+}
+
+fn seals_until_forgotten(ControlState { mut past, sealed, .. }: ControlState, session: SessionKey) -> u64 {
+    let is_forgotten = |&seals: &u64| {
+        past.forget_old(sealed + seals);
+        past.end_of(session).is_none()
+    };
+    (1..2 * SESSIONS_KEPT_TICKS).find(is_forgotten).expect("it is never forgotten")
+}
+
+#[test]
+fn the_ticks_that_a_switch_leaves_out_do_not_age_a_sessions_ending() {
+    let mut rig = Rig::new(1, 2, 3, u32::MAX).with_players(2);
+    let session = rig.witness.admitted(1).session;
+    rig.witness.players.insert(session.player, Player::Away(rig.witness.admitted(1).body));
+    rig.witness.call(Call::by_operator(1, Action::Remove { player: session.player, reason: String::new() }));
+    rig.run_for(seconds(1));
+    for opening in [600, 900, 3900].map(Tick) {
+        let Remains { residents, legacy, .. } = stop(&rig);
+        let before = legacy.control.as_ref().unwrap();
+        let age = before.sealed.since(before.past.last_end(session.player).unwrap());
+        let after = open_at(opening, residents, legacy).legacy.control.unwrap();
+        assert!(matches!(after.past.end_of(session), Some(SessionEnd::Removed(..))));
+        let kept_for = age + after.sealed.since(opening) + seals_until_forgotten(after, session);
+        let promised = SESSIONS_KEPT_TICKS..SESSIONS_KEPT_TICKS + 20 * TICKS_PER_SECOND;
+        assert!(promised.contains(&kept_for), "it was kept for {kept_for} ticks, if they jump to {opening}");
+    }
 }
 
 /// The next generation's replicas start for the first time, but for those of one machine if it `is_lost`.

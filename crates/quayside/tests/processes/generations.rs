@@ -13,7 +13,7 @@ use quayside_server::files::Files;
 use quayside_server::launcher::Signal;
 use quayside_server::{Config, keys};
 use quayside_wire::{Reason, TicketIssuer};
-use quayside_world::{Body, BodyId, Place, Tick, Venue, metres};
+use quayside_world::{Body, BodyId, Place, StateSum, Tick, Venue, metres};
 
 use crate::operator::operate;
 use crate::stewards::{join, reason};
@@ -173,7 +173,7 @@ fn a_world_of_e83258b_goes_on_with_its_history_bans_and_keys_and_no_final_tick_c
 }
 
 /// Twenty walkers were being eased out of a block when that build's `up` was stopped, 12 ticks after a checkpoint. Later
-/// rules do that otherwise. The digest is the one that its own `upgrade --anew` came to.
+/// rules do that otherwise. The digest is the one that its own `upgrade --anew` came to. Ours differs only in keeping the trails.
 #[test]
 fn the_ticks_of_e83258b_are_replayed_restored_and_upgraded_by_the_rules_that_made_them() {
     let top = tempfile::tempdir().unwrap();
@@ -185,8 +185,15 @@ fn the_ticks_of_e83258b_are_replayed_restored_and_upgraded_by_the_rules_that_mad
 
     assert!(succeed(folder, "upgrade --data show").contains("this program replays it"));
     assert!(succeed(folder, "replay show").contains(r#""mismatches":0"#));
-    let opening = History::in_folder(&folder.join("show/history")).unwrap().checkpoint(last_opening(folder));
-    assert_eq!(opening.unwrap().checkpoint.digest.to_string(), "85909a82743a65bb");
+    let (history, tick) = (History::in_folder(&folder.join("show/history")).unwrap(), last_opening(folder));
+    let [.., old, new] = &history.stretches().unwrap()[..] else { panic!("there is no new generation") };
+    let ended = history.replay_to(old, new.opening.as_ref().unwrap().after.0).unwrap();
+    let digest_under = |rules| {
+        let bodies = Vec::from_iter(ended.world().bodies().iter().map(|it| it.at_rest_under(rules)));
+        ended.world().digest().then(tick, StateSum::of(&bodies))
+    };
+    assert_eq!(digest_under(old.header.rules).to_string(), "85909a82743a65bb");
+    assert_eq!(history.checkpoint(tick).unwrap().checkpoint.digest, digest_under(new.header.rules));
 }
 
 #[test]

@@ -5,13 +5,13 @@ use std::path::Path;
 
 use quayside_cluster::protocol::address::Group;
 use quayside_log::{Disk, Remains};
-use quayside_server::archive::{Kind, Unpacked};
+use quayside_server::archive::{History, Kind, Unpacked};
 use quayside_server::files::Files;
 use quayside_server::launcher::Signal;
 use quayside_server::log::EngineDisk;
 use quayside_server::{Config, keys};
 use quayside_wire::{Answer, Reason};
-use quayside_world::{BodyId, InputNumber, TICKS_PER_SECOND, Tick};
+use quayside_world::{Body, BodyId, Digest, InputNumber, TICKS_PER_SECOND, Tick};
 use tempfile::TempDir;
 
 use crate::generations::{run, succeed, unpack};
@@ -24,6 +24,8 @@ use crate::worlds::{contents, refusal};
 const WORLD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/world-d39c311a.tar.zst");
 /// The logs go on for another second.
 const LAST_STORED: Tick = Tick(4500);
+/// Its bytes in an exact state.
+const TRAIL: std::ops::Range<usize> = 32..36;
 
 pub fn unpacked() -> TempDir {
     let top = tempfile::tempdir().unwrap();
@@ -40,8 +42,9 @@ fn last(history: &Path, kind: Kind) -> Unpacked {
     Unpacked::of(&bytes).unwrap()
 }
 
-/// `theirs` is what the release itself made of the same world.
-fn assert_opens_as(theirs: &Path, ours: &Path) {
+/// `theirs` is what the release itself made of the same world. That began every trail again, where ours are as the `old`
+/// history leaves them. Gives the digest with which that ends.
+fn assert_opens_as(theirs: &Path, ours: &Path, old: &Path) -> Digest {
     let seen = |history| {
         let (opening, checkpoint) =
             (last(history, Kind::Opening).opening().unwrap(), last(history, Kind::Checkpoint));
@@ -52,7 +55,20 @@ fn assert_opens_as(theirs: &Path, ours: &Path) {
         (residents.last_body, residents.programme) = Default::default();
         (opening.after, world.lots, world.checkpoint.venue.clone(), residents)
     };
-    assert_eq!(seen(ours), seen(theirs));
+    let (mut expected, old) = (seen(theirs), History::in_folder(old).unwrap());
+    let (last_tick, _) = expected.0;
+    let stretch = old.stretches().unwrap().into_iter().rfind(|it| it.start.0 < last_tick).unwrap();
+    let ended = old.replay_to(&stretch, last_tick).unwrap();
+    let with_its_trail = |mut body: Body| {
+        let before = *ended.world().body(body.id).unwrap();
+        bytemuck::bytes_of_mut(&mut body)[TRAIL].copy_from_slice(&bytemuck::bytes_of(&before)[TRAIL]);
+        body
+    };
+    for (_, bodies) in &mut expected.1 {
+        *bodies = Vec::from_iter(bodies.iter().copied().map(with_its_trail)).into();
+    }
+    assert_eq!(seen(ours), expected);
+    ended.world().digest()
 }
 
 /// Those of the last minute, of every player who is still in.
@@ -129,10 +145,11 @@ fn a_world_of_d39c311a_is_upgraded_whole() {
     assert!(refusal(folder).contains("quayside upgrade") && contents(&folder.join("show")) == old);
 
     succeed(folder, "upgrade --data show --shards 3");
-    assert_opens_as(&theirs, &ours);
+    let ended = assert_opens_as(&theirs, &ours, &ours);
     let exactly = |history| {
         let file = last(history, Kind::Checkpoint);
-        (file.full_checkpoint().unwrap().checkpoint.digest, file.register().unwrap().0)
+        assert!(file.full_checkpoint().unwrap().goes_on_from(ended));
+        file.register().unwrap().0
     };
     assert_eq!(exactly(&ours), exactly(&theirs));
     // Had an archive stored a segment without the log's hearing of that, any other bytes would seem another course.
@@ -147,7 +164,11 @@ fn a_world_of_d39c311a_is_restored_whole() {
     let folder = top.path();
     fs::rename(folder.join("show"), folder.join("lost")).unwrap();
     succeed(folder, "restore --store lost/history --data show");
-    assert_opens_as(&folder.join("expected/restored"), &folder.join("show/history"));
+    assert_opens_as(
+        &folder.join("expected/restored"),
+        &folder.join("show/history"),
+        &folder.join("lost/history"),
+    );
     assert_keeps_answers(folder, LAST_STORED);
     assert_the_show_goes_on(folder);
 }

@@ -48,7 +48,7 @@ use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::lineage::Lineage;
 use quayside_cluster::protocol::message::Receipt;
-use quayside_world::Tick;
+use quayside_world::{RULES_VERSION, Tick};
 
 use crate::files::Files;
 use crate::generation::Derivation;
@@ -247,7 +247,7 @@ impl ArchiveWorker {
     /// A generation's first checkpoint is computed again. The file of it is only the word of the machine that opened it.
     fn load(&self, tick: Tick) -> Done {
         match Derivation::read(self.checkpoints.folder(), tick)
-            .and_then(|it| it.map(|it| it.compute()).transpose())
+            .and_then(|it| it.map(|it| it.compute(RULES_VERSION)).transpose())
         {
             Ok(None) => Done::Loaded(tick, self.disk.time(|| self.checkpoints.load(tick))),
             Ok(Some(derived)) => Done::Derived(derived),
@@ -268,7 +268,9 @@ impl ArchiveWorker {
             let stretch = history.last_stretch()?;
             if stretch.opening.as_ref().is_some_and(|it| it.tick == tick && it.pruned.is_none()) {
                 let derivation = Derivation::of_opening(&history, &stretch)?;
-                return Ok(Done::Derived(derivation.context("it lacks the generation before")?.compute()?));
+                return Ok(Done::Derived(
+                    derivation.context("it lacks the generation before")?.compute(RULES_VERSION)?,
+                ));
             }
             let replayer = history.replay_to_kept(&stretch, &checkpoint)?;
             anyhow::ensure!(

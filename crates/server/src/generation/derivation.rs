@@ -69,16 +69,21 @@ impl Derivation {
         Ok(Some(derivation.then(last_ticks, opening)))
     }
 
-    pub fn compute(&self) -> anyhow::Result<FullCheckpoint> {
-        self.legs.iter().try_fold(self.start.clone(), |state, (last_ticks, opening)| {
-            let stays = |body| opening.players.binary_search_by_key(&body, |it| it.0).is_ok();
-            Ok(first_state(&self.step(&state, &opening.earlier, last_ticks)?, opening.tick, stays))
-        })
+    /// For a generation that has this version of the rules.
+    pub fn compute(&self, rules: u32) -> anyhow::Result<FullCheckpoint> {
+        let opened_with = self.legs.iter().skip(1).map(|(_, next)| next.earlier.rules).chain([rules]);
+        self.legs.iter().zip(opened_with).try_fold(
+            self.start.clone(),
+            |state, ((last_ticks, opening), rules)| {
+                let stays = |body| opening.players.binary_search_by_key(&body, |it| it.0).is_ok();
+                Ok(first_state(&self.step(&state, &opening.earlier, last_ticks)?, opening.tick, rules, stays))
+            },
+        )
     }
 
     /// Steps on from what it comes to, through ticks of the generation with this header.
     pub(super) fn replay(&self, header: &Header, entries: &[Entry]) -> anyhow::Result<Replayer> {
-        self.step(&self.compute()?, header, entries)
+        self.step(&self.compute(header.rules)?, header, entries)
     }
 
     /// Ticks that may be final are stepped by the rules that made them.
@@ -149,14 +154,62 @@ fn folder(archive: &Path, tick: Tick) -> PathBuf {
     archive.join(format!("{:012}.{EXTENSION}", tick.0))
 }
 
-/// Of the generation that opens at `tick`, after one that has `ended` so. Everyone who stays stands still where they were.
-pub(super) fn first_state(ended: &Replayer, tick: Tick, stays: impl Fn(BodyId) -> bool) -> FullCheckpoint {
-    let at_rest =
-        |bodies: &[Body]| Vec::from_iter(bodies.iter().filter(|it| stays(it.id)).map(Body::at_rest));
+/// Of the generation that opens at `tick` with these `rules`, after one that has `ended` so. Everyone who stays stands still where they were.
+pub(super) fn first_state(
+    ended: &Replayer,
+    tick: Tick,
+    rules: u32,
+    stays: impl Fn(BodyId) -> bool,
+) -> FullCheckpoint {
+    let at_rest = |bodies: &[Body]| {
+        Vec::from_iter(bodies.iter().filter(|it| stays(it.id)).map(|it| it.at_rest_under(rules)))
+    };
     let lots = ended.lots().iter().map(|(_, bodies)| at_rest(bodies)).filter(|it| !it.is_empty()).collect();
     // The first rules let fans on the stage. They open where they stood, and are then eased off it.
     let venue = ended.world().venue().clone().with_stage_kept();
     let mut first = Genesis::full_checkpoint(tick, ended.world().digest(), venue, lots);
     Arc::make_mut(&mut first.checkpoint).show = ended.show().after_skipping(tick.since(ended.world().tick()));
     first
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::PlayerId;
+    use quayside_world::{Digest, Place, RULES_VERSION, Venue};
+
+    use super::*;
+
+    /// Where `docs/protocol.md` has it in an exact state.
+    const TRAIL: std::ops::Range<usize> = 32..36;
+
+    /// That of a body in the last of some generations with these rules, if it was all sevens in the first.
+    fn trail_after(rules: &[u32]) -> Vec<u8> {
+        let mut body = Body::grown(BodyId(1), Place::from_metres(100.0, 100.0));
+        bytemuck::bytes_of_mut(&mut body)[TRAIL].fill(7);
+        let start = Genesis::full_checkpoint(Tick(300), Digest(1), Venue::plaza(), vec![vec![body]]);
+        let header = |&rules: &u32| Header { rules, ..Header::default() };
+        let (mut derivation, (last, earlier)) =
+            (Derivation::starting_at(start, None), rules.split_last().unwrap());
+        for (nth, earlier) in (2..).zip(earlier.iter().map(header)) {
+            let (tick, players) = (Tick(300 * nth), vec![(body.id, PlayerId(1))]);
+            derivation =
+                derivation.then(Vec::new(), Opening { tick, earlier, players, ..Opening::default() });
+        }
+        let opened = derivation.replay(&header(last), &[]).unwrap();
+        bytemuck::bytes_of(&opened.world().bodies()[0])[TRAIL].into()
+    }
+
+    #[test]
+    fn a_body_keeps_its_trail_in_a_new_generation() {
+        for rules in [&[5, RULES_VERSION][..], &[RULES_VERSION; 3]] {
+            assert_eq!(trail_after(rules), [7; 4], "through {rules:?}");
+        }
+    }
+
+    #[test]
+    fn but_an_earlier_releases_opening_is_computed_as_it_was() {
+        for rules in [&[4, 4][..], &[4, 5], &[5, 5, RULES_VERSION]] {
+            assert_eq!(trail_after(rules), [0; 4], "through {rules:?}");
+        }
+    }
 }

@@ -452,6 +452,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [As many lots as nodes](bug-as-many-lots-as-nodes.md): the doors stayed shut after a fault
 - [A far part](bug-a-far-part-never-learns-the-time.md) never learns the time (open)
 - [Two floors](bug-two-floors-counted-as-one.md): landings and arms took them for one, and a ceiling kept a body in a block
+- [A joiner landed on another floor than their friend](bug-beside-a-friend-upstairs.md)
 - [W1 and W2](bug-w1-w2-changes-that-failed-now-and-then.md): two stories of `change` failed in one run of CI
 - [A switch reset every body's trail](bug-a-switch-resets-the-trail.md)
 - [W4](bug-w4-a-takeover-that-never-came.md): a busy connection could stay on quinn for good

@@ -26,6 +26,9 @@ pub enum Entrant {
 }
 
 impl Access {
+    /// It opens every zone that anybody may be in.
+    pub(crate) const ALL: Access = Access(u8::MAX);
+
     #[inline]
     pub fn meets(self, other: Access) -> bool {
         self.0 & other.0 != 0

@@ -71,8 +71,19 @@ impl Ground {
         (footing != Footing::Wall && self.bounds().contains(place)).then_some(height)
     }
 
+    /// The same whatever zones there are, with its footing, and whether there is another floor under it.
+    pub(crate) fn storey_at(&self, place: Place, z: i32) -> Option<(i32, Footing, bool)> {
+        let (floor, footing) = self.underfoot(place, z, Access::ALL);
+        let is_upstairs = self.footings(place, Access::ALL).any(|(lower, _)| lower < floor);
+        (footing != Footing::Wall && self.bounds().contains(place)).then_some((floor, footing, is_upstairs))
+    }
+
     /// The tops at a place that have headroom and are no walls, from the lowest.
-    pub(super) fn footings(&self, place: Place, role: PlayerRole) -> impl Iterator<Item = (i32, Footing)> {
+    pub(super) fn footings(
+        &self,
+        place: Place,
+        role: impl Into<Access> + Copy,
+    ) -> impl Iterator<Item = (i32, Footing)> {
         let mut next = Some(0);
         let tops = std::iter::from_fn(move || {
             loop {
@@ -90,7 +101,7 @@ impl Ground {
     }
 
     /// The lowest top of what is overhead.
-    fn next_top(&self, place: Place, z: i32, role: PlayerRole) -> Option<i32> {
+    fn next_top(&self, place: Place, z: i32, role: impl Into<Access> + Copy) -> Option<i32> {
         let overhead = self.near(place, role.into(), Question::Underfoot(place)).filter(|it| it.is_over(z));
         let met = overhead.filter_map(|it| it.intrusion(place, Body::MIN_RADIUS));
         met.filter(|it| it.is_underfoot(Body::MIN_RADIUS) && it.top > z).map(|it| it.top).min()

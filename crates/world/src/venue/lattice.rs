@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use crate::body::MAX_RADIUS;
-use crate::{Axis, Bounds, Footing, Ground, HEADROOM, Heights, Place, PlayerRole, Plot, Venue, metres};
+use crate::{Axis, Bounds, Footing, Ground, HEADROOM, Heights, Place, PlayerRole, Plot, STEP, Venue, metres};
 
 /// What an empty area takes before anyone lands on anyone else.
 pub const JOINS_PER_SQUARE_METRE: f64 = 5.6;
@@ -32,8 +32,15 @@ pub struct Lattice {
     rows: u32,
     ground: Arc<Ground>,
     role: PlayerRole,
-    /// Whether joiners land on the tops of blocks and on other perches.
-    on_perches: bool,
+    perches: Perches,
+}
+
+/// The tops of blocks, and other perches, on which joiners land.
+#[derive(Clone, Copy, Debug)]
+enum Perches {
+    None,
+    LevelWith(i32),
+    All,
 }
 
 impl Lattice {
@@ -55,25 +62,31 @@ impl Lattice {
         let is_perch =
             |&place: &Place| matches!(ground.landing_within(heights, place, role), Some((_, Footing::Perch)));
         let on_perches = samples(room).filter(is_perch).count() as u64 > SAMPLES * 3 / 4;
-        Lattice { area, heights, room, columns: columns as u32, rows: rows as u32, ground, role, on_perches }
+        let perches = if on_perches { Perches::All } else { Perches::None };
+        Lattice { area, heights, room, columns: columns as u32, rows: rows as u32, ground, role, perches }
     }
 
     /// That of a part of its area. A part that is all tower does not mean the tower's top, unless the whole area does.
     pub(crate) fn part(&self, rect: Bounds) -> Lattice {
         let part = Lattice::on(self.ground.clone(), Plot { rect, heights: self.heights }, self.role);
-        Lattice { on_perches: self.on_perches, ..part }
+        Lattice { perches: self.perches, ..part }
     }
 
-    /// That of its area on the floor of someone whose feet are at about `z`, if the area holds that floor and it is over another.
-    pub(crate) fn upstairs_with(&self, place: Place, z: i32) -> Option<Lattice> {
-        let floor = self.ground.floor_under(place, z, self.role).filter(|&floor| self.heights.hold(floor))?;
-        self.ground.floors_at(place, self.role).find(|&lower| lower < floor)?;
+    /// That of its area on the floor of someone whose feet are at about `z`, if the area holds that floor. Of one who is
+    /// where no joiner may be, as on a stage, it counts only if it is over another.
+    pub(crate) fn on_the_floor_of(&self, place: Place, z: i32) -> Option<Lattice> {
+        let (floor, footing, is_upstairs) = self.ground.storey_at(place, z)?;
+        let is_open = self.area.contains(place) && !self.ground.is_closed_at(place, floor, self.role);
         let heights = Heights {
             bottom: self.heights.bottom.max(floor),
             top: self.heights.top.min(floor.saturating_add(HEADROOM)),
         };
-        let (_, footing) = self.ground.footing_within(heights, place, self.role)?;
-        Some(Lattice { heights, on_perches: footing == Footing::Perch, ..self.clone() })
+        let perches = if footing == Footing::Perch { Perches::LevelWith(floor) } else { Perches::None };
+        (self.heights.hold(floor) && (is_open || is_upstairs)).then(|| Lattice {
+            heights,
+            perches,
+            ..self.clone()
+        })
     }
 
     /// The next place, or none if the area has no ground. Start `cursor` at 0.
@@ -111,11 +124,15 @@ impl Lattice {
     /// The height at which a joiner stands at a place, if one may land there.
     pub fn elevation(&self, place: Place) -> Option<i32> {
         let (z, footing) = self.ground.landing_within(self.heights, place, self.role)?;
-        self.takes(footing).then_some(z)
+        self.takes(z, footing).then_some(z)
     }
 
-    fn takes(&self, footing: Footing) -> bool {
-        footing == Footing::Floor || footing == Footing::Perch && self.on_perches
+    fn takes(&self, z: i32, footing: Footing) -> bool {
+        match (footing, self.perches) {
+            (Footing::Floor, _) | (Footing::Perch, Perches::All) => true,
+            (Footing::Perch, Perches::LevelWith(floor)) => z.abs_diff(floor) <= STEP as u32,
+            (Footing::Perch, Perches::None) | (Footing::Wall, _) => false,
+        }
     }
 
     pub(crate) fn ground(&self) -> (&Ground, PlayerRole) {
@@ -134,7 +151,7 @@ impl Lattice {
         let is_ground = |&place: &Place| {
             self.ground
                 .footing_within(self.heights, place, self.role)
-                .is_some_and(|it| self.takes(it.1) && count(it.0))
+                .is_some_and(|it| self.takes(it.0, it.1) && count(it.0))
         };
         size(part) * samples(part).filter(is_ground).count() as f64 / SAMPLES as f64
     }

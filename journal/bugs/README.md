@@ -464,6 +464,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [ops-5](bug-ops-5-an-empty-copy-seemed-whole.md): `status` was well while a replaced disk had no history
 - [ops-1, 2, 3 and 6](bug-ops-1-what-a-moved-part-was-made-from.md): a moved part got old settings, an old folder or an old layout
 - [ops-4](bug-ops-4-a-second-rehearsals-broadcast.md): a second rehearsal kept the first one's broadcast
+- [A moved part that was given a higher port was shut out](bug-a-moved-part-at-a-higher-port.md)
 - [A thin link](bug-thin-link-to-the-store.md): after an outage, history never caught up
 - [`status`'s last line](bug-the-last-line-of-status.md): it was no longer the summary
 - [A cancelled join](bug-a-cancelled-join-and-late-renewals.md): it went on to join, and renewals were late

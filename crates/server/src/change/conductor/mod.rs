@@ -225,17 +225,17 @@ impl Written {
     }
 }
 
-/// An edit to a moved part's port would be taken for a rival move, and may lose to the one that has been made.
+/// An edit to a moved part's port would be taken for a rival move. It would lose to the one that has been made, or else
+/// win on the part's own machine, and be refused by all who know of the other.
 fn check_keeps_their_ports(new: &Config, made: &Moves) -> anyhow::Result<()> {
     for (part, post) in &made.0 {
-        let is_undone = new.parts.get(part).is_some_and(|wanted| {
+        let is_edited = new.parts.get(part).is_some_and(|wanted| {
             (wanted.host(), &wanted.replaces) == (post.host(), &post.replaces)
                 && wanted.machine == post.machine
                 && wanted.inner != post.inner
-                && post.supersedes(wanted)
         });
         ensure!(
-            !is_undone,
+            !is_edited,
             misuse!(
                 "{part} has been moved, and only `repair` can move it again; put its `inner` back to {}",
                 post.inner
@@ -326,7 +326,22 @@ fn settle_draft(config: &Config, outcome: Outcome) -> anyhow::Result<Vec<PathBuf
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::config::{Ports, Size};
+    use crate::config::{Ports, Size, Spare};
+
+    #[test]
+    fn an_edit_to_a_moved_parts_port_is_refused_whether_it_is_lower_or_higher() {
+        let size = Size { nodes: 3, gates: 2, gate_threads: None, shards: 1, machines: 3 };
+        let mut new = Config::new("cluster.toml".into(), size.layout());
+        new.place(size, Ports::on_hosts(&["a", "b", "c"].map(String::from), 7000)).unwrap();
+        let spare = Spare { machine: MachineId(3), zone: None, host: "d".into(), first_port: 7005 };
+        let part = "control-2".parse().unwrap();
+        new.move_to(part, &spare).unwrap();
+        let made = new.moves();
+        for (inner, is_refused) in [("d:7005", false), ("d:7001", true), ("d:7009", true)] {
+            new.parts.get_mut(&part).unwrap().inner = inner.into();
+            assert_eq!(check_keeps_their_ports(&new, &made).is_err(), is_refused, "{inner}");
+        }
+    }
 
     #[test]
     fn a_machine_that_an_edited_copy_leaves_out_is_not_in_the_change() {

@@ -121,7 +121,7 @@ impl Plan {
             self.new
                 .parts
                 .get(part)
-                .is_some_and(|post| post.origin() != moved.origin() || moved.supersedes(post))
+                .is_some_and(|post| (&post.inner, &post.replaces) != (&moved.inner, &moved.replaces))
         };
         let renamed = Vec::from_iter(known.0.keys().copied().filter(is_anothers));
         if !(self.switches || renamed.is_empty()) {

@@ -48,7 +48,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Islands are split after several faults | `placement` | `so_they_are_at_once_in_a_crowd_that_is_cut` |
 | A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `so_it_is_in_a_thick_crowd_that_no_node_could_step` |
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
-| A machine that dies just after a switch's vote | `log` | `so_it_does_though_a_machine_dies_just_after_the_switchs_vote` |
 | A repair's new machine displaces running replicas | `log` | The same wait as in `so_it_does_if_a_replica_restarts_soon_after_another_has_fallen_silent`. **None** with a repair |
 | A part over 500 ms away never learns the time | `cluster` | `a_process_learns_the_time_though_its_round_trips_take_600_ms` |
 | A ticket's seats, and a stolen gate key | | **None** |
@@ -435,7 +434,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [A cut-off director](bug-change-asks-a-cut-off-director.md) made `change` blame the store
 - [One part that could not start](bug-one-part-ends-its-machine.md) ended its machine's replicas
 - [A late repair](bug-a-late-repair-stops-the-show.md) shut out replicas that their groups needed (partly open)
-- [A machine that dies after a switch's vote](bug-a-machine-dies-after-the-vote.md) makes the venue wait (open)
+- [A machine that dies after a switch's vote](bug-a-machine-dies-after-the-vote.md) made the venue wait
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect
 - [The feed and a faulty bucket](bug-the-feed-and-damaged-reads.md): null players, and endless empty pages
 - [A gate that is cut from a lot's owner](bug-a-gate-without-provisional-scenes.md): it kept its players, with no provisional state

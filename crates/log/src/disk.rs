@@ -29,6 +29,13 @@ pub struct HardState {
     pub eviction: Option<Eviction>,
 }
 
+impl HardState {
+    /// That with which a generation's log begins. No leader has had its term.
+    pub(crate) fn of_an_opening(commit: u64) -> HardState {
+        HardState { term: 1, commit, recovered: true, ..HardState::default() }
+    }
+}
+
 /// One replica of three has been evicted, and has not come back. This disk has all that the other two have committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Eviction {

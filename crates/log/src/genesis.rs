@@ -256,7 +256,7 @@ fn opening_write(summary: Vec<u8>, has: usize, entries: Vec<Vec<u8>>) -> Write {
     Write {
         snapshot: Some(LogSnapshot { index: 1, term: 1, summary: summary.into(), terms }),
         entries: entries.collect(),
-        hard_state: HardState { term: 1, commit, recovered: true, ..HardState::default() },
+        hard_state: HardState::of_an_opening(commit),
         ..Write::default()
     }
 }

@@ -228,6 +228,12 @@ impl Replica {
         })
     }
 
+    /// For one that has just been recovered, by a caller who knows that no process has been this replica in this generation.
+    /// No disk can tell that, as it may have gone back. The replica then needs no witnesses (`docs/recovery.md`, rule 12).
+    pub fn be_the_first(&mut self) {
+        self.log.be_the_first();
+    }
+
     /// Whether this replica leads its group, as far as it knows.
     pub fn leads(&self) -> bool {
         self.leading_term.is_some()

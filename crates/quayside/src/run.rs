@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::change::{Agent, SWITCHED, start_again};
+use quayside_server::change::{Agent, start_again};
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
 use quayside_server::repair::Roster;
 use quayside_server::{Config, Launch, misuse};
@@ -107,7 +107,7 @@ fn run_machine(mut launcher: Launcher, machine: MachineId, accepts_programs: boo
         }
         supervisor.tend()?.iter().for_each(|news| logging::say(news));
         if let Some(program) = agent.attend(&mut supervisor, Duration::from_millis(50))? {
-            return Err(start_again(&program, &[(SWITCHED, String::new())]));
+            return Err(start_again(&program, &agent.environment("")));
         }
     }
     if interrupt.asks_to_drain() {

@@ -111,7 +111,7 @@ impl Options {
             if let Some(program) = agent.attend(&mut supervisor, ROUND)? {
                 drop(progress);
                 let port = address.rsplit(':').next().unwrap_or_default();
-                return Err(start_again(&program, &[(SWITCHED, port.into())]));
+                return Err(start_again(&program, &agent.environment(port)));
             }
             if round == 0 && !agent.is_changing() {
                 progress.show(|| Survey::take(&operator).summary());

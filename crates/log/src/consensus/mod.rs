@@ -105,6 +105,10 @@ impl Consensus {
         }
     }
 
+    pub fn be_the_first(&mut self) {
+        self.raft.be_the_first();
+    }
+
     pub fn is_trusted(&self) -> bool {
         self.raft.is_trusted()
     }

@@ -222,7 +222,7 @@ fn the_ticks_that_a_switch_leaves_out_do_not_age_a_sessions_ending() {
 }
 
 /// The next generation's replicas start for the first time, but for those of one machine if it `is_lost`.
-fn switch(is_lost: bool) {
+fn switch(is_lost: bool, is_known_first: bool) {
     let Remains { residents, legacy, lineage, .. } = stop(&Rig::new(1, 1, 3, u32::MAX).with_players(1));
     let bodies = residents.players.keys().map(|&body| Body::arrive(body, Place::default())).collect();
     let full_checkpoint = Genesis::full_checkpoint(OPENING, Digest(1), Venue::plaza(), vec![bodies]);
@@ -237,6 +237,7 @@ fn switch(is_lost: bool) {
         rig.node(replica).disk = disk;
         if !(is_lost && id.0 == 2) {
             rig.start(replica);
+            rig.node(replica).replica.iter_mut().filter(|_| is_known_first).for_each(|it| it.be_the_first());
         }
     }
     rig.run_for(seconds(15));
@@ -245,12 +246,26 @@ fn switch(is_lost: bool) {
 
 #[test]
 fn a_new_generation_goes_on_from_its_opening() {
-    switch(false);
+    switch(false, false);
+    switch(false, true);
 }
 
-/// A disk that has never run looks like one that has gone back to the opening.
 #[test]
-#[should_panic(expected = "with an empty folder")]
 fn so_it_does_though_a_machine_dies_just_after_the_switchs_vote() {
-    switch(true);
+    switch(true, true);
+}
+
+#[test]
+fn a_first_start_needs_witnesses_after_all_if_its_disk_is_empty_or_has_run() {
+    let mut rig = Rig::new(1, 1, 3, u32::MAX).with_players(1);
+    let replica = rig.leader(SHARD).unwrap();
+    rig.addresses().into_iter().for_each(|it| rig.kill(it));
+    for disk in [rig.node(replica).disk.clone(), MemoryDisk::default()] {
+        rig.kill(replica);
+        rig.node(replica).disk = disk;
+        rig.start(replica);
+        rig.node(replica).replica.as_mut().unwrap().be_the_first();
+        rig.run_for(seconds(1));
+        assert!(!rig.node(replica).replica.as_ref().unwrap().is_trusted());
+    }
 }

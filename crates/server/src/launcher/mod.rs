@@ -22,6 +22,8 @@ pub use self::supervise::{Interrupt, Supervisor};
 use crate::config::OWN_POST;
 use crate::{Config, process};
 
+/// In the environment of a part that is among its launcher's [`Launcher::never_started`].
+pub(crate) const FIRST_START: &str = "QUAYSIDE_FIRST_START";
 const STOP_WITHIN: Duration = Duration::from_secs(3);
 /// Ticks stand still meanwhile.
 const HANG_UP_WITHIN: Duration = Duration::from_millis(200);
@@ -81,6 +83,8 @@ pub struct Launcher {
     pub home: Home,
     /// Without them, parts run wherever this thread may.
     pub cores: Option<Cores>,
+    /// The parts that are known, and not from any disk, never to have run in their generation.
+    pub(crate) never_started: Vec<Address>,
     program: PathBuf,
     /// Added to each part's command line.
     flags: Vec<(&'static str, PathBuf)>,
@@ -99,6 +103,7 @@ impl Launcher {
             config,
             home,
             cores: None,
+            never_started: Vec::new(),
             program: program.into(),
             flags,
             running: BTreeMap::new(),
@@ -123,6 +128,8 @@ impl Launcher {
             let mut command = process::child(&self.program);
             command.arg("run").arg(part.to_string());
             command.envs(self.config.parts.get(&part).map(|post| (OWN_POST, &post.inner)));
+            let is_first = self.never_started.extract_if(.., |it| *it == part).count() > 0;
+            command.env_remove(FIRST_START).envs(is_first.then_some((FIRST_START, "1")));
             for (flag, path) in &self.flags {
                 command.arg(flag).arg(path);
             }

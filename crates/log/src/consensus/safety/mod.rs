@@ -102,6 +102,13 @@ impl RaftNode {
         }
     }
 
+    /// Rule 12. It does nothing unless the disk is as an opening leaves it.
+    pub fn be_the_first(&mut self) {
+        if self.node.store().first_hard_state() == HardState::of_an_opening(self.last().index) {
+            self.recovery.be_the_first();
+        }
+    }
+
     pub fn recovery(&self) -> &Recovery {
         &self.recovery
     }

@@ -83,6 +83,13 @@ impl Recovery {
         }
     }
 
+    /// Rule 12. No process has been this replica before, so it has no promise to forget. Its count is below that of every
+    /// other start, and an eviction by those who have never heard of it outranks it too.
+    pub fn be_the_first(&mut self) {
+        self.vector[self.me.index()] = Incarnation { count: 0, nonce: self.incarnation().nonce.max(1) };
+        self.phase = Phase::CatchingUp { bar: LogEnd::default() };
+    }
+
     pub fn vector(&self) -> &[Incarnation] {
         &self.vector
     }

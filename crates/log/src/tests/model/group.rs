@@ -55,6 +55,8 @@ pub enum Nonce {
 #[derive(Clone, Debug)]
 pub struct Bounds {
     pub replicas: u8,
+    /// Instead a generation opens. Each replica is in its first start, and has heard of no other.
+    pub opens: bool,
     /// So many replicas begin with an entry on their disks. If they are a majority it is committed.
     pub holders: u8,
     /// Or they begin with these logs, and not in term 1 but in that of the first log's end, up to which that is committed.
@@ -335,6 +337,15 @@ impl<R: Rules> Model for Group<R> {
             changed: false,
             led_twice: false,
         };
+        if self.0.opens {
+            for replica in 0..replicas {
+                self.change(&mut state, replica, |node| {
+                    (node.memory.vote, node.disk.vote) = (None, None);
+                    node.be_the_first(self.0.flaw);
+                });
+            }
+            return vec![state];
+        }
         let pairs: Vec<_> = (0..replicas).flat_map(|one| (0..one).map(move |other| (one, other))).collect();
         pairs.repeat(3).into_iter().for_each(|(one, other)| self.meet(&mut state, one, other));
         for replica in 0..replicas {
@@ -444,6 +455,9 @@ impl<R: Rules> Model for Group<R> {
                     let disk = Disk { eviction: assumed.or(disk.eviction), ..disk };
                     let is_old = node.is_old || fault != Fault::Crash;
                     *node = Node::start(replica, self.0.replicas, nonce, disk, is_old);
+                    if fault == Fault::Rewind && self.0.flaw == Some(Flaw::AnyOpeningIsAFirstStart) {
+                        node.be_the_first(None);
+                    }
                 });
             }
         }

@@ -5,6 +5,7 @@
 //! Each test visits every state within its bounds, unless it says that it samples. The ignored ones have wider
 //! bounds: `cargo test --release -p quayside-log --lib model:: -- --ignored --nocapture`.
 
+mod first_starts;
 mod group;
 mod mark_slots;
 mod marks;
@@ -37,6 +38,7 @@ const ANY_RESTART: Restart = Restart(ANYONE, ANYHOW, ANY_NONCE);
 fn group_of(replicas: u8) -> Bounds {
     Bounds {
         replicas,
+        opens: false,
         holders: 0,
         logs: &[],
         restarts: Vec::new(),

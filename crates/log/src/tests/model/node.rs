@@ -105,6 +105,8 @@ pub enum Flaw {
     WitnessesNeedNotForgetAnEviction,
     MovesAreNotSynced,
     MovesAnyReplica,
+    FirstStartOutranksAnEviction,
+    AnyOpeningIsAFirstStart,
     /// Two of three that have restarted evict the third, and go on if a log reaches the mark.
     PairGoesOnByMarks,
 }
@@ -133,6 +135,16 @@ impl<R: Rules> Node<R> {
         );
         let role = Role::Follower;
         Node { me, rules, memory: disk, disk, is_old, role, matched: 0, has_granted: false, acknowledged }
+    }
+
+    pub fn be_the_first(&mut self, flaw: Option<Flaw>) {
+        if flaw != Some(Flaw::FirstStartOutranksAnEviction) {
+            return self.rules.be_the_first();
+        }
+        // It makes its witnesses up, and so keeps the count of any other start.
+        let vector = self.rules.vector().to_vec();
+        let report = RecoveryReport { trusted: true, ..self.rules.report(1, LogEnd::default()) };
+        (0..vector.len() as u8).for_each(|other| _ = self.rules.hear(ReplicaId(other), &vector, report));
     }
 
     pub fn is_trusted(&self) -> bool {

@@ -28,6 +28,7 @@ pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     fn holds(&mut self, in_memory: LogEnd, on_disk: LogEnd);
     /// All that is in memory is on the disk.
     fn synced(&mut self);
+    fn be_the_first(&mut self) {}
     fn set_mark(&mut self, _mark: LogEnd, _last: LogEnd) {}
     fn hear_course(&mut self, _: ReplicaId, _: &[Incarnation], _theirs: Course, _ours: Course) {}
     fn may_copy(&self, _: ReplicaId) -> bool {
@@ -90,6 +91,9 @@ impl Rules for Recovery {
     fn synced(&mut self) {
         self.synced(self.incarnation());
         self.saved(self.eviction());
+    }
+    fn be_the_first(&mut self) {
+        self.be_the_first();
     }
     fn set_mark(&mut self, mark: LogEnd, last: LogEnd) {
         self.set_mark(Some(mark), last);

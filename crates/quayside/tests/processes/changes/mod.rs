@@ -355,6 +355,40 @@ fn so_does_a_power_cut_and_the_old_one_goes_on_without_a_machine_that_hangs() {
     cluster.close();
 }
 
+#[test]
+fn the_show_goes_on_without_a_machine_that_dies_with_its_new_disks_staged() {
+    let mut cluster = Deployment::open(3, "--store store");
+    let config = cluster.config();
+    let has_no_gate = |&it: &u16| !config.parts_on(MachineId(it)).any(|it| matches!(it, Address::Gate(_)));
+    let dead = (0..3).find(has_no_gate).unwrap();
+    wait_until("the others switch", || {
+        let Err(why) = conduct(&mut cluster, Step::Switching, |cluster| cluster.kill(dead)) else {
+            return true;
+        };
+        assert!(format!("{why:#}").contains("nothing has been changed"), "{why:#}");
+        cluster.start(dead);
+        assert_eq!(cluster.settle(), 1);
+        false
+    });
+    assert_eq!(cluster.settle(), 2);
+
+    cluster.start(dead);
+    for part in cluster.config().parts_on(MachineId(dead)) {
+        wait_until("it has caught up", || cluster.operator().status(part).is_ok_and(|it| it.ready));
+    }
+    let first_starts = |machine| {
+        let home = cluster.home(machine).0.display().to_string();
+        let has = |it: &fs::DirEntry, file, text: &str| {
+            fs::read_to_string(it.path().join(file)).is_ok_and(|it| it.contains(text))
+        };
+        let processes = fs::read_dir("/proc").unwrap().flatten();
+        processes.filter(|it| has(it, "cmdline", &home) && has(it, "environ", "QUAYSIDE_FIRST_START")).count()
+    };
+    assert!(first_starts((dead + 1) % 3) > 0);
+    assert_eq!(first_starts(dead), 0, "its folder might have been a backup of one that has run since");
+    cluster.close();
+}
+
 /// As systemd does to every process of a service before it ends them.
 #[test]
 fn a_halted_replica_that_is_woken_confirms_nothing() {

@@ -59,6 +59,8 @@ struct Memory {
     challenge: String,
     /// Of the open change. None if it has been given up, or was opened before this process started.
     contact: Option<Contact>,
+    /// This very process has got ready for the open change, and so has had the machine since before the vote.
+    has_got_ready: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -90,7 +92,13 @@ impl Desk {
             staging: Staging::of(home).into(),
             ledger: Ledger::load(home)?.into(),
             closed: Condvar::new(),
-            memory: Memory { config: config.clone(), challenge: keys::new_token()?, contact: None }.into(),
+            memory: Memory {
+                config: config.clone(),
+                challenge: keys::new_token()?,
+                contact: None,
+                has_got_ready: false,
+            }
+            .into(),
             outdated: Mutex::default(),
         });
         // The show needs none of this.
@@ -127,6 +135,10 @@ impl Desk {
         self.memory().config.clone()
     }
 
+    pub fn has_got_ready(&self) -> bool {
+        self.memory().has_got_ready
+    }
+
     pub fn follow_moves(&self, launchers: &Config) {
         self.memory().config.follow(&launchers.moves());
     }
@@ -143,7 +155,8 @@ impl Desk {
     ) -> anyhow::Result<T> {
         let (_staging, mut ledger) = (self.staging.write(), self.ledger());
         let (config, result) = carry_out(&mut ledger)?;
-        *self.memory() = Memory { config, challenge: keys::new_token()?, contact: None };
+        *self.memory() =
+            Memory { config, challenge: keys::new_token()?, contact: None, has_got_ready: false };
         self.closed.notify_all();
         Ok(result)
     }
@@ -268,6 +281,7 @@ impl Desk {
                 ensure!(self.memory().challenge == challenge, "it has given the change up");
                 staging.sync()?;
                 ensure!(self.mark(id, Ballot::get_ready)?.is_ready, "it has given the change up");
+                self.memory().has_got_ready = true;
             }
             Order::VoteToGo => return json(self.mark(id, Ballot::vote_to_go)?),
             Order::End(outcome) => {

@@ -28,6 +28,8 @@ use crate::recorder::wall_time;
 
 /// In the environment of a supervisor that has started again for a switch.
 pub const SWITCHED: &str = "QUAYSIDE_SWITCHED";
+/// Likewise. It is `true` if that supervisor knows that the new disks have never run.
+const DISKS_ARE_NEW: &str = "QUAYSIDE_DISKS_ARE_NEW";
 
 /// What a supervisor must do next.
 pub enum Turn {
@@ -43,6 +45,8 @@ pub struct Agent {
     /// Anything on it ends a rest.
     wakings: Receiver<Option<HaltRequest>>,
     halt: Option<HaltRequest>,
+    /// Of the last switch. One that has started since the vote cannot tell: its whole folder may be a backup from that moment.
+    disks_are_new: bool,
 }
 
 impl Agent {
@@ -81,7 +85,15 @@ impl Agent {
         } else {
             unless_absent(fs::remove_file(launcher.home.halt_marker()))?;
         }
-        Ok(Agent { desk, wakings, halt: None })
+        if std::env::var_os(DISKS_ARE_NEW).is_some_and(|it| it == "true") {
+            launcher.never_started = desk.parts();
+        }
+        Ok(Agent { desk, wakings, halt: None, disks_are_new: false })
+    }
+
+    /// For the program that this process becomes after a switch. It finds `note` under [`SWITCHED`].
+    pub fn environment(&self, note: &str) -> [(&'static str, String); 2] {
+        [(SWITCHED, note.into()), (DISKS_ARE_NEW, self.disks_are_new.to_string())]
     }
 
     pub fn is_changing(&self) -> bool {
@@ -124,6 +136,7 @@ impl Agent {
         };
         if decided == (Outcome::Go, true) {
             launcher.clear();
+            self.disks_are_new = self.desk.has_got_ready();
         }
         let (home, path) = (launcher.home.clone(), launcher.config.path.clone());
         let program = self.desk.close(|ledger| {
@@ -139,6 +152,9 @@ impl Agent {
             Ok((launcher.config.clone(), ledger.program.clone()))
         })?;
         launcher.set_halted(false);
+        if decided == (Outcome::Go, true) {
+            launcher.never_started = if self.disks_are_new { self.desk.parts() } else { Vec::new() };
+        }
         Ok(match decided {
             (Outcome::Back, _) => Turn::CarryOn,
             (Outcome::Go, false) => Turn::Refiled,

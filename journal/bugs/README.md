@@ -435,6 +435,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [One part that could not start](bug-one-part-ends-its-machine.md) ended its machine's replicas
 - [A late repair](bug-a-late-repair-stops-the-show.md) shut out replicas that their groups needed (partly open)
 - [A machine that dies after a switch's vote](bug-a-machine-dies-after-the-vote.md) made the venue wait
+- [`change` split its own vote](bug-a-split-vote.md) when a machine died
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect
 - [The feed and a faulty bucket](bug-the-feed-and-damaged-reads.md): null players, and endless empty pages
 - [A gate that is cut from a lot's owner](bug-a-gate-without-provisional-scenes.md): it kept its players, with no provisional state

@@ -389,6 +389,23 @@ fn the_show_goes_on_without_a_machine_that_dies_with_its_new_disks_staged() {
     cluster.close();
 }
 
+/// If one voter were told to go and another to give up, only the dead one could settle it.
+#[test]
+fn a_command_that_has_begun_the_vote_tells_nobody_to_give_up() {
+    let mut cluster = Deployment::open(3, "--store store");
+    let be_missed = |cluster: &mut Deployment| {
+        cluster.kill(2);
+        std::thread::sleep(Duration::from_secs(1));
+        cluster.start(2);
+    };
+    wait_until("the others vote to go", || {
+        let outcome = conduct(&mut cluster, Step::Voting, be_missed);
+        assert_eq!(cluster.settle(), if outcome.is_ok() { 2 } else { 1 }, "{outcome:?}");
+        outcome.is_ok()
+    });
+    cluster.close();
+}
+
 /// As systemd does to every process of a service before it ends them.
 #[test]
 fn a_halted_replica_that_is_woken_confirms_nothing() {

@@ -61,11 +61,15 @@ impl Conductor {
         let (mut carrier, mut course) = (Carrier::new(&self.lines, &self.plan, PATIENCE)?, Course::default());
         let tls = keys::client_trusting(&[new.keys_folder(), draft.keys()])?;
         let (is_decided, lost) = (AtomicBool::new(false), OnceLock::new());
+        // Whether it asks for votes to go, or has all give up. Both at once could split the vote, until a dead voter is back.
+        let asks_to_go = OnceLock::new();
         thread::scope(|scope| {
-            self.lines.values().for_each(|line| _ = scope.spawn(|| self.hold(line, &is_decided, &lost)));
+            self.lines
+                .values()
+                .for_each(|line| _ = scope.spawn(|| self.hold(line, &is_decided, &lost, &asks_to_go)));
             let deciding = SetOnDrop(&is_decided);
             let prepared = self.prepare(only_checks, &mut carrier, &mut course, tell);
-            let outcome = if prepared.is_ok() && !only_checks {
+            let outcome = if prepared.is_ok() && !only_checks && *asks_to_go.get_or_init(|| true) {
                 tell(Step::Voting);
                 let vote = |machine| self.lines[machine].ask(&Order::VoteToGo, SILENCE).ok();
                 tally(&at_once(self.change.voters.keys(), vote))
@@ -102,14 +106,21 @@ impl Conductor {
         })
     }
 
-    /// Keeps a machine from giving up, and has all give up if it is needed and has gone.
-    fn hold(&self, line: &Signed, is_decided: &AtomicBool, lost: &OnceLock<String>) {
+    /// Keeps a machine from giving up, and has all give up if it is needed and has gone before the vote.
+    fn hold(
+        &self,
+        line: &Signed,
+        is_decided: &AtomicBool,
+        lost: &OnceLock<String>,
+        asks_to_go: &OnceLock<bool>,
+    ) {
         let is_needed = self.plan.needed().contains(&line.line.machine);
         while !is_decided.load(SeqCst) {
-            let order = if lost.get().is_some() { Order::End(None) } else { Order::Hold };
+            let order = if asks_to_go.get() == Some(&false) { Order::End(None) } else { Order::Hold };
             if let (Err(error), true) = (line.order(&order, &[], SILENCE), is_needed) {
                 lost.get_or_init(|| format!("{error:#}"));
-                // The others go back now. To wait on for this one would be counted as part of the stop.
+                asks_to_go.get_or_init(|| false);
+                // The others go on now. To wait on for this one would be counted as part of the stop.
                 if !is_decided.load(SeqCst) {
                     line.line.stop_waiting();
                 }

@@ -48,6 +48,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Islands are split after several faults | `placement` | `so_they_are_at_once_in_a_crowd_that_is_cut` |
 | A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `so_it_is_in_a_thick_crowd_that_no_node_could_step` |
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
+| The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
 | A repair's new machine displaces running replicas | `log` | The same wait as in `so_it_does_if_a_replica_restarts_soon_after_another_has_fallen_silent`. **None** with a repair |
 | A part over 500 ms away never learns the time | `cluster` | `a_process_learns_the_time_though_its_round_trips_take_600_ms` |
 | A ticket's seats, and a stolen gate key | | **None** |
@@ -422,6 +423,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [SDK-1](bug-sdk-1-two-words-in-one-tick.md): words that were accepted were never heard
 - [A leave](bug-a-leave-that-never-ended.md): it never ended while no gate could be reached
 - [A ban at a switch](bug-a-ban-as-a-switch-begins.md): the player's first input was answered `TooOldToTell`
+- [The last ticks before a switch](bug-the-last-ticks-before-a-switch.md) never reach players (open)
 - [sdk-3](bug-sdk-3-a-body-after-leaving-the-queue.md): a player who had left the queue was given a body
 - [SDK-3, the clients' half](bug-sdk-3-a-leave-from-the-queue.md): a player who had left the queue was given a body
 - [sdk-5 and sdk-6](bug-sdk-5-the-broadcast-after-a-fault.md): the broadcast after a restart, and after a lost mount

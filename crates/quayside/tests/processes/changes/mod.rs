@@ -470,3 +470,30 @@ fn up_is_changed_in_place_and_its_folder_goes_on_so() {
     assert_eq!((up.config.layout.replicas, run(up.join()).1), (5, body));
     up.stop(Signal::INT);
 }
+
+#[test]
+#[should_panic(expected = "the last tick before the switch")]
+fn the_last_final_ticks_can_be_asked_for_after_a_switch() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 3);
+    let finding = run(async {
+        let (client, body) = up.join().await;
+        wait_until("the change is made", || {
+            quayside(top.path(), "change --config show/cluster.toml --shards 2").status.success()
+        });
+        let mut opening = None;
+        wait_until("its opening is stored", || {
+            let stretch = || quayside_server::archive::History::of(&up.config).ok()?.last_stretch().ok();
+            opening =
+                std::thread::scope(|scope| scope.spawn(stretch).join().unwrap()).and_then(|it| it.opening);
+            opening.is_some()
+        });
+        act(&client).await;
+        client.exact(opening.unwrap().after.0, body).await
+    });
+    up.stop(Signal::INT);
+    assert!(
+        matches!(finding, Ok(quayside_wire::Finding::Found(..))),
+        "the last tick before the switch: {finding:?}"
+    );
+}

@@ -47,7 +47,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Islands are split after several faults | `placement` | `so_they_are_at_once_in_a_crowd_that_is_cut` |
 | A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `so_it_is_in_a_thick_crowd_that_no_node_could_step` |
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
-| A machine that dies just after a switch's vote | `log` | `so_it_does_though_a_machine_dies_just_after_the_switchs_vote` |
+| The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
 | A repair's new machine displaces running replicas | `-p quayside` | `the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` |
 | A ticket's seats, and a stolen gate key | | **None** |
 
@@ -422,6 +422,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [SDK-1](bug-sdk-1-two-words-in-one-tick.md): words that were accepted were never heard
 - [A leave](bug-a-leave-that-never-ended.md): it never ended while no gate could be reached
 - [A ban at a switch](bug-a-ban-as-a-switch-begins.md): the player's first input was answered `TooOldToTell`
+- [The last ticks before a switch](bug-the-last-ticks-before-a-switch.md) never reach players (open)
 - [sdk-3](bug-sdk-3-a-body-after-leaving-the-queue.md): a player who had left the queue was given a body
 - [SDK-3, the clients' half](bug-sdk-3-a-leave-from-the-queue.md): a player who had left the queue was given a body
 - [sdk-5 and sdk-6](bug-sdk-5-the-broadcast-after-a-fault.md): the broadcast after a restart, and after a lost mount
@@ -435,7 +436,8 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [One part that could not start](bug-one-part-ends-its-machine.md) ended its machine's replicas
 - [A spare and a mount point](bug-a-spare-and-a-mount-point.md): it could not set its old folder aside
 - [A late repair](bug-a-late-repair-stops-the-show.md) shut out replicas that their groups needed (partly open)
-- [A machine that dies after a switch's vote](bug-a-machine-dies-after-the-vote.md) makes the venue wait (open)
+- [A machine that dies after a switch's vote](bug-a-machine-dies-after-the-vote.md) made the venue wait
+- [`change` split its own vote](bug-a-split-vote.md) when a machine died
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect
 - [The feed and a faulty bucket](bug-the-feed-and-damaged-reads.md): null players, and endless empty pages
 - [A gate that is cut from a lot's owner](bug-a-gate-without-provisional-scenes.md): it kept its players, with no provisional state
@@ -453,17 +455,21 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [A power cut could undo `prune`'s steps out of order](bug-prune-did-not-sync.md)
 - [A far part](bug-a-far-part-never-learns-the-time.md) never learnt the time
 - [Two floors](bug-two-floors-counted-as-one.md): landings and arms took them for one, and a ceiling kept a body in a block
+- [A joiner landed on another floor than their friend](bug-beside-a-friend-upstairs.md)
 - [W1 and W2](bug-w1-w2-changes-that-failed-now-and-then.md): two stories of `change` failed in one run of CI
+- [A switch reset every body's trail](bug-a-switch-resets-the-trail.md)
 - [W4](bug-w4-a-takeover-that-never-came.md): a busy connection could stay on quinn for good
 - [A double could outlive `prune`](bug-a-double-outlives-a-prune.md)
 - [clients-1, and 3 to 7](bug-clients-1-the-console-and-the-page.md): the console's Undo made a deck solid, and other faults of the console and the page
 - [clients-2](bug-clients-2-a-c-game-cannot-leave-the-queue.md): a C game could not leave the queue
 - [W5](bug-w5-the-consoles-map-jumps.md): the console's map jumped under the pointer, and other things that it showed were not so
 - [Change](bug-what-a-change-left-behind.md): what a change undid, or left behind
+- [A switch aged the endings of sessions](bug-a-switch-ages-endings.md)
 - [ops-5](bug-ops-5-an-empty-copy-seemed-whole.md): `status` was well while a replaced disk had no history
 - [ops-1, 2, 3 and 6](bug-ops-1-what-a-moved-part-was-made-from.md): a moved part got old settings, an old folder or an old layout
 - [ops-4](bug-ops-4-a-second-rehearsals-broadcast.md): a second rehearsal kept the first one's broadcast
 - [A false 404 cost the broadcast's index its earlier shows](bug-a-false-404-for-the-index.md)
+- [A moved part that was given a higher port was shut out](bug-a-moved-part-at-a-higher-port.md)
 - [A thin link](bug-thin-link-to-the-store.md): after an outage, history never caught up
 - [`restore` and `replay` took a store that had lost its end for whole](bug-a-store-that-lost-its-end.md)
 - [`status`'s last line](bug-the-last-line-of-status.md): it was no longer the summary

@@ -355,6 +355,57 @@ fn so_does_a_power_cut_and_the_old_one_goes_on_without_a_machine_that_hangs() {
     cluster.close();
 }
 
+#[test]
+fn the_show_goes_on_without_a_machine_that_dies_with_its_new_disks_staged() {
+    let mut cluster = Deployment::open(3, "--store store");
+    let config = cluster.config();
+    let has_no_gate = |&it: &u16| !config.parts_on(MachineId(it)).any(|it| matches!(it, Address::Gate(_)));
+    let dead = (0..3).find(has_no_gate).unwrap();
+    wait_until("the others switch", || {
+        let Err(why) = conduct(&mut cluster, Step::Switching, |cluster| cluster.kill(dead)) else {
+            return true;
+        };
+        assert!(format!("{why:#}").contains("nothing has been changed"), "{why:#}");
+        cluster.start(dead);
+        assert_eq!(cluster.settle(), 1);
+        false
+    });
+    assert_eq!(cluster.settle(), 2);
+
+    cluster.start(dead);
+    for part in cluster.config().parts_on(MachineId(dead)) {
+        wait_until("it has caught up", || cluster.operator().status(part).is_ok_and(|it| it.ready));
+    }
+    let first_starts = |machine| {
+        let home = cluster.home(machine).0.display().to_string();
+        let has = |it: &fs::DirEntry, file, text: &str| {
+            fs::read_to_string(it.path().join(file)).is_ok_and(|it| it.contains(text))
+        };
+        let processes = fs::read_dir("/proc").unwrap().flatten();
+        processes.filter(|it| has(it, "cmdline", &home) && has(it, "environ", "QUAYSIDE_FIRST_START")).count()
+    };
+    assert!(first_starts((dead + 1) % 3) > 0);
+    assert_eq!(first_starts(dead), 0, "its folder might have been a backup of one that has run since");
+    cluster.close();
+}
+
+/// If one voter were told to go and another to give up, only the dead one could settle it.
+#[test]
+fn a_command_that_has_begun_the_vote_tells_nobody_to_give_up() {
+    let mut cluster = Deployment::open(3, "--store store");
+    let be_missed = |cluster: &mut Deployment| {
+        cluster.kill(2);
+        std::thread::sleep(Duration::from_secs(1));
+        cluster.start(2);
+    };
+    wait_until("the others vote to go", || {
+        let outcome = conduct(&mut cluster, Step::Voting, be_missed);
+        assert_eq!(cluster.settle(), if outcome.is_ok() { 2 } else { 1 }, "{outcome:?}");
+        outcome.is_ok()
+    });
+    cluster.close();
+}
+
 /// As systemd does to every process of a service before it ends them.
 #[test]
 fn a_halted_replica_that_is_woken_confirms_nothing() {
@@ -418,4 +469,31 @@ fn up_is_changed_in_place_and_its_folder_goes_on_so() {
     let up = Up::start(top.path(), 3);
     assert_eq!((up.config.layout.replicas, run(up.join()).1), (5, body));
     up.stop(Signal::INT);
+}
+
+#[test]
+#[should_panic(expected = "the last tick before the switch")]
+fn the_last_final_ticks_can_be_asked_for_after_a_switch() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 3);
+    let finding = run(async {
+        let (client, body) = up.join().await;
+        wait_until("the change is made", || {
+            quayside(top.path(), "change --config show/cluster.toml --shards 2").status.success()
+        });
+        let mut opening = None;
+        wait_until("its opening is stored", || {
+            let stretch = || quayside_server::archive::History::of(&up.config).ok()?.last_stretch().ok();
+            opening =
+                std::thread::scope(|scope| scope.spawn(stretch).join().unwrap()).and_then(|it| it.opening);
+            opening.is_some()
+        });
+        act(&client).await;
+        client.exact(opening.unwrap().after.0, body).await
+    });
+    up.stop(Signal::INT);
+    assert!(
+        matches!(finding, Ok(quayside_wire::Finding::Found(..))),
+        "the last tick before the switch: {finding:?}"
+    );
 }

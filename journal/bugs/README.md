@@ -13,7 +13,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Two restores use the same tick numbers | `server` | `and_though_its_clock_is_wrong` |
 | `replay --calls` on a bare store | `server` | `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` |
 | A gate that restarts in an outage loses the queue's order | `simulator` | `so_they_do_though_the_gates_restart_in_that_outage` |
-| Undo can move the wrong person | | **None** |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | ... or if a gate's machine loses most of its time | | **None.** It has shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
 | A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
@@ -465,6 +464,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [`status`'s last line](bug-the-last-line-of-status.md): it was no longer the summary
 - [A cancelled join](bug-a-cancelled-join-and-late-renewals.md): it went on to join, and renewals were late
 - [Undo and a riser](bug-undo-and-a-riser.md): the band was left in the pit
+- [Undo and floors](bug-undo-goes-by-floors.md): it moved people who had not fallen from the block
 - [A failed sync aborted `restore` and `upgrade`](bug-a-failed-sync-aborts-the-tools.md)
 - [The feed never told of a gap in a store that is slow to list](bug-a-gap-in-a-slow-store.md)
 - [Pruned history came back when another archive took over](bug-pruned-history-comes-back.md)

@@ -11,7 +11,7 @@ A move to a point landed on the lowest floor, so a move can now name a floor's h
 
 **What failed.** Going by the board alone. It has no heights of bodies and no terrain, so Undo put nobody back on a deck, and moved those on a balcony. Heights in surveys would cost every sim node bytes all the time.
 
-**Cost.** The question waits up to a second if anyone is within the outline. The log has a new variant, at the end of its enum. A surfer under a thin deck, or on a low balcony, can still be taken for one on the block.
+**Cost.** The question waits up to a second if anyone is within the outline. The log has a new variant, at the end of its enum. A surfer under a thin deck, or on a low balcony, could still be taken for one on the block, until [Undo went by floors](bug-undo-goes-by-floors.md).
 
 **Test.** `a_removed_deck_is_restored_with_its_underside_and_its_number` in `crates/server`, and "Undo gives a deck its underside…" and "Undo puts back only those…" in `web/console/test`. In Chromium, "Undo puts a fan back on a deck…" in `web/test/console-truth.test.ts`.
 

@@ -9,4 +9,4 @@
 | With no archive, Remove showed nothing for 15 s | It counted twelve tries, and each took over a second | It says what it waits for, and waits 3 s in all | `Remove says what it waits for, …` |
 | A move to where there is no floor blamed a zone on another floor | Only rectangles were compared | Heights are too | `a_move_to_where_there_is_no_floor_does_not_blame_a_zone_on_another` |
 
-**Left.** The page has no terrain, so one on an imported riser is still counted. Their move is refused, which costs only a needless warning.
+**Left.** The page has no terrain, so one on an imported riser is still counted. Their move is refused, which costs only a needless warning. That has [since been fixed](bug-undo-goes-by-floors.md).

@@ -57,7 +57,7 @@ export async function fetchOverview(query: string): Promise<Overview> {
 /** As crates/quayside/src/console/live/elevations.rs writes them. */
 export async function fetchElevations(): Promise<{
   tick: number;
-  bodies: [body: number, metres: number, isSurfing: boolean][];
+  bodies: [body: number, topOfItsBlock: number][];
 }> {
   return (await request("console/elevations")).json();
 }

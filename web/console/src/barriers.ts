@@ -180,8 +180,10 @@ export class Barriers {
     const { of, movedTo, occupants } = last;
     const [{ block, was: rect }, { height, underside }] = [of.picked, of];
     const number = movedTo ? await numberNow(of, movedTo) : block;
-    const riders = new Set(occupants.riders.map((it) => it.body));
-    const fallen = this.bodiesIn(rect).filter((it) => riders.has(it.body));
+    const stood = new Map(occupants.riders.map((it) => [it.body, it.place]));
+    const stayedOn = ({ body, place }: Bystander): boolean =>
+      movedTo !== undefined && [stood.get(body)!, place].every((it) => covers(movedTo, it, 0));
+    const fallen = this.bodiesIn(rect).filter((it) => stood.has(it.body) && !stayedOn(it));
     const rebuild: Rebuild = movedTo
       ? { move: { block: number ?? block, was: movedTo, rect } }
       : { restore: { block, rect, height, underside } };

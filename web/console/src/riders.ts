@@ -1,16 +1,14 @@
-// Who stands on a block. The map adds the floors together, so that takes the heights of a checkpoint.
-import { HEADROOM } from "quayside-client";
+// Who stands on a block. The map adds the floors together, so that takes a checkpoint.
+import { UNITS_PER_METRE } from "quayside-client";
 import { fetchElevations } from "./api";
 
-/** One whose feet are this little under a top, as at its edge, is held up by it. */
-const STEP_METRES = 0.28;
 /** There is a checkpoint every second. */
 const [ASK_EVERY_MS, PATIENCE_MS] = [250, 3000];
 
 type Elevations = Awaited<ReturnType<typeof fetchElevations>>;
 
 /**
- * Whether a body is on a floor of this height, in `tick` or just after, and not on one of the `otherTops` at its place.
+ * Whether a body is on a block of this height, in `tick` or just after, and not on one of the `otherTops` at its place.
  * None if no archive can tell.
  */
 export async function onFloor(
@@ -19,12 +17,11 @@ export async function onFloor(
 ): Promise<((body: number, otherTops: number[]) => boolean) | undefined> {
   const known = await elevationsFrom(tick);
   if (!known) return;
-  const raised = new Map(known.bodies.map(([body, ...rest]) => [body, rest]));
+  const floors = new Map(known.bodies);
   return (body, otherTops) => {
-    const [z, isSurfing] = raised.get(body) ?? [0, false];
-    const isOver = (top: number): boolean => z > top - STEP_METRES;
-    if (otherTops.some((top) => top >= height && isOver(top))) return false;
-    return isOver(height) && z < height + (isSurfing ? 2 : 1) * HEADROOM;
+    const isItsFloor = (top: number): boolean =>
+      Math.abs(top - (floors.get(body) ?? NaN)) <= 1 / UNITS_PER_METRE;
+    return isItsFloor(height) && !otherTops.some(isItsFloor);
   };
 }
 

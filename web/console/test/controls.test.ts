@@ -44,7 +44,7 @@ function openConsole(): { screen: Screen; board: Board } {
     past: { first: 0, stages: [], rollback: [], handoffs: [], verdicts: [], news: [] },
   };
   api.fetchBoard.mockResolvedValue(board);
-  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [[1, 2, false]] });
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [[1, 2]] });
   api.ask.mockImplementation(async (path: string) => [{ player: path, body: 1, name: "", since: 0 }]);
   const [screen, crowd] = [
     new Screen(board),
@@ -85,11 +85,12 @@ test("Undo gives a deck its underside and its number back, and moves nobody who 
 });
 
 test.each([
-  ["on a deck", 25, [2, 3.6, false], [[5, 25, 3.6]]],
-  ["surfing under a deck", 25, [2, 1.4, true], []],
-  ["jumping on the stage", 8, [1, 2.4, false], [[5, 5, 2]]],
-  ["surfing on the stage", 8, [1, 3.9, true], [[5, 5, 2]]],
-  ["on a balcony over the stage", 8, [1, 4.5, false], []],
+  ["on a deck", 25, [2, 3.6], [[5, 25, 3.6]]],
+  ["on a floor under a deck", 25, [2, 1.4], []],
+  ["on the stage", 8, [1, 2], [[5, 5, 2]]],
+  ["on a step just below the stage", 8, [1, 1.8], []],
+  ["on a floor just over the stage", 8, [1, 2.4], []],
+  ["on a balcony over the stage", 8, [1, 4.5], []],
 ])("Undo puts back only those who were on the block: one who is %s", async (_, y, body, moves) => {
   openConsole();
   api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [body] });
@@ -102,16 +103,28 @@ test.each([
 test("one who is on a riser does not stand on the stage", async () => {
   const { venue } = openConsole().board;
   Object.assign(venue, { blocks: [STAGE, [4, 4, 6, 6]], heights: [2, 2.4], undersides: [0, 0] });
-  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [[1, 2.4, false]] });
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [[1, 2.4]] });
   await point(9, 9);
   await press("draft-remove");
   await press("undo");
   expect([api.call.mock.calls.length, api.act.mock.calls.length]).toEqual([2, 0]);
 });
 
+test.each([
+  [1, []],
+  [10, [[5, 5, 2]]],
+])("Undo of a move by %i m leaves alone one who has stayed on the block", async (metres, moves) => {
+  openConsole();
+  await point(8, 8);
+  await point(8, 8, metres);
+  await press("draft-apply");
+  await press("undo");
+  expect([api.call.mock.calls.length, api.act.mock.calls.map((it) => it[2].to)]).toEqual([2, moves]);
+});
+
 test("a move that is refused does not keep Undo from putting the others back", async () => {
   openConsole().board.venue.blocks[1] = [0, 0, 10, 30];
-  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [1, 2].map((body) => [body, 2, false]) });
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [1, 2].map((body) => [body, 2]) });
   api.act.mockResolvedValueOnce(false);
   await point(8, 8);
   await press("draft-remove");

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quayside_cluster::protocol::message::CheckpointPart;
 use quayside_server::Operator;
+use quayside_world::Venue;
 
 use super::Pace;
 use super::elevations::Elevations;
@@ -44,9 +45,9 @@ impl Crowd {
         self.overview.press(&self.checkpoint_parts);
     }
 
-    pub fn elevations(&mut self, operator: &Operator) -> Elevations {
+    pub fn elevations(&mut self, operator: &Operator, venue: &Venue) -> Elevations {
         self.fetch_checkpoint(operator);
-        Elevations::of(&self.checkpoint_parts)
+        Elevations::of(&self.checkpoint_parts, venue)
     }
 
     fn fetch_checkpoint(&mut self, operator: &Operator) {

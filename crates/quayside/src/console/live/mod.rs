@@ -95,6 +95,12 @@ impl Live {
         bytes(crowd.overview.encode(false))
     }
 
+    fn elevations(&self) -> anyhow::Result<Reply> {
+        let operator = self.operator();
+        let venue = operator.venue()?.0.on(&operator.config.venue.terrain);
+        Ok(Reply::json(&lock(&self.crowd).elevations(&operator, &venue)))
+    }
+
     fn call(&self, request: &Request) -> anyhow::Result<Reply> {
         let operator = self.operator();
         let as_made = Operator { api: operator.api.as_of(request.made()), ..Operator::clone(&operator) };
@@ -131,7 +137,7 @@ impl Route for Live {
             CALL | ELEVATIONS if !is_operator => {
                 may_look().map(|()| Reply::text(403, "only the operator may do that"))
             }
-            ELEVATIONS => Ok(Reply::json(&lock(&self.crowd).elevations(&operator))),
+            ELEVATIONS => self.elevations(),
             CALL if request.is_post() => self.call(request),
             path if path.starts_with(api::PREFIX) => forward(&operator, request),
             _ => return None,

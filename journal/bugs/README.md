@@ -461,6 +461,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [ops-1, 2, 3 and 6](bug-ops-1-what-a-moved-part-was-made-from.md): a moved part got old settings, an old folder or an old layout
 - [ops-4](bug-ops-4-a-second-rehearsals-broadcast.md): a second rehearsal kept the first one's broadcast
 - [A thin link](bug-thin-link-to-the-store.md): after an outage, history never caught up
+- [A run of cues](bug-a-run-of-cues-strobes.md): it made the page strobe
 - [`status`'s last line](bug-the-last-line-of-status.md): it was no longer the summary
 - [A cancelled join](bug-a-cancelled-join-and-late-renewals.md): it went on to join, and renewals were late
 - [Undo and a riser](bug-undo-and-a-riser.md): the band was left in the pit

@@ -15,6 +15,7 @@ export interface GamesState {
   tick: number;
   isDrop: boolean;
   isPadOn: boolean;
+  isGlowing: boolean;
   isMatchOn: boolean;
   isVoteOn: boolean;
   middle: Place;
@@ -68,6 +69,7 @@ function read({ tick, bytes }: Board): GamesState {
     tick,
     isDrop: bytes[1] === 1,
     isPadOn: bytes[2] === 1,
+    isGlowing: bytes[3] === 1,
     isMatchOn: bytes[4]! % 2 === 1,
     isVoteOn: bytes[5]! % 2 === 1,
     middle: { x: metres(8), y: metres(12), z: metres(16) },

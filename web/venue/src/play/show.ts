@@ -3,9 +3,11 @@ import { clamp } from "../maths.js";
 import { fieldsOf, wordsOf } from "./topics.js";
 
 /** Between songs the lights drift at this tempo. */
-const IDLE_BPM = 50;
+export const IDLE_BPM = 50;
+/** Lights flash on the beat, and may do so three times a second. */
+export const MOST_BPM = 180;
 /** The lights repeat after this many beats, which keeps the number small enough for a shader. */
-const MOST_BEATS = 1024;
+export const MOST_BEATS = 1024;
 const COUNT_DOWN_TICKS = 60;
 const CALL_LINGERS_TICKS = 40;
 /** More than a gate has at once. */
@@ -88,8 +90,7 @@ export class Show {
     return {
       number: cue.number,
       title: typeof title === "string" ? title : "",
-      // Lights flash on the beat, and more than three flashes a second can cause a fit.
-      bpm: clamp(Number(bpm) || 120, 40, 180),
+      bpm: clamp(Number(bpm) || 120, 40, MOST_BPM),
       // A performer must not be able to make every player fetch an address.
       source: typeof url === "string" && cue.by === 0 ? url : Math.abs(Number(tune) | 0),
       first: cue.tick - cue.elapsed,

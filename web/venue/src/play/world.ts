@@ -123,7 +123,12 @@ export class World {
     const [moment, { people, neighbours, farCrowd }] = [this.show.at(now), this];
     const { song, beat } = moment;
     const crowdTick = now - this.#crowdDelay(roundTripMs, seconds);
-    this.liveliness = song ? 0.15 + 0.45 * neighbours.energy : 0.04;
+    // Raised wristbands are brighter, so a crowd that followed every cue at once would flicker.
+    this.liveliness = mix(
+      this.liveliness,
+      song ? 0.15 + 0.45 * neighbours.energy : 0.04,
+      closing(seconds, 2),
+    );
     this.gamesState = this.games.latest(now);
     this.#wayDownTicks = mix(
       this.#wayDownTicks,

@@ -88,12 +88,12 @@ export class Lamps extends Group {
 const glowRow = ({ at, radius, colour }: Glow) => [...at, radius, ...colour];
 
 /** The first {@link SPOTS} sweep the crowd. */
-function choreograph({ uniforms }: Lighting): Beam[] {
+function choreograph({ uniforms, isBeating }: Lighting): Beam[] {
   const [beat, drive, pulse] = [uniforms.beat.value, uniforms.drive.value, uniforms.pulse.value];
   const [warm, cool] = [uniforms.warm.value, uniforms.cool.value];
   const wave = (beats: number, turns = 0) => Math.sin(2 * Math.PI * (beat / beats + turns));
   const dimmed = (colour: Color, level: number) => colour.clone().multiplyScalar(level);
-  const chase = (nth: number) => (Math.floor(beat + nth) % 2 ? 0.55 : 0.55 + 0.5 * pulse);
+  const chase = (nth: number) => (!isBeating ? 0.65 : Math.floor(beat + nth) % 2 ? 0.55 : 0.55 + 0.5 * pulse);
 
   const sweepers = across(SPOTS).map((x, nth) => ({
     from: onArch(ARCHES[0], 0.5 - 0.27 * x, 0.9),

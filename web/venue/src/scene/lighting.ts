@@ -1,23 +1,28 @@
 import { Color, type IUniform, ShaderMaterial, type ShaderMaterialParameters, Vector3 } from "three";
-import { closing, mix, range } from "../maths.js";
+import { range } from "../maths.js";
+import type { GamesState } from "../play/games.js";
+import { Limiter } from "../play/limiter.js";
 import type { Moment } from "../play/show.js";
 
 /** This many of the moving lamps also light the crowd. */
 export const SPOTS = 6;
-const FADE_SECONDS = 0.12;
 
 const shaders = import.meta.glob<string>("./shaders/*", { query: "?raw", import: "default", eager: true });
-const wantsCalm = matchMedia("(prefers-reduced-motion: reduce)").matches;
+const wantsCalm = matchMedia("(prefers-reduced-motion: reduce)");
 
 /** The state of the show's light. It follows from cues and the tick, so everybody sees the same. */
 export class Lighting {
   readonly uniforms = {
+    /** That of the lights, which the limiter may hold back. */
     beat: { value: 0 },
-    /** 1 on each beat, and fading until the next. Nothing flashes faster than this. */
+    danceBeat: { value: 0 },
+    /** 1 on each beat, and fading until the next. */
     pulse: { value: 0 },
     /** 1 in a chorus. */
     drive: { value: 0 },
     blinder: { value: 0 },
+    /** 1 while wristbands are as bright as the games' glow sticks. */
+    sticks: { value: 0 },
     warm: { value: new Color() },
     cool: { value: new Color() },
     stageAt: { value: new Vector3() },
@@ -30,17 +35,36 @@ export class Lighting {
     spotAim: { value: range(SPOTS).map(() => new Vector3()) },
     spotColour: { value: range(SPOTS).map(() => new Color()) },
   };
+  /** How bright the games' walls of light are. */
+  readonly walls = { ring: 0, pad: 0 };
+  readonly #limiter = new Limiter();
 
-  advance({ song, beat, lights }: Moment, seconds: number): void {
-    const { uniforms } = this;
-    const [flashes, share] = [song !== undefined && !wantsCalm, closing(seconds, FADE_SECONDS)];
-    const drive = mix(uniforms.drive.value, lights.drive, share);
-    uniforms.beat.value = beat;
-    uniforms.pulse.value = flashes ? Math.exp(-3.5 * (beat % 1)) : 0.4;
-    uniforms.drive.value = drive < 0.01 ? 0 : drive;
-    uniforms.blinder.value = flashes ? drive * Math.exp(-1.2 * (beat % 8)) : 0;
-    uniforms.warm.value.lerp(new Color(lights.colour), share);
-    uniforms.cool.value.lerp(new Color(lights.second), share);
+  get isBeating(): boolean {
+    return this.#limiter.isBeating;
+  }
+
+  advance(
+    moment: Moment,
+    seconds: number,
+    games?: Pick<GamesState, "isMatchOn" | "isPadOn" | "isGlowing">,
+  ): void {
+    const [{ uniforms }, { lights }, limiter] = [this, moment, this.#limiter];
+    const effects = [
+      lights.drive,
+      ...[games?.isMatchOn, games?.isPadOn, games?.isGlowing].map((it) => (it ? 1 : 0)),
+    ];
+    const wanted = [...effects, ...new Color(lights.colour), ...new Color(lights.second)];
+    limiter.advance(moment, wanted, seconds, wantsCalm.matches);
+    const [drive = 0, ring, pad, sticks = 0] = limiter.levels.map((it) => (it < 0.01 ? 0 : it));
+    Object.assign(this.walls, { ring, pad });
+    uniforms.beat.value = limiter.beat;
+    uniforms.danceBeat.value = moment.beat;
+    uniforms.pulse.value = limiter.pulse;
+    uniforms.drive.value = drive;
+    uniforms.blinder.value = drive * limiter.blinder;
+    uniforms.sticks.value = sticks;
+    uniforms.warm.value.fromArray(limiter.levels, effects.length);
+    uniforms.cool.value.fromArray(limiter.levels, effects.length + 3);
   }
 
   /** Names two files in `shaders/`. Both can use all of `light.glsl`, and any files that are named before them. */

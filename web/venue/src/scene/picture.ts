@@ -97,12 +97,12 @@ export class Picture {
       this.#scene.add((this.#scenery = new Scenery(venue, stage, this.#lighting)));
     }
     this.#aim(world, this.#scenery, steering, seconds);
-    this.#lighting.advance(moment, seconds);
+    this.#lighting.advance(moment, seconds, world.gamesState);
     this.#scenery.grounds.surround(this.#camera.position);
     this.#scenery.lamps.advance(this.#camera.position);
     this.#crowd.pose(world, this.#camera, this.#quality.grade.fineWithin);
     this.#instruments.hand(world, stage.facing);
-    this.#props.place(world);
+    this.#props.place(world, this.#lighting);
     this.#renderer.info.reset();
     this.#composer.render();
   }

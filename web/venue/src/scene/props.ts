@@ -10,6 +10,7 @@ import {
   SphereGeometry,
 } from "three";
 import type { World } from "../play/world.js";
+import type { Lighting } from "./lighting.js";
 
 // In metres, as in rules/assemblyscript/games.ts.
 const BALL_RADIUS = 1;
@@ -31,7 +32,7 @@ export class Props extends Group {
     this.add(...this.#balls, this.#ring, this.#pad);
   }
 
-  place({ balls, gamesState }: World): void {
+  place({ balls, gamesState }: World, { walls }: Lighting): void {
     this.#balls.forEach((mesh, nth) => {
       const at = balls[nth];
       mesh.visible = at !== undefined;
@@ -39,7 +40,8 @@ export class Props extends Group {
       mesh.position.copy(at);
       mesh.rotation.set(nth - at.y, at.x, 0);
     });
-    [this.#ring.visible, this.#pad.visible] = [!!gamesState?.isMatchOn, !!gamesState?.isPadOn];
+    [this.#ring.visible, this.#pad.visible] = [walls.ring > 0, walls.pad > 0];
+    [this.#ring.material.opacity, this.#pad.material.opacity] = [walls.ring, walls.pad];
     if (!gamesState) return;
     this.#ring.position.copy(gamesState.middle);
     this.#pad.position.copy(gamesState.middle).x += PAD.east;
@@ -60,7 +62,12 @@ function beachBall(): Mesh {
 }
 
 /** It fades toward its top. */
-function wallOfLight(radius: number, sides: number, height: number, colour: Color): Mesh {
+function wallOfLight(
+  radius: number,
+  sides: number,
+  height: number,
+  colour: Color,
+): Mesh<CylinderGeometry, MeshBasicMaterial> {
   const shape = new CylinderGeometry(radius, radius, height, sides, 1, true, Math.PI / 4);
   const at = shape.rotateX(Math.PI / 2).translate(0, 0, height / 2).attributes.position!;
   const shade = (_: unknown, nth: number): number[] =>

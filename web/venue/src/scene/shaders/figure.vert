@@ -43,7 +43,7 @@ void main() {
   float own = 0.0;
 #endif
   float side = part.y, recline = motion.z, shove = motion.w;
-  float time = beat - 0.25 * trait(1.0);
+  float time = danceBeat - 0.25 * trait(1.0);
   float swing = sin(motion.x) * side * motion.y, raise = manner.z;
   float dip = (0.5 + 0.5 * cos(2.0 * PI * time)) * (1.0 - min(1.0, motion.y));
   bool leads = side == leadingSide();

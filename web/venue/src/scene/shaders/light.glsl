@@ -1,8 +1,10 @@
 // The light of the show, which every surface shares. `lighting.ts` sets it.
 uniform float beat;
+uniform float danceBeat;
 uniform float pulse;
 uniform float drive;
 uniform float blinder;
+uniform float sticks;
 uniform vec3 warm;
 uniform vec3 cool;
 uniform vec3 stageAt;

@@ -16,6 +16,9 @@ const vec3 HAIRS[5] = vec3[](
 
 // The glow sticks of the demo's two teams, and of its champions.
 const vec3 BADGES[3] = vec3[](vec3(1.0, 0.03, 0.3), vec3(0.02, 0.35, 1.0), vec3(1.0, 0.6, 0.02));
+const vec3 LUMINANCE = vec3(0.2126, 0.7152, 0.0722);
+// So that a badge shows in a blackout too.
+const float DIMMEST_BAND = 0.3;
 
 // One of this person's traits, from 0 to 1.
 float trait(float nth) {
@@ -42,8 +45,11 @@ float leadingSide() {
 // Wristbands light up in waves that run out from the stage. During an emote one is white, so that it shows from afar.
 vec3 wristband() {
   float wave = sin(distance(place.xy, stageAt.xy) * 0.25 - beat * PI * 0.5);
-  if (manner.w < -0.5) return BADGES[int(-0.5 - manner.w) % 3] * (5.0 + 5.0 * wave * wave);
-  return mix(mix(cool, warm, step(0.0, wave)) * (1.5 + 3.5 * wave * wave), vec3(8), manner.w);
+  vec3 band = mix(cool, warm, step(0.0, wave)) * (1.5 + 3.5 * wave * wave) + 0.02;
+  // Rules can switch everybody's badge in every tick. So it changes only the hue, and the brightness is the limiter's.
+  float brightness = mix(max(dot(band, LUMINANCE), DIMMEST_BAND), 1.5 + 1.5 * wave * wave, sticks);
+  vec3 hue = manner.w < -0.5 ? BADGES[int(-0.5 - manner.w) % 3] : band;
+  return mix(hue * brightness / dot(hue, LUMINANCE), vec3(8), max(manner.w, 0.0));
 }
 
 // A spot follows whoever is above the crowd: a surfer, or the band.

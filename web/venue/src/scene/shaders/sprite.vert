@@ -10,7 +10,7 @@ varying float vPixel; // in metres
 void unpack() {
   float surfs = mod(speck.y, 2.0), emote = mod(floor(speck.y / 16.0), 16.0);
   float badge = max(emote - 8.0, 0.0), emotes = min(emote, 1.0) - min(badge, 1.0);
-  float spell = beat / 16.0 + speck.x * 7.0, whim = chance(floor(spell) + floor(speck.x * 9973.0));
+  float spell = danceBeat / 16.0 + speck.x * 7.0, whim = chance(floor(spell) + floor(speck.x * 9973.0));
   float habit = smoothstep(0.0, 0.03, liveliness - whim) * smoothstep(0.0, 0.03, 0.5 - abs(fract(spell) - 0.5));
   motion = vec4(0, 0, surfs, 0);
   manner = vec4(speck.x, 1.0 + mod(mix(floor(whim * 4096.0), emote - 1.0, emotes), 5.0), max(habit, emotes), emotes - badge);
@@ -23,7 +23,7 @@ void main() {
   vec3 middle = place.xyz + vec3(0, 0, 1.1), eye = normalize(cameraPosition - middle);
   vec3 aside = normalize(vec3(-eye.y, eye.x, 0) + 1e-5), up = cross(eye, aside);
   vec3 ahead = place.w > 99.0 ? normalize(stageAt - middle) : vec3(cos(place.w), sin(place.w), 0);
-  float time = beat - 0.25 * trait(1.0), thump = cos(2.0 * PI * time), raise = manner.z, recline = motion.z;
+  float time = danceBeat - 0.25 * trait(1.0), thump = cos(2.0 * PI * time), raise = manner.z, recline = motion.z;
   vPoint = vec2(0.45 * position.x, 1.1 + 1.1 * position.y);
   // From above, a figure is shortened toward its head. A surfer's is laid along the hands that carry it.
   float height = 1.6 + (vPoint.y - 1.6) * max(0.4, up.z);

@@ -467,6 +467,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Undo and a riser](bug-undo-and-a-riser.md): the band was left in the pit
 - [Undo and floors](bug-undo-goes-by-floors.md): it moved people who had not fallen from the block
 - [A failed sync aborted `restore` and `upgrade`](bug-a-failed-sync-aborts-the-tools.md)
+- [The demo's set list](bug-the-demo-takes-the-show-back.md): it came back after an operator's own, and replaced their rules
 - [The feed never told of a gap in a store that is slow to list](bug-a-gap-in-a-slow-store.md)
 - [Pruned history came back when another archive took over](bug-pruned-history-comes-back.md)
 - [A leave that joined, renewals that lagged, and names that were looked up once](bug-sdk-leaves-renewals-and-names.md)

@@ -4,9 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::bail;
-use quayside_cluster::protocol::calls::Action;
-use quayside_cluster::protocol::set_list::SetCommand;
-use quayside_server::api::cues::{Programme, SetProgress};
+use quayside_server::api::cues::Programme;
 use quayside_server::api::replies::Record;
 use quayside_server::launcher::{Child, Home};
 use quayside_server::recorder::wall_time;
@@ -14,6 +12,7 @@ use quayside_server::{Operator, process};
 use quayside_wire::Time;
 use quayside_world::{TICKS_PER_SECOND, Tick};
 
+use super::encore::{Encore, is_ours};
 use super::script::{Script, Stint};
 use super::set_list::{self, SONG_S, SONGS, Song};
 
@@ -32,6 +31,8 @@ pub struct Crowd {
     operator: Operator,
     stints_begun: u64,
     playing: Option<Playing>,
+    encore: Encore,
+    has_loaded_games: bool,
 }
 
 struct Playing {
@@ -42,7 +43,16 @@ struct Playing {
 
 impl Crowd {
     pub fn new(script: Script, middle: [u32; 3], home: Home, operator: Operator) -> Crowd {
-        Crowd { script, middle, home, operator, stints_begun: 0, playing: None }
+        Crowd {
+            script,
+            middle,
+            home,
+            operator,
+            stints_begun: 0,
+            playing: None,
+            encore: Encore::default(),
+            has_loaded_games: false,
+        }
     }
 
     /// While the cluster does not answer, it leaves things as they are.
@@ -57,16 +67,16 @@ impl Crowd {
             None => {}
         }
         let Ok(programme) = self.operator.api.call::<Programme>("GET", "cues", "") else { return Ok(()) };
+        let calls = || self.operator.api.call("GET", "calls?all=1", "").ok();
+        let Some(is_wanted) = self.encore.is_wanted(programme.set_list.as_ref(), calls) else {
+            return Ok(());
+        };
         match programme.set_list {
             Some(set) if !set.paused && is_ours(&set) => {
                 let since = (set.position_s * TICKS_PER_SECOND as f64).round() as i64;
                 self.follow(set.item, Tick(programme.tick.saturating_add_signed(-since)))?;
             }
-            None if self.playing.is_none() && !self.was_stopped() => {
-                let (api, list) = (&self.operator.api, set_list::to_toml(self.middle));
-                let loaded = api.forward("PUT", "rules", None, quayside_rules::GAMES);
-                let _ = loaded.and_then(|_| api.call::<Record>("PUT", "set-list", &list));
-            }
+            None if self.playing.is_none() && is_wanted => self.run_set_list(),
             // They stay for a pause, after a stop, or for somebody else's set list.
             _ if self.playing.is_none() => {
                 let bots =
@@ -78,11 +88,14 @@ impl Crowd {
         Ok(())
     }
 
-    /// A list that has run out begins again, but not one that somebody has stopped.
-    fn was_stopped(&self) -> bool {
-        let stop = Action::Set(SetCommand::Stop).to_string();
-        let calls = self.operator.api.call::<Vec<Record>>("GET", "calls?all=1", "").unwrap_or_default();
-        calls.iter().any(|call| call.action == stop && call.refused.is_none())
+    /// The games are loaded only once, as an operator may have put rules of their own in their place.
+    fn run_set_list(&mut self) {
+        let api = &self.operator.api;
+        self.has_loaded_games =
+            self.has_loaded_games || api.forward("PUT", "rules", None, quayside_rules::GAMES).is_ok();
+        if self.has_loaded_games {
+            let _ = api.call::<Record>("PUT", "set-list", &set_list::to_toml(self.middle));
+        }
     }
 
     /// Starts the bots anew if their script does not have this song from this tick. They find their bodies again.
@@ -117,8 +130,4 @@ impl Crowd {
         command.args(["--start", &start.0.to_string(), "--players-per-connection", PLAYERS_PER_CONNECTION]);
         Ok(Child::spawn(&mut command, &self.home.log(NAME))?)
     }
-}
-
-fn is_ours(set: &SetProgress) -> bool {
-    set.items.iter().map(|item| item.title.as_str()).eq((0..SONGS).map(|nth| Song::nth(nth).title))
 }

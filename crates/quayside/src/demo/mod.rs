@@ -1,4 +1,5 @@
 mod crowd;
+mod encore;
 mod script;
 mod set_list;
 mod stage;

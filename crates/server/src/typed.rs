@@ -32,6 +32,14 @@ pub fn decode(bytes: &[u8]) -> io::Result<String> {
     Ok(text.into_owned())
 }
 
+/// The complaint shows the line.
+pub fn from_toml<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, String> {
+    toml::from_str(text).map_err(|error| match quayside_world::pasted_character(text, &error) {
+        Some(cause) => error.to_string().replace(error.message(), &cause),
+        None => error.to_string(),
+    })
+}
+
 fn refusal(why: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)
 }

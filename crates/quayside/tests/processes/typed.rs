@@ -147,3 +147,33 @@ fn init_takes_the_default_store_by_its_name_unless_that_is_a_folder_here() {
     fs::create_dir(&share).unwrap();
     assert_eq!(store_of("two"), (share.display().to_string(), false));
 }
+
+#[test]
+fn a_character_that_came_with_pasted_text_is_named_in_every_kind_of_file() {
+    let top = tempfile::tempdir().unwrap();
+    let file = top.path().join("cluster.toml");
+    let complaints = |line: &str| {
+        let text = format!("# It’s “new”\n{line}\n");
+        fs::write(&file, &text).unwrap();
+        [
+            Config::load(&file).unwrap_err().to_string(),
+            quayside_world::Venue::from_toml("hall", &text).unwrap_err().to_string(),
+            quayside_server::api::cues::read_set_list(&text).unwrap_err(),
+            quayside_rehearsal::scenario::Scenario::parse(&file, &text).err().unwrap().to_string(),
+        ]
+    };
+    for (line, cause) in [
+        ("name = “Last Ferry”", "column 8 has a curly quote (U+201C)"),
+        ("name = [‘a’]", "column 9 has a curly quote (U+2018)"),
+        ("name = \"It’s late”", "column 18 has a curly quote (U+201D)"),
+        ("name =\u{a0}'a'", "column 7 has a no-break or other special space (U+00A0)"),
+        ("\u{200b}name = 1", "column 1 has an invisible character (U+200B)"),
+        ("name = [\"é\\\"#\", –1]", "column 17 has a typographic dash (U+2013)"),
+    ] {
+        complaints(line).iter().for_each(|said| assert!(said.contains(cause), "{line}: {said}"));
+    }
+    for innocent in ["name = \"“a”\" b", "name = b # “a”", "name = \"\"\"\n“a” \\q\"\"\"", "nmae = '\u{a0}'"]
+    {
+        complaints(innocent).iter().for_each(|said| assert!(!said.contains("(U+"), "{innocent}: {said}"));
+    }
+}

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use quayside_world::{Bounds, FileError, Flaw, Place, Venue, VenueSpec, metres};
+use quayside_world::{Bounds, FileError, Flaw, Place, Venue, VenueSpec, metres, pasted_character};
 use serde::Deserialize;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue, ValueDeserializer};
@@ -41,8 +41,9 @@ impl<'a> Source<'a> {
     pub fn parse(file: &'a Path, text: &'a str) -> Result<Source<'a>> {
         let top = DeTable::parse(text).map_err(|error| {
             let line = line_at(text, error.span().map_or(0, |span| span.start));
+            let problem = pasted_character(text, &error).unwrap_or_else(|| error.message().to_owned());
             let text = text.lines().nth(line - 1).unwrap_or_default().trim().to_owned();
-            ScenarioError::Syntax { file: file.to_owned(), line, text, problem: error.message().to_owned() }
+            ScenarioError::Syntax { file: file.to_owned(), line, text, problem }
         })?;
         Ok(Source { file, text, top: top.into_inner() })
     }

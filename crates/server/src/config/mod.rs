@@ -126,7 +126,7 @@ impl Config {
                 "cannot read {name}: {error}; name the cluster.toml that `quayside up` or `quayside init` wrote"
             ),
         })?;
-        let mut config: Config = toml::from_str(&text).map_err(|error| misuse!("{name}: {error}"))?;
+        let mut config: Config = typed::from_toml(&text).map_err(|error| misuse!("{name}: {error}"))?;
         config.path = path.to_owned();
         // Players are given these, and their URLs need brackets around an IPv6 address.
         for public in config.parts.values_mut().filter_map(|post| post.public.as_mut()) {

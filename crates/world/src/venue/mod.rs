@@ -2,6 +2,7 @@
 
 mod heights;
 pub(crate) mod lattice;
+mod pasted;
 mod spec;
 mod terrain;
 mod write;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Bounds, Place, units};
 pub use heights::{Heights, Plot};
 pub use lattice::{JOINS_PER_SQUARE_METRE, Lattice};
+pub use pasted::pasted_character;
 pub use spec::{FileError, Flaw, VenueFile, VenueSpec};
 pub use terrain::{BadTerrain, Footing, Slab, Terrain, fnv1a};
 pub use zone::Zone;

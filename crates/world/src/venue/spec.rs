@@ -104,8 +104,10 @@ impl Flaw {
 
     /// Reads any TOML document.
     pub fn parse<T: DeserializeOwned>(text: &str) -> Result<T, Flaw> {
-        toml::from_str(text)
-            .map_err(|error| Flaw { span: error.span().unwrap_or(0..0), problem: error.message().to_owned() })
+        toml::from_str(text).map_err(|error| Flaw {
+            span: error.span().unwrap_or(0..0),
+            problem: super::pasted_character(text, &error).unwrap_or_else(|| error.message().to_owned()),
+        })
     }
 
     /// Finds the line and the key in `text`, which is what was parsed.

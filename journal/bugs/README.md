@@ -471,4 +471,5 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [The feed never told of a gap in a store that is slow to list](bug-a-gap-in-a-slow-store.md)
 - [Pasted characters in TOML](bug-pasted-characters-in-toml.md): the complaint did not name them
 - [Pruned history came back when another archive took over](bug-pruned-history-comes-back.md)
+- [A name in the address](bug-a-name-in-the-address.md): an unseen character kept the visitor out
 - [A leave that joined, renewals that lagged, and names that were looked up once](bug-sdk-leaves-renewals-and-names.md)

@@ -14,11 +14,20 @@ export interface Visit {
 export function visitIn(query: URLSearchParams): Visit {
   return {
     role: query.get("role") ?? "fan",
-    name: query.get("name") ?? recall("profile")?.name ?? "",
-    look: query.get("look") ?? recall("profile")?.look ?? "",
+    name: tidied(query.get("name") ?? recall("profile")?.name ?? ""),
+    look: tidied(query.get("look") ?? recall("profile")?.look ?? ""),
     beside: playerIn(query.get("beside") ?? ""),
     area: query.get("area")?.split(",").map(Number),
   };
+}
+
+/** Without what comes unseen with pasted text, and that no ticket may hold. Words that would not show are none. */
+function tidied(words: string): string {
+  const kept = words
+    .replace(/[\u202a-\u202e\u2066-\u2069]/g, "")
+    .replace(/\p{Cc}+/gu, " ")
+    .trim();
+  return /[^\s\p{Default_Ignorable_Code_Point}]/u.test(kept) ? kept : "";
 }
 
 function playerIn(text: string): number | string | undefined {

@@ -45,11 +45,7 @@ export class Tags {
       if (!isFriend && (isInTheWay || !isOnScreen(at))) continue;
       const tag = this.#tags.get(body) ?? this.#make(body, person);
       const metres = Math.round(this.#metresTo(body, me ?? eye));
-      const words = [person.name || "Somebody", person.look, isFriend ? `${metres} m` : ""]
-        .filter(Boolean)
-        .join(" · ");
-      // Players chose these words, so they are only ever text.
-      if (tag.textContent !== words) tag.textContent = words;
+      label(tag, [person.name || "Somebody", person.look, isFriend ? `${metres} m` : ""].filter(Boolean));
       tag.className = isFriend ? "friend" : person.role;
       const [x, y] = [
         clamp(at.x, EDGE_PIXELS, innerWidth - EDGE_PIXELS),
@@ -100,3 +96,10 @@ export class Tags {
 
 const isOnScreen = ({ x, y }: { x: number; y: number }) =>
   x > 0 && x < innerWidth && y > 0 && y < innerHeight;
+
+/** Players chose these words, so they are only ever text. Each is set apart, or a name in Arabic would reorder the rest. */
+function label(tag: HTMLElement, words: string[]): void {
+  if (tag.textContent === words.join(" · ")) return;
+  const parts = words.map((textContent) => Object.assign(document.createElement("bdi"), { textContent }));
+  tag.replaceChildren(...parts.flatMap((it) => [" · ", it]).slice(1));
+}

@@ -12,7 +12,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A trial's copy takes the real store | `-p quayside` | `a_second_copy_on_its_own_host_is_known_though_no_old_folder_says_where_it_ran` |
 | Two restores use the same tick numbers | `server` | `and_though_its_clock_is_wrong` |
 | `replay --calls` on a bare store | `server` | `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` |
-| A gate that restarts in an outage loses the queue's order | `simulator` | `so_they_do_though_the_gates_restart_in_that_outage` |
 | Undo can move the wrong person | | **None** |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | ... or if a gate's machine loses most of its time | | **None.** It has shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |

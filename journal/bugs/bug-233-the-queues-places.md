@@ -23,7 +23,7 @@ It believes times back to 10 s before the venue stood still, for two minutes aft
 
 | Not chosen | Why |
 |---|---|
-| A gate signs the time, and the client shows it again | A change to the protocol and every client, and a key that the log can check for each gate |
+| A gate signs the time, and the client shows it again | A change to the protocol and every client, and a key that the log can check for each gate. It was added later: see below |
 | Speak only for those whose seats have ended | **Failed:** two players of eleven lost two places. A seat outlasts a client that has moved on. Half a second with no hello now counts as gone |
 
 **Tests.** `those_who_come_in_an_outage_get_in_in_the_order_in_which_they_came`, in the simulator, which failed without the gate's part, and `those_who_come_in_an_outage_keep_their_order`.
@@ -36,4 +36,26 @@ That was not enough: 9 of 100 were still overtaken. The leader's "noted" went to
 
 **Cost.** A gate thread keeps up to 16,384 more tickets. One who gave up in the outage gets a place, and is passed over 15 s after it.
 
-**Still open.** Nothing can be logged without a majority, so a gate that restarts in the outage takes its times with it. `so_they_do_though_the_gates_restart_in_that_outage` is expected to fail. The signed time above might close it, and has not been tried.
+## A gate that restarts in the outage
+
+**Cause.** Nothing can be logged without a majority, so the gate took its times with it.
+
+**Fix.** A gate that has no lease, or no answer within half a second, answers a repeated hello with a `Stub`: the time, and a hash of it and the player under the world's secret key, which every gate has already.
+The client shows it in its hellos until it is told a place. The next gate checks it, and passes the time on apart from its own.
+
+A player chooses when to show a stub, so the log treats it more strictly than a gate's word. One that is too old is ignored, where a gate's time is moved up to the limit: otherwise a kept stub would always be worth 10 s.
+So is one of a player who has had a session end since, or they could get in, leave, and go to the front again.
+
+| Not chosen | Why |
+|---|---|
+| The client says how long it has waited | Anyone could claim the start of the outage |
+| Gates write the times to disk, or tell each other | A gate's machine may not come back, and the test restarts both gates at once |
+| A follower keeps them | It can restart too, and there may be none |
+
+**Tests.** `so_they_do_though_the_gates_restart_in_that_outage`, which was expected to fail. `another_gate_believes_a_stub_only_as_it_was_given_…`, `a_stub_gives_its_turn_only_while_it_is_fresh`,
+`a_stub_gives_no_turn_to_one_who_has_been_in_since`, and "a player shows their earliest stub…" in TypeScript.
+On `demo`, with two control replicas paused and every gate killed, eight players got in as 0 7 6 4 5 1 2 3 before, and in order after: one run each.
+
+**Cost.** A purpose and a message more in protocol 3, which is in no release. Neither is sent while the log answers in time.
+
+**Left.** The turn is lost if the gate dies before a stub has left it, or the page is reloaded as well. One whose last session ended less than the outage's length before it has no use of a stub, as the log dates that ending by the new schedule.

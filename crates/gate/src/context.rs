@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quayside_cluster::protocol::control::ClusterState;
-use quayside_wire::{Terms, Time, describe_venue, venue_tag};
+use quayside_wire::{Numbering, Terms, Time, describe_venue, venue_tag};
 
 use super::venue_parts::VenueParts;
 use super::view::Announcements;
@@ -34,6 +34,10 @@ impl Context {
     /// which knows, and answers them. Its partners see that it sends no final ticks, and step in.
     pub fn may_serve(&self) -> bool {
         self.now < self.ban_lease
+    }
+
+    pub fn numbering(&self) -> Option<Numbering> {
+        self.config.as_ref()?.cluster_state.admission.numbering
     }
 
     /// Returns whether players must be told of new terms.

@@ -6,7 +6,7 @@ use crate::bytes::{Field, Reader, Step, codes, fields};
 use crate::packet::enclose;
 use crate::{
     Answer, Board, CrowdPacket, CueDown, Envelope, Frame, Malformed, PlayerId, Refusal, Schedule, Seat,
-    Standing, Time, Turnaway, VenuePart, VenueRoot, WhoDown,
+    Standing, Stub, Time, Turnaway, VenuePart, VenueRoot, WhoDown,
 };
 
 /// What a spectator is welcomed with, and leaves with, in place of a body. Bodies are numbered from 1.
@@ -24,6 +24,8 @@ pub enum Down<'a> {
         attempt: u32,
         standing: Standing,
     },
+    /// The reply to such a hello while the log gives no place. It is to be shown in later hellos, as this gate may forget.
+    Stub(Stub),
     Pong(Pong),
     /// An input that is sent again gets its answer again. Numbers start afresh with each body, so answers name
     /// theirs: a stray copy must not be taken for the answer to an input of the player's next body.
@@ -216,6 +218,7 @@ pub(crate) const CROWD: u8 = 141;
 const VENUE_ROOT: u8 = 142;
 const BACKLOGGED: u8 = 150;
 const QUEUED: u8 = 170;
+const STUB: u8 = 171;
 const BOARD: u8 = 176;
 
 impl<'a> Down<'a> {
@@ -228,6 +231,7 @@ impl<'a> Down<'a> {
                 attempt.put(out);
                 standing.put(out);
             }),
+            Down::Stub(stub) => enclose(STUB, seat, out, |out| stub.put(out)),
             Down::Pong(pong) => enclose(PONG, seat, out, |out| pong.put(out)),
             Down::Answers(body, answers) => Down::encode_answers(seat, *body, answers, out),
             Down::SlowDown { retry_ms } => enclose(SLOW_DOWN, seat, out, |out| retry_ms.put(out)),
@@ -314,6 +318,7 @@ impl<'a> Down<'a> {
             WELCOME => Down::Welcome(from.get()?),
             TURNED_AWAY => Down::TurnedAway(from.get()?),
             QUEUED => Down::Queued { attempt: from.get()?, standing: from.get()? },
+            STUB => Down::Stub(from.get()?),
             PONG => Down::Pong(from.get()?),
             ANSWERS => Down::Answers(from.get()?, answers(from.rest()).collect::<Result<_, _>>()?),
             SLOW_DOWN => Down::SlowDown { retry_ms: from.get()? },

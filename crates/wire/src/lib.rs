@@ -47,7 +47,7 @@ pub use login::{BadId, LoginId, MAX_ID_BYTES, Numbering};
 pub use missed::Missed;
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use profile::{BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, Profile};
-pub use queue::{HANG_UP_FROM, Standing};
+pub use queue::{HANG_UP_FROM, Standing, Stub};
 pub use ticket::{
     Area, BadKey, BadTicket, MAX_TICKET_BYTES, MAX_TICKET_KEYS, NOT_BEFORE_LEEWAY, Ticket, TicketChecker,
     TicketIssuer, TicketKey,

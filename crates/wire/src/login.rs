@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::PlayerId;
+use crate::{PlayerId, Time};
 
 /// As in OpenID Connect.
 pub const MAX_ID_BYTES: usize = 255;
@@ -93,6 +93,12 @@ impl Numbering {
     pub(crate) fn secret_rank(&self, nth: u32) -> u128 {
         let [a, b, c, d] = nth.to_le_bytes();
         u128::from_le_bytes(hash(&self.key, &[255, a, b, c, d]))
+    }
+
+    /// For a [`Stub`](crate::Stub). UTF-8 has no byte 254 either.
+    pub(crate) fn secret_mark(&self, player: PlayerId, came: Time) -> u64 {
+        let message = [&[254][..], &player.0.to_le_bytes(), &came.0.to_le_bytes()].concat();
+        u128::from_le_bytes(hash(&self.key, &message)) as u64
     }
 
     /// An id's number, and the id itself unless that spells it. None if it takes a numbering, and there is none yet.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::fields;
+use crate::{Numbering, PlayerId, Time};
 
 /// A player who need not ask again for this long hangs up meanwhile.
 pub const HANG_UP_FROM: Duration = Duration::from_secs(10);
@@ -30,5 +31,24 @@ impl Standing {
 
     pub fn again(self) -> Duration {
         Duration::from_millis(self.again_ms.into())
+    }
+}
+
+/// A gate's word of when a player came, which the player keeps while the log cannot. Only the venue can make one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stub {
+    pub came: Time,
+    pub mark: u64,
+}
+
+fields! { Stub { came, mark } }
+
+impl Stub {
+    pub fn new(numbering: Numbering, player: PlayerId, came: Time) -> Stub {
+        Stub { came, mark: numbering.secret_mark(player, came) }
+    }
+
+    pub fn is_of(self, numbering: Numbering, player: PlayerId) -> bool {
+        self == Stub::new(numbering, player, self.came)
     }
 }

@@ -5,7 +5,7 @@ use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 use crate::bytes::{Field, Reader, codes, fields};
 use crate::packet::enclose;
-use crate::{CueUp, Envelope, Malformed, Missed, PartName, Seat, SessionId, Watch, WhoUp};
+use crate::{CueUp, Envelope, Malformed, Missed, PartName, Seat, SessionId, Stub, Watch, WhoUp};
 
 /// The most inputs in one message. A client that has more unanswered sends several messages.
 pub const MAX_INPUTS: usize = 64;
@@ -130,6 +130,8 @@ pub enum Purpose {
     Partner { gate: u16 },
     /// As `Join`, but to wait in the queue where that would be turned away for want of room. The reply may be `Queued`.
     Queue,
+    /// As `Queue`, from one who has been given a stub and no place yet.
+    QueueAgain(Stub),
 }
 
 impl Field for Purpose {
@@ -137,6 +139,10 @@ impl Field for Purpose {
         match self {
             Purpose::Join => out.push(0),
             Purpose::Queue => out.push(3),
+            Purpose::QueueAgain(stub) => {
+                out.push(4);
+                stub.put(out);
+            }
             Purpose::Resume { last_input } => {
                 out.push(1);
                 last_input.put(out);
@@ -154,6 +160,7 @@ impl Field for Purpose {
             1 => Ok(Purpose::Resume { last_input: from.get()? }),
             2 => Ok(Purpose::Partner { gate: from.get()? }),
             3 => Ok(Purpose::Queue),
+            4 => Ok(Purpose::QueueAgain(from.get()?)),
             _ => Err(Malformed("it has an unknown purpose")),
         }
     }

@@ -58,3 +58,15 @@ test("a leave from the queue fails if no gate says whether there is a body", asy
   await pass(11_000);
   expect(await outcome).toBe("Unreachable");
 });
+
+test("a player shows their earliest stub, also at the next gate, until they are told their place", () => {
+  const session = new Session("ticket", 1n, { handshakeTrips: 1, pumpEvery: 0 });
+  session.queueing.isWanted = true;
+  session.connectionAction(0);
+  for (const came of [7n, 5n, 6n]) session.receive(0, [{ kind: "Stub", came, mark: 10n * came }]);
+  session.disconnected();
+  expect(session.connectionAction(0)).toBe("dial");
+  expect(session.transmit(0)[0]).toMatchObject({ purpose: "QueueAgain", attempt: 2, came: 5n, mark: 50n });
+  session.receive(0, [{ kind: "Queued", attempt: 2, place: 70, waitS: 9, againMs: 3_000 }]);
+  expect(session.transmit(3_000 * MS)[0]).toMatchObject({ purpose: "Queue" });
+});

@@ -17,6 +17,7 @@ const vectors: Record<"up" | "down" | "malformed", Vector[]> & { venue: any; cro
     (name, value) => {
       if (["player", "cluster", "digest", "echo", "session", "heard", "lacks", "part"].includes(name))
         return BigInt(value);
+      if (name === "came" || name === "mark") return BigInt(value);
       if (name === "players") return value.map(BigInt);
       return !/hex$/i.test(name) && typeof value === "string" && /^\d+$/.test(value) ? Number(value) : value;
     },

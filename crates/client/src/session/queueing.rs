@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{HANG_UP_FROM, Standing};
+use quayside_wire::{HANG_UP_FROM, Standing, Stub};
 
 use super::watch::WORD_WITHIN;
 use super::{ASK_AGAIN_AFTER, Event, Line, Session};
@@ -30,6 +30,8 @@ pub struct Queueing {
     /// No gate is dialled before this.
     pub away_until: Duration,
     pub place: Option<QueuePlace>,
+    /// The earliest that a gate has given since the venue last told them their place.
+    pub stub: Option<Stub>,
     /// The session no longer asks to come in, but only whether it has.
     pub is_given_up: bool,
 }
@@ -75,6 +77,7 @@ impl Session {
     ) {
         let (round_trip, again) = (self.round_trip(), now + standing.again());
         let was_called = self.queueing.is_called.replace(standing.is_called());
+        self.queueing.stub = None;
         self.watch.on_answer(now);
         if standing.again() >= HANG_UP_FROM {
             (self.line, self.queueing.must_hang_up, self.queueing.away_until) = (Line::None, true, again);

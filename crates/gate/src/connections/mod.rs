@@ -159,7 +159,7 @@ impl Connections {
         let Some(entry) = self.entry(caller.outlet.connection, caller.seat) else { return };
         let claims_a_body = match purpose {
             // Their session has given no intent.
-            Some(Purpose::Join | Purpose::Queue) => return,
+            Some(Purpose::Join | Purpose::Queue | Purpose::QueueAgain(_)) => return,
             Some(Purpose::Resume { .. }) => true,
             Some(Purpose::Partner { .. }) => entry.pairing.is_none(),
             None => false,

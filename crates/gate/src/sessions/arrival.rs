@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{Purpose, SessionId, Ticket};
+use quayside_wire::{Purpose, SessionId, Stub, Ticket};
 
 use crate::outgoing::SeatAttempt;
 
@@ -11,15 +11,18 @@ use crate::outgoing::SeatAttempt;
 pub struct Hello {
     pub version: u16,
     pub session: SessionId,
-    /// Never `Queue`, which is a `Join` that `waits`.
+    /// Never `Queue` or `QueueAgain`: each is a `Join` that `waits`.
     pub purpose: Purpose,
     pub waits: bool,
+    /// It is checked with the ticket, so that of an [`Arrival`] is the player's own.
+    pub stub: Option<Stub>,
 }
 
 impl Hello {
     pub fn new(version: u16, session: SessionId, purpose: Purpose) -> Hello {
-        let waits = purpose == Purpose::Queue;
-        Hello { version, session, purpose: if waits { Purpose::Join } else { purpose }, waits }
+        let stub = if let Purpose::QueueAgain(stub) = purpose { Some(stub) } else { None };
+        let waits = purpose == Purpose::Queue || stub.is_some();
+        Hello { version, session, purpose: if waits { Purpose::Join } else { purpose }, waits, stub }
     }
 }
 

@@ -1,5 +1,6 @@
 //! When each newcomer to the queue first said hello, until the control group has answered. While that group is away, clients
 //! go from gate to gate, and only the first knows their turn. So a gate goes on speaking for those who have left it.
+//! It may restart meanwhile, so it also gives each a stub to show at the next.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,12 +8,13 @@ use std::time::Duration;
 
 use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::protocol::message::{JoinRequest, SessionRequest, WaitRequest};
-use quayside_wire::{PlayerId, SessionId, Time};
+use quayside_wire::{Down, PlayerId, SessionId, Stub, Time};
 use quayside_world::PlayerRole;
 
 use super::allowance::{ASK_AGAIN_AFTER, Allowance};
 use super::arrival::Arrival;
 use crate::connections::Connections;
+use crate::context::Context;
 use crate::outgoing::SeatAttempt;
 
 /// Those beyond these came later than all of them.
@@ -32,6 +34,7 @@ pub struct FirstHellos {
 #[derive(Debug)]
 struct FirstHello {
     came: Time,
+    stub: Option<Time>,
     caller: SeatAttempt,
     session: SessionId,
     ticket: Arc<str>,
@@ -39,19 +42,47 @@ struct FirstHello {
 }
 
 impl FirstHellos {
-    pub fn note(&mut self, Arrival { caller, hello, ticket, token }: &Arrival, connections: &Connections) {
+    pub fn note(
+        &mut self,
+        Arrival { caller, hello, ticket, token }: &Arrival,
+        connections: &mut Connections,
+    ) {
         let hello = hello.filter(|it| it.waits && ticket.profile.role != PlayerRole::Spectator);
         let has_room = self.by_player.len() < MOST_KEPT;
         let came = self.came(ticket.player).or(connections.waiting_since(*caller).filter(|_| has_room));
         if let Some((hello, came)) = hello.zip(came) {
             let (caller, session, priority) = (*caller, hello.session, ticket.priority);
-            self.by_player
-                .insert(ticket.player, FirstHello { came, caller, session, ticket: token.clone(), priority });
+            let stub = hello.stub.map(|it| it.came);
+            if let Some(entry) = connections.entry(caller.outlet.connection, caller.seat) {
+                entry.waiter = Some(ticket.player);
+            }
+            self.by_player.insert(
+                ticket.player,
+                FirstHello { came, stub, caller, session, ticket: token.clone(), priority },
+            );
         }
     }
 
     pub fn came(&self, player: PlayerId) -> Option<Time> {
         self.by_player.get(&player).map(|it| it.came)
+    }
+
+    /// For a hello that is repeated, if the control group is out of touch or slow to answer it.
+    pub fn give_stub(
+        &self,
+        player: PlayerId,
+        caller: SeatAttempt,
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        let came = self.came(player).filter(|&came| !context.may_serve() || context.now > came + GONE_AFTER);
+        if let Some((came, numbering)) = came.zip(context.numbering()) {
+            connections.outgoing.send(
+                caller.outlet,
+                caller.seat,
+                Down::Stub(Stub::new(numbering, player, came)),
+            );
+        }
     }
 
     /// The control group has answered.
@@ -98,7 +129,13 @@ impl FirstHellos {
             ticket: it.ticket.clone(),
             asked: now,
             beside: None,
-            wait: Some(WaitRequest { came: it.came, priority: it.priority, is_ready: false, has_gone: true }),
+            wait: Some(WaitRequest {
+                came: it.came,
+                stub: it.stub,
+                priority: it.priority,
+                is_ready: false,
+                has_gone: true,
+            }),
         };
         let requests =
             Vec::from_iter(gone.take_while(|_| allowance.take(SessionRequest::TICKET_WEIGHT)).map(request));

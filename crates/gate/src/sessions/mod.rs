@@ -100,6 +100,9 @@ impl Sessions {
                 SeatState::Waiting | SeatState::StandingBy => {
                     (entry.age, entry.greeted) = (0, arrived);
                     if let Some(player) = entry.waiter {
+                        if hello.waits && hello.stub.is_none() {
+                            self.pending.first_hellos.give_stub(player, caller, context, connections);
+                        }
                         self.pending.hear_waiter(player, caller, ticket, context, connections);
                     }
                 }
@@ -563,7 +566,7 @@ impl Sessions {
         let duty = match purpose {
             Purpose::Partner { gate } => Duty::Cover(GateId(gate)),
             Purpose::Resume { .. } => Duty::Serve(Partnership::resuming(context.now)),
-            Purpose::Join | Purpose::Queue => {
+            Purpose::Join | Purpose::Queue | Purpose::QueueAgain(_) => {
                 Duty::Serve(pairing.map(|it| it.partnership).unwrap_or_default())
             }
         };

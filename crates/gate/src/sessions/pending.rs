@@ -11,8 +11,8 @@ use quayside_cluster::protocol::message::{JoinRequest, SessionRequest};
 use quayside_cluster::token_bucket::TokenBucket;
 use quayside_cluster::{Address, Layout};
 use quayside_wire::{
-    BadTicket, Down, PlayerId, Purpose, Reason, Seat, SessionId, Standing, Ticket, TicketChecker, TicketKey,
-    Time, VERSION,
+    BadTicket, Down, PlayerId, Purpose, Reason, Seat, SessionId, Standing, Stub, Ticket, TicketChecker,
+    TicketKey, Time, VERSION,
 };
 use quayside_world::PlayerRole;
 
@@ -119,6 +119,7 @@ impl Joining {
             session: self.session.id,
             purpose: self.purpose,
             waits: self.waiter.is_some(),
+            stub: self.waiter.and_then(|it| it.stub),
         };
         unchecked.push(self.caller.outlet.connection, (self.caller, Some(hello), self.ticket));
     }
@@ -285,6 +286,9 @@ impl PendingSessions {
                     {
                         entry.performer = Some((ticket.player, ticket.expires));
                     }
+                    let is_theirs =
+                        |stub: &Stub| context.numbering().is_some_and(|it| stub.is_of(it, ticket.player));
+                    let hello = hello.map(|it| Hello { stub: it.stub.filter(is_theirs), ..it });
                     let arrival = Arrival { caller, hello, ticket, token };
                     self.first_hellos.note(&arrival, connections);
                     if context.may_serve() {
@@ -319,7 +323,11 @@ impl PendingSessions {
         let waiter =
             entry.filter(|_| hello.waits && ticket.profile.role != PlayerRole::Spectator).map(|entry| {
                 entry.waiter = Some(ticket.player);
-                Waiter::new(self.first_hellos.came(ticket.player).unwrap_or(entry.greeted), &ticket)
+                Waiter::new(
+                    self.first_hellos.came(ticket.player).unwrap_or(entry.greeted),
+                    hello.stub,
+                    &ticket,
+                )
             });
         self.joining.extend(self.resting.extract_if(sessions_of(session.player), |_, _| true));
         self.joining
@@ -478,7 +486,7 @@ impl PendingSessions {
             let Some((pairing, outgoing)) = connections.pairing_of(*caller) else { continue };
             let is_still_awaited = match purpose {
                 _ if bans.has(session.player) => false,
-                Purpose::Join | Purpose::Queue => {
+                Purpose::Join | Purpose::Queue | Purpose::QueueAgain(_) => {
                     pairing.advance(context, *caller, partners, referrals, outgoing)
                         || (*is_awaited && is_silent)
                 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayside_cluster::protocol::message::WaitRequest;
-use quayside_wire::{Down, Standing, Ticket, Time};
+use quayside_wire::{Down, Standing, Stub, Ticket, Time};
 
 use crate::connections::Connections;
 use crate::outgoing::SeatAttempt;
@@ -14,6 +14,7 @@ const FRESH_FOR: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug)]
 pub struct Waiter {
     came: Time,
+    pub stub: Option<Stub>,
     priority: u8,
     /// Their latest ticket does.
     pub expires: Time,
@@ -22,8 +23,8 @@ pub struct Waiter {
 }
 
 impl Waiter {
-    pub fn new(came: Time, ticket: &Ticket) -> Waiter {
-        Waiter { came, priority: ticket.priority, expires: ticket.expires, told: None }
+    pub fn new(came: Time, stub: Option<Stub>, ticket: &Ticket) -> Waiter {
+        Waiter { came, stub, priority: ticket.priority, expires: ticket.expires, told: None }
     }
 
     pub fn is_called(&self) -> bool {
@@ -37,6 +38,7 @@ impl Waiter {
     pub fn request(&self, has_partner: bool) -> WaitRequest {
         WaitRequest {
             came: self.came,
+            stub: self.stub.map(|it| it.came),
             priority: self.priority,
             is_ready: self.is_called() && has_partner,
             has_gone: false,

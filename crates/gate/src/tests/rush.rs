@@ -6,7 +6,7 @@ use std::ops::Range;
 use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
 use quayside_cluster::protocol::message::{NotLeader, SessionRequest};
 use quayside_cluster::{Address, Message};
-use quayside_wire::{Down, PlayerId, Purpose, Seat, SessionId, Up, VERSION};
+use quayside_wire::{Down, Numbering, PlayerId, Purpose, Seat, SessionId, Stub, Up, VERSION};
 use quayside_world::{InputNumber, PlayerRole};
 
 use super::inputs::input;
@@ -142,6 +142,38 @@ fn the_shards_are_not_told_of_those_in_the_queue() {
         rig.run(ms(1000));
     });
     assert_eq!(said.callers().len(), 0);
+}
+
+#[test]
+fn another_gate_believes_a_stub_only_as_it_was_given_and_of_the_player_who_was_given_it() {
+    let greet = |player: u32, purpose| {
+        let mut rig = super::small_venue();
+        rig.cluster_state.admission.numbering = Some(Numbering::new(b"secret", []));
+        rig.cluster_state.version += 1;
+        rig.run(ms(300));
+        rig.lose = Box::new(|_, message| matches!(message, Message::SessionReply(_)));
+        let (came, ticket) = (rig.now, &ticket(player));
+        rig.gate.frontends[0].opened(came, ConnectionId(player.into()), Carrier::Datagrams);
+        let said = rig.said_during(|rig| {
+            for _ in 0..8 {
+                rig.say(
+                    player,
+                    Seat(0),
+                    Up::Hello { version: VERSION, attempt: 1, session: SessionId(0), purpose, ticket },
+                );
+                rig.run(ms(100));
+            }
+        });
+        let given =
+            rig.heard(player).find_map(|(_, it)| if let Down::Stub(it) = it { Some(it) } else { None });
+        assert!(given.is_none_or(|it| it.came == came));
+        (given, said.requests(0).flat_map(|it| &it.joins).last().unwrap().wait.unwrap().stub)
+    };
+    let stub = greet(1000, Purpose::Queue).0.expect("no stub was given");
+    let backdated = Stub { came: stub.came - ms(1), ..stub };
+    let told =
+        [(1000, stub), (1000, backdated), (1001, stub)].map(|it| greet(it.0, Purpose::QueueAgain(it.1)).1);
+    assert_eq!(told, [Some(stub.came), None, None]);
 }
 
 /// The gate would show the performer out, as the ticket that it has checked is a fan's.

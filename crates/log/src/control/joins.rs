@@ -405,6 +405,7 @@ mod tests {
                 priority: 0,
                 is_ready: false,
                 has_gone: false,
+                stub: None,
             });
             let request = JoinRequest { session, ticket, asked: now, beside: None, wait };
             queue.push(now, Address::Gate(GateId(0)), request, false);
@@ -427,6 +428,7 @@ mod tests {
                     priority: 0,
                     is_ready: false,
                     has_gone,
+                    stub: None,
                 });
                 let request = JoinRequest { session, ticket, asked: now, beside: None, wait };
                 queue.push(now, Address::Gate(GateId(0)), request, false);

@@ -377,6 +377,12 @@ impl ControlState {
         next.into_iter().chain(self.recent_outage()).fold(asked, Time::min) - JOIN_BELIEVED_FOR
     }
 
+    /// Whether a session of the player's may have ended after `time`. A new schedule makes old ticks seem later than they were.
+    pub fn may_have_left_since(&self, player: PlayerId, time: Time) -> bool {
+        let ended = self.past.last_end(player).zip(self.cluster_state.as_ref());
+        ended.is_some_and(|(tick, it)| it.schedule.start_of(tick) >= time)
+    }
+
     fn seal(&mut self, tick_events: &TickEvents, sessions: &[SessionKey]) {
         assert_eq!(tick_events.tick, self.sealed.next(), "ticks are sealed in order");
         self.sealed = tick_events.tick;

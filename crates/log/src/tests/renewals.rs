@@ -20,7 +20,7 @@ fn profile(role: PlayerRole, name: &str) -> Profile {
 fn waiter(player: u64, priority: u8, profile: Profile) -> JoinRequest {
     let session = SessionKey { player: PlayerId(player), id: SessionId(1) };
     let ticket = Ticket { priority, profile, ..Ticket::new(session.player, Area::Anywhere, Time::NEVER) };
-    let wait = Some(WaitRequest { came: Time::NEVER, priority, is_ready: true, has_gone: false });
+    let wait = Some(WaitRequest { came: Time::NEVER, priority, stub: None, is_ready: true, has_gone: false });
     JoinRequest { session, ticket: issuer().issue(&ticket).into(), asked: Time(0), beside: None, wait }
 }
 
@@ -115,8 +115,33 @@ fn a_gates_word_of_when_a_player_came_moves_nobody_forward_in_a_venue_that_has_b
     let mut rig = Rig::with_second_waiter(&second);
     rig.wait_behind_first(&second, 12);
     for has_gone in [true, false] {
-        let wait = Some(WaitRequest { came: Time(0), priority: 1, is_ready: true, has_gone });
+        let wait = Some(WaitRequest { came: Time(0), priority: 1, stub: None, is_ready: true, has_gone });
         let place = rig.wait_behind_first(&JoinRequest { wait, ..second.clone() }, 1);
         assert_eq!(place, (!has_gone).then_some(2));
     }
+}
+
+#[test]
+fn a_stub_gives_its_turn_only_while_it_is_fresh() {
+    for (age_ms, place) in [(8_000, 1), (30_000, 2)] {
+        let second = waiter(2, 1, profile(Fan, "second"));
+        let mut rig = Rig::with_second_waiter(&second);
+        let wait = second.wait.map(|it| WaitRequest { stub: Some(rig.now - ms(age_ms)), ..it });
+        assert_eq!(rig.wait_behind_first(&JoinRequest { wait, ..second }, 1), Some(place), "{age_ms} ms");
+    }
+}
+
+#[test]
+fn a_stub_gives_no_turn_to_one_who_has_been_in_since() {
+    let second = waiter(2, 1, profile(Fan, "second"));
+    let mut rig = Rig::new(1, 1, 3, 9).with_players(1);
+    let wait = second.wait.map(|it| WaitRequest { stub: Some(rig.now), ..it });
+    let joins = vec![JoinRequest { asked: rig.now, wait: None, ..second.clone() }];
+    rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
+    rig.run_for(ms(1000));
+    rig.witness.session_request(SessionRequest { leaves: vec![second.session], ..SessionRequest::default() });
+    rig.operate(Action::Doors { closed: true });
+    rig.run_for(ms(2000));
+    let session = SessionKey { id: SessionId(2), ..second.session };
+    assert_eq!(rig.wait_behind_first(&JoinRequest { session, wait, ..second }, 2), Some(2));
 }

@@ -257,7 +257,7 @@ fn one_who_has_hung_up_at_the_head_of_the_queue_is_given_no_body() {
         for _ in 0..10 {
             let (ticket, wait) = (
                 ticket(&issuer(), session.player).into(),
-                Some(WaitRequest { came, priority: 0, is_ready: true, has_gone: false }),
+                Some(WaitRequest { came, stub: None, priority: 0, is_ready: true, has_gone: false }),
             );
             let joins = vec![JoinRequest { session, ticket, asked: rig.now, beside: None, wait }];
             rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });

@@ -69,9 +69,7 @@ fn those_who_come_in_an_outage_get_in_in_the_order_in_which_they_came() {
     assert_in_order_through_an_outage(&[]);
 }
 
-/// An open bug: see `journal/bugs/bug-233-the-queues-places.md`.
 #[test]
-#[should_panic(expected = "they got in out of order")]
 fn so_they_do_though_the_gates_restart_in_that_outage() {
     assert_in_order_through_an_outage(
         &[0, 1].map(|it| Fault::plain(ms(16_000), Harm::Kill, Victim::Part(gate(it)), ms(500))),

@@ -1,4 +1,4 @@
-import type { Standing } from "../wire/down.js";
+import type { Standing, Stub } from "../wire/down.js";
 import type { Purpose } from "../wire/up.js";
 
 /** A player who need not ask again for this long hangs up meanwhile. */
@@ -26,12 +26,19 @@ export class Queueing {
   /** No gate is dialled before this. */
   awayUntil = 0;
   place: QueuePlace | undefined;
+  /** The earliest that a gate has given since the venue last told them their place. */
+  stub: Stub | undefined;
   /** The session no longer asks to come in, but only whether it has. */
   isGivenUp = false;
 
   get purpose(): Purpose {
     if (this.isGivenUp) return { purpose: "Resume", lastInput: 0 };
+    if (this.isWanted && this.stub) return { purpose: "QueueAgain", ...this.stub };
     return this.isWanted ? { purpose: "Queue" } : { purpose: "Join" };
+  }
+
+  keep({ came, mark }: Stub): void {
+    if (!this.stub || came < this.stub.came) this.stub = { came, mark };
   }
 
   /** Returns the place, if that is news. */

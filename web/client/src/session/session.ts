@@ -631,6 +631,9 @@ export class Session {
         return this.#goOut({ kind: "turnedAway", reason: message.reason, retryMs: message.retryMs });
       case "Queued":
         return isOurs && this.#isJoining ? this.#onQueued(now, message) : [];
+      case "Stub":
+        if (this.#isJoining) this.queueing.keep(message);
+        return [];
       case "SlowDown":
         this.#inputs?.holdRepeats(now + message.retryMs * MS);
         return [];
@@ -693,7 +696,7 @@ export class Session {
       standing.againMs === 0,
     ];
     const wasCalled = queueing.isCalled;
-    queueing.isCalled = isCalled;
+    [queueing.isCalled, queueing.stub] = [isCalled, undefined];
     this.#watch.onAnswer(now);
     if (standing.againMs >= HANG_UP_FROM_MS) {
       [this.#line, queueing.mustHangUp, queueing.awayUntil] = [{ is: "none" }, true, again];
@@ -804,7 +807,7 @@ export class Session {
 
   #goOut(event: Event): Event[] {
     this.#wish = { to: "stayOut" };
-    this.queueing.place = undefined;
+    [this.queueing.place, this.queueing.stub] = [undefined, undefined];
     this.#endOldSeat();
     if (event.kind !== "ended" || END_A_SESSION.includes(event.reason)) {
       [this.id, this.#inputs] = [BigInt.asUintN(64, this.id + 1n), undefined];

@@ -61,12 +61,19 @@ export interface Standing {
   againMs: number;
 }
 
+/** A gate's word of when a player came, which the player keeps while the log cannot. */
+export interface Stub {
+  came: bigint;
+  mark: bigint;
+}
+
 /** A message from a gate. */
 export type Down =
   | { kind: "Close"; attempt: number; reason: Reason; why: string }
   | ({ kind: "Welcome" } & Welcome)
   | { kind: "TurnedAway"; attempt: number; reason: Turnaway; retryMs: number }
   | ({ kind: "Queued"; attempt: number } & Standing)
+  | ({ kind: "Stub" } & Stub)
   | { kind: "Pong"; echo: bigint; received: number; sent: number; terms: Terms }
   | { kind: "Answers"; body: number; answers: Answer[] }
   | { kind: "SlowDown"; retryMs: number }
@@ -156,6 +163,8 @@ function readMessage(kind: number, from: Reader): Down | undefined {
       return { kind: "Backlogged", forMs: from.unsigned(2) };
     case 170:
       return { kind: "Queued", attempt: u32(), place: u32(), waitS: u32(), againMs: u32() };
+    case 171:
+      return { kind: "Stub", came: from.big(), mark: from.big() };
     case 176:
       return { kind: "Board", ...readBoard(from) };
     default:

@@ -1,5 +1,6 @@
 import { unsigned } from "./bytes.js";
 import { type Watch, watchContents } from "./crowd.js";
+import type { Stub } from "./down.js";
 import type { Intent } from "./intent.js";
 import { SHOW_KINDS, showContents, type ShowUp } from "./show.js";
 
@@ -20,6 +21,7 @@ const OUTDATED = 1n << 63n;
 export type Purpose =
   | { purpose: "Join" }
   | { purpose: "Queue" }
+  | ({ purpose: "QueueAgain" } & Stub)
   | { purpose: "Resume"; lastInput: number }
   | { purpose: "Partner"; gate: number };
 
@@ -122,6 +124,8 @@ function purpose(hello: Purpose): number[] {
       return [0];
     case "Queue":
       return [3];
+    case "QueueAgain":
+      return [4, ...unsigned(8, hello.came), ...unsigned(8, hello.mark)];
     case "Resume":
       return [1, ...unsigned(4, hello.lastInput)];
     case "Partner":

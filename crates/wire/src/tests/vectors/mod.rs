@@ -99,6 +99,9 @@ fn up(message: Up) -> Value {
                 (hello["purpose"], hello["gate"]) = (json!("Partner"), json!(gate));
             } else if purpose == crate::Purpose::Queue {
                 hello["purpose"] = json!("Queue");
+            } else if let crate::Purpose::QueueAgain(stub) = purpose {
+                hello["purpose"] = json!("QueueAgain");
+                (hello["came"], hello["mark"]) = (wide(stub.came.0), wide(stub.mark));
             }
             hello
         }
@@ -162,6 +165,7 @@ fn down(message: Down) -> Value {
             json!({ "kind": "Answers", "body": body, "answers": answers.collect::<Value>() })
         }
         Down::Backlogged { for_ms } => json!({ "kind": "Backlogged", "for_ms": for_ms }),
+        Down::Stub(it) => json!({ "kind": "Stub", "came": wide(it.came.0), "mark": wide(it.mark) }),
         Down::Queued { attempt, standing: it } => json!({
             "kind": "Queued", "attempt": attempt, "place": it.place, "wait_s": it.wait_s, "again_ms": it.again_ms,
         }),

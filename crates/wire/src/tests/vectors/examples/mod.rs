@@ -13,6 +13,7 @@ use crate::{
 type Examples = Vec<(&'static str, Vec<u8>)>;
 
 const BODY: BodyId = BodyId(7);
+const STUB: crate::Stub = crate::Stub { came: Time(1_800_000_000_000_000), mark: 0x8123_4567_89ab_cdef };
 const TICK: Tick = Tick(9000);
 const DIGEST: Digest = Digest(0xfedc_ba98_7654_3210);
 const NOW: Time = Time(1_800_000_300_000_000);
@@ -60,6 +61,7 @@ pub fn up() -> Examples {
         ),
         one("hello, to join", hello(1, Purpose::Join)),
         one("hello, to queue", hello(1, Purpose::Queue)),
+        one("hello, to queue with a stub", hello(2, Purpose::QueueAgain(STUB))),
         one("hello, to resume", hello(2, Purpose::Resume { last_input: InputNumber(40) })),
         one("hello, to a partner", hello(2, Purpose::Partner { gate: 17 })),
         one("ping", Up::Ping { echo: u64::MAX - 1 }),
@@ -134,6 +136,7 @@ pub fn down() -> Examples {
             },
         ),
         one("backlogged", Down::Backlogged { for_ms: 1000 }),
+        one("stub", Down::Stub(STUB)),
         one("slow down", Down::SlowDown { retry_ms: 100 }),
         (
             "a frame",

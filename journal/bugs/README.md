@@ -368,6 +368,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [231](bug-231-cues-that-the-rules-never-got.md): confirmed cues were never given to a show's rules
 - [232](bug-232-the-last-modules-sums.md): a new module of rules took the last one's sums for its own
 - [233](bug-233-the-queues-places.md): `QueueFull` from an empty queue, and places given in an outage
+- [A dropped key](bug-a-dropped-key-ends-the-cover.md): a change of gate then ended the partner's cover
 - [record-1 and record-2](bug-record-1-a-ticket-renewed-in-the-queue.md): a player whose ticket was renewed in the queue was passed over, or shown out
 - [record-3](bug-record-3-cues-for-halted-rules.md): the docs did not say that halted rules miss cues
 - [240](bug-240-the-broadcast-skips-what-history-has.md): the broadcast left out time that history still had

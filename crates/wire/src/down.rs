@@ -26,6 +26,10 @@ pub enum Down<'a> {
     },
     /// The reply to such a hello while the log gives no place. It is to be shown in later hellos, as this gate may forget.
     Stub(Stub),
+    /// The ticket of a hello to promote this gate is no longer good. It stays their partner, and waits for one that is.
+    Renew {
+        attempt: u32,
+    },
     Pong(Pong),
     /// An input that is sent again gets its answer again. Numbers start afresh with each body, so answers name
     /// theirs: a stray copy must not be taken for the answer to an input of the player's next body.
@@ -216,6 +220,7 @@ const READY: u8 = 139;
 const PARTNER: u8 = 140;
 pub(crate) const CROWD: u8 = 141;
 const VENUE_ROOT: u8 = 142;
+const RENEW: u8 = 143;
 const BACKLOGGED: u8 = 150;
 const QUEUED: u8 = 170;
 const STUB: u8 = 171;
@@ -232,6 +237,7 @@ impl<'a> Down<'a> {
                 standing.put(out);
             }),
             Down::Stub(stub) => enclose(STUB, seat, out, |out| stub.put(out)),
+            Down::Renew { attempt } => enclose(RENEW, seat, out, |out| attempt.put(out)),
             Down::Pong(pong) => enclose(PONG, seat, out, |out| pong.put(out)),
             Down::Answers(body, answers) => Down::encode_answers(seat, *body, answers, out),
             Down::SlowDown { retry_ms } => enclose(SLOW_DOWN, seat, out, |out| retry_ms.put(out)),
@@ -319,6 +325,7 @@ impl<'a> Down<'a> {
             TURNED_AWAY => Down::TurnedAway(from.get()?),
             QUEUED => Down::Queued { attempt: from.get()?, standing: from.get()? },
             STUB => Down::Stub(from.get()?),
+            RENEW => Down::Renew { attempt: from.get()? },
             PONG => Down::Pong(from.get()?),
             ANSWERS => Down::Answers(from.get()?, answers(from.rest()).collect::<Result<_, _>>()?),
             SLOW_DOWN => Down::SlowDown { retry_ms: from.get()? },

@@ -132,6 +132,8 @@ pub enum Purpose {
     Queue,
     /// As `Queue`, from one who has been given a stub and no place yet.
     QueueAgain(Stub),
+    /// As `Resume`, to a partner, from one who can get another ticket. If theirs is no longer good the reply may be `Renew`.
+    Promote { last_input: InputNumber },
 }
 
 impl Field for Purpose {
@@ -139,6 +141,10 @@ impl Field for Purpose {
         match self {
             Purpose::Join => out.push(0),
             Purpose::Queue => out.push(3),
+            Purpose::Promote { last_input } => {
+                out.push(5);
+                last_input.put(out);
+            }
             Purpose::QueueAgain(stub) => {
                 out.push(4);
                 stub.put(out);
@@ -161,6 +167,7 @@ impl Field for Purpose {
             2 => Ok(Purpose::Partner { gate: from.get()? }),
             3 => Ok(Purpose::Queue),
             4 => Ok(Purpose::QueueAgain(from.get()?)),
+            5 => Ok(Purpose::Promote { last_input: from.get()? }),
             _ => Err(Malformed("it has an unknown purpose")),
         }
     }

@@ -104,6 +104,11 @@ export class Renewal {
     this.#due = Math.min(this.#due, now + this.#rest);
   }
 
+  /** A partner waits for a new ticket. */
+  onNeeded(now: number): void {
+    [this.#due, this.#tries] = [now, 0];
+  }
+
   /** Returns whether a new ticket is worth trying. */
   onRefused(now: number): boolean {
     [this.#due, this.#tries] = [now + this.#refusals * REST_MS, 0];

@@ -114,6 +114,7 @@ export class Client {
     const session = this.#session;
     session.venue.isWanted = true;
     session.queueing.isWanted = options.queue ?? false;
+    session.promotion.canRenew = options.renew !== undefined;
     session.viewing.setWantsCrowd(options.wholeCrowd ?? false);
     this.setBudget(options.budgetKbit ?? 300);
     this.#board = new Switchboard(options.dial ?? dial, {
@@ -426,7 +427,8 @@ export class Client {
     if (now >= this.#rejoinsAt) (session.join(micros()), (this.#rejoinsAt = Infinity));
     if (this.#isLeaving) session.leave(micros());
     if (session.standby.wantsNewTicket) this.#renewal.onUnreachable(now);
-    session.standby.wantsNewTicket = false;
+    if (session.promotion.needsTicket) this.#renewal.onNeeded(now);
+    [session.standby.wantsNewTicket, session.promotion.needsTicket] = [false, false];
     if (this.#renew && this.#renewal.ask(now, session.ticket, this.venueTime(now)))
       void this.#askForAdmission();
     // One pause is excused, and not the next as well, or slow timers would excuse everything.

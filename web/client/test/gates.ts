@@ -7,7 +7,7 @@ export const ADMISSION: Admission = { ticket: "t", gates: ["a:1", "b:1"] };
 /** The venue's clock is this far ahead of the player's, and tick 0 starts when it reads 0. */
 export const AHEAD_MS = 5_000_000;
 export const [CLOSE, BAD_TICKET, REPLACED, DISPLACED] = [128, 3, 5, 10];
-const [QUEUE, QUEUED, SHOWN_OUT] = [3, 170, 9];
+const [QUEUE, QUEUED, SHOWN_OUT, PROMOTE, RENEW] = [3, 170, 9, 5, 143];
 const BODY = unsigned(4, 7);
 /** No size, no blocks, no zones, and a terrain of two bytes that has no slabs. */
 const VENUE = new Uint8Array(26).with(4, 2);
@@ -101,7 +101,12 @@ export class Gates {
       const kind = packet.take(3)[0];
       const contents = packet.take(packet.unsigned(2));
       const [attempt, micros] = [contents.subarray(2, 6), unsigned(8, now * 1000)];
-      const ticket = () => new TextDecoder().decode(contents.subarray([15, 19, 17][contents[14]!]));
+      const ticket = () =>
+        new TextDecoder().decode(contents.subarray([15, 19, 17, 15, 31, 19][contents[14]!]));
+      if (kind === 1 && contents[14] === PROMOTE && this.refusesTicket(ticket(), false)) {
+        reply(RENEW, [...attempt]);
+        continue;
+      }
       if (kind === 1 && this.refusesTicket(ticket(), contents[14] === 2))
         reply(CLOSE, [...attempt, BAD_TICKET]);
       else if (kind === 1 && this.waiter && contents[14] === QUEUE)

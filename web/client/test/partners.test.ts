@@ -53,6 +53,25 @@ test("so does a partner that refuses the ticket", async () => {
   expect([client.body, client.admission.ticket, renew.mock.calls.length]).toEqual([7, "new", 1]);
 });
 
+test.each([
+  { ticket: "new", hasLostSeat: false },
+  { ticket: "t", hasLostSeat: true },
+])(
+  "a change of gate keeps the partner's seat if a dropped key's ticket is replaced: %o",
+  async ({ ticket, hasLostSeat }) => {
+    const [gates, replies] = [naming("a.example.com:5000"), [] as number[]];
+    new Client(ADMISSION, { dial: gates.dial, renew: async () => ({ ...ADMISSION, ticket }) });
+    await pass(4_000);
+    gates.refusesTicket = (shown) => shown !== "new";
+    gates.after = (kind) => (replies.push(kind), []);
+    gates.dead.add(gates.dialled[0]!);
+    await pass(1_300);
+    expect([128, 129, 143].map((kind) => replies.includes(kind))).toEqual([false, !hasLostSeat, true]);
+    await pass(3_000);
+    expect(replies.includes(128)).toBe(hasLostSeat);
+  },
+);
+
 test("with a pinned certificate any host is dialled, but not by a browser's WebSocket, which cannot pin", async () => {
   const [gates, urls] = [naming("thief.net:1"), [] as string[]];
   vi.stubGlobal("WebSocket", function (url: string) {

@@ -118,6 +118,11 @@ impl Renewal {
         self.due = self.due.min(now + self.rest());
     }
 
+    /// A partner waits for a new ticket.
+    pub fn on_needed(&mut self, now: Duration) {
+        (self.due, self.tries) = (now, 0);
+    }
+
     /// Returns whether a new ticket is worth trying.
     pub fn on_refused(&mut self, now: Duration) -> bool {
         (self.due, self.tries) = (now + REST * self.refusals, 0);

@@ -160,7 +160,7 @@ impl Connections {
         let claims_a_body = match purpose {
             // Their session has given no intent.
             Some(Purpose::Join | Purpose::Queue | Purpose::QueueAgain(_)) => return,
-            Some(Purpose::Resume { .. }) => true,
+            Some(Purpose::Resume { .. } | Purpose::Promote { .. }) => true,
             Some(Purpose::Partner { .. }) => entry.pairing.is_none(),
             None => false,
         };

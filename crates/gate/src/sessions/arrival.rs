@@ -11,9 +11,10 @@ use crate::outgoing::SeatAttempt;
 pub struct Hello {
     pub version: u16,
     pub session: SessionId,
-    /// Never `Queue` or `QueueAgain`: each is a `Join` that `waits`.
+    /// Never `Queue` or `QueueAgain`: each is a `Join` that `waits`. Nor `Promote`, which is a `Resume` that `can_renew`.
     pub purpose: Purpose,
     pub waits: bool,
+    pub can_renew: bool,
     /// It is checked with the ticket, so that of an [`Arrival`] is the player's own.
     pub stub: Option<Stub>,
 }
@@ -22,7 +23,12 @@ impl Hello {
     pub fn new(version: u16, session: SessionId, purpose: Purpose) -> Hello {
         let stub = if let Purpose::QueueAgain(stub) = purpose { Some(stub) } else { None };
         let waits = purpose == Purpose::Queue || stub.is_some();
-        Hello { version, session, purpose: if waits { Purpose::Join } else { purpose }, waits, stub }
+        let (purpose, can_renew) = match purpose {
+            Purpose::Promote { last_input } => (Purpose::Resume { last_input }, true),
+            _ if waits => (Purpose::Join, false),
+            other => (other, false),
+        };
+        Hello { version, session, purpose, waits, can_renew, stub }
     }
 }
 

@@ -20,8 +20,8 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use quayside_wire::{
-    BadTicket, NO_BODY, PlayerId, Purpose, Reason, Roles, Seat, TicketChecker, TicketKey, Time, Turnaway,
-    TurnedAway, VERSION,
+    BadTicket, Down, NO_BODY, PlayerId, Purpose, Reason, Roles, Seat, TicketChecker, TicketKey, Time,
+    Turnaway, TurnedAway, VERSION,
 };
 use quayside_world::{BodyId, PlayerRole, Tick};
 
@@ -409,6 +409,7 @@ impl Sessions {
 
     /// A partner already knows the session, so it becomes the player's own gate without asking anyone. It does so even
     /// while it drains, and then sends them on: they have been told to come, and have hushed their old gate.
+    /// Returns whether the hello has been dealt with.
     fn promote(
         &mut self,
         caller: SeatAttempt,
@@ -426,16 +427,20 @@ impl Sessions {
         };
         let Duty::Cover(former) = *player.duty else { return false };
         // `Roles` makes this a partner again at no cost, so the hello has to pay.
-        if !connections.holders.show_again(context.now, player.session.player, outlet.connection)
-            || !self.pending.vouches_for(context.now, ticket, player.session.player)
-            || (player.role == PlayerRole::Performer
-                && !self
-                    .pending
-                    .tickets
-                    .check(ticket, context.now)
-                    .is_ok_and(|it| it.profile.role == player.role))
-        {
+        if !connections.holders.show_again(context.now, player.session.player, outlet.connection) {
             return false;
+        }
+        let allows = |role| {
+            role == PlayerRole::Performer || (role == PlayerRole::Fan && player.role != PlayerRole::Performer)
+        };
+        match self.pending.check_at_once(context.now, ticket) {
+            Some(Ok(it)) if it.player == player.session.player && allows(it.profile.role) => {}
+            // They keep only what they would have kept by saying nothing.
+            Some(Err(_)) if hello.can_renew => {
+                player.send(context.now, Down::Renew { attempt }, &mut connections.outgoing);
+                return true;
+            }
+            _ => return false,
         }
         // It goes on where the former gate says that it has got to, which is not believed of ticks that are yet to be final.
         // The last of those may still be on their way when the player hangs up on that gate, so they are sent again.
@@ -565,7 +570,9 @@ impl Sessions {
             purpose == Purpose::Join && pairing.as_ref().is_some_and(|it| it.partnership.names() > 0);
         let duty = match purpose {
             Purpose::Partner { gate } => Duty::Cover(GateId(gate)),
-            Purpose::Resume { .. } => Duty::Serve(Partnership::resuming(context.now)),
+            Purpose::Resume { .. } | Purpose::Promote { .. } => {
+                Duty::Serve(Partnership::resuming(context.now))
+            }
             Purpose::Join | Purpose::Queue | Purpose::QueueAgain(_) => {
                 Duty::Serve(pairing.map(|it| it.partnership).unwrap_or_default())
             }

@@ -119,6 +119,7 @@ impl Joining {
             session: self.session.id,
             purpose: self.purpose,
             waits: self.waiter.is_some(),
+            can_renew: false,
             stub: self.waiter.and_then(|it| it.stub),
         };
         unchecked.push(self.caller.outlet.connection, (self.caller, Some(hello), self.ticket));
@@ -204,13 +205,9 @@ impl PendingSessions {
         self.unchecked.push(caller.outlet.connection, (caller, hello, Ticket::clip(ticket).into()));
     }
 
-    /// Whether it is a good ticket of this player's. Beyond the allowance none is, and they go the way of any other hello.
-    pub fn vouches_for(&mut self, now: Time, token: &str, player: PlayerId) -> bool {
-        self.checks_at_once.take(now)
-            && self
-                .tickets
-                .check(token, now)
-                .is_ok_and(|it| it.player == player && it.profile.role != PlayerRole::Spectator)
+    /// Beyond the allowance it is not checked, and they go the way of any other hello.
+    pub fn check_at_once(&mut self, now: Time, token: &str) -> Option<Result<Ticket, BadTicket>> {
+        self.checks_at_once.take(now).then(|| self.tickets.check(token, now))
     }
 
     /// A seat has shown a ticket again. If it is a performer's seat, a later ticket for that role makes it last longer.
@@ -502,7 +499,7 @@ impl PendingSessions {
                     }
                     true
                 }
-                Purpose::Resume { .. } => false,
+                Purpose::Resume { .. } | Purpose::Promote { .. } => false,
             };
             if std::mem::replace(is_awaited, is_still_awaited) != is_still_awaited {
                 *asked = None;

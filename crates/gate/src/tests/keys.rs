@@ -1,7 +1,8 @@
 //! A rotation of the ticket key holds at every gate, whatever has happened to that gate (P11).
 
-use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::address::{GateId, Group};
 use quayside_cluster::protocol::event::Event;
+use quayside_cluster::protocol::message::GateHeartbeat;
 use quayside_cluster::{Address, Message};
 use quayside_wire::{
     Area, Down, Numbering, PlayerId, Purpose, Reason, Seat, SessionId, Ticket, TicketIssuer, TicketKey, Time,
@@ -9,7 +10,7 @@ use quayside_wire::{
 };
 use quayside_world::{InputNumber, PlayerRole};
 
-use super::rig::{Rig, hello, ms, ticket_as};
+use super::rig::{Rig, hello, moved_on, ms, ticket_as};
 use super::small_venue;
 use crate::{Carrier, ConnectionId};
 
@@ -282,4 +283,38 @@ fn an_id_that_comes_before_the_worlds_numbering_is_not_refused_and_gets_in_after
         rig.run(ms(200));
         assert_eq!((is_let_in(&rig, 100)[0], rig.closes.len()), (numbering.is_some(), 0));
     }
+}
+
+/// P4, S7. Their own gate falls silent, so this one covers for it.
+#[test]
+fn a_partner_goes_on_covering_one_who_has_to_renew_their_ticket_and_welcomes_only_the_new_one() {
+    let [old, new] = [OLD, NEW].map(|key| {
+        TicketIssuer::from_secret([key; 32]).issue(&Ticket::new(PlayerId(2), Area::Anywhere, Time::NEVER))
+    });
+    let hello = |attempt, purpose, ticket| Up::Hello {
+        version: VERSION,
+        attempt,
+        session: SessionId(0),
+        purpose,
+        ticket,
+    };
+    let (mut rig, promote) = (small_venue(), Purpose::Promote { last_input: InputNumber(0) });
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+    rig.say(2, Seat(0), hello(1, Purpose::Partner { gate: 1 }, &old));
+    rig.run(ms(300));
+    cut_off_and_rotate(&mut rig);
+    rig.lose = Box::new(|_, _| false);
+    rig.run(ms(1000));
+    rig.packets.clear();
+    let last = GateHeartbeat { heard: rig.tick() - 12, sent: rig.tick() - 12, ..GateHeartbeat::default() };
+    rig.tell(Address::Gate(GateId(1)), last.into());
+    rig.say(2, Seat(0), hello(2, promote, &old));
+    rig.say(2, Seat(0), moved_on(2, None));
+    rig.run(ms(1000));
+    assert_eq!((is_let_in(&rig, 2)[0], &rig.closes[..]), (false, &[][..]));
+    assert!(rig.heard(2).any(|(_, it)| it == Down::Renew { attempt: 2 }));
+    assert!(rig.scenes(2).filter(|(_, scene)| scene.is_final()).count() >= 29);
+    rig.say(2, Seat(0), hello(2, Purpose::Resume { last_input: InputNumber(0) }, &new));
+    rig.run(ms(50));
+    assert!(is_let_in(&rig, 2)[0]);
 }

@@ -21,6 +21,7 @@ import { Finals } from "./finals.js";
 import { Inputs } from "./inputs.js";
 import { NewTicket } from "./new-ticket.js";
 import { OldSeat } from "./old-seat.js";
+import { Promotion, RENEWED_WITHIN } from "./promotion.js";
 import { Questions } from "./questions.js";
 import { HANG_UP_FROM_MS, MAY_ENTER_FOR_MS, Queueing, type QueuePlace } from "./queueing.js";
 import { ASK_AGAIN_AFTER, openLineKeptUntil, Standby } from "./standby.js";
@@ -93,6 +94,7 @@ export class Session {
   readonly standby = new Standby();
   readonly who = new Who();
   readonly queueing = new Queueing();
+  readonly promotion = new Promotion();
   readonly #cues = new Cues();
   readonly viewing = new Viewing();
   readonly #watch = new Watch();
@@ -164,6 +166,8 @@ export class Session {
     if (was && is && was !== is && !(was === "fan" && is === "performer")) this.disconnected();
     if (was === "performer" && is === "performer")
       [this.#ticketForGate, this.#ticketForPartner] = [new NewTicket(AT_ONCE), new NewTicket(AT_ONCE)];
+    if (this.#line.is === "greeting" && this.promotion.refused === this.#attempt)
+      this.#line.helloDue = AT_ONCE;
     this.ticket = ticket;
   }
 
@@ -293,7 +297,9 @@ export class Session {
       this.queueing.hasKnocked = true;
       line.helloDue = restsUntil ?? now + HELLO_EVERY;
       const lastInput = this.#inputs?.lastNumber;
-      messages.push(this.#hello(lastInput === undefined ? join : { purpose: "Resume", lastInput }));
+      const purpose =
+        lastInput === undefined ? join : this.promotion.purpose(this.#attempt, line.takesInputs, lastInput);
+      messages.push(this.#hello(purpose));
       // With a join, it asks for a partner first. With a resume, it says that no other gate needs room.
       if (!this.#inputs || (!this.#oldSeat && !standby.call)) messages.push(this.#report());
     } else if (line.is === "greeting" && line.takesInputs) {
@@ -633,6 +639,14 @@ export class Session {
         return isOurs && this.#isJoining ? this.#onQueued(now, message) : [];
       case "Stub":
         if (this.#isJoining) this.queueing.keep(message);
+        return [];
+      case "Renew":
+        if (!isOurs || line.is !== "greeting" || line.welcome || this.promotion.refused === this.#attempt)
+          return [];
+        [this.promotion.refused, this.promotion.needsTicket] = [this.#attempt, true];
+        line.helloDue = now + RENEWED_WITHIN;
+        this.#watch.onFirstWord(now);
+        this.#watch.onHeld(line.helloDue);
         return [];
       case "SlowDown":
         this.#inputs?.holdRepeats(now + message.retryMs * MS);

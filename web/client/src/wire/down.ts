@@ -74,6 +74,7 @@ export type Down =
   | { kind: "TurnedAway"; attempt: number; reason: Turnaway; retryMs: number }
   | ({ kind: "Queued"; attempt: number } & Standing)
   | ({ kind: "Stub" } & Stub)
+  | { kind: "Renew"; attempt: number }
   | { kind: "Pong"; echo: bigint; received: number; sent: number; terms: Terms }
   | { kind: "Answers"; body: number; answers: Answer[] }
   | { kind: "SlowDown"; retryMs: number }
@@ -159,6 +160,8 @@ function readMessage(kind: number, from: Reader): Down | undefined {
       const [attempt, serial, gate] = [from.unsigned(4), from.unsigned(4), from.unsigned(2)];
       return { kind: "Partner", attempt, serial, gate, address: from.text() };
     }
+    case 143:
+      return { kind: "Renew", attempt: u32() };
     case 150:
       return { kind: "Backlogged", forMs: from.unsigned(2) };
     case 170:

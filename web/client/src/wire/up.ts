@@ -22,7 +22,7 @@ export type Purpose =
   | { purpose: "Join" }
   | { purpose: "Queue" }
   | ({ purpose: "QueueAgain" } & Stub)
-  | { purpose: "Resume"; lastInput: number }
+  | { purpose: "Resume" | "Promote"; lastInput: number }
   | { purpose: "Partner"; gate: number };
 
 export const PARTNER_STATES = ["Dialling", "Ready", "Unreachable"] as const;
@@ -128,6 +128,8 @@ function purpose(hello: Purpose): number[] {
       return [4, ...unsigned(8, hello.came), ...unsigned(8, hello.mark)];
     case "Resume":
       return [1, ...unsigned(4, hello.lastInput)];
+    case "Promote":
+      return [5, ...unsigned(4, hello.lastInput)];
     case "Partner":
       return [2, ...unsigned(2, hello.gate)];
   }

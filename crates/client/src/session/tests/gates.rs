@@ -425,3 +425,20 @@ fn whoever_has_waited_at_the_door_of_another_world_believes_the_terms_of_their_w
     }
     assert_eq!(session.schedule(), Some(terms.schedule));
 }
+
+#[test]
+fn a_player_whose_partner_wants_a_new_ticket_plays_on_through_it_and_shows_that_at_once() {
+    let mut stage = Stage::with_partner(1, Link { delay_ms: 20, ..Link::default() }, 1);
+    stage.afflict(Ailment::Dead);
+    stage.session.expect_renewals();
+    let is_asked = (0..200).any(|_| {
+        stage.play(ms(10), 10);
+        stage.session.take_need_for_new_ticket()
+    });
+    let (gates, finals) = (stage.gates_used, stage.finals.len());
+    stage.play(ms(2_500), 10);
+    assert!(is_asked && !stage.session.is_seated() && stage.finals.len() >= finals + 74);
+    stage.renew_as(quayside_world::PlayerRole::Fan);
+    stage.play(ms(50), 0);
+    assert_eq!((stage.session.is_seated(), stage.gates_used, stage.late_share(0)), (true, gates, 0.0));
+}

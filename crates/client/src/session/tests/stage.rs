@@ -55,6 +55,8 @@ struct Call {
     hushed: bool,
     /// It has been greeted as a partner, and so sends frames only while the player's own gate fails to.
     covers: bool,
+    /// It covers for a gate that the player has left.
+    awaits_ticket: bool,
     /// That of the hello, and the serial of the partner that was last named.
     attempt: u32,
     named: u32,
@@ -395,6 +397,11 @@ impl Stage {
                     continue;
                 }
                 (Up::Ping { echo }, _) => Down::Pong(Pong { echo, received: time, sent: read, terms }),
+                // The first ticket's key has been dropped.
+                (Up::Hello { attempt, purpose: Purpose::Promote { .. }, ticket: "ticket", .. }, None) => {
+                    self.calls[call].awaits_ticket = true;
+                    Down::Renew { attempt }
+                }
                 (Up::Hello { purpose: Purpose::Partner { .. }, .. }, None) if self.pairs_newcomers => {
                     Down::Ready
                 }
@@ -485,7 +492,11 @@ impl Stage {
         let Call { seated, hushed, covers, ailment, .. } = self.calls[call];
         let is_sound = |call| matches!(self.ailment(call), None | Some(Ailment::CannotReachTheLog));
         let is_stalled = self.now < self.gate_stalled_until;
-        let is_wanted = if covers { is_stalled || !self.roles[0].is_some_and(is_sound) } else { !is_stalled };
+        let is_wanted = if covers {
+            is_stalled || self.calls[call].awaits_ticket || !self.roles[0].is_some_and(is_sound)
+        } else {
+            !is_stalled
+        };
         if seated && !hushed && is_sound(call) && is_wanted && self.now.as_millis().is_multiple_of(33) {
             let mut packet = Vec::new();
             let tick = self.terms.schedule.tick_at(self.venue_time() - self.frame_age);

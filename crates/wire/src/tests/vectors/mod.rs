@@ -95,6 +95,8 @@ fn up(message: Up) -> Value {
             });
             if let crate::Purpose::Resume { last_input } = purpose {
                 (hello["purpose"], hello["last_input"]) = (json!("Resume"), json!(last_input));
+            } else if let crate::Purpose::Promote { last_input } = purpose {
+                (hello["purpose"], hello["last_input"]) = (json!("Promote"), json!(last_input));
             } else if let crate::Purpose::Partner { gate } = purpose {
                 (hello["purpose"], hello["gate"]) = (json!("Partner"), json!(gate));
             } else if purpose == crate::Purpose::Queue {
@@ -165,6 +167,7 @@ fn down(message: Down) -> Value {
             json!({ "kind": "Answers", "body": body, "answers": answers.collect::<Value>() })
         }
         Down::Backlogged { for_ms } => json!({ "kind": "Backlogged", "for_ms": for_ms }),
+        Down::Renew { attempt } => json!({ "kind": "Renew", "attempt": attempt }),
         Down::Stub(it) => json!({ "kind": "Stub", "came": wide(it.came.0), "mark": wide(it.mark) }),
         Down::Queued { attempt, standing: it } => json!({
             "kind": "Queued", "attempt": attempt, "place": it.place, "wait_s": it.wait_s, "again_ms": it.again_ms,

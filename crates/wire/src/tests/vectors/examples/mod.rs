@@ -64,6 +64,7 @@ pub fn up() -> Examples {
         one("hello, to queue with a stub", hello(2, Purpose::QueueAgain(STUB))),
         one("hello, to resume", hello(2, Purpose::Resume { last_input: InputNumber(40) })),
         one("hello, to a partner", hello(2, Purpose::Partner { gate: 17 })),
+        one("hello, to promote a partner", hello(3, Purpose::Promote { last_input: InputNumber(40) })),
         one("ping", Up::Ping { echo: u64::MAX - 1 }),
         one("a walk, then a jump with an emote", Up::Inputs { body: BODY, inputs }),
         one("leave", Up::Leave { body: BODY }),
@@ -137,6 +138,7 @@ pub fn down() -> Examples {
         ),
         one("backlogged", Down::Backlogged { for_ms: 1000 }),
         one("stub", Down::Stub(STUB)),
+        one("renew", Down::Renew { attempt: 3 }),
         one("slow down", Down::SlowDown { retry_ms: 100 }),
         (
             "a frame",

@@ -34,9 +34,11 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | An intent can end too soon | `log` | `nor_do_reports_that_are_held_up_for_seconds_at_a_players_only_gate` |
 | Far players are slow to return | | Both `test.fails` in `web/client/test/homes.test.ts` |
 | A long queue on a line loses final ticks | `transport` | `nor_one_of_three_that_builds_up_over_eight_seconds`, `nor_one_of_four_seconds` |
+| A sudden download costs inputs | `client` | `nor_does_one_that_adds_three_and_a_half` |
+| A path that narrows loses final ticks | `gate` | `nor_does_one_that_narrows_to_500_bytes` |
 | A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other`, `long_cues_are_in_time_then_at_100_kbit`, `and_none_of_those_cues_is_ever_late` |
 | Over four tabs displace each other | `gate` | `five_tabs_that_join_at_once_wait_side_by_side_as_four_do` |
-| A fan who withholds a spectator's ticket | | **None.** The venue sees only what it sees of a fan whose login service is down, who must stay in: the first case of the gate's `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` |
+| A fan who withholds a spectator's ticket | `gate` | `a_fan_who_withholds_a_spectators_ticket_plays_no_longer_than_the_fans_lasts`. No gate alone can pass it: the venue sees only what it sees of a fan whose login service is down, who must stay in: the first case of the gate's `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` |
 | Above 48,000 bodies, some are missing | `wire` | `wherever_a_player_stands_their_district_holds_their_nearest_40_000` |
 | A wild crowd is drawn too far out | `gate` | `and_within_45_cm_however_many_they_are_and_however_sharply_they_turn` |
 | The far crowd after a gate's death, with no partner | `gate` | `and_so_does_each_of_twelve_such_players` |
@@ -50,7 +52,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A machine that dies just after a switch's vote | `log` | `so_it_does_though_a_machine_dies_just_after_the_switchs_vote` |
 | A repair's new machine displaces running replicas | `log` | The same wait as in `so_it_does_if_a_replica_restarts_soon_after_another_has_fallen_silent`. **None** with a repair |
 | A part over 500 ms away never learns the time | `cluster` | `a_process_learns_the_time_though_its_round_trips_take_600_ms` |
-| A ticket's seats, and a stolen gate key | | **None** |
+| A ticket's seats, and a stolen gate key | `log` | `nor_is_one_ticket_given_more_than_six_seats_before_the_roll`. **None** for the key |
 
 Some aims and limits have such a test too:
 
@@ -369,6 +371,8 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [232](bug-232-the-last-modules-sums.md): a new module of rules took the last one's sums for its own
 - [233](bug-233-the-queues-places.md): `QueueFull` from an empty queue, and places given in an outage
 - [A dropped key](bug-a-dropped-key-ends-the-cover.md): a change of gate then ended the partner's cover
+- [A sudden download](bug-a-sudden-download-costs-inputs.md): seconds of queue at once cost inputs
+- [A path that narrows](bug-a-path-that-narrows.md): final ticks never come once long datagrams are dropped
 - [record-1 and record-2](bug-record-1-a-ticket-renewed-in-the-queue.md): a player whose ticket was renewed in the queue was passed over, or shown out
 - [record-3](bug-record-3-cues-for-halted-rules.md): the docs did not say that halted rules miss cues
 - [240](bug-240-the-broadcast-skips-what-history-has.md): the broadcast left out time that history still had

@@ -136,3 +136,37 @@ fn a_final_tick_waits_half_a_tick_at_most_wherever_in_the_tick_it_comes_and_cost
         assert!(rig.packets.len() <= 61, "{}", rig.packets.len());
     }
 }
+
+/// The path loses every longer datagram for 20 s, and the player asks for what they lack. Gives how many of the first 300 ticks never come.
+fn lost_on_a_path_of(mtu: usize) -> usize {
+    const HEADERS: usize = 60;
+    let crowd = Crowd { performers: 16, ..Crowd::scattered(1, 1, &[(3_000, [2.0, 2.0, 60.0, 60.0])]) };
+    let (mut rig, player) = (Rig::new(crowd, 2), 100);
+    rig.admit([player]);
+    rig.run(ms(1000));
+    let last = final_ticks(&rig, player).into_iter().max().unwrap();
+    let (mut missed, mut lost) = (Missed::of(last, 0), BTreeSet::from_iter((1..=300).map(|nth| last + nth)));
+    for _ in 0..200 {
+        rig.packets.clear();
+        rig.say(player, Seat(0), Up::Missed(missed));
+        rig.run(ms(100));
+        rig.packets.retain(|(.., packet)| packet.len() + HEADERS <= mtu);
+        for tick in final_ticks(&rig, player) {
+            missed.receive(tick);
+            lost.remove(&tick);
+        }
+    }
+    lost.len()
+}
+
+#[test]
+fn the_narrowest_path_that_quic_allows_loses_no_final_tick() {
+    assert_eq!(lost_on_a_path_of(1_228), 0);
+}
+
+/// An open bug: see `journal/bugs/bug-a-path-that-narrows.md`.
+#[test]
+#[should_panic(expected = "final ticks never came")]
+fn nor_does_one_that_narrows_to_500_bytes() {
+    assert_eq!(lost_on_a_path_of(500), 0, "final ticks never came");
+}

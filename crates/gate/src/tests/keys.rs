@@ -219,6 +219,21 @@ fn a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown() {
     }
 }
 
+/// An open bug: see `journal/bugs/bug-h1-between-two-bodies.md`. The login service has since made a spectator of them. The venue sees
+/// only what it sees in the first case above, so a fix must also give that service a way to say so, and use it here.
+#[test]
+#[should_panic(expected = "they still have their seat")]
+fn a_fan_who_withholds_a_spectators_ticket_plays_no_longer_than_the_fans_lasts() {
+    let mut rig = small_venue();
+    let ticket = Ticket::new(PlayerId(2), Area::Anywhere, rig.now + ms(2000));
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+    rig.say(2, Seat(0), hello(VERSION, 1, &TicketIssuer::from_secret([OLD; 32]).issue(&ticket)));
+    rig.run(ms(900));
+    assert!(is_let_in(&rig, 2)[0]);
+    rig.run(ms(3200));
+    assert!(!rig.closes.is_empty(), "they still have their seat");
+}
+
 /// S7. The hello comes while the partner is cut off, and the keys are then changed, or stay.
 #[test]
 fn a_partner_that_missed_a_rotation_welcomes_nobody_on_the_old_key() {

@@ -569,6 +569,21 @@ fn one_ticket_keeps_only_a_few_seats_and_cannot_take_the_others_again() {
     assert_eq!(at_gates(60, hello), (1, 0));
 }
 
+/// An open bug: seats are counted only by their threads' rolls, so those that are asked for between two rolls are all given.
+#[test]
+#[should_panic(expected = "one ticket was given")]
+fn nor_is_one_ticket_given_more_than_six_seats_before_the_roll() {
+    let (mut rig, Admitted { session, .. }) = quiet_venue(9);
+    (rig.witness.gate_is_up, rig.witness.seats_given, rig.witness.seats_taken) = (false, 0, 0);
+    let hello = SessionRequest { resumes: vec![session], ..SessionRequest::default() };
+    for gate in 1..=20 {
+        rig.witness.tell_all(Address::Gate(GateId(gate)), Group::Control, hello.clone().into());
+    }
+    rig.run_for(ms(500));
+    let held = rig.witness.seats_given - rig.witness.seats_taken;
+    assert!(held <= 6, "one ticket was given {held} seats");
+}
+
 #[test]
 fn a_stolen_key_that_floods_the_door_with_forged_tickets_keeps_nobody_out() {
     let (mut rig, _) = quiet_venue(9);

@@ -308,3 +308,26 @@ fn a_player_gets_every_final_tick_over_a_lossy_line_and_through_a_short_outage()
         assert_eq!(stage.finals.range(first..first + 360).count(), 360, "seed {seed}, {delay_ms} ms");
     }
 }
+
+/// Returns how many inputs are refused, though the way up stays short.
+fn refused_in_a_sudden_download(queue: Duration) -> usize {
+    let mut stage = Stage::with_partner(1, Link { loss: 0.0, ..usual(15) }, 1);
+    stage.down_queue = queue;
+    stage.play(seconds(20), 10);
+    stage.down_queue = Duration::ZERO;
+    stage.play(seconds(10), 0);
+    stage.assert_each_input_was_answered_once_as_logged();
+    stage.logged.values().filter(|it| !matches!(it, Answer::Accepted(_))).count()
+}
+
+#[test]
+fn a_download_that_adds_a_second_at_once_costs_no_input() {
+    assert_eq!(refused_in_a_sudden_download(seconds(1)), 0);
+}
+
+/// An open bug: see `journal/bugs/bug-a-sudden-download-costs-inputs.md`.
+#[test]
+#[should_panic(expected = "inputs were refused")]
+fn nor_does_one_that_adds_three_and_a_half() {
+    assert_eq!(refused_in_a_sudden_download(ms(3_500)), 0, "inputs were refused");
+}

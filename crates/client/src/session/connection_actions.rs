@@ -414,12 +414,16 @@ impl Session {
             (_, Wish::StayOut) | (Line::Unused, _) => Deadlines::at(NEVER),
             (Line::None, _) => Deadlines::at(self.queueing.away_until),
             (Line::Greeting { welcome: Some(_), .. }, _) => self.watch.for_clock(self.round_trip()),
-            (Line::Greeting { is_open, .. }, _) => {
+            (Line::Greeting { is_open, takes_inputs, .. }, _) => {
                 let Deadlines { doubt, give_up } = self.watch.for_welcome(self.round_trip());
                 let cut_off_since = self.watch.cut_off_since().filter(|_| *is_open);
                 Deadlines {
                     doubt,
-                    give_up: give_up.max(open_line_kept_until(self.round_trip(), cut_off_since)),
+                    give_up: give_up.max(open_line_kept_until(
+                        self.round_trip(),
+                        cut_off_since,
+                        *takes_inputs,
+                    )),
                 }
             }
             (Line::Seated, wish) => {

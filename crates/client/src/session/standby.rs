@@ -39,6 +39,8 @@ const KEPT_AFTER_COVERING: Duration = Duration::from_millis(400);
 const REDIAL_AFTER: Duration = Duration::from_millis(950);
 /// After a longer outage a player has 5 s to be back.
 const SHORT_OUTAGE: Duration = Duration::from_secs(10);
+/// A download may add 3.5 s at once, and the player has taken most of a second to turn to their partner.
+const SUDDEN_QUEUE: Duration = Duration::from_millis(4_300);
 const MOST_DOUBLINGS: u32 = 7;
 
 #[derive(Debug, Default)]
@@ -310,9 +312,16 @@ impl Standby {
 
 /// If it is the line that is down, a far player has no time for a new handshake when it is back. So through a short outage they go on
 /// greeting on a connection that is open, while the standby tries other gates.
-pub fn open_line_kept_until(round_trip: Duration, cut_off_since: Option<Duration>) -> Duration {
-    let since = cut_off_since.filter(|_| round_trip > URGENT_ABOVE);
-    since.map_or(Duration::ZERO, |since| since + SHORT_OUTAGE + round_trip + WORD_WITHIN)
+/// It may also be only the way down that is held up. So nobody hangs up sooner than that could show on a gate that takes their inputs.
+pub fn open_line_kept_until(
+    round_trip: Duration,
+    cut_off_since: Option<Duration>,
+    takes_inputs: bool,
+) -> Duration {
+    let is_far = round_trip > URGENT_ABOVE;
+    let kept_for = if is_far { SHORT_OUTAGE } else { SUDDEN_QUEUE };
+    let since = cut_off_since.filter(|_| is_far || takes_inputs);
+    since.map_or(Duration::ZERO, |since| since + kept_for + round_trip + WORD_WITHIN)
 }
 
 /// The clock's last digits serve as a random number, and a seeded run still repeats exactly.

@@ -465,7 +465,10 @@ export class Session {
     if (line.is === "greeting") {
       const { doubt, giveUp } = this.#watch.forWelcome(this.roundTrip);
       const cutOffSince = line.isOpen ? this.#watch.cutOffSince : undefined;
-      return { doubt, giveUp: Math.max(giveUp, openLineKeptUntil(this.roundTrip, cutOffSince)) };
+      return {
+        doubt,
+        giveUp: Math.max(giveUp, openLineKeptUntil(this.roundTrip, cutOffSince, line.takesInputs)),
+      };
     }
     const leaving = wish.to === "leave" ? wish.since : undefined;
     return this.#watch.inPlay(this.roundTrip, this.#inputs?.waitingSince ?? leaving);

@@ -31,6 +31,8 @@ const KEPT_AFTER_COVERING = 400 * MS;
 const REDIAL_AFTER = 950 * MS;
 /** After a longer outage a player has 5 s to be back. */
 const SHORT_OUTAGE = 10_000 * MS;
+/** A download may add 3.5 s at once, and the player has taken most of a second to turn to their partner. */
+const SUDDEN_QUEUE = 4_300 * MS;
 const MOST_DOUBLINGS = 7;
 
 export class Call {
@@ -260,9 +262,15 @@ function aWhileAfter(now: number): number {
 /**
  * If it is the line that is down, a far player has no time for a new handshake when it is back. So through a short outage
  * they go on greeting on a connection that is open, while the standby tries other gates.
+ * It may also be only the way down that is held up. So nobody hangs up sooner than that could show on a gate that takes their inputs.
  */
-export function openLineKeptUntil(roundTrip: number, cutOffSince: number | undefined): number {
-  return cutOffSince !== undefined && roundTrip > URGENT_ABOVE
-    ? cutOffSince + SHORT_OUTAGE + roundTrip + WORD_WITHIN
+export function openLineKeptUntil(
+  roundTrip: number,
+  cutOffSince: number | undefined,
+  takesInputs: boolean,
+): number {
+  const isFar = roundTrip > URGENT_ABOVE;
+  return cutOffSince !== undefined && (isFar || takesInputs)
+    ? cutOffSince + (isFar ? SHORT_OUTAGE : SUDDEN_QUEUE) + roundTrip + WORD_WITHIN
     : 0;
 }

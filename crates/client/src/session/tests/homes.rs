@@ -325,9 +325,15 @@ fn a_download_that_adds_a_second_at_once_costs_no_input() {
     assert_eq!(refused_in_a_sudden_download(seconds(1)), 0);
 }
 
+#[test]
+fn nor_does_one_that_adds_up_to_three_and_a_half() {
+    let refusals = [2_000, 2_500, 3_000, 3_500].map(|queue| refused_in_a_sudden_download(ms(queue)));
+    assert_eq!(refusals, [0; 4], "inputs were refused");
+}
+
 /// An open bug: see `journal/bugs/bug-a-sudden-download-costs-inputs.md`.
 #[test]
 #[should_panic(expected = "inputs were refused")]
-fn nor_does_one_that_adds_three_and_a_half() {
-    assert_eq!(refused_in_a_sudden_download(ms(3_500)), 0, "inputs were refused");
+fn nor_one_that_adds_six_seconds() {
+    assert_eq!(refused_in_a_sudden_download(seconds(6)), 0, "inputs were refused");
 }

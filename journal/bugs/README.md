@@ -11,7 +11,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 |---|---|---|
 | Two restores use the same tick numbers | `server` | `and_though_its_clock_is_wrong` |
 | `replay --calls` on a bare store | `server` | `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` |
-| A gate that restarts in an outage loses the queue's order | `simulator` | `so_they_do_though_the_gates_restart_in_that_outage` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | ... or if a gate's machine loses most of its time | | **None.** It has shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
 | A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
@@ -32,10 +31,11 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A second gate failure | `simulator` | `nor_does_that_of_a_gate_that_they_have_just_fled_to` |
 | An intent can end too soon | `log` | `nor_do_reports_that_are_held_up_for_seconds_at_a_players_only_gate` |
 | Far players are slow to return | | Both `test.fails` in `web/client/test/homes.test.ts` |
-| A long queue on a line loses final ticks | `transport` | `nor_one_of_three_that_builds_up_over_eight_seconds`, `nor_one_of_four_seconds` |
+| A long queue on a line loses final ticks | `transport` | `nor_one_of_three_that_builds_up_over_eight_seconds`, `nor_one_of_four_seconds`; for inputs, the client's `nor_one_that_adds_six_seconds` |
+| A path that narrows loses final ticks | `gate` | `nor_does_one_that_narrows_to_500_bytes` |
 | A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other`, `long_cues_are_in_time_then_at_100_kbit`, `and_none_of_those_cues_is_ever_late` |
 | Over four tabs displace each other | `gate` | `five_tabs_that_join_at_once_wait_side_by_side_as_four_do` |
-| A fan who withholds a spectator's ticket | | **None.** The venue sees only what it sees of a fan whose login service is down, who must stay in: the first case of the gate's `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` |
+| A fan who withholds a spectator's ticket | `gate` | `a_fan_who_withholds_a_spectators_ticket_plays_no_longer_than_the_fans_lasts`. No gate alone can pass it: the venue sees only what it sees of a fan whose login service is down, who must stay in: the first case of the gate's `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` |
 | Above 48,000 bodies, some are missing | `wire` | `wherever_a_player_stands_their_district_holds_their_nearest_40_000` |
 | A wild crowd is drawn too far out | `gate` | `and_within_45_cm_however_many_they_are_and_however_sharply_they_turn` |
 | The far crowd after a gate's death, with no partner | `gate` | `and_so_does_each_of_twelve_such_players` |
@@ -48,7 +48,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
 | The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
 | A repair's new machine displaces running replicas | `-p quayside` | `the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` |
-| A ticket's seats, and a stolen gate key | | **None** |
+| A ticket's seats, and a stolen gate key | `log` | `nor_is_one_ticket_given_more_than_six_seats_before_the_roll`. **None** for the key |
 
 Some aims and limits have such a test too:
 
@@ -366,6 +366,9 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [231](bug-231-cues-that-the-rules-never-got.md): confirmed cues were never given to a show's rules
 - [232](bug-232-the-last-modules-sums.md): a new module of rules took the last one's sums for its own
 - [233](bug-233-the-queues-places.md): `QueueFull` from an empty queue, and places given in an outage
+- [A dropped key](bug-a-dropped-key-ends-the-cover.md): a change of gate then ended the partner's cover
+- [A sudden download](bug-a-sudden-download-costs-inputs.md): seconds of queue at once cost inputs
+- [A path that narrows](bug-a-path-that-narrows.md): final ticks never come once long datagrams are dropped
 - [record-1 and record-2](bug-record-1-a-ticket-renewed-in-the-queue.md): a player whose ticket was renewed in the queue was passed over, or shown out
 - [record-3](bug-record-3-cues-for-halted-rules.md): the docs did not say that halted rules miss cues
 - [240](bug-240-the-broadcast-skips-what-history-has.md): the broadcast left out time that history still had

@@ -159,8 +159,8 @@ impl Connections {
         let Some(entry) = self.entry(caller.outlet.connection, caller.seat) else { return };
         let claims_a_body = match purpose {
             // Their session has given no intent.
-            Some(Purpose::Join | Purpose::Queue) => return,
-            Some(Purpose::Resume { .. }) => true,
+            Some(Purpose::Join | Purpose::Queue | Purpose::QueueAgain(_)) => return,
+            Some(Purpose::Resume { .. } | Purpose::Promote { .. }) => true,
             Some(Purpose::Partner { .. }) => entry.pairing.is_none(),
             None => false,
         };

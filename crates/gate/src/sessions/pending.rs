@@ -11,8 +11,8 @@ use quayside_cluster::protocol::message::{JoinRequest, SessionRequest};
 use quayside_cluster::token_bucket::TokenBucket;
 use quayside_cluster::{Address, Layout};
 use quayside_wire::{
-    BadTicket, Down, PlayerId, Purpose, Reason, Seat, SessionId, Standing, Ticket, TicketChecker, TicketKey,
-    Time, VERSION,
+    BadTicket, Down, PlayerId, Purpose, Reason, Seat, SessionId, Standing, Stub, Ticket, TicketChecker,
+    TicketKey, Time, VERSION,
 };
 use quayside_world::PlayerRole;
 
@@ -119,6 +119,8 @@ impl Joining {
             session: self.session.id,
             purpose: self.purpose,
             waits: self.waiter.is_some(),
+            can_renew: false,
+            stub: self.waiter.and_then(|it| it.stub),
         };
         unchecked.push(self.caller.outlet.connection, (self.caller, Some(hello), self.ticket));
     }
@@ -203,13 +205,9 @@ impl PendingSessions {
         self.unchecked.push(caller.outlet.connection, (caller, hello, Ticket::clip(ticket).into()));
     }
 
-    /// Whether it is a good ticket of this player's. Beyond the allowance none is, and they go the way of any other hello.
-    pub fn vouches_for(&mut self, now: Time, token: &str, player: PlayerId) -> bool {
-        self.checks_at_once.take(now)
-            && self
-                .tickets
-                .check(token, now)
-                .is_ok_and(|it| it.player == player && it.profile.role != PlayerRole::Spectator)
+    /// Beyond the allowance it is not checked, and they go the way of any other hello.
+    pub fn check_at_once(&mut self, now: Time, token: &str) -> Option<Result<Ticket, BadTicket>> {
+        self.checks_at_once.take(now).then(|| self.tickets.check(token, now))
     }
 
     /// A seat has shown a ticket again. If it is a performer's seat, a later ticket for that role makes it last longer.
@@ -285,6 +283,9 @@ impl PendingSessions {
                     {
                         entry.performer = Some((ticket.player, ticket.expires));
                     }
+                    let is_theirs =
+                        |stub: &Stub| context.numbering().is_some_and(|it| stub.is_of(it, ticket.player));
+                    let hello = hello.map(|it| Hello { stub: it.stub.filter(is_theirs), ..it });
                     let arrival = Arrival { caller, hello, ticket, token };
                     self.first_hellos.note(&arrival, connections);
                     if context.may_serve() {
@@ -319,7 +320,11 @@ impl PendingSessions {
         let waiter =
             entry.filter(|_| hello.waits && ticket.profile.role != PlayerRole::Spectator).map(|entry| {
                 entry.waiter = Some(ticket.player);
-                Waiter::new(self.first_hellos.came(ticket.player).unwrap_or(entry.greeted), &ticket)
+                Waiter::new(
+                    self.first_hellos.came(ticket.player).unwrap_or(entry.greeted),
+                    hello.stub,
+                    &ticket,
+                )
             });
         self.joining.extend(self.resting.extract_if(sessions_of(session.player), |_, _| true));
         self.joining
@@ -478,7 +483,7 @@ impl PendingSessions {
             let Some((pairing, outgoing)) = connections.pairing_of(*caller) else { continue };
             let is_still_awaited = match purpose {
                 _ if bans.has(session.player) => false,
-                Purpose::Join | Purpose::Queue => {
+                Purpose::Join | Purpose::Queue | Purpose::QueueAgain(_) => {
                     pairing.advance(context, *caller, partners, referrals, outgoing)
                         || (*is_awaited && is_silent)
                 }
@@ -494,7 +499,7 @@ impl PendingSessions {
                     }
                     true
                 }
-                Purpose::Resume { .. } => false,
+                Purpose::Resume { .. } | Purpose::Promote { .. } => false,
             };
             if std::mem::replace(is_awaited, is_still_awaited) != is_still_awaited {
                 *asked = None;

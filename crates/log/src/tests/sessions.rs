@@ -257,7 +257,7 @@ fn one_who_has_hung_up_at_the_head_of_the_queue_is_given_no_body() {
         for _ in 0..10 {
             let (ticket, wait) = (
                 ticket(&issuer(), session.player).into(),
-                Some(WaitRequest { came, priority: 0, is_ready: true, has_gone: false }),
+                Some(WaitRequest { came, stub: None, priority: 0, is_ready: true, has_gone: false }),
             );
             let joins = vec![JoinRequest { session, ticket, asked: rig.now, beside: None, wait }];
             rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
@@ -567,6 +567,21 @@ fn one_ticket_keeps_only_a_few_seats_and_cannot_take_the_others_again() {
     assert_eq!([at_gates(60, roll), at_gates(60, hello.clone())], [(0, 54), (0, 0)]);
     // By now no roll names those six.
     assert_eq!(at_gates(60, hello), (1, 0));
+}
+
+/// An open bug: seats are counted only by their threads' rolls, so those that are asked for between two rolls are all given.
+#[test]
+#[should_panic(expected = "one ticket was given")]
+fn nor_is_one_ticket_given_more_than_six_seats_before_the_roll() {
+    let (mut rig, Admitted { session, .. }) = quiet_venue(9);
+    (rig.witness.gate_is_up, rig.witness.seats_given, rig.witness.seats_taken) = (false, 0, 0);
+    let hello = SessionRequest { resumes: vec![session], ..SessionRequest::default() };
+    for gate in 1..=20 {
+        rig.witness.tell_all(Address::Gate(GateId(gate)), Group::Control, hello.clone().into());
+    }
+    rig.run_for(ms(500));
+    let held = rig.witness.seats_given - rig.witness.seats_taken;
+    assert!(held <= 6, "one ticket was given {held} seats");
 }
 
 #[test]

@@ -21,6 +21,7 @@ import { Finals } from "./finals.js";
 import { Inputs } from "./inputs.js";
 import { NewTicket } from "./new-ticket.js";
 import { OldSeat } from "./old-seat.js";
+import { Promotion, RENEWED_WITHIN } from "./promotion.js";
 import { Questions } from "./questions.js";
 import { HANG_UP_FROM_MS, MAY_ENTER_FOR_MS, Queueing, type QueuePlace } from "./queueing.js";
 import { ASK_AGAIN_AFTER, openLineKeptUntil, Standby } from "./standby.js";
@@ -93,6 +94,7 @@ export class Session {
   readonly standby = new Standby();
   readonly who = new Who();
   readonly queueing = new Queueing();
+  readonly promotion = new Promotion();
   readonly #cues = new Cues();
   readonly viewing = new Viewing();
   readonly #watch = new Watch();
@@ -164,6 +166,8 @@ export class Session {
     if (was && is && was !== is && !(was === "fan" && is === "performer")) this.disconnected();
     if (was === "performer" && is === "performer")
       [this.#ticketForGate, this.#ticketForPartner] = [new NewTicket(AT_ONCE), new NewTicket(AT_ONCE)];
+    if (this.#line.is === "greeting" && this.promotion.refused === this.#attempt)
+      this.#line.helloDue = AT_ONCE;
     this.ticket = ticket;
   }
 
@@ -293,7 +297,9 @@ export class Session {
       this.queueing.hasKnocked = true;
       line.helloDue = restsUntil ?? now + HELLO_EVERY;
       const lastInput = this.#inputs?.lastNumber;
-      messages.push(this.#hello(lastInput === undefined ? join : { purpose: "Resume", lastInput }));
+      const purpose =
+        lastInput === undefined ? join : this.promotion.purpose(this.#attempt, line.takesInputs, lastInput);
+      messages.push(this.#hello(purpose));
       // With a join, it asks for a partner first. With a resume, it says that no other gate needs room.
       if (!this.#inputs || (!this.#oldSeat && !standby.call)) messages.push(this.#report());
     } else if (line.is === "greeting" && line.takesInputs) {
@@ -459,7 +465,10 @@ export class Session {
     if (line.is === "greeting") {
       const { doubt, giveUp } = this.#watch.forWelcome(this.roundTrip);
       const cutOffSince = line.isOpen ? this.#watch.cutOffSince : undefined;
-      return { doubt, giveUp: Math.max(giveUp, openLineKeptUntil(this.roundTrip, cutOffSince)) };
+      return {
+        doubt,
+        giveUp: Math.max(giveUp, openLineKeptUntil(this.roundTrip, cutOffSince, line.takesInputs)),
+      };
     }
     const leaving = wish.to === "leave" ? wish.since : undefined;
     return this.#watch.inPlay(this.roundTrip, this.#inputs?.waitingSince ?? leaving);
@@ -631,6 +640,17 @@ export class Session {
         return this.#goOut({ kind: "turnedAway", reason: message.reason, retryMs: message.retryMs });
       case "Queued":
         return isOurs && this.#isJoining ? this.#onQueued(now, message) : [];
+      case "Stub":
+        if (this.#isJoining) this.queueing.keep(message);
+        return [];
+      case "Renew":
+        if (!isOurs || line.is !== "greeting" || line.welcome || this.promotion.refused === this.#attempt)
+          return [];
+        [this.promotion.refused, this.promotion.needsTicket] = [this.#attempt, true];
+        line.helloDue = now + RENEWED_WITHIN;
+        this.#watch.onFirstWord(now);
+        this.#watch.onHeld(line.helloDue);
+        return [];
       case "SlowDown":
         this.#inputs?.holdRepeats(now + message.retryMs * MS);
         return [];
@@ -693,7 +713,7 @@ export class Session {
       standing.againMs === 0,
     ];
     const wasCalled = queueing.isCalled;
-    queueing.isCalled = isCalled;
+    [queueing.isCalled, queueing.stub] = [isCalled, undefined];
     this.#watch.onAnswer(now);
     if (standing.againMs >= HANG_UP_FROM_MS) {
       [this.#line, queueing.mustHangUp, queueing.awayUntil] = [{ is: "none" }, true, again];
@@ -804,7 +824,7 @@ export class Session {
 
   #goOut(event: Event): Event[] {
     this.#wish = { to: "stayOut" };
-    this.queueing.place = undefined;
+    [this.queueing.place, this.queueing.stub] = [undefined, undefined];
     this.#endOldSeat();
     if (event.kind !== "ended" || END_A_SESSION.includes(event.reason)) {
       [this.id, this.#inputs] = [BigInt.asUintN(64, this.id + 1n), undefined];

@@ -61,12 +61,20 @@ export interface Standing {
   againMs: number;
 }
 
+/** A gate's word of when a player came, which the player keeps while the log cannot. */
+export interface Stub {
+  came: bigint;
+  mark: bigint;
+}
+
 /** A message from a gate. */
 export type Down =
   | { kind: "Close"; attempt: number; reason: Reason; why: string }
   | ({ kind: "Welcome" } & Welcome)
   | { kind: "TurnedAway"; attempt: number; reason: Turnaway; retryMs: number }
   | ({ kind: "Queued"; attempt: number } & Standing)
+  | ({ kind: "Stub" } & Stub)
+  | { kind: "Renew"; attempt: number }
   | { kind: "Pong"; echo: bigint; received: number; sent: number; terms: Terms }
   | { kind: "Answers"; body: number; answers: Answer[] }
   | { kind: "SlowDown"; retryMs: number }
@@ -152,10 +160,14 @@ function readMessage(kind: number, from: Reader): Down | undefined {
       const [attempt, serial, gate] = [from.unsigned(4), from.unsigned(4), from.unsigned(2)];
       return { kind: "Partner", attempt, serial, gate, address: from.text() };
     }
+    case 143:
+      return { kind: "Renew", attempt: u32() };
     case 150:
       return { kind: "Backlogged", forMs: from.unsigned(2) };
     case 170:
       return { kind: "Queued", attempt: u32(), place: u32(), waitS: u32(), againMs: u32() };
+    case 171:
+      return { kind: "Stub", came: from.big(), mark: from.big() };
     case 176:
       return { kind: "Board", ...readBoard(from) };
     default:

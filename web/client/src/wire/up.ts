@@ -1,5 +1,6 @@
 import { unsigned } from "./bytes.js";
 import { type Watch, watchContents } from "./crowd.js";
+import type { Stub } from "./down.js";
 import type { Intent } from "./intent.js";
 import { SHOW_KINDS, showContents, type ShowUp } from "./show.js";
 
@@ -20,7 +21,8 @@ const OUTDATED = 1n << 63n;
 export type Purpose =
   | { purpose: "Join" }
   | { purpose: "Queue" }
-  | { purpose: "Resume"; lastInput: number }
+  | ({ purpose: "QueueAgain" } & Stub)
+  | { purpose: "Resume" | "Promote"; lastInput: number }
   | { purpose: "Partner"; gate: number };
 
 export const PARTNER_STATES = ["Dialling", "Ready", "Unreachable"] as const;
@@ -122,8 +124,12 @@ function purpose(hello: Purpose): number[] {
       return [0];
     case "Queue":
       return [3];
+    case "QueueAgain":
+      return [4, ...unsigned(8, hello.came), ...unsigned(8, hello.mark)];
     case "Resume":
       return [1, ...unsigned(4, hello.lastInput)];
+    case "Promote":
+      return [5, ...unsigned(4, hello.lastInput)];
     case "Partner":
       return [2, ...unsigned(2, hello.gate)];
   }

@@ -535,7 +535,7 @@ fn restored(last: u64, opens: u64) -> (TempDir, History, Vec<Value>) {
         let before = history.last_stretch().unwrap();
         let link = history.read(Kind::Segment, before.last, |file| Ok(file.link())).unwrap_or(before.start.1);
         let ended = history.replay_to(&before, before.last).unwrap();
-        let state = crate::generation::first_state(&ended, tick, |_| true);
+        let state = crate::generation::first_state(&ended, tick, quayside_world::RULES_VERSION, |_| true);
         let header = Header { generation: before.header.generation + 1, ..before.header.clone() };
         let (after, earlier) = ((before.last, link), before.header);
         let opening = crate::archive::Opening { tick, after, earlier, ..Default::default() };

@@ -487,3 +487,4 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Pruned history came back when another archive took over](bug-pruned-history-comes-back.md)
 - [A name in the address](bug-a-name-in-the-address.md): an unseen character kept the visitor out
 - [A leave that joined, renewals that lagged, and names that were looked up once](bug-sdk-leaves-renewals-and-names.md)
+- [A ticket that a cache gave back ended the session](bug-a-cached-ticket-ends-the-session.md)

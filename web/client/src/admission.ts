@@ -49,8 +49,10 @@ export class Renewal {
   #due = Infinity;
   #tries = 0;
   #refusals = 0;
-  /** Until there is a reply. */
+  /** When the present ticket was first refused. */
   #refusedAt: number | undefined;
+  /** For a reply, to join again. */
+  #isWaiting = false;
   /** Since the last reply. */
   #hasMissedAGate = false;
   #isAccepted = false;
@@ -80,12 +82,13 @@ export class Renewal {
   }
 
   /** Returns whether the player was waiting for it to join again. */
-  onReply(): boolean {
-    const wasRefused = this.#refusedAt !== undefined;
+  onReply(hasNewTicket: boolean): boolean {
+    const wasWaiting = this.#isWaiting;
+    if (hasNewTicket) this.#refusedAt = undefined;
     if (!this.#hasMissedAGate) this.#tries = 0;
-    [this.#due, this.#refusedAt, this.#hasMissedAGate] = [Infinity, undefined, false];
+    [this.#due, this.#isWaiting, this.#hasMissedAGate] = [Infinity, false, false];
     this.#mustPlanAgain = true;
-    return wasRefused;
+    return wasWaiting;
   }
 
   /** Whether the login service has had long enough to replace a ticket that was refused. */
@@ -109,15 +112,20 @@ export class Renewal {
     [this.#due, this.#tries] = [now, 0];
   }
 
-  /** Returns whether a new ticket is worth trying. */
+  /** Returns whether a new ticket is worth trying. One that a cache gave back counts only once. */
   onRefused(now: number): boolean {
-    [this.#due, this.#tries] = [now + this.#refusals * REST_MS, 0];
-    this.#refusedAt ??= now;
+    [this.#isWaiting, this.#tries] = [true, 0];
+    if (this.#refusedAt !== undefined) {
+      this.#due = now + Math.min(LONGEST_REST_MS, Math.max(REST_MS, now - this.#refusedAt));
+      return true;
+    }
+    [this.#due, this.#refusedAt] = [now + this.#refusals * REST_MS, now];
     return this.#refusals++ < MOST_REFUSALS;
   }
 
   /** A gate has taken the ticket, whether or not it had room. */
   onAccepted(): void {
     [this.#tries, this.#refusals, this.#refusedAt, this.#isAccepted] = [0, 0, undefined, true];
+    this.#isWaiting = false;
   }
 }

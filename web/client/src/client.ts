@@ -472,6 +472,7 @@ export class Client {
 
   /** One that fails, never replies, or gives what is no admission, is asked again. */
   async #askForAdmission(): Promise<void> {
+    const { ticket } = this.admission;
     try {
       this.admission = await this.#renew!();
     } catch (cause) {
@@ -479,7 +480,7 @@ export class Client {
       return;
     }
     this.#renewalFailure = undefined;
-    if (this.#renewal.onReply()) this.#rejoinsAt = 0;
+    if (this.#renewal.onReply(this.admission.ticket !== ticket)) this.#rejoinsAt = 0;
   }
 
   #giveUp(): void {

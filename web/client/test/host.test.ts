@@ -216,12 +216,36 @@ test.each([
   expect(why()?.reason).toBe("BadTicket");
 });
 
+test("a cache that gives a refused ticket back does not end the session", async () => {
+  const gates = new Gates(20);
+  let [admission, asked] = [ADMISSION, 0];
+  const client = new Client(ADMISSION, { dial: gates.dial, renew: async () => (asked++, admission) });
+  await pass(4_000);
+  gates.refusesTicket = () => admission === ADMISSION;
+  gates.close(DISPLACED);
+  const kinds: string[] = [];
+  client.subscribe((it) => void kinds.push(it.kind));
+  await pass(120_000);
+  expect(kinds).not.toContain("ended");
+  expect(asked).toBeLessThan(20);
+  admission = { ...ADMISSION, ticket: "new" };
+  await pass(20_000);
+  expect(kinds).toContain("connected");
+});
+
+test("a join whose refused ticket is only ever given back ends in time", async () => {
+  const gates = Object.assign(new Gates(20), { refusesTicket: () => true });
+  const why = rejection(Client.join(ADMISSION, { dial: gates.dial, renew: async () => ADMISSION }));
+  await pass(10_100);
+  expect(why()?.reason).toBe("BadTicket");
+});
+
 test("renewals that went well do not put off the one that an unreachable gate calls for", () => {
   const renewal = new Renewal();
   const ticket = (nth: number) => `.${btoa(JSON.stringify({ exp: 300 * nth }))}.`;
   for (let nth = 1, now = 0; nth <= 5; nth++) {
     while (!renewal.ask(now, ticket(nth), now)) now += 1_000;
-    renewal.onReply();
+    renewal.onReply(true);
   }
   renewal.onUnreachable(1_500_000);
   expect(renewal.ask(1_502_000, ticket(6), 1_502_000)).toBe(true);
@@ -234,7 +258,7 @@ test("asking backs off while a gate stays out of reach, and starts anew when the
     const began = now;
     renewal.onUnreachable(now);
     while (!renewal.ask(now, "t", undefined)) now += 100;
-    renewal.onReply();
+    renewal.onReply(true);
     return now - began;
   };
   renewal.onAccepted();

@@ -7,7 +7,7 @@ test("a service that gives the same ticket back is asked again until that expire
   vi.spyOn(Math, "random").mockReturnValue(0);
   const renewal = new Renewal();
   const asks = (second: number): boolean =>
-    renewal.ask(second * 1000, "same", second * 1000) && !renewal.onReply();
+    renewal.ask(second * 1000, "same", second * 1000) && !renewal.onReply(false);
   expect([...Array(600).keys()].filter(asks)).toEqual([240, 286, 297, 300]);
 });
 

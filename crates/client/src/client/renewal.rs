@@ -42,8 +42,10 @@ pub struct Renewal {
     is_same_ticket: bool,
     tries: u32,
     refusals: u32,
-    /// Until there is a reply.
+    /// When the present ticket was first refused.
     refused_at: Option<Duration>,
+    /// For a reply, to join again.
+    is_waiting: bool,
     /// Since the last reply.
     has_missed_a_gate: bool,
     is_seated: bool,
@@ -61,6 +63,7 @@ impl Renewal {
             tries: 0,
             refusals: 0,
             refused_at: None,
+            is_waiting: false,
             has_missed_a_gate: false,
             is_seated: false,
             spread,
@@ -97,7 +100,8 @@ impl Renewal {
         if !std::mem::take(&mut self.has_missed_a_gate) {
             self.tries = 0;
         }
-        self.refused_at.take().is_some()
+        self.refused_at.take_if(|_| has_new_ticket);
+        std::mem::take(&mut self.is_waiting)
     }
 
     /// Whether the login service has had long enough to replace a ticket that was refused.
@@ -123,16 +127,21 @@ impl Renewal {
         (self.due, self.tries) = (now, 0);
     }
 
-    /// Returns whether a new ticket is worth trying.
+    /// Returns whether a new ticket is worth trying. One that a cache gave back counts only once.
     pub fn on_refused(&mut self, now: Duration) -> bool {
-        (self.due, self.tries) = (now + REST * self.refusals, 0);
-        self.refused_at.get_or_insert(now);
+        (self.is_waiting, self.tries) = (true, 0);
+        if let Some(first) = self.refused_at {
+            self.due = now + (now - first).clamp(REST, REST * (1 << MOST_DOUBLINGS));
+            return true;
+        }
+        (self.due, self.refused_at) = (now + REST * self.refusals, Some(now));
         self.refusals += 1;
         self.refusals <= MOST_REFUSALS
     }
 
     pub fn on_seated(&mut self) {
         (self.tries, self.refusals, self.refused_at, self.is_seated) = (0, 0, None, true);
+        self.is_waiting = false;
     }
 
     fn rest(&self) -> Duration {
@@ -187,6 +196,26 @@ mod tests {
     fn one_wrong_clock_neither_puts_a_renewal_off_nor_calls_for_one_at_once() {
         let left = |by_each: [u64; 2]| time_left(by_each.map(Duration::from_secs)).as_secs();
         assert_eq!([[180, 30], [0, 30], [30, 180], [30, 0], [0, 0]].map(left), [30, 30, 30, 30, 0]);
+    }
+
+    #[test]
+    fn a_refused_ticket_that_is_given_back_is_tried_ever_less_often_for_five_minutes() {
+        let mut renewal = Renewal::new(0);
+        renewal.on_refused(Duration::ZERO);
+        let tried = (0..50).map(Duration::from_secs).filter(|&now| {
+            let is_tried = renewal.ask(now, || None) && renewal.on_reply(false);
+            assert!(!is_tried || renewal.on_refused(now), "it was counted as a new ticket");
+            is_tried
+        });
+        assert_eq!(Vec::from_iter(tried.map(|it| it.as_secs())), [0, 1, 2, 4, 8, 16, 32, 48]);
+        assert_eq!([299, 300].map(|it| renewal.is_hopeless(Duration::from_secs(it), false)), [false, true]);
+    }
+
+    #[test]
+    fn the_third_new_ticket_that_is_refused_is_the_last() {
+        let mut renewal = Renewal::new(0);
+        let goes_on = [(); 4].map(|()| (renewal.on_refused(Duration::ZERO), renewal.on_reply(true)).0);
+        assert_eq!(goes_on, [true, true, true, false]);
     }
 
     #[test]

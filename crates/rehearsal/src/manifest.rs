@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quayside_cluster::Address;
+use quayside_cluster::protocol::address::Group;
 use quayside_server::config::by_name;
 use quayside_server::launcher::Home;
 use quayside_server::{Config, Misuse, misuse};
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fleet;
 use crate::record::Record;
-use crate::scenario::{Fault, Scenario};
+use crate::scenario::{Fault, Harm, Scenario};
 
 /// All times are by the computer's own clock, like [`quayside_server::recorder::Recorded::at`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -171,6 +172,20 @@ impl Strike {
         let mut strikes = Vec::from_iter(scenario.faults.iter().flat_map(occurrences));
         strikes.sort_by_key(|strike| strike.due);
         strikes
+    }
+
+    /// The victims in which it had anything to break.
+    pub fn harmed(&self) -> impl Iterator<Item = &Address> {
+        self.victims.iter().filter(|part| match self.fault.harm {
+            Harm::Skew { micros } => micros != 0 && matches!(part, Address::Log(Group::Control, _)),
+            Harm::Full => part.has_disk(),
+            Harm::Throttle => !matches!(part, Address::Gate(_)),
+            _ => true,
+        })
+    }
+
+    pub fn harms(&self, part: Address) -> bool {
+        self.harmed().any(|&harmed| harmed == part)
     }
 }
 

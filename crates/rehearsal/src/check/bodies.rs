@@ -157,7 +157,7 @@ fn gate_stalls<'a>(evidence: &'a Evidence, walk: &Walk) -> impl Iterator<Item = 
 /// long as a silence. Within the script, that has broken P4 already.
 fn deafness(evidence: &Evidence, walk: &Walk) -> Vec<Spans> {
     let of_gate = |(gate, place): (&Address, u16)| {
-        let faults = struck(evidence).filter(|(it, _)| it.victims.contains(gate)).map(|(_, span)| span);
+        let faults = struck(evidence).filter(|(it, _)| it.harms(*gate)).map(|(_, span)| span);
         let stalls = gate_stalls(evidence, walk).filter(|(span, it)| {
             it.last.is_some_and(|(_, last)| last == place)
                 || it.gates.get(&place).is_none_or(|first| first.since(span.start) >= Silence::LEAST)
@@ -170,7 +170,7 @@ fn deafness(evidence: &Evidence, walk: &Walk) -> Vec<Spans> {
 /// When any gate had failed, or was held up.
 fn gate_troubles(evidence: &Evidence, walk: &Walk) -> Spans {
     let faults =
-        failures(evidence).filter(|(it, _)| it.victims.iter().any(|part| matches!(part, Address::Gate(_))));
+        failures(evidence).filter(|(it, _)| it.harmed().any(|part| matches!(part, Address::Gate(_))));
     faults.map(|(_, span)| span).chain(gate_stalls(evidence, walk).map(|(span, _)| span)).collect()
 }
 

@@ -204,7 +204,7 @@ impl<'a> Troubles<'a> {
     /// The late ticks that are put down to a fault: those while it lasted and in the 2 s after, unless
     /// another fault has struck since, and any that follow on from them without a break.
     fn late_after(&self, strike: &Strike) -> Vec<&'a Passage> {
-        let Some(onset) = strike.struck else { return Vec::new() };
+        let Some(onset) = strike.harmed().next().and(strike.struck) else { return Vec::new() };
         let next = struck(self.evidence).map(|(_, span)| span.start).filter(|&at| at > onset).min();
         let until = (strike.undone.unwrap_or(onset) + RECOVERY).min(next.unwrap_or(Time::NEVER));
         self.late_from(onset..until)
@@ -234,9 +234,9 @@ fn was_announced_late(passage: &Passage) -> bool {
     passage.stages[Stage::Announced as usize].is_none_or(|(at, _)| at > passage.due + ANNOUNCED_AS_USUAL)
 }
 
-/// The faults that struck, and for how long they lasted.
+/// The faults that struck and found something to break, and for how long they lasted.
 pub fn struck(evidence: &Evidence) -> impl Iterator<Item = (&Strike, Range<Time>)> {
-    let strikes = evidence.manifest.strikes.iter();
+    let strikes = evidence.manifest.strikes.iter().filter(|strike| strike.harmed().next().is_some());
     strikes.filter_map(|strike| Some((strike, strike.struck?..strike.undone.unwrap_or(Time::NEVER))))
 }
 
@@ -262,12 +262,11 @@ fn strains(evidence: &Evidence) -> impl Iterator<Item = Range<Time>> {
     })
 }
 
-/// Whether no system could have gone on: a Raft group or the venue's clock lacked a majority, or there was
-/// no sim node or no gate left at all.
+/// Whether no system could have gone on: a Raft group lacked a majority, or there was no sim node or no gate
+/// left at all. Wrong wall clocks stop nothing, however many they are.
 fn lacks_majority(evidence: &Evidence, at: Time) -> bool {
     let stops = |harm, part| match harm {
-        Harm::Slow | Harm::Throttle => false,
-        Harm::Skew { .. } => matches!(part, Address::Log(Group::Control, _)),
+        Harm::Slow | Harm::Throttle | Harm::Skew { .. } => false,
         Harm::Full => matches!(part, Address::Log(..)),
         _ => true,
     };

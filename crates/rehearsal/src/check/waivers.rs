@@ -77,7 +77,7 @@ pub fn failures(evidence: &Evidence) -> impl Iterator<Item = (&Strike, Range<Tim
 pub fn reach(evidence: &Evidence, strike: &Strike, onset: Time) -> Reach {
     let is_gate = |part: &&Address| matches!(part, Address::Gate(_));
     let together = failures(evidence).filter(|(_, other)| overlap(other, &(onset..onset + RECOVERY)));
-    let gates = together.flat_map(|(other, _)| &other.victims).chain(&strike.victims).filter(is_gate);
+    let gates = together.flat_map(|(other, _)| other.harmed()).chain(&strike.victims).filter(is_gate);
     let machines = BTreeSet::from_iter(gates.map(|gate| evidence.parts.get(gate)));
     match strike.victims.iter().filter(is_gate).count() {
         gates if gates == 0 || machines.len() > 1 => Reach::Elsewhere,

@@ -15,7 +15,7 @@ use super::{
     Evidence, bans, bodies, cost, doors, exercised, guards, millis, overlap, overload, players, queue,
     rollback, share,
 };
-use crate::record::{Exact, Outcome};
+use crate::record::{BreachKind, Exact, Outcome};
 use crate::report::{Cluster, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
 
 const WORST_TICKS: usize = 8;
@@ -131,7 +131,8 @@ fn decide(evidence: &Evidence, walk: &Walk, report: &Report) -> (Verdict, Vec<St
     }
     let missed = report.guards.iter().filter(|guard| guard.verdict == Some(Verdict::Fail));
     reasons.extend(missed.map(|guard| format!("guard missed: {guard}")));
-    let is_wrong = report.violations.broken().any(|(promise, ..)| ![3, 4, 7].contains(&promise));
+    let is_wrong = report.violations.broken().any(|(promise, ..)| ![3, 4, 7].contains(&promise))
+        || evidence.record.breaches.counts.contains_key(&BreachKind::AnswerChanged);
     let verdict = match () {
         () if is_void && !is_wrong => Verdict::Void,
         () if reasons.is_empty() => Verdict::Pass,

@@ -450,6 +450,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [U50 to U53](bug-u50-u53-what-check-waived.md): `check` waived more than the promises do
 - [Harmless faults](bug-check-waived-for-harmless-faults.md): `check` took wrong clocks for a lost majority
 - [Part of the evidence](bug-check-on-part-of-the-evidence.md): `check` passed a run that lacked a part's record
+- [Old word of overload](bug-whose-word-of-overload.md): `check` believed it
 - [Islands](bug-islands-in-a-thick-crowd.md): in a thick crowd they had newcomers on other nodes (partly open)
 - [As many lots as nodes](bug-as-many-lots-as-nodes.md): the doors stayed shut after a fault
 - [A far part](bug-a-far-part-never-learns-the-time.md) never learns the time (open)

@@ -7,6 +7,7 @@ use quayside_cluster::protocol::address::Group;
 use quayside_cluster::{Address, Event};
 use quayside_wire::{FINAL_WITHIN, Time};
 
+use super::declared::{closures, strains};
 use super::finality::Passage;
 use super::waivers::{Reach, failures, reach};
 use super::walk::Calendar;
@@ -46,10 +47,7 @@ impl<'a> Troubles<'a> {
     pub fn new(evidence: &'a Evidence, passages: &'a [Passage]) -> Troubles<'a> {
         let edges = struck(evidence).flat_map(|(_, span)| [span.start, span.end]);
         let outages = spans(edges.map(|at| (at, lacks_majority(evidence, at))));
-        let closures = spans(evidence.all_events().filter_map(|(_, at, event)| match *event {
-            Event::Overloaded(overloaded) => Some((at, overloaded)),
-            _ => None,
-        }));
+        let closures = closures(evidence);
         let all = Vec::from_iter(closures.iter().cloned().chain(strains(evidence)));
         let edges = all.iter().flat_map(|span| [span.start, span.end]);
         let overloads = spans(edges.map(|at| (at, all.iter().any(|span| span.contains(&at)))));
@@ -250,18 +248,6 @@ fn after_plan_ms(evidence: &Evidence, strike: &Strike) -> Option<f64> {
     plans.map(|recorded| recorded.at).filter(|&at| at <= struck).max().map(|at| millis(at, struck))
 }
 
-/// When gates said that they could not keep up. One that a fault strikes may never say that it is over.
-fn strains(evidence: &Evidence) -> impl Iterator<Item = Range<Time>> {
-    evidence.events.iter().flat_map(|(gate, events)| {
-        let said = events.iter().filter_map(|recorded| match recorded.event {
-            Event::Strained(strained) => Some((recorded.at, strained)),
-            _ => None,
-        });
-        let strikes = struck(evidence).filter(|(strike, _)| strike.victims.contains(gate));
-        spans(said.chain(strikes.map(|(_, span)| (span.start, false))))
-    })
-}
-
 /// Whether no system could have gone on: a Raft group lacked a majority, or there was no sim node or no gate
 /// left at all. Wrong wall clocks stop nothing, however many they are.
 fn lacks_majority(evidence: &Evidence, at: Time) -> bool {
@@ -284,7 +270,7 @@ fn lacks_majority(evidence: &Evidence, at: Time) -> bool {
 }
 
 /// The spans in which something held, from what was seen of it at some moments.
-fn spans(seen: impl Iterator<Item = (Time, bool)>) -> Vec<Range<Time>> {
+pub fn spans(seen: impl Iterator<Item = (Time, bool)>) -> Vec<Range<Time>> {
     let mut seen = Vec::from_iter(seen);
     seen.sort();
     seen.dedup_by_key(|&mut (_, holds)| holds);

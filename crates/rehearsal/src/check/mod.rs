@@ -8,6 +8,7 @@ mod bodies;
 mod clocks;
 mod contacts;
 mod cost;
+mod declared;
 mod doors;
 mod exercised;
 mod faults;

@@ -20,7 +20,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A crowd that takes over a tick to step | `simulator` | `lanes_that_have_no_room_make_no_tick_late` |
 | Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `or_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
 | On three cores the doors let in a little too many | | **None.** It takes real cores: `twice-the-load.toml` |
-| The doors close after a fault | | **None** |
+| The doors close after a fault | `simulator` | `the_doors_stay_open_while_lanes_catch_up_after_a_fault` |
 | Catching up is slow on a lossy network | `simulator` | `so_is_one_on_a_lossy_network`, `everyone_plays_again_soon_after_a_long_stall_on_a_lossy_network` |
 | A sudden flood of inputs | `simulator` | `nor_does_one_of_twenty_times` |
 | The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds`, `so_it_does_while_the_venue_waits_for_a_checkpoint` |
@@ -29,7 +29,8 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Slow disks make answers slow | `simulator` | `and_comes_within_the_guards_50_ms` |
 | A leader's stall, with long round trips | `simulator` | `nor_when_one_replica_at_a_time_stalls_and_their_round_trips_take_20_ms` |
 | Far players lose over 0.1% of their inputs | `simulator` | `nor_more_than_it_allows_just_beyond_250_ms_with_40_of_jitter`, `nor_on_a_lower_budget`; `far-side` in `audit/quick.txt` |
-| An input is missing from provisional state while its gate stalls | | **None.** The oracle times that only in a calm show. There stalls of 80 ms pass, and those of 120 break its deadline for the last gate first |
+| An input is missing from provisional state while its gate stalls | `simulator` | `so_it_does_though_its_gate_stalls_for_200` |
+| A far player stamps over three ticks ahead | `simulator` | `and_no_further_at_a_gate_that_stalls` |
 | An input takes just over 100 ms to show | | **None.** It was seen once, in `closing-time.toml` |
 | A second gate failure | `simulator` | `nor_does_that_of_a_gate_that_they_have_just_fled_to` |
 | An intent can end too soon | `log` | `nor_do_reports_that_are_held_up_for_seconds_at_a_players_only_gate` |
@@ -44,10 +45,10 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A gate whose threads lose half their time; thousands who join a full house | | **None.** Both take a full house: `cargo bench -p quayside-gate --bench whole_crowd` has the second |
 | A gate that misses a tick | `gate` | `one_tick_that_a_gate_never_gets_spoils_no_frame` |
 | A thin line is late at times | `gate` | `on_a_line_of_110_kbit_provisional_state_is_as_fresh_as_its_guard_asks` |
-| Overlap along cuts | | **None.** Some runs of `club.toml` show it |
+| Overlap along cuts | | **None.** Some runs of `club.toml` show it. In eight trials of `placement`'s club, cuts were 0 to 0.8 cm worse, and the check allows 1 |
 | Islands are split after several faults | `placement` | `so_they_are_at_once_in_a_crowd_that_is_cut` |
 | A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `so_it_is_in_a_thick_crowd_that_no_node_could_step` |
-| A switch costs players more than its stop | | **None.** It takes real handshakes: `refit.toml` |
+| A switch costs players more than its stop | `simulator` | `a_switch_costs_players_no_final_tick_once_its_stop_is_over` |
 | A machine that dies just after a switch's vote | `log` | `so_it_does_though_a_machine_dies_just_after_the_switchs_vote` |
 | A repair's new machine displaces running replicas | `log` | The same wait as in `so_it_does_if_a_replica_restarts_soon_after_another_has_fallen_silent`. **None** with a repair |
 | A part over 500 ms away never learns the time | `cluster` | `a_process_learns_the_time_though_its_round_trips_take_600_ms` |
@@ -451,6 +452,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Harmless faults](bug-check-waived-for-harmless-faults.md): `check` took wrong clocks for a lost majority
 - [Part of the evidence](bug-check-on-part-of-the-evidence.md): `check` passed a run that lacked a part's record
 - [Old word of overload](bug-whose-word-of-overload.md): `check` believed it
+- [L3](bug-l3-stamps-too-far-ahead.md): a far player stamps over three ticks ahead at a gate that stalls (open)
 - [Islands](bug-islands-in-a-thick-crowd.md): in a thick crowd they had newcomers on other nodes (partly open)
 - [As many lots as nodes](bug-as-many-lots-as-nodes.md): the doors stayed shut after a fault
 - [A far part](bug-a-far-part-never-learns-the-time.md) never learns the time (open)

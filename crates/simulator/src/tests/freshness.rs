@@ -1,5 +1,6 @@
 //! How soon inputs and provisional state get where they are going.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use quayside_cluster::Address;
@@ -7,6 +8,7 @@ use quayside_cluster::protocol::address::{ArchiveId, GateId};
 use quayside_placement::Sizing;
 use quayside_world::{Place, Venue};
 
+use super::gates::{gate, shows};
 use crate::{Fault, Habits, Harm, Passage, Script, Steal, Summary, Tenant, Victim, play};
 
 const fn ms(millis: u64) -> Duration {
@@ -51,4 +53,50 @@ fn where_seals_are_slow_to_come_a_pass_does_not_wait_for_them() {
     let show = play(&script).unwrap();
     let began = median(&show, |it| it.predicted) - script.slow_passes.1;
     assert!(median(&show, |it| it.announced) > ms(322) && began < ms(20), "{began:?}");
+}
+
+/// One gate of three stalls again and again.
+fn with_a_stalling_gate(delay_ms: Range<u64>, stall_ms: u64, gap_ms: u64) -> Vec<Summary> {
+    let steal =
+        Steal { from: Tenant::Part(gate(1)), stall_ms: stall_ms..stall_ms + 1, gap_ms: gap_ms..2 * gap_ms };
+    let line = Some((ms(delay_ms.start)..ms(delay_ms.end), ms(15), 0.005));
+    shows(0..4, |seed| {
+        let script = Script::in_weather(6, vec![steal.clone()], seed);
+        let habits = Habits { line: line.clone(), eager: true, ..script.habits };
+        Script { gates: 3, habits, length: ms(8000), ..script }
+    })
+}
+
+fn assert_inputs_show_within_100_ms(stall_ms: u64) {
+    let times =
+        Vec::from_iter(with_a_stalling_gate(15..60, stall_ms, 500).iter().map(|it| it.longest_missing));
+    assert!(times.iter().all(|&time| time <= ms(100)), "inputs were missing for {times:?}");
+}
+
+#[test]
+fn an_input_shows_within_100_ms_though_its_gate_stalls_for_20() {
+    assert_inputs_show_within_100_ms(20);
+}
+
+#[test]
+#[should_panic(expected = "inputs were missing")]
+fn so_it_does_though_its_gate_stalls_for_200() {
+    assert_inputs_show_within_100_ms(200);
+}
+
+fn assert_leads_of_three_ticks_at_most(stall_ms: u64) {
+    let leads = Vec::from_iter(with_a_stalling_gate(280..300, stall_ms, 50).iter().map(|it| it.longest_lead));
+    assert!(!leads.contains(&0), "nobody was far");
+    assert!(leads.iter().all(|&lead| lead <= 3), "players stamped ahead by {leads:?} ticks");
+}
+
+#[test]
+fn a_far_player_stamps_at_most_three_ticks_ahead() {
+    assert_leads_of_three_ticks_at_most(1);
+}
+
+#[test]
+#[should_panic(expected = "players stamped ahead by")]
+fn and_no_further_at_a_gate_that_stalls() {
+    assert_leads_of_three_ticks_at_most(45);
 }

@@ -130,3 +130,21 @@ fn nor_does_the_slow_owner_of_a_venues_only_lot() {
     assert!(shows.iter().all(|show| show.faults == 1 && show.most_lots == 1));
     assert_all_got_in(&shows);
 }
+
+/// A step takes 19 ms of a tick's 33, so the lanes that take over need seconds to catch up from their checkpoint.
+#[test]
+#[should_panic(expected = "the doors closed after the fault")]
+fn the_doors_stay_open_while_lanes_catch_up_after_a_fault() {
+    let kill = Fault::plain(Duration::from_secs(7), Harm::Kill, Victim::Understudies, Duration::from_secs(1));
+    let shows = shows(3, Costs { step: us(300), ..Costs::default() }, |script| {
+        let layout = Layout { replicas: 3, ..script.layout };
+        Script { layout, machines: 3, nodes: 6, faults: vec![kill], ..script }
+    });
+    let closures = Vec::from_iter(shows.iter().map(|show| &show.overloaded).filter(|it| !it.is_empty()));
+    assert!(
+        shows.iter().all(|show| show.joins_before_the_end == PLAYERS)
+            && closures.iter().all(|it| it.start > kill.at),
+        "the crowd was too much with no fault"
+    );
+    assert!(closures.is_empty(), "the doors closed after the fault: {closures:?}");
+}

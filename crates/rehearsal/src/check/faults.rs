@@ -7,6 +7,7 @@ use quayside_cluster::protocol::address::Group;
 use quayside_cluster::{Address, Event};
 use quayside_wire::{FINAL_WITHIN, Time};
 
+use super::declared::{closures, strains};
 use super::finality::Passage;
 use super::waivers::{Reach, failures, reach};
 use super::walk::Calendar;
@@ -46,10 +47,7 @@ impl<'a> Troubles<'a> {
     pub fn new(evidence: &'a Evidence, passages: &'a [Passage]) -> Troubles<'a> {
         let edges = struck(evidence).flat_map(|(_, span)| [span.start, span.end]);
         let outages = spans(edges.map(|at| (at, lacks_majority(evidence, at))));
-        let closures = spans(evidence.all_events().filter_map(|(_, at, event)| match *event {
-            Event::Overloaded(overloaded) => Some((at, overloaded)),
-            _ => None,
-        }));
+        let closures = closures(evidence);
         let all = Vec::from_iter(closures.iter().cloned().chain(strains(evidence)));
         let edges = all.iter().flat_map(|span| [span.start, span.end]);
         let overloads = spans(edges.map(|at| (at, all.iter().any(|span| span.contains(&at)))));
@@ -204,7 +202,7 @@ impl<'a> Troubles<'a> {
     /// The late ticks that are put down to a fault: those while it lasted and in the 2 s after, unless
     /// another fault has struck since, and any that follow on from them without a break.
     fn late_after(&self, strike: &Strike) -> Vec<&'a Passage> {
-        let Some(onset) = strike.struck else { return Vec::new() };
+        let Some(onset) = strike.harmed().next().and(strike.struck) else { return Vec::new() };
         let next = struck(self.evidence).map(|(_, span)| span.start).filter(|&at| at > onset).min();
         let until = (strike.undone.unwrap_or(onset) + RECOVERY).min(next.unwrap_or(Time::NEVER));
         self.late_from(onset..until)
@@ -234,9 +232,9 @@ fn was_announced_late(passage: &Passage) -> bool {
     passage.stages[Stage::Announced as usize].is_none_or(|(at, _)| at > passage.due + ANNOUNCED_AS_USUAL)
 }
 
-/// The faults that struck, and for how long they lasted.
+/// The faults that struck and found something to break, and for how long they lasted.
 pub fn struck(evidence: &Evidence) -> impl Iterator<Item = (&Strike, Range<Time>)> {
-    let strikes = evidence.manifest.strikes.iter();
+    let strikes = evidence.manifest.strikes.iter().filter(|strike| strike.harmed().next().is_some());
     strikes.filter_map(|strike| Some((strike, strike.struck?..strike.undone.unwrap_or(Time::NEVER))))
 }
 
@@ -250,24 +248,11 @@ fn after_plan_ms(evidence: &Evidence, strike: &Strike) -> Option<f64> {
     plans.map(|recorded| recorded.at).filter(|&at| at <= struck).max().map(|at| millis(at, struck))
 }
 
-/// When gates said that they could not keep up. One that a fault strikes may never say that it is over.
-fn strains(evidence: &Evidence) -> impl Iterator<Item = Range<Time>> {
-    evidence.events.iter().flat_map(|(gate, events)| {
-        let said = events.iter().filter_map(|recorded| match recorded.event {
-            Event::Strained(strained) => Some((recorded.at, strained)),
-            _ => None,
-        });
-        let strikes = struck(evidence).filter(|(strike, _)| strike.victims.contains(gate));
-        spans(said.chain(strikes.map(|(_, span)| (span.start, false))))
-    })
-}
-
-/// Whether no system could have gone on: a Raft group or the venue's clock lacked a majority, or there was
-/// no sim node or no gate left at all.
+/// Whether no system could have gone on: a Raft group lacked a majority, or there was no sim node or no gate
+/// left at all. Wrong wall clocks stop nothing, however many they are.
 fn lacks_majority(evidence: &Evidence, at: Time) -> bool {
     let stops = |harm, part| match harm {
-        Harm::Slow | Harm::Throttle => false,
-        Harm::Skew { .. } => matches!(part, Address::Log(Group::Control, _)),
+        Harm::Slow | Harm::Throttle | Harm::Skew { .. } => false,
         Harm::Full => matches!(part, Address::Log(..)),
         _ => true,
     };
@@ -285,7 +270,7 @@ fn lacks_majority(evidence: &Evidence, at: Time) -> bool {
 }
 
 /// The spans in which something held, from what was seen of it at some moments.
-fn spans(seen: impl Iterator<Item = (Time, bool)>) -> Vec<Range<Time>> {
+pub fn spans(seen: impl Iterator<Item = (Time, bool)>) -> Vec<Range<Time>> {
     let mut seen = Vec::from_iter(seen);
     seen.sort();
     seen.dedup_by_key(|&mut (_, holds)| holds);

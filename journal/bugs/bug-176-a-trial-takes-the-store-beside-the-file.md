@@ -54,7 +54,7 @@ It writes the trial's stamp itself, so it is the new test on processes that show
 **The name says it.** A cluster that may be a trial now draws a name that begins with `7e57ed`: a copy when it renames itself, and a generation that `restore` or `upgrade` makes without `--take-over`, by the rules above.
 The name is in every cluster state, so an archive with an empty folder knows it. A field for the first name would have changed the log's format, and this changes none. The stamp's field stays, for the folders of earlier builds.
 
-**The standbys.** If each machine is to have its own store, `restore` leaves a claim in its copy of the history. So every archive goes on unasked in a store that was filled from that copy.
+**The standbys.** If each machine is to have its own store, `restore` leaves a claim in its copy of the history. So every archive goes on unasked in a store that was filled from that copy. On several hosts [that was later given up](bug-q4-q5-a-trials-copy.md).
 
 **Tests.** `nor_does_its_archive_that_has_lost_its_folder` passes. Its set-up now draws the copy's start as a control replica does. New are `a_copy_is_known_by_its_name_however_often_it_has_started`, and on real processes
 `a_trial_that_has_lost_an_archives_folder_writes_to_no_machines_store`. The first and the last were seen to fail without the fix.

@@ -118,9 +118,15 @@ impl Chronicle {
         let [from, to] = [first, last.next()].map(|tick| self.start_of(tick).unwrap_or_default());
         let served = self.served.iter().filter(|((at, _), _)| (from..to).contains(at));
         let news = self.news.iter().rev().skip_while(|(at, _)| *at >= to).take(MOST_NEWS);
+        let stages = passages().scan(0, |shards, (tick, passage)| {
+            // Only a new generation can have fewer, and it begins with a schedule.
+            let so_far = if self.schedules.contains_key(&tick) { 0 } else { *shards };
+            *shards = passage.least_shards().max(so_far);
+            Some(passage.stages(self.start_of(tick), *shards))
+        });
         Past {
             first,
-            stages: passages().map(|(tick, passage)| passage.stages(self.start_of(tick))).collect(),
+            stages: stages.collect(),
             rollback: passages().map(|(_, passage)| passage.depth).collect(),
             handoffs: passages().map(|(_, passage)| passage.handoffs).collect(),
             verdicts: served.map(|(&(at, _), &verdicts)| (self.tick_at(at), verdicts)).collect(),
@@ -134,8 +140,19 @@ impl Chronicle {
 }
 
 impl Passage {
-    fn stages(&self, start: Option<Time>) -> [Option<f32>; 4] {
-        let mut ends = [last_of(&self.sealed), last_of(&self.stepped), self.announced, None];
+    /// How many there must be, by those that have told of this tick.
+    fn least_shards(&self) -> usize {
+        let counts = self.sealed.iter().map(|&(group, _)| match group {
+            Group::Control => 1,
+            Group::Shard(shard) => usize::from(shard.0) + 1,
+        });
+        counts.max().unwrap_or(1)
+    }
+
+    fn stages(&self, start: Option<Time>, shards: usize) -> [Option<f32>; 4] {
+        // The group that has not been heard may be the slowest. The control group seals before the window closes.
+        let sealed = last_of(&self.sealed).filter(|_| self.sealed.len() == 1 + shards);
+        let mut ends = [sealed, last_of(&self.stepped), self.announced, None];
         // Clocks differ a little, and the first to step a lot may have died before it was asked.
         for end in ends.iter_mut().flatten() {
             *end = self.announced.map_or(*end, |announced| announced.min(*end));
@@ -199,5 +216,30 @@ mod tests {
         }
         let stages = chronicle.past(tick.next()).stages;
         assert_eq!(stages[stages.len() - 2..], [[308.0, 315.0, 320.0, 450.0].map(Some), [None; 4]]);
+    }
+
+    /// Each part is asked for its events at its own moment, and may not answer.
+    #[test]
+    fn a_tick_is_not_shown_as_sealed_until_every_group_has_told_of_it() {
+        let schedule = Schedule { tick: Tick(10), starts: Time(1_000_000) };
+        let mut chronicle = Chronicle::default();
+        chronicle.keep_time_by(schedule);
+        // A switch, to one shard.
+        chronicle.keep_time_by(Schedule { tick: Tick(40), starts: schedule.start_of(Tick(40)) });
+        for (tick, part, ms, shown) in [
+            (10, "control-0", 130, None),
+            (10, "shard1-0", 270, None),
+            (10, "shard0-0", 260, Some(270.0)),
+            (11, "shard0-0", 260, None),
+            (11, "control-0", 130, None),
+            (11, "shard1-0", 400, Some(400.0)),
+            (40, "shard0-0", 260, None),
+            (40, "control-0", 130, Some(260.0)),
+        ] {
+            let (tick, ahead) = (Tick(tick), if part == "control-0" { HORIZON } else { 0 });
+            let at = schedule.start_of(tick) + Duration::from_millis(ms);
+            chronicle.hear(part.parse().unwrap(), at, &Event::Sealed { tick: tick + ahead });
+            assert_eq!(chronicle.past(tick).stages.last().unwrap()[0], shown, "tick {tick}, after {part}");
+        }
     }
 }

@@ -469,6 +469,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [A double could outlive `prune`](bug-a-double-outlives-a-prune.md)
 - [clients-1, and 3 to 7](bug-clients-1-the-console-and-the-page.md): the console's Undo made a deck solid, and other faults of the console and the page
 - [clients-2](bug-clients-2-a-c-game-cannot-leave-the-queue.md): a C game could not leave the queue
+- [A gate went on naming a body that had left](bug-a-gate-names-a-leaver.md)
 - [W5](bug-w5-the-consoles-map-jumps.md): the console's map jumped under the pointer, and other things that it showed were not so
 - [The console showed a tick as sealed before its window had closed](bug-a-tick-sealed-too-soon.md)
 - [Change](bug-what-a-change-left-behind.md): what a change undid, or left behind

@@ -215,7 +215,9 @@ impl Frontend {
             Up::Roles(roles) => sessions.hear_roles(own, roles, context, connections),
             Up::AskExact { tick, body } => lookups.exact.ask(now, (tick, body), context, player, outgoing),
             Up::Who(_) if !context.may_serve() => {}
-            Up::Who(question) => lookups.people.hear_player(now, question, player, outgoing),
+            Up::Who(question) => {
+                lookups.people.hear_player(now, question, egress.snapshots(), player, outgoing)
+            }
             Up::AskVenue { name } => {
                 context
                     .config

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::Out;
 use crate::outgoing::Outgoing;
 use crate::players::{Player, Players};
+use crate::view::Snapshots;
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 /// A question is put to the control group once. If there is no reply within this, its player asks again.
@@ -41,12 +42,34 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn hear_player(&mut self, now: Time, question: WhoUp, player: &mut Player, outgoing: &mut Outgoing) {
-        if player.meter.questions.take(now)
-            && let Some(rest) = self.serve(now, question, player, outgoing)
+    pub fn hear_player(
+        &mut self,
+        now: Time,
+        question: WhoUp,
+        crowd: &Snapshots,
+        player: &mut Player,
+        outgoing: &mut Outgoing,
+    ) {
+        if !player.meter.questions.take(now) {
+            return;
+        }
+        if let WhoUp::Ask(bodies) = &question {
+            bodies.iter().for_each(|&body| self.forget_if_unseen(body, crowd));
+        }
+        if let Some(rest) = self.serve(now, question, player, outgoing)
             && self.queued.len() < MOST_QUEUED
         {
             self.queued.push_back((player.body, rest));
+        }
+    }
+
+    /// A body that is not in the crowd may have left, or be too new to show. Only the control group can say which.
+    fn forget_if_unseen(&mut self, body: BodyId, crowd: &Snapshots) {
+        if self.people.get(&body).is_some_and(Option::is_some)
+            && crowd.finals_from(None).all(|newest| newest.everyone.find(body, None).is_none())
+            && crowd.place_of(body).is_none()
+        {
+            self.people.remove(&body);
         }
     }
 

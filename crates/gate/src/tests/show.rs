@@ -227,6 +227,32 @@ fn players_who_ask_about_bodies_that_never_joined_do_not_keep_others_from_their_
     }
 }
 
+#[test]
+fn a_gate_names_a_body_from_memory_only_while_it_is_in_the_crowd() {
+    let (mut rig, body) = (small_venue(), BodyId(50));
+    rig.admit([1]);
+    let person = Person { player: PlayerId(50), profile: Profile::default() };
+    let people = People { people: vec![(body, Some(person.clone()))], bodies: Vec::new() };
+    rig.tell(Address::Log(Group::Control, ReplicaId(0)), people.into());
+    // Gives the answer, and how often the control group was asked. That says of any body that it has left.
+    let ask = |rig: &mut Rig| {
+        (rig.packets, rig.to_log) = (Vec::new(), Some(Vec::new()));
+        rig.say(1, Seat(0), Up::Who(WhoUp::Ask(vec![body])));
+        rig.run(ms(200));
+        let told = rig.heard(1).find_map(|(_, it)| match it {
+            Down::Who(WhoDown::People(people)) => Some(people),
+            _ => None,
+        });
+        let said = rig.to_log.iter().flatten();
+        (told, said.filter(|(_, it)| matches!(it, quayside_cluster::Message::AskPeople(_))).count())
+    };
+    assert_eq!(ask(&mut rig), (Some(vec![(body, Some(person))]), 0));
+    rig.crowd.homes.retain(|&(id, _)| id != body);
+    rig.run(ms(500));
+    assert_eq!(ask(&mut rig), (Some(vec![(body, None)]), 1));
+    assert_eq!(ask(&mut rig), (Some(vec![(body, None)]), 0));
+}
+
 /// The schedule will start again from where the ticks stopped, so this cue is still to come.
 #[test]
 fn a_player_who_joins_during_an_outage_is_sent_a_cue_whose_tick_the_clock_has_passed() {

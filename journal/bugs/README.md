@@ -11,6 +11,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 |---|---|---|
 | Two restores use the same tick numbers | `server` | `and_though_its_clock_is_wrong` |
 | `replay --calls` on a bare store | `server` | `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` |
+| The feed misplaces a reader of another restore | `server` | `so_does_a_reader_of_two_restores_in_a_row`, `so_does_a_reader_of_a_restore_that_opened_at_the_same_tick` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | ... or if a gate's machine loses most of its time | | **None.** It has shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
 | A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
@@ -50,6 +51,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
 | A repair's new machine displaces running replicas | `-p quayside` | `the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` |
 | A ticket's seats, and a stolen gate key | `log` | `nor_is_one_ticket_given_more_than_six_seats_before_the_roll`. **None** for the key |
+| Pruned history stays in `doubles/` | `server` | `nor_does_one_whose_archive_is_killed_before_it_has_looked_for_a_cut` |
 
 Some aims and limits have such a test too:
 

@@ -12,4 +12,7 @@
 
 **Test.** `a_double_that_is_written_just_after_a_prune_keeps_nothing_of_what_that_has_deleted`.
 
-**Cost.** One more listing of `openings/` for each upload. If the archive is killed between the two steps, the double stays until its turn comes again, or the next prune.
+**Cost.** One more listing of `openings/` for each upload.
+
+**Still open.** If the archive is killed between the two steps, the double stays until its turn comes again, or the next prune.
+`nor_does_one_whose_archive_is_killed_before_it_has_looked_for_a_cut` is expected to fail.

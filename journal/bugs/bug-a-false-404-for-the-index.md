@@ -10,4 +10,4 @@
 
 **Test.** `a_bucket_that_denies_having_files_which_it_lists_is_not_taken_for_emptied`.
 
-**Cost.** One listing for each of those files that is not found. A bucket whose listing leaves the file out too looks just like one that has been emptied.
+**Cost.** One listing for each of those files that is not found. A bucket whose listing leaves the file out too looks just like one that has been emptied, which is a [limit of the fault model](../../docs/known-issues.md#limits-of-the-fault-model).

@@ -528,19 +528,24 @@ fn a_failure_to_reach_the_store_is_told_without_waiting_for_another_listing() {
     assert!(matches!(told, Some(FeedError::History(HistoryError::Store(_)))), "{told:?}");
 }
 
+fn open_generation(history: &History, tick: Tick, account: &str) {
+    let before = history.last_stretch().unwrap();
+    let link = history.read(Kind::Segment, before.last, |file| Ok(file.link())).unwrap_or(before.start.1);
+    let ended = history.replay_to(&before, before.last).unwrap();
+    let state = crate::generation::first_state(&ended, tick, quayside_world::RULES_VERSION, |_| true);
+    let header = Header { generation: before.header.generation + 1, ..before.header.clone() };
+    let (after, earlier) = ((before.last, link), before.header);
+    let opening =
+        crate::archive::Opening { tick, after, earlier, account: account.into(), ..Default::default() };
+    let files = [StoredFile::checkpoint(&header, &state, &[]), StoredFile::opening(&header, &opening).0];
+    history.put(&files).unwrap();
+}
+
 /// The show's world as it is restored from a backup that ends at `last`, and then upgraded. Gives its events too.
 fn restored(last: u64, opens: u64) -> (TempDir, History, Vec<Value>) {
     let (folder, history, _) = show_through(Tick(last), None);
     for tick in [opens, opens + HISTORY_CHECKPOINT_EVERY].map(Tick) {
-        let before = history.last_stretch().unwrap();
-        let link = history.read(Kind::Segment, before.last, |file| Ok(file.link())).unwrap_or(before.start.1);
-        let ended = history.replay_to(&before, before.last).unwrap();
-        let state = crate::generation::first_state(&ended, tick, quayside_world::RULES_VERSION, |_| true);
-        let header = Header { generation: before.header.generation + 1, ..before.header.clone() };
-        let (after, earlier) = ((before.last, link), before.header);
-        let opening = crate::archive::Opening { tick, after, earlier, ..Default::default() };
-        let files = [StoredFile::checkpoint(&header, &state, &[]), StoredFile::opening(&header, &opening).0];
-        history.put(&files).unwrap();
+        open_generation(&history, tick, "");
     }
     let (events, error) = read(&history, None, 1000);
     assert!(error.is_none(), "{error:?}");
@@ -564,4 +569,40 @@ fn a_reader_of_one_restore_who_does_as_told_by_another_ends_with_that_ones_event
             }
         }
     }
+}
+
+/// Whether one who has read all of `first`, and does as `second` tells them, ends with the events of `second`.
+fn is_put_right(first: &History, second: &History) -> bool {
+    let (mut events, error) = read(first, None, 1000);
+    assert!(error.is_none(), "{error:?}");
+    let rest = match read(second, events.last().map(cursor), 1000) {
+        (rest, None) => rest,
+        (_, Some(FeedError::Gap { next, .. })) => {
+            events.retain(|it| it["cursor"].as_str() <= Some(&next.to_string()));
+            read(second, Some(next), 1000).0
+        }
+        (_, Some(error)) => panic!("{error}"),
+    };
+    [events, rest].concat() == read(second, None, 1000).0
+}
+
+#[test]
+#[should_panic(expected = "the events between the backups' ends are missing")]
+fn so_does_a_reader_of_two_restores_in_a_row() {
+    let [(_one, first, _), (_other, second, _)] = [restored(300, 150_000_000), restored(600, 400_000_000)];
+    assert!(is_put_right(&first, &second));
+    open_generation(&first, Tick(300_000_000), "");
+    assert!(is_put_right(&first, &second), "the events between the backups' ends are missing");
+}
+
+#[test]
+#[should_panic(expected = "the other restore's events are kept")]
+fn so_does_a_reader_of_a_restore_that_opened_at_the_same_tick() {
+    let [(_one, first), (_other, second)] = ["one restore", "another"].map(|account| {
+        let (folder, history, _) = show_through(Tick(300), None);
+        open_generation(&history, Tick(150_000_000), account);
+        (folder, history)
+    });
+    assert!(is_put_right(&first, &first));
+    assert!(is_put_right(&first, &second), "the other restore's events are kept");
 }

@@ -112,10 +112,12 @@ test("tickets are renewed before they expire, and no oftener than they need to b
 
 test("a ticket that is refused at a reconnect is replaced, and the session and its inputs go on", async () => {
   const gates = new Gates(20);
-  const renew = vi.fn(async () => ({ ...ADMISSION, ticket: "new" })).mockRejectedValueOnce(new Error("down"));
+  let issued = 0;
+  const issue = async () => ({ ...ADMISSION, ticket: `new ${++issued}` });
+  const renew = vi.fn(issue).mockRejectedValueOnce(new Error("down"));
   const client = new Client(ADMISSION, { dial: gates.dial, renew });
   await pass(4_000);
-  gates.refusesTicket = (ticket) => ticket !== "new";
+  gates.refusesTicket = (ticket) => ticket !== "new 1";
   gates.close(DISPLACED);
   await pass(50);
   const [answer, back] = [client.act({}), client.next("connected")];

@@ -1,5 +1,6 @@
 //! A world outlives its disks and its rules.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -194,6 +195,15 @@ fn the_ticks_of_e83258b_are_replayed_restored_and_upgraded_by_the_rules_that_mad
     };
     assert_eq!(digest_under(old.header.rules).to_string(), "85909a82743a65bb");
     assert_eq!(history.checkpoint(tick).unwrap().checkpoint.digest, digest_under(new.header.rules));
+
+    // Bodies are stored as raw memory, so the trail's place is part of the format.
+    let (trail, mut differing) = (32..36, BTreeSet::new());
+    for body in ended.world().bodies() {
+        let [was, is] = [old, new].map(|it| body.at_rest_under(it.header.rules));
+        let [was, is] = [&was, &is].map(bytemuck::bytes_of);
+        differing.extend((0..was.len()).filter(|&nth| was[nth] != is[nth]));
+    }
+    assert_eq!(differing, BTreeSet::from_iter(trail));
 }
 
 #[test]

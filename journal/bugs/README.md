@@ -30,6 +30,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A far player stamps over three ticks ahead | `simulator` | `and_no_further_at_a_gate_that_stalls` |
 | An input takes just over 100 ms to show | | **None.** It was seen once, in `closing-time.toml` |
 | A second gate failure | `simulator` | `nor_does_that_of_a_gate_that_they_have_just_fled_to` |
+| A change of gate with a ticket that is no longer good | `client` | `their_final_ticks_go_on_though_the_login_service_takes_over_three_seconds`. **None** for over 256 at once |
 | An intent can end too soon | `log` | `nor_do_reports_that_are_held_up_for_seconds_at_a_players_only_gate` |
 | Far players are slow to return | | Both `test.fails` in `web/client/test/homes.test.ts` |
 | A long queue on a line loses final ticks | `transport` | `nor_one_of_three_that_builds_up_over_eight_seconds`, `nor_one_of_four_seconds`; for inputs, the client's `nor_one_that_adds_six_seconds` |
@@ -367,7 +368,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [231](bug-231-cues-that-the-rules-never-got.md): confirmed cues were never given to a show's rules
 - [232](bug-232-the-last-modules-sums.md): a new module of rules took the last one's sums for its own
 - [233](bug-233-the-queues-places.md): `QueueFull` from an empty queue, and places given in an outage
-- [A dropped key](bug-a-dropped-key-ends-the-cover.md): a change of gate then ended the partner's cover
+- [A dropped key](bug-a-dropped-key-ends-the-cover.md): a change of gate then ended the partner's cover (partly open)
 - [A sudden download](bug-a-sudden-download-costs-inputs.md): seconds of queue at once cost inputs
 - [A path that narrows](bug-a-path-that-narrows.md): final ticks never come once long datagrams are dropped
 - [record-1 and record-2](bug-record-1-a-ticket-renewed-in-the-queue.md): a player whose ticket was renewed in the queue was passed over, or shown out

@@ -442,3 +442,27 @@ fn a_player_whose_partner_wants_a_new_ticket_plays_on_through_it_and_shows_that_
     stage.play(ms(50), 0);
     assert_eq!((stage.session.is_seated(), stage.gates_used, stage.late_share(0)), (true, gates, 0.0));
 }
+
+/// P4. The login service has yet to answer after four seconds.
+#[test]
+#[should_panic(expected = "final ticks stopped while the ticket was renewed")]
+fn their_final_ticks_go_on_though_the_login_service_takes_over_three_seconds() {
+    let mut stage = Stage::with_partner(1, Link { delay_ms: 20, ..Link::default() }, 1);
+    stage.refuses_first_ticket = true;
+    stage.afflict(Ailment::Dead);
+    stage.session.expect_renewals();
+    let is_asked = (0..200).any(|_| {
+        stage.play(ms(10), 10);
+        stage.session.take_need_for_new_ticket()
+    });
+    let finals = stage.finals.len();
+    stage.play(ms(2_500), 10);
+    assert!(is_asked && stage.finals.len() >= finals + 74);
+    stage.play(ms(1_500), 10);
+    let came = stage.finals.len() - finals;
+    assert!(
+        came >= 119,
+        "final ticks stopped while the ticket was renewed: {came} of 120, {:?}",
+        stage.ended
+    );
+}

@@ -84,6 +84,8 @@ pub struct Stage {
     pub names_partners: bool,
     /// A gate holds a join until the newcomer has reached their partner.
     pub pairs_newcomers: bool,
+    /// Gates close a seat whose plain hello shows the first ticket.
+    pub refuses_first_ticket: bool,
     /// So many gates send the newcomer on to that partner instead.
     pub referrals: u32,
     /// What the player asks for whenever they act.
@@ -147,6 +149,7 @@ impl Stage {
             line_down_until: Duration::ZERO,
             names_partners: false,
             pairs_newcomers: false,
+            refuses_first_ticket: false,
             referrals: 0,
             intent: Intent::default(),
             outage: false,
@@ -401,6 +404,10 @@ impl Stage {
                 (Up::Hello { attempt, purpose: Purpose::Promote { .. }, ticket: "ticket", .. }, None) => {
                     self.calls[call].awaits_ticket = true;
                     Down::Renew { attempt }
+                }
+                (Up::Hello { attempt, ticket: "ticket", .. }, None) if self.refuses_first_ticket => {
+                    self.calls[call].seated = false;
+                    Down::Close(Close { attempt, reason: Reason::BadTicket, why: "" })
                 }
                 (Up::Hello { purpose: Purpose::Partner { .. }, .. }, None) if self.pairs_newcomers => {
                     Down::Ready

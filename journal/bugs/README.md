@@ -50,6 +50,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A switch costs players more than its stop | `simulator` | `a_switch_costs_players_no_final_tick_once_its_stop_is_over` |
 | The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
 | A repair's new machine displaces running replicas | `-p quayside` | `the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` |
+| A switch's vote can split | `server` | `two_voters_decide_without_a_dead_third_though_one_has_given_up_by_itself` |
 | A ticket's seats, and a stolen gate key | `log` | `nor_is_one_ticket_given_more_than_six_seats_before_the_roll`. **None** for the key |
 
 Some aims and limits have such a test too:
@@ -441,7 +442,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [A spare and a mount point](bug-a-spare-and-a-mount-point.md): it could not set its old folder aside
 - [A late repair](bug-a-late-repair-stops-the-show.md) shut out replicas that their groups needed (partly open)
 - [A machine that dies after a switch's vote](bug-a-machine-dies-after-the-vote.md) made the venue wait
-- [`change` split its own vote](bug-a-split-vote.md) when a machine died
+- [`change` split its own vote](bug-a-split-vote.md) when a machine died (partly open)
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect
 - [The feed and a faulty bucket](bug-the-feed-and-damaged-reads.md): null players, and endless empty pages
 - [A gate that is cut from a lot's owner](bug-a-gate-without-provisional-scenes.md): it kept its players, with no provisional state

@@ -11,5 +11,6 @@
 **Test.** `a_command_that_has_begun_the_vote_tells_nobody_to_give_up`.
 
 **What is left.** A voter that hears nothing from the command for 2 s still gives up by itself. With another one dead, that can split the vote.
+The log then stays halted until the dead one is back, against P7. `two_voters_decide_without_a_dead_third_though_one_has_given_up_by_itself` is expected to fail.
 
 **Cost.** None.

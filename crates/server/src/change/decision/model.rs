@@ -122,3 +122,18 @@ fn so_would_a_voter_that_changed_its_vote_on_a_restart() {
     };
     assert!(Model { voters: 3, give_up }.search().is_err());
 }
+
+/// All three are ready. The first dies, and the second hears nothing from the command for a while.
+#[test]
+#[should_panic(expected = "two voters of three wait for the dead one")]
+fn two_voters_decide_without_a_dead_third_though_one_has_given_up_by_itself() {
+    let mut ready = Ballot { is_needed: true, ..Ballot::default() };
+    ready.get_ready();
+    let mut living = [ready; 2];
+    living[0].give_up();
+    living.iter_mut().for_each(Ballot::vote_to_go);
+    // The command finds no majority, and lets them go.
+    living.iter_mut().for_each(Ballot::give_up);
+    let outcome = tally(&[None, Some(living[0]), Some(living[1])]);
+    assert!(outcome.is_some(), "two voters of three wait for the dead one: {living:?}");
+}

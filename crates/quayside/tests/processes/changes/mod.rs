@@ -361,15 +361,16 @@ fn the_show_goes_on_without_a_machine_that_dies_with_its_new_disks_staged() {
     let config = cluster.config();
     let has_no_gate = |&it: &u16| !config.parts_on(MachineId(it)).any(|it| matches!(it, Address::Gate(_)));
     let dead = (0..3).find(has_no_gate).unwrap();
-    wait_until("the others switch", || {
+    let has_switched = (0..5).any(|_| {
         let Err(why) = conduct(&mut cluster, Step::Switching, |cluster| cluster.kill(dead)) else {
             return true;
         };
-        assert!(format!("{why:#}").contains("nothing has been changed"), "{why:#}");
+        assert!(was_too_slow(&format!("{why:#}")), "{why:#}");
         cluster.start(dead);
         assert_eq!(cluster.settle(), 1);
         false
     });
+    assert!(has_switched, "the others went back five times");
     assert_eq!(cluster.settle(), 2);
 
     cluster.start(dead);
@@ -398,11 +399,15 @@ fn a_command_that_has_begun_the_vote_tells_nobody_to_give_up() {
         std::thread::sleep(Duration::from_secs(1));
         cluster.start(2);
     };
-    wait_until("the others vote to go", || {
+    let has_switched = (0..5).any(|_| {
         let outcome = conduct(&mut cluster, Step::Voting, be_missed);
         assert_eq!(cluster.settle(), if outcome.is_ok() { 2 } else { 1 }, "{outcome:?}");
-        outcome.is_ok()
+        let Err(why) = outcome else { return true };
+        println!("went back: {why:#}");
+        assert!(was_too_slow(&format!("{why:#}")), "{why:#}");
+        false
     });
+    assert!(has_switched, "the others went back five times");
     cluster.close();
 }
 

@@ -13,7 +13,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | `replay --calls` on a bare store | `server` | `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` |
 | The feed misplaces a reader of another restore | `server` | `so_does_a_reader_of_two_restores_in_a_row`, `so_does_a_reader_of_a_restore_that_opened_at_the_same_tick` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
-| ... or if a gate's machine loses most of its time | | **None.** It has shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
+| A gate's machine loses most of its time | | **None.** A far newcomer's late ticks showed in 1 show of 66. A full house's have shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
 | A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
 | A crowd that takes over a tick to step | `simulator` | `lanes_that_have_no_room_make_no_tick_late` |
 | Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `or_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
@@ -31,6 +31,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A far player stamps over three ticks ahead | `simulator` | `and_no_further_at_a_gate_that_stalls` |
 | An input takes just over 100 ms to show | | **None.** It was seen once, in `closing-time.toml` |
 | A second gate failure | `simulator` | `nor_does_that_of_a_gate_that_they_have_just_fled_to` |
+| A change of gate with a ticket that is no longer good | `client` | `their_final_ticks_go_on_though_the_login_service_takes_over_three_seconds`. **None** for over 256 at once |
 | An intent can end too soon | `log` | `nor_do_reports_that_are_held_up_for_seconds_at_a_players_only_gate` |
 | Far players are slow to return | | Both `test.fails` in `web/client/test/homes.test.ts` |
 | A long queue on a line loses final ticks | `transport` | `nor_one_of_three_that_builds_up_over_eight_seconds`, `nor_one_of_four_seconds`; for inputs, the client's `nor_one_that_adds_six_seconds` |
@@ -50,6 +51,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A switch costs players more than its stop | `simulator` | `a_switch_costs_players_no_final_tick_once_its_stop_is_over` |
 | The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
 | A repair's new machine displaces running replicas | `-p quayside` | `the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` |
+| A switch's vote can split | `server` | `two_voters_decide_without_a_dead_third_though_one_has_given_up_by_itself` |
 | A ticket's seats, and a stolen gate key | `log` | `nor_is_one_ticket_given_more_than_six_seats_before_the_roll`. **None** for the key |
 | Pruned history stays in `doubles/` | `server` | `nor_does_one_whose_archive_is_killed_before_it_has_looked_for_a_cut` |
 
@@ -369,7 +371,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [231](bug-231-cues-that-the-rules-never-got.md): confirmed cues were never given to a show's rules
 - [232](bug-232-the-last-modules-sums.md): a new module of rules took the last one's sums for its own
 - [233](bug-233-the-queues-places.md): `QueueFull` from an empty queue, and places given in an outage
-- [A dropped key](bug-a-dropped-key-ends-the-cover.md): a change of gate then ended the partner's cover
+- [A dropped key](bug-a-dropped-key-ends-the-cover.md): a change of gate then ended the partner's cover (partly open)
 - [A sudden download](bug-a-sudden-download-costs-inputs.md): seconds of queue at once cost inputs
 - [A path that narrows](bug-a-path-that-narrows.md): final ticks never come once long datagrams are dropped
 - [record-1 and record-2](bug-record-1-a-ticket-renewed-in-the-queue.md): a player whose ticket was renewed in the queue was passed over, or shown out
@@ -442,7 +444,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [A spare and a mount point](bug-a-spare-and-a-mount-point.md): it could not set its old folder aside
 - [A late repair](bug-a-late-repair-stops-the-show.md) shut out replicas that their groups needed (partly open)
 - [A machine that dies after a switch's vote](bug-a-machine-dies-after-the-vote.md) made the venue wait
-- [`change` split its own vote](bug-a-split-vote.md) when a machine died
+- [`change` split its own vote](bug-a-split-vote.md) when a machine died (partly open)
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect
 - [The feed and a faulty bucket](bug-the-feed-and-damaged-reads.md): null players, and endless empty pages
 - [A gate that is cut from a lot's owner](bug-a-gate-without-provisional-scenes.md): it kept its players, with no provisional state

@@ -187,6 +187,16 @@ impl Strike {
     pub fn harms(&self, part: Address) -> bool {
         self.harmed().any(|&harmed| harmed == part)
     }
+
+    /// The most time that it can itself have taken from anything: how long it lasted, or how wrong a clock was.
+    /// There is no bound for one that ends a process, as what that knew is gone.
+    pub fn size(&self) -> Duration {
+        match (self.fault.harm, self.struck.zip(self.undone)) {
+            (Harm::Skew { micros }, _) => Duration::from_micros(micros.unsigned_abs()),
+            (harm, Some((struck, undone))) if !harm.ends_the_process() => undone.since(struck),
+            _ => Duration::MAX,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,8 +1,10 @@
 //! Each process's record of its own events, for rehearsals and their check.
 //!
 //! A record is a file of postcard values in COBS frames. The framing means that a frame torn by a kill
-//! spoils only itself, so the next run of the part simply appends.
+//! spoils only itself, so the next run of the part simply appends. Each run numbers its frames from 0, so that a
+//! reader can tell if any but the last are missing.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
@@ -30,6 +32,9 @@ pub struct Recorded {
     pub event: Event,
 }
 
+/// An event, and how many its process had recorded before it.
+type Frame = (Recorded, u64);
+
 /// The machine's wall clock.
 pub fn wall_time() -> Time {
     Time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
@@ -40,7 +45,10 @@ pub fn path_of(folder: &Path, part: Address) -> PathBuf {
 }
 
 /// Writes on a thread of its own. Dropping it waits until all is written.
-pub struct Recorder(Option<(SyncSender<Vec<Recorded>>, JoinHandle<()>)>);
+pub struct Recorder {
+    writer: Option<(SyncSender<Vec<Frame>>, JoinHandle<()>)>,
+    recorded: Cell<u64>,
+}
 
 impl Recorder {
     pub fn open(folder: &Path, part: Address) -> io::Result<Recorder> {
@@ -48,13 +56,14 @@ impl Recorder {
         let file = OpenOptions::new().append(true).create(true).open(path_of(folder, part))?;
         let (sender, receiver) = mpsc::sync_channel(TURNS_WAITING);
         let writer = thread::Builder::new().name("recorder".into()).spawn(move || write(file, &receiver))?;
-        Ok(Recorder(Some((sender, writer))))
+        Ok(Recorder { writer: Some((sender, writer)), recorded: Cell::new(0) })
     }
 
     pub fn record(&self, venue_time: Time, events: impl Iterator<Item = Event>) {
         let at = wall_time();
-        let turn = events.map(|event| Recorded { at, venue_time, event }).collect();
-        if self.0.as_ref().is_some_and(|(sender, _)| sender.try_send(turn).is_err()) {
+        let number = || self.recorded.replace(self.recorded.get() + 1);
+        let turn = events.map(|event| (Recorded { at, venue_time, event }, number())).collect();
+        if self.writer.as_ref().is_some_and(|(sender, _)| sender.try_send(turn).is_err()) {
             tracing::warn!("the record has fallen behind, and loses events");
         }
     }
@@ -62,22 +71,22 @@ impl Recorder {
 
 impl Drop for Recorder {
     fn drop(&mut self) {
-        if let Some((sender, writer)) = self.0.take() {
+        if let Some((sender, writer)) = self.writer.take() {
             drop(sender);
             let _ = writer.join();
         }
     }
 }
 
-fn write(mut file: File, turns: &Receiver<Vec<Recorded>>) {
+fn write(mut file: File, turns: &Receiver<Vec<Frame>>) {
     // Ends whatever frame the last run left open.
     let mut unwritten = vec![0];
     loop {
         let turn = turns.recv_timeout(if unwritten.is_empty() { Duration::MAX } else { RETRY_EVERY });
         let ended = turn == Err(RecvTimeoutError::Disconnected);
-        for recorded in turn.into_iter().chain(turns.try_iter()).flatten() {
+        for frame in turn.into_iter().chain(turns.try_iter()).flatten() {
             if unwritten.len() < BYTES_WAITING {
-                unwritten.extend(postcard::to_stdvec_cobs(&recorded).expect("every event can be written"));
+                unwritten.extend(postcard::to_stdvec_cobs(&frame).expect("every event can be written"));
             }
         }
         while !unwritten.is_empty()
@@ -96,11 +105,14 @@ pub struct Reader {
     path: PathBuf,
     file: Option<File>,
     unfinished: Vec<u8>,
+    next_number: u64,
+    /// How many events were dropped or damaged before a later one of the same process.
+    missing: u64,
 }
 
 impl Reader {
     pub fn new(folder: &Path, part: Address) -> Reader {
-        Reader { path: path_of(folder, part), file: None, unfinished: Vec::new() }
+        Reader { path: path_of(folder, part), file: None, unfinished: Vec::new(), next_number: 0, missing: 0 }
     }
 
     /// What has been added since the last call.
@@ -115,23 +127,46 @@ impl Reader {
         file.read_to_end(&mut self.unfinished)?;
         let whole = self.unfinished.iter().rposition(|&byte| byte == 0).map_or(0, |end| end + 1);
         let frames = self.unfinished[..whole].split_mut(|&byte| byte == 0);
-        let recorded = frames.filter_map(|frame| postcard::from_bytes_cobs(frame).ok()).collect();
+        let count = |(recorded, number): Frame| {
+            // A lower number than the next is that of a new process.
+            self.missing += number.checked_sub(self.next_number).unwrap_or(number);
+            self.next_number = number.saturating_add(1);
+            recorded
+        };
+        let recorded = frames.filter_map(|frame| postcard::from_bytes_cobs(frame).ok()).map(count).collect();
         self.unfinished.drain(..whole);
         Ok(recorded)
     }
 }
 
-/// Every record in a folder, each in the order in which it was written.
-pub fn read_all(folder: &Path) -> io::Result<BTreeMap<Address, Vec<Recorded>>> {
-    let mut records = BTreeMap::new();
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        let part = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
-        if let Some(part) = part.filter(|&part| path == path_of(folder, part)) {
-            records.insert(part, Reader::new(folder, part).read()?);
+/// Every record in a folder.
+#[derive(Default)]
+pub struct Records {
+    /// Each in the order in which it was written.
+    pub events: BTreeMap<Address, Vec<Recorded>>,
+    /// How many events are missing from the middle of a record, for those that lack any.
+    pub holes: BTreeMap<Address, u64>,
+}
+
+impl Records {
+    pub fn read(folder: &Path) -> io::Result<Records> {
+        let mut records = Records::default();
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            let part = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+            if let Some(part) = part.filter(|&part| path == path_of(folder, part)) {
+                let mut reader = Reader::new(folder, part);
+                records.events.insert(part, reader.read()?);
+                records.holes.extend((reader.missing > 0).then_some((part, reader.missing)));
+            }
         }
+        Ok(records)
     }
-    Ok(records)
+}
+
+/// The events of [`Records::read`].
+pub fn read_all(folder: &Path) -> io::Result<BTreeMap<Address, Vec<Recorded>>> {
+    Ok(Records::read(folder)?.events)
 }
 
 #[cfg(test)]
@@ -161,5 +196,20 @@ mod tests {
         run([3, 4]);
         assert_eq!(events(reader.read().unwrap()), [3, 4].map(sealed));
         assert_eq!(events(read_all(folder.path()).unwrap().remove(&part).unwrap()), [1, 3, 4].map(sealed));
+        assert_eq!(Records::read(folder.path()).unwrap().holes, [].into());
+    }
+
+    #[test]
+    fn a_frame_that_is_damaged_or_cut_out_of_the_middle_of_a_record_is_a_hole() {
+        let (folder, part) = (tempfile::tempdir().unwrap(), Address::Sim(NodeId(3)));
+        let events = (0..5).map(|tick| Event::Sealed { tick: Tick(tick) });
+        Recorder::open(folder.path(), part).unwrap().record(Time(0), events);
+        let whole = fs::read(path_of(folder.path(), part)).unwrap();
+        for (nth, replacement) in [(1, &b""[..]), (3, b""), (3, b"\xff\xff\0")] {
+            let mut frames = Vec::from_iter(whole.split_inclusive(|&byte| byte == 0));
+            frames[nth] = replacement;
+            fs::write(path_of(folder.path(), part), frames.concat()).unwrap();
+            assert_eq!(Records::read(folder.path()).unwrap().holes, [(part, 1)].into());
+        }
     }
 }

@@ -11,8 +11,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Evidence;
 use super::faults::{Troubles, struck};
-use super::waivers::{Spans, Subject, failures, waived};
+use super::waivers::{Spans, Subject, failures, felt_for, waived};
 use super::walk::{Frame, Walk};
+use crate::manifest::Strike;
 use crate::record::{Conversation, Delivery, Life, Silence};
 use crate::report::Violations;
 
@@ -145,19 +146,32 @@ fn unasked(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
     }
 }
 
-/// From the start of each tick that some gate was as long as a silence in sending, until it did. Lapses are judged for as long as
-/// the bots listen, so the ticks after the script count too.
-fn gate_stalls<'a>(evidence: &'a Evidence, walk: &Walk) -> impl Iterator<Item = (Range<Time>, &'a Delivery)> {
+/// From the start of each tick that some gate was as long as a silence in sending, until it did.
+fn long_sendings<'a>(
+    evidence: &'a Evidence,
+    walk: &Walk,
+) -> impl Iterator<Item = (Range<Time>, &'a Delivery)> {
     let deliveries = evidence.record.deliveries.iter();
     let sendings = deliveries.filter_map(|(&tick, it)| Some((walk.calendar.due(tick)..it.last?.0, it)));
     sendings.filter(|(span, _)| span.end.since(span.start) >= Silence::LEAST)
 }
 
+/// Those of the script, which have broken P4 already.
+fn gate_stalls<'a>(evidence: &'a Evidence, walk: &Walk) -> impl Iterator<Item = (Range<Time>, &'a Delivery)> {
+    long_sendings(evidence, walk).filter(|(span, _)| span.start < evidence.script().end)
+}
+
+/// Whether it can have kept a gate from hearing a player for as long as a silence.
+fn may_deafen(strike: &Strike) -> bool {
+    !strike.fault.is_weather && felt_for(strike, Silence::LEAST) == Silence::LEAST
+}
+
 /// When each gate, by its place, may not have heard a packet: it was out of action, or a busy computer held it up for as
-/// long as a silence. Within the script, that has broken P4 already.
+/// long as a silence.
 fn deafness(evidence: &Evidence, walk: &Walk) -> Vec<Spans> {
     let of_gate = |(gate, place): (&Address, u16)| {
-        let faults = struck(evidence).filter(|(it, _)| it.harms(*gate)).map(|(_, span)| span);
+        let faults =
+            struck(evidence).filter(|(it, _)| it.harms(*gate) && may_deafen(it)).map(|(_, span)| span);
         let stalls = gate_stalls(evidence, walk).filter(|(span, it)| {
             it.last.is_some_and(|(_, last)| last == place)
                 || it.gates.get(&place).is_none_or(|first| first.since(span.start) >= Silence::LEAST)
@@ -169,8 +183,8 @@ fn deafness(evidence: &Evidence, walk: &Walk) -> Vec<Spans> {
 
 /// When any gate had failed, or was held up.
 fn gate_troubles(evidence: &Evidence, walk: &Walk) -> Spans {
-    let faults =
-        failures(evidence).filter(|(it, _)| it.harmed().any(|part| matches!(part, Address::Gate(_))));
+    let faults = failures(evidence)
+        .filter(|(it, _)| may_deafen(it) && it.harmed().any(|part| matches!(part, Address::Gate(_))));
     faults.map(|(_, span)| span).chain(gate_stalls(evidence, walk).map(|(span, _)| span)).collect()
 }
 
@@ -226,12 +240,19 @@ fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &m
         });
     }
     let gate_troubles = gate_troubles(evidence, walk);
+    let stalls = Spans::from_iter(long_sendings(evidence, walk).map(|(span, _)| span));
     for (at, body) in ended_while_heard(evidence, walk, troubles) {
-        violations.note(6, (!slow.touch(&before(at)) && !gate_troubles.touch(&before(at))).into(), || {
-            format!(
-                "the intent of body {body} was ended at {:.1} s, while its player was heard",
-                evidence.seconds(at)
-            )
-        });
+        // After the script nothing else tells of a gate that stood still. That is lateness, and no wrong answer.
+        let promise = if stalls.touch(&before(at)) { 4 } else { 6 };
+        violations.note(
+            promise,
+            (!slow.touch(&before(at)) && !gate_troubles.touch(&before(at))).into(),
+            || {
+                format!(
+                    "the intent of body {body} was ended at {:.1} s, while its player was heard",
+                    evidence.seconds(at)
+                )
+            },
+        );
     }
 }

@@ -9,7 +9,6 @@ use quayside_world::Tick;
 
 use super::Evidence;
 use super::faults::{spans, struck};
-use crate::scenario::Harm;
 
 /// When the log said that the venue was overloaded. Every director repeats what it hears, and one that was paused or cut
 /// off repeats old news. So none is believed that has yet to announce the tick at which the doors last opened or closed.
@@ -41,10 +40,8 @@ pub fn strains(evidence: &Evidence) -> impl Iterator<Item = Range<Time>> {
             _ => None,
         });
         let strikes = struck(evidence).filter(|(strike, _)| strike.harms(gate));
-        let kills = strikes.flat_map(|(strike, span)| match strike.fault.harm {
-            Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Drain => vec![span.start, span.end],
-            _ => Vec::new(),
-        });
+        let kills = strikes.filter(|(strike, _)| strike.fault.harm.ends_the_process());
+        let kills = kills.flat_map(|(_, span)| [span.start, span.end]);
         let deaths = evidence.manifest.deaths.iter().filter(|death| death.part == gate).map(|death| death.at);
         let switches = evidence.manifest.stops.iter().filter(|stop| stop.given_up.is_none());
         let ends = kills.chain(deaths).chain(switches.map(|stop| stop.span.end));

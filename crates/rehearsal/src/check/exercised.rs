@@ -3,8 +3,7 @@
 use quayside_cluster::Address;
 use quayside_wire::Turnaway;
 
-use super::faults::Troubles;
-use super::waivers::failures;
+use super::faults::{Troubles, struck};
 use super::walk::Walk;
 use super::{Evidence, overlap};
 use crate::report::Exercised;
@@ -14,11 +13,11 @@ pub fn exercised(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Exerc
     let (record, bots) = (&evidence.record, evidence.record.total(|_, _| true));
     let has_inputs = !record.accepted.is_empty();
     let crashed = |kind: fn(&Address) -> bool| {
-        let mut crashes = failures(evidence)
+        let mut crashes = struck(evidence)
             .filter(|(it, _)| matches!(it.fault.harm, Harm::Kill | Harm::Wipe | Harm::Rewind));
         crashes.any(|(strike, _)| strike.victims.iter().any(kind))
     };
-    let has_failed = failures(evidence).next().is_some();
+    let has_failed = struck(evidence).any(|(strike, _)| strike.fault.harm != Harm::Drain);
     let was_overloaded = troubles.overloads.iter().any(|span| overlap(span, &evidence.script()));
     Exercised([
         // A replica crashed with acknowledged inputs in its log.

@@ -9,7 +9,7 @@ use quayside_wire::{FINAL_WITHIN, Time};
 
 use super::declared::{closures, strains};
 use super::finality::Passage;
-use super::waivers::{Reach, failures, reach};
+use super::waivers::{Reach, failures, felt_for, may_excuse, reach, recovery};
 use super::walk::Calendar;
 use super::{Evidence, RECOVERY, millis, overlap};
 use crate::manifest::Strike;
@@ -26,13 +26,34 @@ const ANNOUNCED_AS_USUAL: Duration = Duration::from_millis(350);
 pub struct Troubles<'a> {
     evidence: &'a Evidence,
     passages: &'a [Passage],
-    onsets: Vec<(Time, Reach)>,
-    /// When a majority was lost.
-    outages: Vec<Range<Time>>,
+    /// From the onset of each failure, for as long as it excuses anything.
+    recoveries: Vec<(Range<Time>, Reach)>,
+    outages: Vec<Outage>,
     /// When the log said that the venue was overloaded, and so let nobody in.
     pub closures: Vec<Range<Time>>,
     /// The same, and when any gate said so of itself.
     pub overloads: Vec<Range<Time>>,
+}
+
+/// A loss of the majority.
+struct Outage {
+    span: Range<Time>,
+    /// When the recovery that runs from its return is over, and when any catching up has to be.
+    recovered: Time,
+    caught_up_by: Time,
+}
+
+impl Outage {
+    fn new(evidence: &Evidence, span: Range<Time>) -> Outage {
+        let causes = failures(evidence).filter(|(it, lasts)| overlap(lasts, &span) && is_stoppage(it));
+        let largest = causes.map(|(strike, _)| strike).max_by_key(|strike| strike.size());
+        let after = |most| span.end + largest.map_or(Duration::ZERO, |strike| felt_for(strike, most));
+        Outage { recovered: after(RECOVERY), caught_up_by: after(LONGEST_CATCHING_UP), span }
+    }
+
+    fn with_recovery(&self) -> Range<Time> {
+        self.span.start..self.recovered
+    }
 }
 
 #[derive(PartialEq)]
@@ -45,20 +66,21 @@ enum Excuse {
 
 impl<'a> Troubles<'a> {
     pub fn new(evidence: &'a Evidence, passages: &'a [Passage]) -> Troubles<'a> {
-        let edges = struck(evidence).flat_map(|(_, span)| [span.start, span.end]);
+        let edges = stoppages(evidence).flat_map(|(_, span)| [span.start, span.end]);
         let outages = spans(edges.map(|at| (at, lacks_majority(evidence, at))));
+        let outages = outages.into_iter().map(|span| Outage::new(evidence, span)).collect();
         let closures = closures(evidence);
         let all = Vec::from_iter(closures.iter().cloned().chain(strains(evidence)));
         let edges = all.iter().flat_map(|span| [span.start, span.end]);
         let overloads = spans(edges.map(|at| (at, all.iter().any(|span| span.contains(&at)))));
-        let onsets =
-            failures(evidence).map(|(strike, span)| (span.start, reach(evidence, strike, span.start)));
-        Troubles { evidence, passages, onsets: onsets.collect(), outages, closures, overloads }
+        let recoveries = failures(evidence)
+            .map(|(strike, span)| (recovery(strike, span.start), reach(evidence, strike, span.start)));
+        Troubles { evidence, passages, recoveries: recoveries.collect(), outages, closures, overloads }
     }
 
     /// From each loss of a majority to the end of the recovery that runs from its return.
     pub fn majority_lost(&self) -> impl Iterator<Item = Range<Time>> {
-        self.outages.iter().map(|outage| outage.start..self.caught_up(outage).max(outage.end + RECOVERY))
+        self.outages.iter().map(|outage| outage.span.start..self.caught_up(outage).max(outage.recovered))
     }
 
     /// Those that the operator asked for. Nothing is waived before or after one.
@@ -69,7 +91,7 @@ impl<'a> Troubles<'a> {
     /// When the venue was there again for a player who lost their connection in `span`.
     pub fn open_from(&self, span: &Range<Time>) -> Time {
         let downs =
-            self.outages.iter().map(|outage| outage.start..self.caught_up(outage)).chain(self.stops());
+            self.outages.iter().map(|outage| outage.span.start..self.caught_up(outage)).chain(self.stops());
         downs.filter(|down| overlap(down, span)).map(|down| down.end).fold(span.start, Time::max)
     }
 
@@ -88,7 +110,7 @@ impl<'a> Troubles<'a> {
     }
 
     pub fn was_down(&self, span: &Range<Time>) -> bool {
-        self.outages.iter().any(|outage| overlap(span, &(outage.start..outage.end + RECOVERY)))
+        self.outages.iter().any(|outage| overlap(span, &outage.with_recovery()))
     }
 
     pub fn ticks(&self, violations: &mut Violations) -> Ticks {
@@ -134,7 +156,10 @@ impl<'a> Troubles<'a> {
         let mut describe = |strike: &Strike| {
             let at_s = strike.struck.map_or(strike.due.as_secs_f64(), |at| self.evidence.seconds(at));
             let (harm, target) = (strike.fault.harm.name(), strike.fault.target.name());
-            let outage = strike.struck.and_then(|at| self.outages.iter().find(|outage| outage.contains(&at)));
+            let is_weather = strike.fault.is_weather;
+            let mut outages = self.outages.iter().map(|outage| &outage.span);
+            let outage =
+                strike.struck.filter(|_| !is_weather).and_then(|at| outages.find(|it| it.contains(&at)));
             let from = outage.map(|outage| outage.end).or(strike.struck).filter(|&from| from < Time::NEVER);
             let late = self.late_after(strike);
             let recovered = late.iter().map(|passage| passage.settled()).max();
@@ -144,7 +169,8 @@ impl<'a> Troubles<'a> {
             let is_breach = |passage: &&Passage| {
                 self.excuse(passage).is_none() && (outage.is_none() || !passage.is_final())
             };
-            violations.note(promise, late.iter().any(is_breach).into(), || {
+            // Weather has no 2 s to keep to. Each late tick breaks P4.
+            violations.note(promise, (!is_weather && late.iter().any(is_breach)).into(), || {
                 format!(
                     "after the {harm} of {target} at {at_s:.1} s, ticks were late for {:.0} ms",
                     recovery_ms.unwrap_or(f64::NAN)
@@ -153,7 +179,17 @@ impl<'a> Troubles<'a> {
             let undone_s = strike.undone.map(|at| self.evidence.seconds(at));
             let victims = strike.victims.iter().map(Address::to_string).collect();
             let (majority_lost, after_plan_ms) = (outage.is_some(), after_plan_ms(self.evidence, strike));
-            Fault { at_s, harm, target, recovery_ms, undone_s, victims, majority_lost, after_plan_ms }
+            Fault {
+                at_s,
+                harm,
+                target,
+                weather: is_weather,
+                recovery_ms,
+                undone_s,
+                victims,
+                majority_lost,
+                after_plan_ms,
+            }
         };
         self.evidence.manifest.strikes.iter().map(&mut describe).collect()
     }
@@ -181,21 +217,22 @@ impl<'a> Troubles<'a> {
     /// A tick is inside a recovery if it was not yet late when the fault struck, and is final in time.
     fn excuse(&self, passage: &Passage) -> Option<Excuse> {
         let inside = |from: Time, until: Time| passage.deadline() >= from && passage.settled() <= until;
-        let onsets = self.onsets.iter().filter(|(_, reach)| match reach {
+        let recoveries = self.recoveries.iter().filter(|(_, reach)| match reach {
             Reach::OneGate => false,
             Reach::OneGateAndMore => was_announced_late(passage),
             Reach::Elsewhere => true,
         });
-        let mut recoveries = onsets.map(|&(at, _)| at..at).chain(self.outages.iter().cloned());
-        if recoveries.any(|span| {
-            inside(span.start, span.end + RECOVERY) && (passage.is_final() || span.end == Time::NEVER)
-        }) {
+        let mut recoveries =
+            recoveries.map(|(span, _)| span.clone()).chain(self.outages.iter().map(Outage::with_recovery));
+        if recoveries
+            .any(|span| inside(span.start, span.end) && (passage.is_final() || span.end == Time::NEVER))
+        {
             return Some(Excuse::Recovery);
         }
         if passage.is_final() && self.stops().any(|stop| inside(stop.start, stop.end)) {
             return Some(Excuse::Stop);
         }
-        let catching_up = self.outages.iter().any(|outage| inside(outage.start, self.caught_up(outage)));
+        let catching_up = self.outages.iter().any(|outage| inside(outage.span.start, self.caught_up(outage)));
         (catching_up && passage.is_final()).then_some(Excuse::PastAim)
     }
 
@@ -203,8 +240,10 @@ impl<'a> Troubles<'a> {
     /// another fault has struck since, and any that follow on from them without a break.
     fn late_after(&self, strike: &Strike) -> Vec<&'a Passage> {
         let Some(onset) = strike.harmed().next().and(strike.struck) else { return Vec::new() };
-        let next = struck(self.evidence).map(|(_, span)| span.start).filter(|&at| at > onset).min();
-        let until = (strike.undone.unwrap_or(onset) + RECOVERY).min(next.unwrap_or(Time::NEVER));
+        let faults = struck(self.evidence).filter(|(it, _)| !it.fault.is_weather);
+        let next = faults.map(|(_, span)| span.start).filter(|&at| at > onset).min();
+        let until =
+            (strike.undone.unwrap_or(onset) + felt_for(strike, RECOVERY)).min(next.unwrap_or(Time::NEVER));
         self.late_from(onset..until)
     }
 
@@ -219,12 +258,9 @@ impl<'a> Troubles<'a> {
             .collect()
     }
 
-    fn caught_up(&self, outage: &Range<Time>) -> Time {
-        let late = self.late_from(outage.start..outage.end + RECOVERY);
-        late.iter()
-            .map(|passage| passage.settled())
-            .fold(outage.end, Time::max)
-            .min(outage.end + LONGEST_CATCHING_UP)
+    fn caught_up(&self, outage: &Outage) -> Time {
+        let late = self.late_from(outage.with_recovery());
+        late.iter().map(|passage| passage.settled()).fold(outage.span.end, Time::max).min(outage.caught_up_by)
     }
 }
 
@@ -248,25 +284,34 @@ fn after_plan_ms(evidence: &Evidence, strike: &Strike) -> Option<f64> {
     plans.map(|recorded| recorded.at).filter(|&at| at <= struck).max().map(|at| millis(at, struck))
 }
 
+/// Whether it can keep a part from its work. Wrong wall clocks stop nothing, however many they are.
+fn is_stoppage(strike: &Strike) -> bool {
+    !strike.fault.is_weather && !matches!(strike.fault.harm, Harm::Slow | Harm::Throttle | Harm::Skew { .. })
+}
+
+fn stoppages(evidence: &Evidence) -> impl Iterator<Item = (&Strike, Range<Time>)> {
+    struck(evidence).filter(|(strike, _)| is_stoppage(strike))
+}
+
 /// Whether no system could have gone on: a Raft group lacked a majority, or there was no sim node or no gate
-/// left at all. Wrong wall clocks stop nothing, however many they are.
+/// left at all. A part that is drained is missed too, but drains alone are no loss.
 fn lacks_majority(evidence: &Evidence, at: Time) -> bool {
-    let stops = |harm, part| match harm {
-        Harm::Slow | Harm::Throttle | Harm::Skew { .. } => false,
-        Harm::Full => matches!(part, Address::Log(..)),
-        _ => true,
+    let lasting = Vec::from_iter(stoppages(evidence).filter(|(_, span)| span.contains(&at)).map(|it| it.0));
+    let stops = |strike: &Strike, part: &Address| {
+        strike.victims.contains(part) && (strike.fault.harm != Harm::Full || matches!(part, Address::Log(..)))
     };
-    let is_up = |part: Address| {
-        let mut lasting = struck(evidence).filter(|(_, span)| span.contains(&at));
-        !lasting.any(|(strike, _)| strike.victims.contains(&part) && stops(strike.fault.harm, part))
+    let has_fewer_than = |needed: usize, team: Vec<Address>| {
+        let up = team.iter().filter(|part| !lasting.iter().any(|strike| stops(strike, part)));
+        up.count() < needed
+            && lasting.iter().any(|strike| may_excuse(strike) && team.iter().any(|part| stops(strike, part)))
     };
     let layout = evidence.layout;
     let mut groups = layout.shards().map(Group::Shard).chain([Group::Control]);
-    let none_up = |kind: fn(&Address) -> bool| !evidence.parts.keys().any(|part| kind(part) && is_up(*part));
+    let all = |kind: fn(&Address) -> bool| evidence.parts.keys().copied().filter(kind).collect();
     groups.any(|group| {
-        layout.replicas_of(group).filter(|&it| is_up(it)).count() <= usize::from(layout.replicas / 2)
-    }) || none_up(|part| matches!(part, Address::Sim(_)))
-        || none_up(|part| matches!(part, Address::Gate(_)))
+        has_fewer_than(usize::from(layout.replicas / 2) + 1, layout.replicas_of(group).collect())
+    }) || has_fewer_than(1, all(|part| matches!(part, Address::Sim(_))))
+        || has_fewer_than(1, all(|part| matches!(part, Address::Gate(_))))
 }
 
 /// The spans in which something held, from what was seen of it at some moments.

@@ -223,7 +223,7 @@ fn harmed_from(evidence: &Evidence, gate: Address, heard: &Progress, due: Time) 
         let back = heard.0.get(heard.0.partition_point(|&(_, (at, _))| at <= undone));
         due >= back.map_or(Time::NEVER, |&(_, (at, _))| at).min(undone + RECOVERY)
     };
-    let strikes = evidence.manifest.strikes.iter().filter(|strike| strike.harms(gate));
+    let strikes = evidence.manifest.strikes.iter().filter(|it| it.harms(gate) && !it.fault.is_weather);
     strikes.filter(|strike| !strike.undone.is_some_and(is_over)).filter_map(|strike| strike.struck).min()
 }
 

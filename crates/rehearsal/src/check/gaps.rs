@@ -30,6 +30,10 @@ pub fn in_the_evidence(evidence: &Evidence, walk: &Walk) -> Vec<String> {
         }
         gaps.extend(records_cut_short(evidence));
     }
+    let holes = evidence.holes.iter().take(MOST_NAMED);
+    gaps.extend(
+        holes.map(|(part, events)| format!("events/ lacks {events} from the middle of the record of {part}")),
+    );
     gaps.extend(changes_not_made(evidence));
     let checkpoints = evidence.history.checkpoints().unwrap_or_default();
     if checkpoints.is_empty() && walk.inputs.logged > 0 && walk.last_tick().0 > HISTORY_CHECKPOINT_EVERY {
@@ -70,6 +74,7 @@ fn records_cut_short(evidence: &Evidence) -> Option<String> {
 
 fn changes_not_made(Evidence { scenario, manifest, .. }: &Evidence) -> Option<String> {
     let changes = scenario.calls.iter().filter(|call| matches!(call.request, Request::Change { .. }));
-    let (due, made) = (changes.flat_map(|call| call.times(scenario.duration)).count(), manifest.stops.len());
-    (made < due).then(|| format!("only {made} of the scenario's {due} changes came to a stop"))
+    let due = changes.flat_map(|call| call.times(scenario.duration)).count();
+    let made = manifest.stops.iter().filter(|stop| stop.given_up.is_none()).count();
+    (made < due).then(|| format!("only {made} of the scenario's {due} changes were made"))
 }

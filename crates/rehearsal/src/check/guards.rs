@@ -72,6 +72,12 @@ pub fn after_warmup(evidence: &Evidence) -> Second {
     Period::new(evidence, Spans::default()).bots
 }
 
+/// Only provisional state is waived in an overload, which a scenario may be meant to be throughout.
+pub fn were_waived_throughout(evidence: &Evidence, troubles: &Troubles) -> bool {
+    let without = waived(evidence, troubles, Subject::Other);
+    without.touch(&evidence.after_warmup()) && Period::new(evidence, without).seconds() == 0.0
+}
+
 /// Nothing is waived.
 pub fn show(evidence: &Evidence, Walk { programme, calendar, bans, .. }: &Walk) -> Show {
     let all = Period::new(evidence, Spans::default());

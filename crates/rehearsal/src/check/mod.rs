@@ -42,7 +42,7 @@ use quayside_cluster::protocol::address::MachineId;
 use quayside_cluster::{Address, Event, Layout};
 use quayside_server::archive::History;
 use quayside_server::misuse;
-use quayside_server::recorder::{self, Recorded};
+use quayside_server::recorder::{Recorded, Records};
 use quayside_wire::Time;
 
 use crate::manifest::{Manifest, RunFolder};
@@ -67,6 +67,8 @@ struct Evidence {
     /// The share of `record` from bots on machines of their own.
     witnesses: Option<Record>,
     events: BTreeMap<Address, Vec<Recorded>>,
+    /// How many events are missing from the middle of each part's record, if any are.
+    holes: BTreeMap<Address, u64>,
     history: History,
     /// What was done to the events' times, if anything.
     alignment: Option<String>,
@@ -80,8 +82,8 @@ impl Evidence {
             manifest.mishaps.push(error.to_string());
             Record { start: manifest.start, ..Record::default() }
         });
-        let mut events =
-            recorder::read_all(&events).with_context(|| misuse!("cannot read {}", events.display()))?;
+        let Records { mut events, holes } =
+            Records::read(&events).with_context(|| misuse!("cannot read {}", events.display()))?;
         let hosts =
             config.parts.iter().filter_map(|(&part, post)| Some((part, post.inner.rsplit_once(':')?.0)));
         Ok(Evidence {
@@ -93,6 +95,7 @@ impl Evidence {
             record,
             witnesses: Record::load_some(&folder.witnesses()).ok(),
             events,
+            holes,
             history: History::of(&config).map_err(|error| misuse!("{error}"))?,
         })
     }

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use quayside_cluster::Event;
 
-use super::faults::{Troubles, struck};
+use super::faults::Troubles;
+use super::waivers::failures;
 use super::{Evidence, RECOVERY, overlap, share};
-use crate::record::{Band, Means};
+use crate::record::{Band, Means, Second};
 use crate::report::{BotMeans, Census, DelayBand, Inputs, Players, Violations, Witnesses};
 use crate::scenario::Harm;
 
@@ -118,7 +119,10 @@ fn answers(evidence: &Evidence, troubles: &Troubles, violations: &mut Violations
             format!("{unanswered} inputs got no answer, such as {example:?}")
         });
     }
-    let skews = struck(evidence).filter(|(strike, _)| matches!(strike.fault.harm, Harm::Skew { .. }));
+    let skews = failures(evidence).filter(|(strike, _)| {
+        matches!(strike.fault.harm, Harm::Skew { .. })
+            && strike.size() > Duration::from_millis(Second::CLOCK_SLACK_MS)
+    });
     let skews = Vec::from_iter(skews.map(|(_, span)| span.start..span.end + RECOVERY));
     let late =
         evidence.record.total(|from, to| !skews.iter().any(|skew| overlap(skew, &(from..to)))).accepted_late;

@@ -87,7 +87,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         series: series(evidence, &walk, &passages),
         violations,
     };
-    (report.verdict, report.reasons) = decide(evidence, &walk, &report);
+    (report.verdict, report.reasons) = decide(evidence, &walk, &troubles, &report);
     report
 }
 
@@ -96,6 +96,7 @@ fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Tro
     let is_witnessed = |passage: &&Passage| {
         let life = passage.due..passage.ends + UNWRITTEN;
         let kills = faults::struck(evidence)
+            .filter(|(strike, _)| strike.fault.harm.ends_the_process())
             .map(|(_, span)| span.start)
             .chain(evidence.manifest.stops.iter().flat_map(|it| [it.span.start, it.span.end]))
             .chain(evidence.manifest.deaths.iter().map(|it| it.at));
@@ -117,7 +118,7 @@ fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Tro
 }
 
 /// A wrong answer fails a run even if it is void. Slowness does not, as the rehearsal may be to blame.
-fn decide(evidence: &Evidence, walk: &Walk, report: &Report) -> (Verdict, Vec<String>) {
+fn decide(evidence: &Evidence, walk: &Walk, troubles: &Troubles, report: &Report) -> (Verdict, Vec<String>) {
     let mut reasons = Vec::from_iter(evidence.manifest.mishaps.iter().cloned().chain(fell_behind(evidence)));
     reasons.extend(evidence.record.census.differences());
     reasons.extend(super::gaps::in_the_evidence(evidence, walk));
@@ -133,8 +134,13 @@ fn decide(evidence: &Evidence, walk: &Walk, report: &Report) -> (Verdict, Vec<St
     reasons.extend(missed.map(|guard| format!("guard missed: {guard}")));
     let is_wrong = report.violations.broken().any(|(promise, ..)| ![3, 4, 7].contains(&promise))
         || evidence.record.breaches.counts.contains_key(&BreachKind::AnswerChanged);
+    // What was judged can still fail such a run.
+    let is_unjudged = reasons.is_empty() && guards::were_waived_throughout(evidence, troubles);
+    reasons.extend(is_unjudged.then(|| {
+        "faults waived guards for all the time after warm-up; space them out, or mark them as weather".into()
+    }));
     let verdict = match () {
-        () if is_void && !is_wrong => Verdict::Void,
+        () if (is_void || is_unjudged) && !is_wrong => Verdict::Void,
         () if reasons.is_empty() => Verdict::Pass,
         () => Verdict::Fail,
     };

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_wire::{FINAL_WITHIN, Time};
@@ -10,6 +11,9 @@ use super::faults::{Troubles, struck};
 use super::{Evidence, RECOVERY, overlap};
 use crate::manifest::Strike;
 use crate::scenario::Harm;
+
+/// A venue that is nine tenths busy has made up for lost time after this many times as long.
+const MADE_UP_AFTER_TIMES: u32 = 10;
 
 /// What a guard is about, which decides what may waive it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,14 +73,29 @@ impl Spans {
     }
 }
 
-/// The faults that struck, without drains: one of those is asked for, and has to cost nothing.
+/// The faults that struck, and may excuse something.
 pub fn failures(evidence: &Evidence) -> impl Iterator<Item = (&Strike, Range<Time>)> {
-    struck(evidence).filter(|(strike, _)| strike.fault.harm != Harm::Drain)
+    struck(evidence).filter(|(strike, _)| may_excuse(strike))
+}
+
+/// A drain is asked for, and weather is what a show is played in. Both have to cost nothing.
+pub fn may_excuse(strike: &Strike) -> bool {
+    strike.fault.harm != Harm::Drain && !strike.fault.is_weather
+}
+
+/// For how long after its onset a fault can be the cause of anything, if that is less than the `most` that is allowed.
+pub fn felt_for(strike: &Strike, most: Duration) -> Duration {
+    strike.size().saturating_mul(MADE_UP_AFTER_TIMES).min(most)
+}
+
+/// From a fault's onset, for as long as it excuses anything.
+pub fn recovery(strike: &Strike, onset: Time) -> Range<Time> {
+    onset..onset + felt_for(strike, RECOVERY)
 }
 
 pub fn reach(evidence: &Evidence, strike: &Strike, onset: Time) -> Reach {
     let is_gate = |part: &&Address| matches!(part, Address::Gate(_));
-    let together = failures(evidence).filter(|(_, other)| overlap(other, &(onset..onset + RECOVERY)));
+    let together = failures(evidence).filter(|(_, other)| overlap(other, &recovery(strike, onset)));
     let gates = together.flat_map(|(other, _)| other.harmed()).chain(&strike.victims).filter(is_gate);
     let machines = BTreeSet::from_iter(gates.map(|gate| evidence.parts.get(gate)));
     match strike.victims.iter().filter(is_gate).count() {
@@ -92,7 +111,7 @@ pub fn waived(evidence: &Evidence, troubles: &Troubles, subject: Subject) -> Spa
     let mut spans = Vec::from_iter(troubles.majority_lost().map(in_flight));
     let held_up = Spans::from_iter(troubles.announced_late());
     for (strike, Range { start, .. }) in failures(evidence) {
-        let recovery = in_flight(start..start + RECOVERY);
+        let recovery = in_flight(recovery(strike, start));
         match (subject, reach(evidence, strike, start)) {
             (Subject::FinalState, Reach::OneGateAndMore) => spans.extend(held_up.within(&recovery)),
             (Subject::AcceptingInputs | Subject::FinalState, Reach::OneGate | Reach::OneGateAndMore) => {}
@@ -104,7 +123,9 @@ pub fn waived(evidence: &Evidence, troubles: &Troubles, subject: Subject) -> Spa
     }
     if matches!(subject, Subject::ProvisionalState | Subject::ProvisionalAccuracy) {
         let always = evidence.scenario.overloads.then_some(Time::default()..Time::NEVER);
-        let provoked = Spans::from_iter(failures(evidence).map(|(_, span)| span).chain(always));
+        // A wrong clock makes no work.
+        let loads = failures(evidence).filter(|(strike, _)| !matches!(strike.fault.harm, Harm::Skew { .. }));
+        let provoked = Spans::from_iter(loads.map(|(_, span)| span).chain(always));
         spans.extend(troubles.overloads.iter().flat_map(|overload| provoked.within(overload)));
     }
     spans.into_iter().collect()

@@ -1,7 +1,10 @@
 //! The report's figures in words, for the terminal and the page alike.
 
+use std::collections::BTreeMap;
+
 use super::{
-    BotMeans, Cluster, Doors, Inputs, Islands, Players, Report, Restart, Run, Spread, Stage, Ticks, Witnesses,
+    BotMeans, Cluster, Doors, Fault, Inputs, Islands, Players, Report, Restart, Run, Spread, Stage, Ticks,
+    Witnesses,
 };
 use crate::manifest::{Host, Network, Pinned, Probes};
 
@@ -66,6 +69,7 @@ impl Report {
         ];
         facts.extend(self.bill.map(|it| ("bill", it.in_words(!self.overloaded_s.is_empty()))));
         facts.extend(conditions(&self.run).map(|it| ("emulated", it)));
+        facts.extend(self.weather_in_words().map(|it| ("weather", it)));
         facts.push(match self.cluster.gates_with_xdp {
             0 => ("gates", "use sockets".to_owned()),
             count => ("gates", format!("{count} use XDP")),
@@ -115,6 +119,20 @@ impl Report {
         format!(
             "{joined} of {wanted} joined, {refused} refused; {connections} {transport} connections, {each} to each"
         )
+    }
+
+    /// Weather may strike hundreds of times, so it is only counted.
+    pub(super) fn failures(&self) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(|fault| !fault.weather)
+    }
+
+    fn weather_in_words(&self) -> Option<String> {
+        let mut counts = BTreeMap::<_, usize>::new();
+        for fault in self.faults.iter().filter(|fault| fault.weather && !fault.victims.is_empty()) {
+            *counts.entry((fault.harm, fault.target)).or_default() += 1;
+        }
+        let kinds = counts.iter().map(|((harm, target), count)| format!("{count} × {harm} of {target}"));
+        (!counts.is_empty()).then(|| Vec::from_iter(kinds).join(", ") + "; it excuses nothing")
     }
 
     fn replay_in_words(&self) -> String {

@@ -151,7 +151,7 @@ fn hosts(report: &Report) -> String {
 }
 
 fn faults(report: &Report) -> String {
-    let rows = report.faults.iter().map(|it| {
+    let rows = report.failures().map(|it| {
         vec![
             format!("{} {} at {:.1} s", it.harm, it.target, it.at_s),
             escape(&it.whom()),

@@ -302,6 +302,8 @@ pub struct Fault {
     #[serde(rename = "do")]
     pub harm: &'static str,
     pub target: &'static str,
+    /// If so, it excuses nothing.
+    pub weather: bool,
     /// None if it never struck, or if it took a majority that never came back.
     pub recovery_ms: Option<f64>,
     pub undone_s: Option<f64>,

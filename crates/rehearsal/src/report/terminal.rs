@@ -17,10 +17,10 @@ impl Display for Report {
         table(f, &MESSAGE_HEADINGS, self.cluster.message_rows().take(5))?;
         writeln!(f, "\nworst ticks, in ms (sealed / stepped / announced / heard)")?;
         self.worst_ticks.iter().take(5).try_for_each(|tick| writeln!(f, "  {tick}"))?;
-        if !self.faults.is_empty() {
+        if self.failures().next().is_some() {
             writeln!(f, "\nfaults, and their recovery in ms")?;
         }
-        for fault in &self.faults {
+        for fault in self.failures() {
             let (what, recovery) = (format!("{} {}", fault.harm, fault.target), figure(fault.recovery_ms));
             writeln!(f, "  {:>6.1} s  {what:<18}{recovery:>7}  {}", fault.at_s, fault.whom())?;
         }

@@ -22,6 +22,11 @@ pub struct Fault {
     /// Wait until a plan that takes bodies from the target, or gives it some, is proposed, and strike
     /// before that plan's first tick is final.
     pub in_handoff: bool,
+    // Gains a test of what hosts do every day. Off, because the promises allow a failure 2 s. Turn it on for a fault
+    // that a show must not notice. See journal/what-a-fault-excuses.md.
+    /// It is struck as any other, and excuses nothing.
+    #[serde(default)]
+    pub is_weather: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +109,10 @@ impl Harm {
         }
     }
 
+    pub fn ends_the_process(self) -> bool {
+        matches!(self, Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Drain)
+    }
+
     fn read(table: Table) -> Result<Harm> {
         let harm = table.need("do")?.one_of(&Harm::ALL.map(|harm| (harm.name(), harm)))?;
         let one_way = table.read("one_way", Field::flag)?.unwrap_or(false);
@@ -162,6 +171,7 @@ impl Fault {
         let table = field.table()?;
         table.allow(&[
             "at_s", "do", "target", "count", "pick", "for_s", "every_s", "until_s", "when", "one_way", "ms",
+            "weather",
         ])?;
         let at = table.need("at_s")?.seconds_before(duration)?;
         let until = table.read("until_s", |until| {
@@ -177,6 +187,7 @@ impl Fault {
             every: table.read("every_s", Field::some_seconds)?,
             until,
             in_handoff: table.read("when", |when| when.one_of(&[("handoff", ())]))?.is_some(),
+            is_weather: table.read("weather", Field::flag)?.unwrap_or(false),
         })
     }
 }

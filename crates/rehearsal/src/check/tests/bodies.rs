@@ -103,13 +103,13 @@ fn a_gate_that_is_held_up_for_as_long_as_a_silence_breaks_p4_and_has_heard_nobod
 }
 
 #[test]
-fn nor_has_one_that_is_held_up_after_the_script() {
+fn a_gate_that_is_held_up_after_the_script_and_so_ends_an_intent_breaks_p4() {
     let lapse = Input { body: BodyId(7), number: InputNumber(0), intent: Intent::default() };
-    for (held_up_ms, breaches) in [(320, 1), (1300, 1), (1500, 0)] {
+    for (held_up_ms, breaches) in [(320, [0, 1]), (1300, [0, 1]), (1500, [1, 0])] {
         let mut show = Show::with_log(|log| log[14 * 30].inputs.push(lapse));
         show.send(Tick(13 * 30), 1, held_up_ms);
         let violations = show.check().violations;
-        assert_eq!([violations.count(4), violations.count(6)], [0, breaches]);
+        assert_eq!([violations.count(4), violations.count(6)], breaches);
     }
 }
 
@@ -144,7 +144,7 @@ fn a_gates_fault_excuses_no_intent_whose_player_another_gate_heard() {
 }
 
 #[test]
-fn nor_does_its_stall() {
+fn a_gates_stall_excuses_no_intent_whose_player_another_gate_heard() {
     let stall = |show: &mut Show| {
         show.send(Tick(AT as u64 - 30), 0, 330);
         show.send(Tick(AT as u64 - 30), 1, 1500);

@@ -59,7 +59,7 @@ fn a_run_is_void_if_no_director_tells_of_its_last_final_ticks() {
 }
 
 #[test]
-fn a_run_is_void_if_a_change_that_was_due_was_never_made() {
+fn a_run_is_void_if_a_change_that_was_due_was_never_made_or_was_given_up() {
     let script = "duration_s = 12\ncrowd = [{ name = 'all', count = 40, spawn = 'pit' }]\n\
                   call = [{ at_s = 11, do = 'change', shards = 2 }]";
     let mut show = Show::flawless();
@@ -68,6 +68,16 @@ fn a_run_is_void_if_a_change_that_was_due_was_never_made() {
     let span = time(11.5)..time(11.5) + Duration::from_millis(10);
     show.evidence.manifest.stops.push(Stop { span, what: String::new(), given_up: None });
     assert_eq!(show.check().verdict, Verdict::Pass);
+    show.evidence.manifest.stops[0].given_up = Some("a replica did not halt".into());
+    assert_eq!(show.check().verdict, Verdict::Void);
+}
+
+#[test]
+fn a_run_is_void_if_events_are_missing_from_the_middle_of_a_record() {
+    let mut show = Show::flawless();
+    show.evidence.holes.insert(DIRECTOR, 1);
+    let report = show.check();
+    assert!(report.verdict == Verdict::Void && report.reasons[0].contains("director-0"), "{report}");
 }
 
 /// The rest of P3 is about deadlines, which a struggling rehearsal can miss by itself.

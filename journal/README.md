@@ -183,6 +183,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Hunting with the simulator](hunting-with-the-simulator.md): what it found, and what planted bugs showed that it missed.
 - [Tests that fail once](tests-that-fail-once.md): the tests on real clocks, run again and again, and each failure's cause.
 - [Checking a run](checking-a-run.md): holding 200 million inputs against a replay.
+- [What a fault excuses](what-a-fault-excuses.md): a skew of 1 ms that excused a whole run, and weather.
 - [What the bots record](what-the-bots-record.md): sums of hashes in place of lists or samples.
 - [What bots cost](what-bots-cost.md): fitting a full house's players into ten cores.
 - [Bots that read on a thread of their own](bots-read-on-their-own-thread.md): built, and taken out.

@@ -29,12 +29,14 @@ pub enum Format {
     Second = 2,
     /// Of release d39c311a.
     Fifth = 5,
+    /// Of release e473556d.
     Sixth = 6,
+    Seventh = 7,
 }
 
 impl Format {
-    pub const CURRENT: Format = Format::Sixth;
-    pub const ALL: [Format; 3] = [Format::Second, Format::Fifth, Format::Sixth];
+    pub const CURRENT: Format = Format::Seventh;
+    pub const ALL: [Format; 4] = [Format::Second, Format::Fifth, Format::Sixth, Format::Seventh];
 
     pub fn numbered(number: u32) -> Option<Format> {
         Format::ALL.into_iter().find(|&format| format as u32 == number)
@@ -50,6 +52,7 @@ impl Format {
             Format::Second => include_str!("../shapes/2.txt"),
             Format::Fifth => include_str!("../shapes/5.txt"),
             Format::Sixth => include_str!("../shapes/6.txt"),
+            Format::Seventh => include_str!("../shapes/7.txt"),
         }
     }
 

@@ -25,7 +25,7 @@ fn a_cue_just_after_a_command_to_the_set_list_keeps_the_tick_that_it_was_answere
     let calls = (1..).zip([Action::Set(SetCommand::Run(list.into())), Action::Cue(cue)]).map(call);
     let entry = ControlEntry { calls: calls.collect(), ..ControlEntry::default() };
     let rig = Rig::new(1, 2, 3, u32::MAX).with_players(1);
-    for (format, lead) in [(Format::Fifth, 63), (Format::CURRENT, 64)] {
+    for (format, lead) in [(Format::Fifth, 63), (Format::Sixth, 64), (Format::CURRENT, 64)] {
         let mut state = stop(&rig).legacy.control.unwrap();
         let bytes = ControlEntry::RECORD.write_as(format, &entry).unwrap();
         state.apply(&ControlEntry::RECORD.read_as(format, &bytes).unwrap());

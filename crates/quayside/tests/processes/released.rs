@@ -1,4 +1,5 @@
-//! A world of release d39c311a opens whole, in each of the three ways. `fixtures/make-world.mjs` says what is in it.
+//! The worlds of releases d39c311a and e473556d open whole, in each of the three ways. `fixtures/make-world.mjs` says what
+//! is in them. That of d39c311a has no rules and no text ids.
 
 use std::fs;
 use std::path::Path;
@@ -21,15 +22,41 @@ use crate::take_turn;
 use crate::up::{Up, act};
 use crate::worlds::{contents, refusal};
 
-const WORLD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/world-d39c311a.tar.zst");
-/// The logs go on for another second.
-const LAST_STORED: Tick = Tick(4500);
+/// What a release's world holds.
+struct Released {
+    commit: &'static str,
+    /// The logs go on for another second or two.
+    last_stored: Tick,
+    players: usize,
+    bans: usize,
+    body_of_player_38: BodyId,
+}
+
+const D39C311A: Released = Released {
+    commit: "d39c311a",
+    last_stored: Tick(4500),
+    players: 64,
+    bans: 3,
+    body_of_player_38: BodyId(45),
+};
+const E473556D: Released = Released {
+    commit: "e473556d",
+    last_stored: Tick(103_687_980),
+    players: 65,
+    bans: 4,
+    body_of_player_38: BodyId(36),
+};
+
 /// Its bytes in an exact state.
 const TRAIL: std::ops::Range<usize> = 32..36;
 
 pub fn unpacked() -> TempDir {
+    unpack_world(&D39C311A)
+}
+
+fn unpack_world(Released { commit, .. }: &Released) -> TempDir {
     let top = tempfile::tempdir().unwrap();
-    unpack(WORLD, top.path());
+    unpack(&format!("{}/tests/fixtures/world-{commit}.tar.zst", env!("CARGO_MANIFEST_DIR")), top.path());
     top
 }
 
@@ -42,18 +69,21 @@ fn last(history: &Path, kind: Kind) -> Unpacked {
     Unpacked::of(&bytes).unwrap()
 }
 
-/// `theirs` is what the release itself made of the same world. That began every trail again, where ours are as the `old`
+/// `theirs` is what the release itself made of the same world. d39c311a began every trail again, where ours are as the `old`
 /// history leaves them. Gives the digest with which that ends.
-fn assert_opens_as(theirs: &Path, ours: &Path, old: &Path) -> Digest {
+fn assert_opens_as(world: &Released, theirs: &Path, ours: &Path, old: &Path) -> Digest {
     let seen = |history| {
         let (opening, checkpoint) =
             (last(history, Kind::Opening).opening().unwrap(), last(history, Kind::Checkpoint));
-        let (world, (mut residents, _)) =
+        let (state, (mut residents, _)) =
             (checkpoint.full_checkpoint().unwrap(), checkpoint.register().unwrap());
-        assert_eq!((residents.players.len(), residents.profiles.len(), residents.banned.len()), (64, 64, 3));
+        assert_eq!(
+            (residents.players.len(), residents.profiles.len(), residents.banned.len()),
+            (world.players, world.players, world.bans)
+        );
         // A restore skips ticks and numbers by the time that has passed.
         (residents.last_body, residents.programme) = Default::default();
-        (opening.after, world.lots, world.checkpoint.venue.clone(), residents)
+        (opening.after, state.lots, state.checkpoint.venue.clone(), residents)
     };
     let (mut expected, old) = (seen(theirs), History::in_folder(old).unwrap());
     let (last_tick, _) = expected.0;
@@ -72,7 +102,7 @@ fn assert_opens_as(theirs: &Path, ours: &Path, old: &Path) -> Digest {
 }
 
 /// Those of the last minute, of every player who is still in.
-fn assert_keeps_answers(folder: &Path, through: Tick) {
+fn assert_keeps_answers(world: &Released, folder: &Path, through: Tick) {
     let (layout, mut remains) =
         (Config::load(&folder.join("show/cluster.toml")).unwrap().layout, Remains::default());
     for group in layout.shards().map(Group::Shard) {
@@ -88,7 +118,8 @@ fn assert_keeps_answers(folder: &Path, through: Tick) {
         let told: serde_json::Value = serde_json::from_str(line).unwrap();
         let [body, number, tick] = ["body", "number", "tick"].map(|key| told[key].as_u64().unwrap());
         let (body, number, tick) = (BodyId(body as u32), InputNumber(number as u32), Tick(tick));
-        if inside.contains_key(&body) && (LAST_STORED - 59 * TICKS_PER_SECOND..=through).contains(&tick) {
+        if inside.contains_key(&body) && (world.last_stored - 59 * TICKS_PER_SECOND..=through).contains(&tick)
+        {
             assert_eq!(remains.legacy.answered.answer(body, number), Some(Answer::Accepted(tick)), "{line}");
             compared += 1;
         }
@@ -96,7 +127,7 @@ fn assert_keeps_answers(folder: &Path, through: Tick) {
     assert!(compared > 2000, "only {compared} answers were compared");
 }
 
-fn assert_the_show_goes_on(folder: &Path) {
+fn assert_the_show_goes_on(world: &Released, folder: &Path) {
     let (_turn, up) = (take_turn(), Up::start(folder, 3));
     let ask = |call: &str| operate(&up.config, call).unwrap();
     for list in ["bans", "stewards", "barriers", "calls"] {
@@ -117,16 +148,15 @@ fn assert_the_show_goes_on(folder: &Path) {
     assert_eq!(run(join(&up, &issuer, 7, "")).err().and_then(reason), Some(Reason::Banned));
     run(async {
         let (client, body) = up.join_as(38).await.unwrap();
-        assert_eq!(body, BodyId(45));
+        assert_eq!(body, world.body_of_player_38);
         act(&client).await;
     });
     up.stop(Signal::INT);
     assert!(succeed(folder, "replay show").contains(r#""mismatches":0"#));
 }
 
-#[test]
-fn a_world_of_d39c311a_replays_to_its_own_digest() {
-    let top = unpacked();
+fn assert_replays_to_its_own_digest(world: &Released) {
+    let top = unpack_world(world);
     let said = expected(top.path(), "replay.txt");
     let (outcome, _) = said.split_once("times_real_time").unwrap();
     for line in ["replay show", "replay show --pieces 3"] {
@@ -136,16 +166,15 @@ fn a_world_of_d39c311a_replays_to_its_own_digest() {
     assert!(succeed(top.path(), "replay show --calls").contains(&expected(top.path(), "replayed-calls.txt")));
 }
 
-#[test]
-fn a_world_of_d39c311a_is_upgraded_whole() {
-    let top = unpacked();
+fn assert_is_upgraded_whole(world: &Released) {
+    let top = unpack_world(world);
     let (folder, ours, theirs) =
         (top.path(), top.path().join("show/history"), top.path().join("expected/upgraded"));
     let old = contents(&folder.join("show"));
     assert!(refusal(folder).contains("quayside upgrade") && contents(&folder.join("show")) == old);
 
     succeed(folder, "upgrade --data show --shards 3");
-    let ended = assert_opens_as(&theirs, &ours, &ours);
+    let ended = assert_opens_as(world, &theirs, &ours, &ours);
     let exactly = |history| {
         let file = last(history, Kind::Checkpoint);
         assert!(file.full_checkpoint().unwrap().goes_on_from(ended));
@@ -154,21 +183,51 @@ fn a_world_of_d39c311a_is_upgraded_whole() {
     assert_eq!(exactly(&ours), exactly(&theirs));
     // Had an archive stored a segment without the log's hearing of that, any other bytes would seem another course.
     assert_eq!(last(&ours, Kind::Segment).link(), last(&theirs, Kind::Segment).link());
-    assert_keeps_answers(folder, Tick(u64::MAX));
-    assert_the_show_goes_on(folder);
+    assert_keeps_answers(world, folder, Tick(u64::MAX));
+    assert_the_show_goes_on(world, folder);
 }
 
-#[test]
-fn a_world_of_d39c311a_is_restored_whole() {
-    let top = unpacked();
+fn assert_is_restored_whole(world: &Released) {
+    let top = unpack_world(world);
     let folder = top.path();
     fs::rename(folder.join("show"), folder.join("lost")).unwrap();
     succeed(folder, "restore --store lost/history --data show");
     assert_opens_as(
+        world,
         &folder.join("expected/restored"),
         &folder.join("show/history"),
         &folder.join("lost/history"),
     );
-    assert_keeps_answers(folder, LAST_STORED);
-    assert_the_show_goes_on(folder);
+    assert_keeps_answers(world, folder, world.last_stored);
+    assert_the_show_goes_on(world, folder);
+}
+
+#[test]
+fn a_world_of_d39c311a_replays_to_its_own_digest() {
+    assert_replays_to_its_own_digest(&D39C311A);
+}
+
+#[test]
+fn a_world_of_d39c311a_is_upgraded_whole() {
+    assert_is_upgraded_whole(&D39C311A);
+}
+
+#[test]
+fn a_world_of_d39c311a_is_restored_whole() {
+    assert_is_restored_whole(&D39C311A);
+}
+
+#[test]
+fn a_world_of_e473556d_replays_to_its_own_digest() {
+    assert_replays_to_its_own_digest(&E473556D);
+}
+
+#[test]
+fn a_world_of_e473556d_is_upgraded_whole() {
+    assert_is_upgraded_whole(&E473556D);
+}
+
+#[test]
+fn a_world_of_e473556d_is_restored_whole() {
+    assert_is_restored_whole(&E473556D);
 }

@@ -110,7 +110,7 @@ fn a_newer_format_is_refused_as_such_and_only_a_damaged_mark_is_rot() {
     assert!(refusal.contains("format 200, which is newer") && refusal.contains("tomorrow"), "{refusal}");
 
     let segment = Segment::of(&noisy_pages(3, 10, 4));
-    for format in [quayside_formats::Format::Fifth, quayside_formats::Format::CURRENT] {
+    for format in quayside_formats::Format::ALL.into_iter().skip(1) {
         let sound = StoredFile::segment_as(format, &header, Head::default(), &segment).0.bytes;
         assert_eq!(decode(&sound).unwrap(), segment);
         for mark in (0..=u8::MAX).filter(|&mark| mark != sound[3] && mark != 1) {

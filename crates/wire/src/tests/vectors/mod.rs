@@ -43,6 +43,20 @@ fn the_published_vectors_are_what_the_codec_does() {
     assert!(published == vectors, "the protocol has changed: mend docs/protocol.md, and rewrite the vectors");
 }
 
+/// Games that were built for a release speak its protocol, so other bytes need another version.
+#[test]
+fn the_packets_of_a_released_protocol_never_change() {
+    let published: Value = serde_json::from_str(&std::fs::read_to_string(FILE).unwrap()).unwrap();
+    let sum = crc32fast::hash(published.to_string().as_bytes());
+    let released = [(3, 2104408322)];
+    for (version, pinned) in released {
+        assert!(
+            crate::VERSION > version || sum == pinned,
+            "protocol {version} is released; raise VERSION ({sum})"
+        );
+    }
+}
+
 #[test]
 fn whatever_is_read_is_written_back_to_mean_the_same_and_no_bytes_panic() {
     let mut random = fastrand::Rng::with_seed(1);

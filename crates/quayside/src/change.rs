@@ -100,7 +100,11 @@ impl Options {
         }
         let began = Instant::now();
         let mut tell = |step| say(&format!("{:7.2} s  {}", began.elapsed().as_secs_f64(), describe(step)));
-        say(&match conductor.conduct(dry_run, &mut tell)? {
+        let stop = conductor.conduct(dry_run, &mut tell)?;
+        if !dry_run {
+            conductor.confirm()?;
+        }
+        say(&match stop {
             _ if dry_run => "Every machine has passed its check. Nothing has been changed.".into(),
             Some(stop) => format!("Changed. Ticks stood still for {:.2} s.", stop.as_secs_f64()),
             None => "Changed, with no stop.".into(),

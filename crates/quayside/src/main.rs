@@ -94,6 +94,7 @@ enum Command {
 
 fn main() -> ExitCode {
     process::die_with_parent();
+    process::take_own_name();
     let command = Command::parse();
     logging::start();
     let outcome = match command {

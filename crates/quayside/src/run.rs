@@ -6,6 +6,7 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
 use quayside_server::change::{Agent, start_again};
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
+use quayside_server::process::THIS_PROGRAM;
 use quayside_server::repair::Roster;
 use quayside_server::{Config, Launch, misuse};
 
@@ -72,7 +73,7 @@ impl Options {
                 }
                 drop(lock);
                 let launcher =
-                    Launcher::new(&std::env::current_exe()?, Config::load(&config)?.at_home(&home.0)?, home);
+                    Launcher::new(THIS_PROGRAM.as_ref(), Config::load(&config)?.at_home(&home.0)?, home);
                 let machine = MachineId(machine.expect("one of the two is required"));
                 run_machine(launcher.recording(record).sabotaged(sabotage), machine, accept_programs)?;
             }

@@ -10,6 +10,7 @@ use quayside_server::archive::{History, StorePlace};
 use quayside_server::change::{Agent, SWITCHED, start_again};
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
+use quayside_server::process::THIS_PROGRAM;
 use quayside_server::{Config, Operator, gate, generation, keys, misuse};
 use quayside_world::Venue;
 
@@ -103,7 +104,7 @@ impl Options {
 
         let interrupt = Interrupt::catch()?;
         let parts = Vec::from_iter(config.parts.keys().copied());
-        let mut supervisor = Supervisor::new(Launcher::new(&std::env::current_exe()?, config, home), parts);
+        let mut supervisor = Supervisor::new(Launcher::new(THIS_PROGRAM.as_ref(), config, home), parts);
         let mut agent = Agent::start(&mut supervisor.launcher, None, crate::BUILD, false)?;
         supervisor.restarts_the_dead = !self.no_restart;
         for round in (0..ROUNDS_PER_SURVEY).cycle().take_while(|_| !interrupt.has_come()) {

@@ -39,6 +39,20 @@ pub fn inner(address: &str, mapped: &Option<String>, setting: &str) -> Result<Ve
     bind_own(&inner_addresses(address, mapped, setting)?, setting)
 }
 
+/// Fails if this program lacks the privilege to listen on that port, which may be in use. Linux checks the privilege first.
+pub(crate) fn check_may_take(address: &str) -> Result<(), Misuse> {
+    let (_, port) = split(address)?;
+    // A socket that shares its port with nobody, so that it cannot take packets from a running gate.
+    match UdpSocket::bind((Ipv4Addr::LOCALHOST, port)) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Err(misuse!(
+            "this program may not listen on port {port}, as a copy of a file loses its capabilities. On this machine run \
+             `setcap cap_net_bind_service=+ep {}`, and try again",
+            std::env::current_exe().unwrap_or_default().display()
+        )),
+        _ => Ok(()),
+    }
+}
+
 /// Where this machine reaches an inner port of its own, which a NAT may not let it do at `address`.
 pub fn from_here(address: &str, mapped: &Option<String>) -> Result<String, Misuse> {
     let own = inner_addresses(address, mapped, "that address")?.into_iter().find(|&address| is_own(address));

@@ -1,10 +1,15 @@
 //! What a process asks of the operating system for itself and its children.
 
+use std::ffi::CString;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use rustix::process::{self as os, Resource, Rlimit, Signal};
+
+/// This very build, though a package may have replaced its file.
+pub const THIS_PROGRAM: &str = "/proc/self/exe";
 
 const PARENT: &str = "QUAYSIDE_PARENT";
 /// More than a gate or a process of bots can serve. It takes 128 KB of the kernel's memory.
@@ -46,9 +51,25 @@ impl Priority {
 /// A command for a `quayside` program that cannot outlive the calling thread. Ctrl-C does not reach it,
 /// so that its parent can stop things in order.
 pub fn child(program: &Path) -> Command {
-    let mut command = Command::new(program);
+    let mut command = command_for(program);
     command.env(PARENT, std::process::id().to_string()).stdin(Stdio::null()).process_group(0);
     command
+}
+
+fn command_for(program: &Path) -> Command {
+    let mut command = Command::new(program);
+    if program == Path::new(THIS_PROGRAM) {
+        command.arg0(std::env::args_os().next().unwrap_or_default());
+    }
+    command
+}
+
+/// Linux calls a process that was started as [`THIS_PROGRAM`] `exe`. This gives it its name back, for `ps` and `top`.
+pub fn take_own_name() {
+    let called = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    if let Ok(name) = CString::new(called.file_name().unwrap_or_default().as_bytes()) {
+        _ = rustix::thread::set_name(&name);
+    }
 }
 
 /// The child's half of [`child`]. Call it first thing.
@@ -69,8 +90,7 @@ pub fn start_again_with_huge_pages() {
     if cfg!(not(target_env = "gnu")) || settings.iter().any(|(name, _)| std::env::var_os(name).is_some()) {
         return;
     }
-    let again = |program| Command::new(program).args(std::env::args_os().skip(1)).envs(settings).exec();
-    let error = std::env::current_exe().map_or_else(|error| error, again);
+    let error = command_for(THIS_PROGRAM.as_ref()).args(std::env::args_os().skip(1)).envs(settings).exec();
     tracing::warn!("cannot start again with huge pages, so each player will cost more: {error}");
 }
 

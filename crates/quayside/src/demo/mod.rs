@@ -16,6 +16,7 @@ use quayside_server::archive::StorePlace;
 use quayside_server::archive::broadcast::{Broadcast, Outlet};
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
+use quayside_server::process::THIS_PROGRAM;
 use quayside_server::{Config, Operator, gate, keys, misuse};
 use quayside_world::{Venue, VenueFile};
 
@@ -107,7 +108,7 @@ impl Options {
         println!("The console is at {address}/console/#{}", operator.token);
         println!("The broadcast is at {address}{}\nCtrl-C stops everything.", BroadcastFolder::PAGE);
         let parts = Vec::from_iter(config.parts.keys().copied());
-        let launcher = Launcher::new(&std::env::current_exe()?, config, home.clone());
+        let launcher = Launcher::new(THIS_PROGRAM.as_ref(), config, home.clone());
         let mut supervisor = Supervisor::new(launcher, parts);
         let mut crowd = Crowd::new(script, middle, home, operator.clone());
         let mut progress = Progress::new();

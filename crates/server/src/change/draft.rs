@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use super::orders::Change;
 use super::programs::sha256;
 use super::staging::{Staging, adopt, adopt_keys, is_a_members, unless_absent, unused};
-use crate::files::Files;
+use crate::files::{Files, behind_links};
 use crate::launcher::Home;
 use crate::{Config, keys, misuse};
 
@@ -129,7 +129,7 @@ impl Draft {
             }
         }
         adopt_keys(&self.keys(), keys)?;
-        adopt(&self.0.0.config(), config)?;
+        adopt(&self.0.0.config(), &behind_links(config))?;
         unless_absent(Files::real().replace(&self.path(ADOPTED), &[])).map(|()| kept)
     }
 

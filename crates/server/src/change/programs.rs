@@ -14,9 +14,6 @@ use ring::digest::{Context, SHA256};
 use crate::files::Files;
 use crate::launcher::Home;
 
-/// This one, though its file may have been replaced.
-pub const THIS_PROGRAM: &str = "/proc/self/exe";
-
 pub fn sha256(path: &Path) -> io::Result<String> {
     let (mut file, mut hash, mut buffer) = (File::open(path)?, Context::new(&SHA256), vec![0; 1 << 20]);
     while let count @ 1.. = file.read(&mut buffer)? {

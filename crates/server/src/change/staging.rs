@@ -10,7 +10,8 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
 
 use super::orders::within;
-use crate::files::Files;
+use crate::config::Listen;
+use crate::files::{Files, behind_links};
 use crate::gate::certificate;
 use crate::keys::{self, Credentials};
 use crate::launcher::Home;
@@ -43,7 +44,8 @@ impl Staging {
         self.discard()?;
         Files::real().create_dir(&home.changes())?;
         DirBuilder::new().mode(0o700).create(&self.0.0)?;
-        for folder in [Path::new(".").join(config.beside("")), config.keys_folder()] {
+        let file = std::path::absolute(behind_links(&config.path))?;
+        for folder in [file.with_file_name(""), config.keys_folder()] {
             tempfile::tempfile_in(&folder)
                 .with_context(|| format!("cannot write in {}", folder.display()))?;
         }
@@ -146,7 +148,7 @@ impl Staging {
             Files::real().rename(&self.0.disks(), &home.disks())?;
         }
         adopt_keys(&self.keys(), keys)?;
-        adopt(&self.0.config(), config)
+        adopt(&self.0.config(), &behind_links(config))
     }
 }
 
@@ -193,6 +195,13 @@ pub fn adopt(from: &Path, to: &Path) -> io::Result<()> {
     if fs::read(&to).is_ok_and(|old| old == bytes) {
         return Ok(());
     }
+    if let Ok(target) = to.read_link() {
+        tracing::warn!(
+            "{} is no longer a link, and {} keeps its old content",
+            to.display(),
+            target.display()
+        );
+    }
     let mut draft = tempfile::NamedTempFile::new_in(to.parent().expect("it is a file"))?;
     let keep =
         |old: fs::Metadata| draft.as_file().set_permissions(fs::Permissions::from_mode(old.mode() & 0o666));
@@ -208,11 +217,19 @@ pub fn check_here(staged: &Config, running: &Config, machine: Option<MachineId>)
     generation::check_arithmetic()?;
     keys::ticket_checker(staged)?;
     keys::operator_verifier(staged)?;
+    let supervisors = staged.supervisors.iter().filter(|&(&it, _)| machine.is_none_or(|own| own == it));
+    supervisors.map(|(_, address)| address).try_for_each(|it| listen::check_may_take(it))?;
     let taken =
         running.parts.values().flat_map(|it| [Some(&it.inner), it.public.as_ref(), it.monitor.as_ref()]);
     let taken = Vec::from_iter(taken.flatten());
     for (&part, post) in staged.parts.iter().filter(|(_, post)| machine.is_none_or(|it| it == post.machine)) {
         Credentials::load(&staged.keys_folder(), part)?;
+        let Listen { inner, public, monitor } = &post.listen;
+        for (address, mapped) in
+            [(Some(&post.inner), inner), (post.public.as_ref(), public), (post.monitor.as_ref(), monitor)]
+        {
+            mapped.as_ref().or(address).map(|it| listen::check_may_take(it)).transpose()?;
+        }
         let is_new = |address: &&String| !taken.contains(address);
         for (address, mapped) in
             [(Some(&post.inner), &post.listen.inner), (post.monitor.as_ref(), &post.listen.monitor)]
@@ -243,6 +260,27 @@ pub fn check_here(staged: &Config, running: &Config, machine: Option<MachineId>)
 mod tests {
     use super::*;
     use crate::config::{Ports, Size};
+
+    #[test]
+    fn a_program_that_lacks_the_privilege_for_a_running_gates_port_fails_its_check() {
+        use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+
+        let (top, size) = (tempfile::tempdir().unwrap(), Size::for_this_computer(4, 100));
+        let mut config = Config::new(Home(top.path().into()).config(), size.layout());
+        config.place(size, Ports::local()).unwrap();
+        keys::make_missing(&config).unwrap();
+        // Capabilities belong to a thread, and each test has its own.
+        let mut held = capabilities(None).unwrap();
+        held.effective.remove(CapabilitySet::NET_BIND_SERVICE);
+        set_capabilities(None, held).unwrap();
+        if std::net::UdpSocket::bind("127.0.0.1:443").is_ok() {
+            return println!("SKIPPED: on this machine no port needs a privilege");
+        }
+        check_here(&config, &config, None).unwrap();
+        config.parts.get_mut(&"gate-0".parse().unwrap()).unwrap().public = Some("127.0.0.1:443".into());
+        let refusal = check_here(&config, &config, None).unwrap_err().to_string();
+        assert!(refusal.contains("port 443") && refusal.contains("setcap"), "{refusal}");
+    }
 
     #[test]
     fn staged_keys_can_neither_go_to_another_folder_nor_become_a_program() {

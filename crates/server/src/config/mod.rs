@@ -24,7 +24,7 @@ pub use self::moves::{Moves, OWN_POST, Spare};
 pub use self::plan::{Ports, Size, threads_for_cores};
 pub use self::zones::{Dealer, numbered_zones};
 use crate::archive::StorePlace;
-use crate::files::Files;
+use crate::files::{Files, behind_links};
 use crate::{Misuse, misuse, typed};
 
 /// It is beside the cluster's file, so each machine has its own.
@@ -166,10 +166,11 @@ impl Config {
     /// holds the layout that a world cannot go on without.
     pub fn save(&self) -> anyhow::Result<()> {
         self.validate().map_err(Misuse)?;
-        let draft = self.path.with_extension("draft");
+        let file = behind_links(&self.path);
+        let draft = file.with_extension("draft");
         fs::write(&draft, toml::to_string(self)?)?;
         fs::File::open(&draft)?.sync_data()?;
-        Ok(Files::real().rename(&draft, &self.path)?)
+        Ok(Files::real().rename(&draft, &file)?)
     }
 
     pub fn post(&self, part: Address) -> Result<&Post, Misuse> {

@@ -183,6 +183,11 @@ fn parent(path: &Path) -> &Path {
     }
 }
 
+/// The file to replace, so that a symbolic link to it stays one.
+pub fn behind_links(path: &Path) -> PathBuf {
+    path.is_symlink().then(|| path.canonicalize().ok()).flatten().unwrap_or_else(|| path.into())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -2,6 +2,7 @@
 
 mod deployment;
 mod every_write;
+mod truthful;
 
 use std::fs;
 use std::io::{BufRead, BufReader};

@@ -19,13 +19,14 @@ use crate::change::decision::{Ballot, tally};
 use crate::change::ledger::{Entry, Ledger, ask_voters, ballot_path};
 use crate::change::line::{Line, challenge_of};
 use crate::change::orders::{Build, Change, Description, Order, SILENCE};
-use crate::change::programs::{self, THIS_PROGRAM, sha256};
+use crate::change::programs::{self, sha256};
 use crate::change::staging::{PROGRAM, Staging, walk};
 use crate::generation::Log;
 use crate::http::{self, Reply, Request, Route};
 use crate::keys::{self, Credentials};
 use crate::launcher::{Home, Launcher};
 use crate::monitor::access::Verifier;
+use crate::process::THIS_PROGRAM;
 use crate::recorder::wall_time;
 use crate::{Config, listen};
 

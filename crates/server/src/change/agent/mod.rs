@@ -19,11 +19,12 @@ use super::decision::Outcome;
 use super::draft::Draft;
 use super::ledger::{Entry, Ledger};
 use super::orders::SILENCE;
-use super::programs::{THIS_PROGRAM, sha256};
+use super::programs::sha256;
 use super::staging::{Staging, unless_absent};
 use crate::Config;
 use crate::files::Files;
 use crate::launcher::{Home, Launcher, Supervisor};
+use crate::process::THIS_PROGRAM;
 use crate::recorder::wall_time;
 
 /// In the environment of a supervisor that has started again for a switch.

@@ -1,5 +1,6 @@
 //! The command's part in a change: it finds out what runs, and then takes every machine through the steps.
 
+mod confirming;
 mod history;
 mod steps;
 mod watching;
@@ -216,7 +217,7 @@ impl Written {
         let mut new = self.new.clone();
         for mut made in [self.now.moves(), moves.clone()] {
             made.0.retain(|part, _| present.is_none_or(|it| it.contains(part)));
-            check_keeps_their_ports(&self.new, &made)?;
+            check_keeps_their_addresses(&self.new, &made)?;
             new.follow(&made);
         }
         new.lay_out_anew(wish.shards, wish.replicas)?;
@@ -225,14 +226,15 @@ impl Written {
     }
 }
 
-/// An edit to a moved part's port would be taken for a rival move. It would lose to the one that has been made, or else
-/// win on the part's own machine, and be refused by all who know of the other.
-fn check_keeps_their_ports(new: &Config, made: &Moves) -> anyhow::Result<()> {
+/// An edit to a moved part's address would be taken for a rival move. It would lose to the one that has been made, and so be
+/// ignored. Or, if only the port differs, it might win on the part's own machine, and be refused by all who know of the other.
+fn check_keeps_their_addresses(new: &Config, made: &Moves) -> anyhow::Result<()> {
     for (part, post) in &made.0 {
         let is_edited = new.parts.get(part).is_some_and(|wanted| {
-            (wanted.host(), &wanted.replaces) == (post.host(), &post.replaces)
-                && wanted.machine == post.machine
+            let stays = (wanted.host(), wanted.machine) == (post.host(), post.machine);
+            wanted.replaces == post.replaces
                 && wanted.inner != post.inner
+                && (stays || post.supersedes(wanted))
         });
         ensure!(
             !is_edited,
@@ -329,7 +331,7 @@ mod tests {
     use crate::config::{Ports, Size, Spare};
 
     #[test]
-    fn an_edit_to_a_moved_parts_port_is_refused_whether_it_is_lower_or_higher() {
+    fn an_edit_to_a_moved_parts_address_is_refused_rather_than_ignored() {
         let size = Size { nodes: 3, gates: 2, gate_threads: None, shards: 1, machines: 3 };
         let mut new = Config::new("cluster.toml".into(), size.layout());
         new.place(size, Ports::on_hosts(&["a", "b", "c"].map(String::from), 7000)).unwrap();
@@ -337,9 +339,9 @@ mod tests {
         let part = "control-2".parse().unwrap();
         new.move_to(part, &spare).unwrap();
         let made = new.moves();
-        for (inner, is_refused) in [("d:7005", false), ("d:7001", true), ("d:7009", true)] {
+        for (inner, is_refused) in [("d:7005", false), ("d:7001", true), ("d:7009", true), ("b:7099", true)] {
             new.parts.get_mut(&part).unwrap().inner = inner.into();
-            assert_eq!(check_keeps_their_ports(&new, &made).is_err(), is_refused, "{inner}");
+            assert_eq!(check_keeps_their_addresses(&new, &made).is_err(), is_refused, "{inner}");
         }
     }
 

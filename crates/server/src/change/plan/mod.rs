@@ -36,7 +36,8 @@ impl Plan {
         build: &Build,
         new_authority: bool,
     ) -> Result<Plan, Misuse> {
-        let (old, homes) = running(found, &new)?;
+        let files = files_of(found, &new)?;
+        let (old, homes) = running(found, &files)?;
         let mut differences = layout_differences(old.layout, new.layout);
         let others = found.values().map(|it| &it.build).filter(|it| it.sha256 != build.sha256);
         let others = BTreeSet::from_iter(others.map(describe));
@@ -56,7 +57,8 @@ impl Plan {
                 part.has_disk() && (was.machine, was.host()) != (is.machine, is.host())
             });
 
-        let all_differ = differ_for_all(&old, &new);
+        // Machines need not agree: one that was added or repaired has the file as it was on that day.
+        let has_other_settings = |part: &Address| differ_for_all(&files[&homes[part]], &new);
         let altered = Vec::from_iter(
             stay.iter().filter(|(part, was, is)| was != is && !moved.contains(part)).map(|it| it.0),
         );
@@ -71,15 +73,26 @@ impl Plan {
         ] {
             differences.extend((!parts.is_empty()).then(|| format!("{deed} {}", list(parts))));
         }
-        differences.extend(all_differ.then(|| "new settings for all parts".into()));
+        let unlike = Vec::from_iter(old.parts.keys().copied().filter(has_other_settings));
+        differences.extend((!unlike.is_empty()).then(|| match unlike.len() == old.parts.len() {
+            true => "new settings for all parts".into(),
+            false => format!("new settings for {}", list(&unlike)),
+        }));
         let is_outdated = |part: &Address| found[&homes[part]].outdated.contains(&part.to_string());
         let in_place = || stay.iter().map(|it| it.0).filter(|it| !moved.contains(it));
-        let differs = |part: &Address| all_differ || altered.contains(part);
+        let differs = |part: &Address| has_other_settings(part) || altered.contains(part);
         let left_over = Vec::from_iter(in_place().filter(|it| is_outdated(it) && !differs(it)));
         differences.extend(
             (!left_over.is_empty()).then(|| format!("an earlier change's settings for {}", list(&left_over))),
         );
         let restarts = in_place().filter(|it| differs(it) || is_outdated(it)).collect();
+        if differences.is_empty() {
+            let behind = files.iter().filter(|(_, file)| !says_the_same(file, &new));
+            differences.extend(behind.map(|(machine, _)| format!("the file of machine {}", machine.0)));
+        }
+        if let Some(Config { store, .. }) = files.values().find(|it| it.store != new.store) {
+            return Err(misuse!("`change` moves no history, so leave `store` as {store:?}"));
+        }
         let mut plan = Plan { old, new, homes, differences, switches, restarts };
         let alone = plan.restarts_in_turn().filter(|(part, config)| !has_a_stand_in(config, *part));
         let alone = Vec::from_iter(alone.map(|(part, _)| part));
@@ -152,9 +165,7 @@ impl Plan {
         let homes = BTreeSet::from_iter(old.layout.archives().map(|it| self.homes[&it])).len();
         let left = BTreeSet::from_iter(self.archives_that_leave().iter().map(|it| self.homes[it])).len();
         let has_a_node = |it: &Config| it.parts.keys().any(|part| matches!(part, Address::Sim(_)));
-        if old.store != new.store {
-            Err(misuse!("`change` moves no history, so leave `store` as {:?}", old.store))
-        } else if Sharing::of(old, &StorePlace::of(old)?) != Sharing::Shared && 2 * left >= homes {
+        if Sharing::of(old, &StorePlace::of(old)?) != Sharing::Shared && 2 * left >= homes {
             Err(misuse!(
                 "the history is only on the archives' machines, so most of those must keep an archive; move one of three at a time"
             ))
@@ -200,6 +211,19 @@ pub fn differ_for_all(old: &Config, new: &Config) -> bool {
     Config { path, home, layout, keys, parts, supervisors, ..old.clone() } != *new
 }
 
+/// Whether a machine's file is the `wanted` one. It has its own `keys`, reads only its own line of `[supervisors]`, and
+/// hears of moved parts from the others.
+pub fn says_the_same(file: &Config, wanted: &Config) -> bool {
+    let posts = |one: &Config, other: &Config| {
+        let mut one = one.clone();
+        one.follow(&other.moves());
+        one.parts
+    };
+    file.layout == wanted.layout
+        && !differ_for_all(file, wanted)
+        && posts(file, wanted) == posts(wanted, file)
+}
+
 pub fn supervisor_of(config: &Config, machine: MachineId) -> MachineId {
     config.supervisors.keys().next().copied().filter(|_| config.is_on_one_computer()).unwrap_or(machine)
 }
@@ -211,16 +235,23 @@ pub fn parts_on_file<'a>(mut found: impl Iterator<Item = &'a Description>) -> Op
     Some(config.parts.into_keys().collect())
 }
 
+fn files_of(
+    found: &BTreeMap<MachineId, Description>,
+    new: &Config,
+) -> Result<BTreeMap<MachineId, Config>, Misuse> {
+    let read = |(&machine, description): (&MachineId, &Description)| match toml::from_str(&description.config)
+    {
+        Ok(file) => Ok((machine, Config { path: new.path.clone(), ..file })),
+        Err(error) => Err(misuse!("this program cannot read the file of machine {}: {error}", machine.0)),
+    };
+    found.iter().map(read).collect()
+}
+
 /// A machine that was started from the new file has no part in the running cluster, if that has another layout.
 fn running(
     found: &BTreeMap<MachineId, Description>,
-    new: &Config,
+    files: &BTreeMap<MachineId, Config>,
 ) -> Result<(Config, BTreeMap<Address, MachineId>), Misuse> {
-    let read = |machine: MachineId| {
-        let config =
-            toml::from_str(&found[&machine].config).map(|it| Config { path: new.path.clone(), ..it });
-        config.map_err(|error| misuse!("this program cannot read the file of machine {}: {error}", machine.0))
-    };
     let lacks = |part| {
         misuse!(
             "no supervisor that answers has {part}; each machine must be started by `run --machine`, and be in [supervisors]"
@@ -229,9 +260,10 @@ fn running(
     let first = Address::Log(Group::Control, ReplicaId(0));
     let (&machine, _) =
         found.iter().find(|(_, it)| it.running.contains(&first.to_string())).ok_or_else(|| lacks(first))?;
-    let (mut old, mut homes) = (Config { parts: BTreeMap::new(), ..read(machine)? }, BTreeMap::new());
+    let (mut old, mut homes) =
+        (Config { parts: BTreeMap::new(), ..files[&machine].clone() }, BTreeMap::new());
     for (&machine, description) in found {
-        let Config { parts, layout, .. } = read(machine)?;
+        let Config { parts, layout, .. } = files[&machine].clone();
         let is_running =
             |part: &Address| layout == old.layout && description.running.contains(&part.to_string());
         for (part, post) in Vec::from_iter(parts.into_iter().filter(|(part, _)| is_running(part))) {

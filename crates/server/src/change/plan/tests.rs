@@ -17,9 +17,15 @@ fn plan(old: &Config, outdated: &[&str], edit: impl FnOnce(&mut Config)) -> Plan
 }
 
 fn try_plan(old: &Config, outdated: &[&str], edit: impl FnOnce(&mut Config)) -> Result<Plan, Misuse> {
-    let (build, mut new) = (Build::this("", String::new()), old.clone());
+    let mut new = old.clone();
     edit(&mut new);
-    let describe = |machine| Description {
+    plan_from([old; 3], outdated, new)
+}
+
+/// Each of the three machines has a file of its own.
+fn plan_from(files: [&Config; 3], outdated: &[&str], new: Config) -> Result<Plan, Misuse> {
+    let build = Build::this("", String::new());
+    let describe = |machine, old: &Config| Description {
         build: build.clone(),
         config: toml::to_string(old).unwrap(),
         running: names(old.parts_on(machine)),
@@ -29,7 +35,8 @@ fn try_plan(old: &Config, outdated: &[&str], edit: impl FnOnce(&mut Config)) -> 
         accepts_programs: false,
         authority: String::new(),
     };
-    let found = old.machines().into_iter().map(|machine| (machine, describe(machine))).collect();
+    let found =
+        (0..).map(MachineId).zip(files).map(|(machine, file)| (machine, describe(machine, file))).collect();
     Plan::new(&found, new, &build, false)
 }
 
@@ -41,6 +48,51 @@ fn names(parts: impl IntoIterator<Item = Address>) -> Vec<String> {
 fn a_cluster_that_is_as_its_file_says_has_nothing_restarted() {
     let plan = plan(&cluster(1, 1), &[], |_| {});
     assert!(plan.differences.is_empty() && plan.restarts.is_empty() && !plan.switches);
+}
+
+#[test]
+fn a_setting_that_one_machine_has_already_restarts_the_parts_of_the_others() {
+    let old = cluster(3, 3);
+    let new = Config { capacity: Some(9), ..old.clone() };
+    for repaired in 0..3 {
+        let files = [0, 1, 2].map(|it| if it == repaired { &new } else { &old });
+        let plan = plan_from(files, &[], new.clone()).unwrap();
+        let elsewhere = old.parts.iter().filter(|(_, post)| post.machine != MachineId(repaired));
+        assert_eq!(names(plan.restarts), names(elsewhere.map(|it| *it.0)));
+        assert!(plan.differences[0].starts_with("new settings for"), "{:?}", plan.differences);
+    }
+}
+
+#[test]
+fn a_file_that_differs_only_in_another_machines_parts_is_replaced() {
+    let old = cluster(3, 6);
+    let mut new = old.clone();
+    let gone = new.parts.remove(&"sim-0".parse().unwrap()).unwrap().machine.0;
+    let plan = plan_from([0, 1, 2].map(|it| if it == gone { &new } else { &old }), &[], new.clone()).unwrap();
+    let others = (0..3).filter(|&it| it != gone).map(|it| format!("the file of machine {it}"));
+    assert_eq!(plan.differences, Vec::from_iter(others));
+    assert!(plan.restarts.is_empty() && !plan.switches);
+}
+
+#[test]
+fn a_machine_that_has_yet_to_hear_of_a_move_has_the_same_file() {
+    let (old, part) = (cluster(2, 4), "sim-3".parse().unwrap());
+    let mut new = old.clone();
+    let moved = post(&mut new, "sim-3");
+    moved.replaces.push(std::mem::replace(&mut moved.inner, "d:9000".into()));
+    assert!(says_the_same(&old, &new) && says_the_same(&new, &old));
+    new.parts.remove(&part);
+    assert!(!says_the_same(&old, &new));
+}
+
+#[test]
+fn another_store_is_refused_though_one_machine_has_it_already() {
+    let old = cluster(3, 3);
+    let new = Config { store: "s3://bucket/other".into(), ..old.clone() };
+    for repaired in 0..3 {
+        let plan = plan_from([0, 1, 2].map(|it| if it == repaired { &new } else { &old }), &[], new.clone());
+        assert!(plan.is_err_and(|why| why.to_string().contains("moves no history")));
+    }
 }
 
 #[test]

@@ -88,6 +88,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Pruning history, and parts that come back](pruning-and-twins.md): three things that go wrong on day two.
 - [Naming a world](naming-a-world.md): why there are lineages, claims and generations.
 - [Changing a running cluster](changing-a-running-cluster.md): one short switch, who decides it, and what it costs.
+- [Seeing a change through](seeing-a-change-through.md): comparing every machine's file, and looking at the gates before saying "changed".
 - [Reviewing `change`](reviewing-change.md): cues that came twice, what a stop waives, and a token that could bring code.
 - [Two machines check an opening](two-machines-check-an-opening.md): no generation starts on one machine's word.
 - [Formats that can change](formats-that-can-change.md): reading old records by name, from each format's frozen shapes.

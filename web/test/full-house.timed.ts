@@ -3,7 +3,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import type { Showing } from "quayside-client";
 import { expect, onTestFinished, test } from "vitest";
-import { CrowdDecoder } from "../client/src/crowd/decoder.js";
+import { crowdDecoder } from "../client/test/session.js";
 import type { Quayside } from "../venue/src/main.js";
 import { launchChromium } from "./chromium.js";
 import { Demo, PATIENCE_MS, PROGRAM } from "./demo.js";
@@ -16,11 +16,10 @@ declare const rig: { pictures: number; rasterises: boolean };
 
 /** Through the client's own decoder, with each array as its type and its bytes. */
 function decoded(file: Buffer): string {
-  const [decoder, showings, began] = [new CrowdDecoder(), [] as Showing[], process.cpuUsage()];
+  const [hear, showings, began] = [crowdDecoder(), [] as Showing[], process.cpuUsage()];
   for (let at = 0; at < file.length; at += 8 + file.readUInt32LE(at + 4)) {
     const [tick, bytes] = [file.readUInt32LE(at), file.subarray(at + 8, at + 8 + file.readUInt32LE(at + 4))];
-    const fragment = { tick, piece: bytes[0] ? "Delta" : "Key", offset: 0, isLast: true, bytes } as const;
-    showings.push(...decoder.receive({ attempt: 0, serial: 0, newest: tick, fragments: [fragment] }));
+    showings.push(...hear({ tick, piece: bytes[0] ? "Delta" : "Key", bytes }));
   }
   console.log(
     `Decoding, off the page's thread: ${(process.cpuUsage(began).user / 1000 / showings.length).toFixed(2)} ms a tick.`,

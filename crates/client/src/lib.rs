@@ -3,14 +3,20 @@
 //! [`Client`] is a player, ready to use: it picks a transport, and moves to another gate when one fails.
 //! `examples/walk.rs` shows it. Under it, [`Session`] is the same player without sockets or clocks, for
 //! those who run thousands or simulate them, and [`transport`] carries its packets.
+//!
+//! Without the default feature `sockets` there is no I/O, and so no `Client` or `transport`. That core is also the
+//! TypeScript client's, by way of `quayside-wasm`.
 
+#[cfg(feature = "sockets")]
 mod client;
 mod crowd;
 mod session;
 
+#[cfg(feature = "sockets")]
 pub use client::{Admission, Backlog, BadBudget, Client, Error, Update, Waiting};
-pub use crowd::{Figure, WholeCrowd};
+pub use crowd::{ClipDecoder, Drawing, Figure, Run, Sample, Showing, Track, WholeCrowd};
+#[cfg(feature = "sockets")]
 pub use quayside_transport as transport;
 pub use quayside_wire as wire;
 pub use quayside_world as world;
-pub use session::{Acted, CannotAct, ConnectionAction, CrowdWish, Event, QueuePlace, Session};
+pub use session::{Acted, CannotAct, ConnectionAction, CrowdWish, Event, Platform, QueuePlace, Session};

@@ -1,4 +1,4 @@
-import { expiryOf } from "./wire/ticket.js";
+import { expiryOf } from "./ticket.js";
 
 /** What an operator's login service gives a player. */
 export interface Admission {

@@ -1,26 +1,24 @@
 import { type Admission, Renewal } from "./admission.js";
-import { crowdDelayMs, WholeCrowd } from "./crowd/whole-crowd.js";
+import { finite, playerId, playerNumberOrId, rounded, text, whole } from "./arguments.js";
+import { call, CoreObject } from "./core.js";
+import type { Answer, Finding } from "./down.js";
 import { CueRefused, QuaysideError, type Setback } from "./errors.js";
 import { gatesToDial, mayDial } from "./hosts.js";
+import { intentOf, type Wish } from "./intent.js";
 import { dial } from "./line/dial.js";
 import type { Dial, Transport } from "./line/line.js";
 import { readHash } from "./line/pins.js";
 import { passedTick, Programme, UNTIL_REPLACED } from "./programme.js";
-import type { QueuePlace } from "./session/queueing.js";
-import { type Event, Session } from "./session/session.js";
-import { MS } from "./session/units.js";
-import { type ConnectionRole, Switchboard } from "./switchboard.js";
-import { finite, playerId, playerNumberOrId, rounded, text, whole } from "./wire/arguments.js";
-import { attempt } from "./wire/bytes.js";
-import { type Answer, decode, type Finding } from "./wire/down.js";
-import { intentOf, type Wish } from "./wire/intent.js";
-import { type Cue, type CueDraft, MAX_FRIENDS, type Person } from "./wire/show.js";
-import { startOf, tickAt } from "./wire/time.js";
-import { encode, type Input, type Up } from "./wire/up.js";
+import type { Clock, Event, QueuePlace, SessionCalls } from "./session.js";
+import { type Cue, type CueDraft, MAX_FRIENDS, type Person } from "./show.js";
+import { type ConnectionRole, ROLES, Switchboard } from "./switchboard.js";
+import { MS, TICKS_PER_SECOND } from "./units.js";
+import type { Input } from "./up.js";
+import { crowdDelayMs, WholeCrowd } from "./whole-crowd.js";
 
 const PUMP_EVERY_MS = 10;
 /** A browser asks for its WebTransport session only after QUIC's own handshake. */
-const PLATFORM = { handshakeTrips: 2, pumpEvery: PUMP_EVERY_MS * MS };
+const PLATFORM = { handshakeTrips: 2, turnEvery: PUMP_EVERY_MS * MS, actsAhead: true };
 /** After so long with no turn the program has stood still, and is given as long again to read what has waited. */
 const PAUSED_AFTER_MS = 100;
 /** The whole crowd is played this much faster or slower while its delay changes. */
@@ -70,7 +68,9 @@ export class Client {
   #admission!: Admission;
   readonly #board: Switchboard;
   readonly #hasOwnDial: boolean;
-  readonly #session = new Session("", crypto.getRandomValues(new BigUint64Array(1))[0]!, PLATFORM);
+  readonly #session: CoreObject<SessionCalls>;
+  /** The last that the session was given. */
+  #ticket: string;
   readonly #renew: Options["renew"];
   readonly #renewal = new Renewal();
   /** While a refused ticket waits to be replaced: the gate's words. */
@@ -111,24 +111,25 @@ export class Client {
   constructor(admission: Admission, options: Options = {}) {
     [this.#hasOwnDial, this.#renew] = [options.dial !== undefined, options.renew];
     this.admission = admission;
-    const session = this.#session;
-    session.venue.isWanted = true;
-    session.queueing.isWanted = options.queue ?? false;
-    session.promotion.canRenew = options.renew !== undefined;
-    session.viewing.setWantsCrowd(options.wholeCrowd ?? false);
+    this.#ticket = admission.ticket;
+    const id = crypto.getRandomValues(new BigUint64Array(1))[0]!;
+    const [{ queue, wholeCrowd }, canRenew] = [options, options.renew !== undefined];
+    const wishes = { platform: PLATFORM, venue: true, queue: !!queue, wholeCrowd: !!wholeCrowd, canRenew };
+    const session = (this.#session = new CoreObject<SessionCalls>(
+      call("session_new", this.#ticket, id, wishes),
+    ));
     this.setBudget(options.budgetKbit ?? 300);
     this.#board = new Switchboard(options.dial ?? dial, {
       opened: (role) => {
         this.#chancesOfABody += 1;
-        if (role === "standby") session.standby.onOpen(micros());
-        else session.opened(micros());
+        session.call(role === "standby" ? "session_standby_opened" : "session_opened", micros());
       },
       received: (role, packet) => this.#receive(role, packet),
       closed: (role) => {
-        if (role === "standby") (this.#board.hangUp(role), session.standby.hangUp());
+        if (role === "standby") (this.#board.hangUp(role), session.call("session_standby_disconnected"));
         if (role === "old") this.#board.hangUp(role);
         // One that ends before its welcome is left to its deadline, so that tries do not come in a rush.
-        if (role === "present" && session.isSeated) session.disconnected();
+        if (role === "present" && session.call("session_is_seated")) session.call("session_disconnected");
       },
       unreachable: () => this.#renewal.onUnreachable(performance.now()),
     });
@@ -163,7 +164,7 @@ export class Client {
   }
 
   get body(): number | undefined {
-    return this.#session.body;
+    return this.#session.call("session_body");
   }
 
   /**
@@ -171,7 +172,7 @@ export class Client {
    * has been restored has another name, and may give that id to another player.
    */
   get cluster(): string | undefined {
-    return this.#session.cluster?.toString(16).padStart(16, "0");
+    return this.#session.call("session_cluster");
   }
 
   /** Whether the ticket is a spectator's. Their `body` is 0, and they are shown what is around their camera. */
@@ -181,34 +182,42 @@ export class Client {
 
   /** While the player waits in the queue. */
   get queuePlace(): QueuePlace | undefined {
-    return this.#session.queueing.place;
+    return this.#session.call("session_queue_place");
+  }
+
+  get #clock(): Clock | undefined {
+    return this.#session.call("session_clock", micros());
   }
 
   get roundTripMs(): number | undefined {
-    return this.#session.path && this.#session.path.roundTrip / MS;
+    const clock = this.#clock;
+    return clock && clock.roundTrip / MS;
   }
 
   /** The venue's clock, in milliseconds since 1970, at a reading of `performance.now()`. */
   venueTime(now = performance.now()): number | undefined {
-    return this.#session.path && now + this.#session.path.offset / MS;
+    const clock = this.#clock;
+    return clock && now + clock.offset / MS;
   }
 
   /** The tick at a reading of `performance.now()`, with the fraction of it that has passed. */
   tick(now = performance.now()): number | undefined {
-    const { terms, path } = this.#session;
-    return terms && path && tickAt(terms, now * MS + path.offset);
+    const { schedule, offset = 0 } = this.#clock ?? {};
+    return schedule && schedule.tick + ((now * MS + offset - schedule.starts) * TICKS_PER_SECOND) / 1e6;
   }
 
   /** What `performance.now()` reads when a tick starts. */
   timeOf(tick: number): number | undefined {
-    const { terms, path } = this.#session;
-    return terms && path && (startOf(terms, tick) - path.offset) / MS;
+    const { schedule, offset = 0 } = this.#clock ?? {};
+    if (!schedule) return;
+    return (schedule.starts + Math.ceil(((tick - schedule.tick) * 1e6) / TICKS_PER_SECOND) - offset) / MS;
   }
 
   /** The tick at which the whole crowd can be drawn: 1.6 to 2.5 s ago. It never jumps when the round trip changes. */
   crowdTick(now = performance.now()): number | undefined {
-    if (this.roundTripMs === undefined) return;
-    const wanted = crowdDelayMs(this.roundTripMs);
+    const { roundTripMs } = this;
+    if (roundTripMs === undefined) return;
+    const wanted = crowdDelayMs(roundTripMs);
     const delay = (this.#crowdDelay ??= { ms: wanted, at: now });
     const most = Math.max(0, now - delay.at) * CROWD_SLEW;
     delay.ms += Math.max(-most, Math.min(most, wanted - delay.ms));
@@ -220,14 +229,17 @@ export class Client {
   setBudget(kbit: number): void {
     if (!(kbit === 0 || (kbit >= 100 && kbit <= 300)))
       throw new RangeError("A budget is from 100 to 300 kbit a second, or 0.");
-    this.#session.viewing.setBudget(Math.floor(kbit));
+    this.#session.call("session_set_budget", Math.floor(kbit));
   }
 
   /** Has the whole crowd be finest around this place, in metres, and not around the player's body. */
   setCamera(place?: { x: number; y: number }): void {
     const steps = (metres: number) =>
       rounded("A camera's place", Math.max(0, finite("A camera's place", metres)) * 128, 32);
-    this.#session.viewing.setCamera(place ? [place.x, place.y].map(steps) : null);
+    this.#session.call(
+      "session_set_camera",
+      place ? [place.x, place.y].map((it) => steps(it) / 128) : undefined,
+    );
   }
 
   /**
@@ -284,7 +296,7 @@ export class Client {
    */
   async act(wish: Wish): Promise<Answer> {
     if (this.isSpectator) throw new TypeError("A spectator has no body to act with.");
-    const input = this.#session.act(micros(), intentOf(wish));
+    const input = this.#session.call("session_act", micros(), intentOf(wish));
     if (!input) throw this.#cannotAct();
     const answer = this.next("answer", ({ number }) => number === input.number);
     this.#transmit();
@@ -299,7 +311,7 @@ export class Client {
   async say(word: number): Promise<Answer> {
     if (this.isSpectator) throw new TypeError("A spectator has no body to speak with.");
     whole("A word", word, 16, 1);
-    const [said, resumed] = this.#session.say(micros(), word);
+    const [said, resumed] = this.#session.call("session_say", micros(), word);
     if (!said) throw this.#cannotAct();
     const answer = this.next("answer", ({ number }) => number === said.number);
     this.#transmit();
@@ -309,15 +321,15 @@ export class Client {
 
   #cannotAct(): QuaysideError {
     if (this.#closedBy) return new QuaysideError(...this.#closedBy);
-    if (this.#refusal !== undefined && !this.#isLeaving && !this.#session.isPlaying)
-      return new QuaysideError("Renewing");
-    return new QuaysideError(this.#session.isPlaying ? "Backlogged" : "Gone");
+    const isPlaying = this.#session.call("session_is_playing");
+    if (this.#refusal !== undefined && !this.#isLeaving && !isPlaying) return new QuaysideError("Renewing");
+    return new QuaysideError(isPlaying ? "Backlogged" : "Gone");
   }
 
   /** Any body's exact state in one of the last 120 final ticks. The tick's fraction is dropped. */
   async exact(tick: number, body: number): Promise<Finding> {
     [tick, body] = [rounded("A tick", tick, 53, Math.floor), whole("A body", body, 32)];
-    this.#session.questions.askExact(tick, body);
+    this.#session.call("session_ask_exact", tick, body);
     return this.next("exact", (it) => it.tick === tick && it.body === body);
   }
 
@@ -332,7 +344,7 @@ export class Client {
    */
   async cue(draft: Partial<CueDraft> & { topic: string }): Promise<number> {
     const { tick = 0, lasts = UNTIL_REPLACED, elapsed = 0, topic, data = "" } = draft;
-    const key = this.#session.giveCue({
+    const key = this.#session.call("session_give_cue", {
       tick: rounded("A cue's tick", tick, 53, Math.ceil),
       lasts: rounded("A cue's `lasts`", lasts > UNTIL_REPLACED ? UNTIL_REPLACED : lasts, 32),
       elapsed: rounded("A cue's `elapsed`", elapsed, 32),
@@ -352,7 +364,8 @@ export class Client {
   async who(body: number): Promise<Person | undefined> {
     const known = this.#people.get(whole("A body", body, 32));
     if (known) return known;
-    if (!this.#session.who.ask(body)) throw new RangeError("256 look-ups are open. Wait for some.");
+    if (!this.#session.call("session_ask_who", body))
+      throw new RangeError("256 look-ups are open. Wait for some.");
     const told = this.#first(["person", "whoUnanswered"], (it) => it.body === body);
     const person = told.then((it) => {
       if (it.kind === "person" && it.person) return it.person;
@@ -375,7 +388,8 @@ export class Client {
   #numberOf(id: string): Promise<bigint> {
     const known = this.#numbers.get(id);
     if (known) return known;
-    if (!this.#session.who.askNumber(id)) throw new RangeError("256 look-ups are open. Wait for some.");
+    if (!this.#session.call("session_ask_number", id))
+      throw new RangeError("256 look-ups are open. Wait for some.");
     const number = this.next("number", (it) => it.id === id).then((it) => it.player);
     this.#numbers.set(id, number);
     if (this.#numbers.size > MOST_PEOPLE) this.#numbers.delete(this.#numbers.keys().next().value!);
@@ -390,10 +404,10 @@ export class Client {
     const friends = players.map(playerNumberOrId);
     if (friends.length > MAX_FRIENDS) throw new RangeError("Follow at most eight friends.");
     const numbers = friends.map((it) => (typeof it === "string" ? this.#numberOf(it) : Promise.resolve(it)));
-    const call = ++this.#follows;
+    const nth = ++this.#follows;
     // A look-up fails only if the client has closed.
     Promise.all(numbers).then(
-      (all) => call === this.#follows && this.#session.who.follow(all),
+      (all) => nth === this.#follows && this.#session.call("session_follow", all),
       () => {},
     );
   }
@@ -404,7 +418,7 @@ export class Client {
     const isOutside = this.#closedBy || this.#chancesOfABody === 0 || this.#rejoinsAt < Infinity;
     if (this.body === undefined && isOutside) return this.close();
     this.#isLeaving = true;
-    this.#session.leave(micros());
+    this.#session.call("session_leave", micros());
     const left = this.#first(this.body === undefined ? ["left", "turnedAway"] : ["left"], () => true);
     if (this.body === undefined) this.#turn();
     await left.catch((error) => this.#asksForBodyUntil < Infinity || Promise.reject(error));
@@ -421,15 +435,15 @@ export class Client {
     const [now, session] = [performance.now(), this.#session];
     if (now >= this.#asksForBodyUntil || this.#renewal.isHopeless(now, this.#isLeaving))
       return this.#giveUp();
-    const [expired] = session.expire(micros());
+    const [expired] = session.call("session_expire", micros());
     if (expired) return this.#handle(expired);
-    session.renewTicket(this.admission.ticket);
-    if (now >= this.#rejoinsAt) (session.join(micros()), (this.#rejoinsAt = Infinity));
-    if (this.#isLeaving) session.leave(micros());
-    if (session.standby.wantsNewTicket) this.#renewal.onUnreachable(now);
-    if (session.promotion.needsTicket) this.#renewal.onNeeded(now);
-    [session.standby.wantsNewTicket, session.promotion.needsTicket] = [false, false];
-    if (this.#renew && this.#renewal.ask(now, session.ticket, this.venueTime(now)))
+    if (this.admission.ticket !== this.#ticket)
+      session.call("session_renew_ticket", (this.#ticket = this.admission.ticket));
+    if (now >= this.#rejoinsAt) (session.call("session_join", micros()), (this.#rejoinsAt = Infinity));
+    if (this.#isLeaving) session.call("session_leave", micros());
+    if (session.call("session_take_wish_for_new_ticket")) this.#renewal.onUnreachable(now);
+    if (session.call("session_take_need_for_new_ticket")) this.#renewal.onNeeded(now);
+    if (this.#renew && this.#renewal.ask(now, this.#ticket, this.venueTime(now)))
       void this.#askForAdmission();
     // One pause is excused, and not the next as well, or slow timers would excuse everything.
     if (now > this.#lastTurn + PAUSED_AFTER_MS) this.#catchesUpUntil ??= now + PAUSED_AFTER_MS;
@@ -443,23 +457,29 @@ export class Client {
       this.#isLeaving &&
       this.body === undefined &&
       this.#asksForBodyUntil === Infinity &&
-      !session.isAtTheDoor
+      !session.call("session_is_at_the_door")
     ) {
       this.#asksForBodyUntil = now + GIVE_UP_AFTER_MS;
-      if (!session.leaveQueue(micros())) return this.close();
+      if (!session.call("session_leave_queue", micros())) return this.close();
     }
-    const input = session.actAgain(micros());
+    const input = session.call("session_act_again", micros());
     this.#transmit();
     if (input) this.#publish({ kind: "acted", input });
   }
 
   #runConnectionActions(): void {
     const session = this.#session;
-    for (let connectionAction; !this.#closedBy && (connectionAction = session.connectionAction(micros()));) {
-      const [wasTrying, partner] = [this.#board.calls.present !== undefined, session.standby.naming.address];
+    for (
+      let connectionAction;
+      !this.#closedBy && (connectionAction = session.call("session_connection_action", micros()));
+    ) {
+      const [wasTrying, partner] = [
+        this.#board.calls.present !== undefined,
+        session.call("session_partner_address"),
+      ];
       if (connectionAction === "dialStandby" && partner && !mayDial(this.admission, partner)) {
         // It is as good as a partner that does not answer. It may be a new gate, which the login service knows by now.
-        session.standby.hangUp();
+        session.call("session_standby_disconnected");
         this.#renewal.onUnreachable(performance.now());
         continue;
       }
@@ -492,12 +512,7 @@ export class Client {
   }
 
   #receive(from: ConnectionRole, packet: Uint8Array): void {
-    // A packet that cannot be read counts as lost. A gate that sends only such is left for being silent.
-    const [session, messages] = [this.#session, attempt(() => decode(packet)) ?? []];
-    const receive = (
-      { present: "receive", standby: "receiveFromStandby", old: "receiveFromOldGate" } as const
-    )[from];
-    const events = session[receive](micros(), messages);
+    const events = this.#session.call("session_receive", micros(), ROLES.indexOf(from), packet);
     events.forEach((it) => this.#handle(it));
     this.#turn();
   }
@@ -519,6 +534,7 @@ export class Client {
       return this.#publish({
         ...event,
         kind: "connected",
+        body: this.body!,
         cluster: this.cluster!,
         gate,
         transport: transport!,
@@ -550,20 +566,18 @@ export class Client {
 
   #stepOut(until: number): void {
     this.#board.hangUp();
-    this.#session.disconnected();
-    this.#session.standby.hangUp();
+    this.#session.call("session_disconnected");
+    this.#session.call("session_standby_disconnected");
     this.#rejoinsAt = until;
   }
 
   #transmit(): void {
-    const [now, session] = [micros(), this.#session];
-    const send = (role: ConnectionRole, due: () => Up[]) => {
+    const now = micros();
+    ROLES.forEach((role, nth) => {
       const to = this.#board.calls[role];
-      for (let messages; to?.transport && (messages = due()).length > 0;) to.line.send(encode(messages));
-    };
-    send("present", () => session.transmit(now));
-    send("standby", () => session.transmitToStandby(now));
-    send("old", () => session.transmitToOldGate(now));
+      for (let packet; to?.transport && (packet = this.#session.call("session_transmit", now, nth));)
+        to.line.send(packet);
+    });
   }
 
   #listen(subscriber: (update: Update) => void): () => void {

@@ -1,5 +1,5 @@
-import type { CueRefusal } from "./wire/show.js";
-import type { Reason, Turnaway } from "./wire/down.js";
+import type { CueRefusal } from "./show.js";
+import type { Reason, Turnaway } from "./down.js";
 
 /** `Gone` is for a client that was closed, or whose body is no longer in the venue. */
 export type Setback = Turnaway | Reason | "Unreachable" | "Backlogged" | "Renewing" | "Unanswered" | "Gone";
@@ -69,4 +69,9 @@ export class CueRefused extends Error {
     super(CUE_ADVICE[reason]);
     this.reason = reason;
   }
+}
+
+/** Bytes that the protocol does not allow. */
+export class Malformed extends Error {
+  override name = "Malformed";
 }

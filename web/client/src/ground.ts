@@ -1,5 +1,5 @@
-import type { Point, Slab } from "./wire/terrain.js";
-import type { Rect, Venue, Zone } from "./wire/venue.js";
+import type { Point, Slab } from "./venue.js";
+import type { Rect, Venue, Zone } from "./venue.js";
 
 /** A body steps up onto anything this low, in metres. */
 export const STEP = 0.28;

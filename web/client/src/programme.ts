@@ -1,5 +1,5 @@
-import type { Section } from "./wire/frame.js";
-import type { Cue } from "./wire/show.js";
+import type { Section } from "./frame.js";
+import type { Cue } from "./show.js";
 
 /** For as long as the protocol can say: over four years. */
 export const UNTIL_REPLACED = 0xffff_ffff;

@@ -1,7 +1,7 @@
 import type { Admission } from "./admission.js";
 import { gatesToDial, isListed } from "./hosts.js";
 import type { Dial, Line, Route, Transport } from "./line/line.js";
-import type { ConnectionAction } from "./session/connection-actions.js";
+import type { ConnectionAction } from "./session.js";
 
 export type ConnectionRole = "present" | "standby" | "old";
 
@@ -24,7 +24,7 @@ interface Listener {
   unreachable(): void;
 }
 
-const ROLES = ["present", "standby", "old"] as const;
+export const ROLES = ["present", "standby", "old"] as const;
 /** A WebTransport connection that is given up as young as this, and as silent, may have been cut by a firewall. */
 const YOUNG_FOR_MS = 10_000;
 const SILENT_AFTER_MS = 300;

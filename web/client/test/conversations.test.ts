@@ -1,11 +1,12 @@
 // `cargo test -p quayside-client` records what the Rust session is told, and says, through every kind of trouble.
-// Here this session is told the same at the same times. A change to either that the other lacks fails.
+// Here the kept module is told the same at the same times. So this fails if that is out of date, or loses anything at its boundary.
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, test } from "vitest";
-import { type Event, Session } from "../src/session/session.js";
-import { decode } from "../src/wire/down.js";
-import { encode, type Input } from "../src/wire/up.js";
+import type { Input } from "../src/index.js";
+import type { Event } from "../src/session.js";
+import { type ConnectionRole, ROLES } from "../src/switchboard.js";
+import { bareSession } from "./session.js";
 
 const BUILD = process.env.QUAYSIDE_BUILD ?? join(import.meta.dirname, "../../../target/debug");
 const CONVERSATIONS = readFileSync(join(BUILD, "conversations.txt"), "utf8").split("session ").slice(1);
@@ -19,50 +20,52 @@ function name(event: Event): string {
   return event.kind === "ended" ? `ended:${event.reason}` : event.kind;
 }
 
-function call(session: Session, now: number, verb: string, [role = "", ...rest]: string[]): string | void {
+type Session = ReturnType<typeof bareSession>;
+
+function call(session: Session, now: number, verb: string, [first = "", ...rest]: string[]): string | void {
+  const role = ROLES.indexOf(first as ConnectionRole);
   switch (verb) {
     case "act": {
-      const [heading, facing, pace, deeds] = [role, ...rest].map(Number) as [number, number, number, number];
-      return stamp(session.act(now, { heading, facing, pace, deeds }));
+      const [heading, facing, pace, deeds] = [first, ...rest].map(Number) as [number, number, number, number];
+      return stamp(session.call("session_act", now, { heading, facing, pace, deeds }));
     }
     case "actAgain":
-      return stamp(session.actAgain(now));
-    case "giveCue":
-      return `${session.giveCue({ tick: 0, lasts: 0, elapsed: 0, topic: "song", data: "x".repeat(Number(role)) })}`;
+      return stamp(session.call("session_act_again", now));
+    case "giveCue": {
+      const draft = { tick: 0, lasts: 0, elapsed: 0, topic: "song", data: "x".repeat(Number(first)) };
+      return `${session.call("session_give_cue", draft)}`;
+    }
     case "renewTicket":
-      return session.renewTicket(role);
+      return session.call("session_renew_ticket", first);
     case "expire":
-      return session.expire(now).map(name).join(" ");
+      return session.call("session_expire", now).map(name).join(" ");
     case "setBudget":
-      return session.viewing.setBudget(Number(role));
+      return session.call("session_set_budget", Number(first));
     case "askWho":
-      return void session.who.ask(Number(role));
+      return void session.call("session_ask_who", Number(first));
     case "follow":
-      return void session.who.follow(Array.from({ length: Number(role) }, (_, nth) => BigInt(nth)));
+      return void session.call(
+        "session_follow",
+        Array.from({ length: Number(first) }, (_, nth) => BigInt(nth)),
+      );
     case "connection_action":
-      return session.connectionAction(now)?.replace(/^./, (it) => it.toUpperCase());
-    case "transmit": {
-      const method =
-        role === "present" ? "transmit" : role === "old" ? "transmitToOldGate" : "transmitToStandby";
-      return Buffer.from(encode(session[method](now))).toString("hex");
-    }
-    case "receive": {
-      const method =
-        role === "present" ? "receive" : role === "old" ? "receiveFromOldGate" : "receiveFromStandby";
-      return session[method](now, decode(Buffer.from(rest[0]!, "hex")))
-        .map(name)
-        .join(" ");
-    }
+      return session.call("session_connection_action", now)?.replace(/^./, (it) => it.toUpperCase());
+    case "transmit":
+      return Buffer.from(session.call("session_transmit", now, role) ?? []).toString("hex");
+    case "receive":
+      return session.call("session_receive", now, role, Buffer.from(rest[0]!, "hex")).map(name).join(" ");
     case "state": {
-      const { nextWake, path, roundTrip } = session;
-      return `${nextWake < Infinity ? Math.max(nextWake, now) : 0} ${path ? now + path.offset : 0} ${roundTrip}`;
+      const [wake, clock] = [session.call("session_next_wake"), session.call("session_clock", now)];
+      return `${wake < Infinity ? Math.max(wake, now) : 0} ${clock ? `${now + clock.offset} ${clock.roundTrip}` : "0 600000"}`;
     }
     case "standbyOpened":
-      return session.standby.onOpen(now);
+      return session.call("session_standby_opened", now);
     case "standbyDisconnected":
-      return session.standby.hangUp();
+      return session.call("session_standby_disconnected");
+    case "disconnected":
+      return session.call("session_disconnected");
     default:
-      return session[verb as "join" | "leave" | "opened" | "disconnected"](now);
+      return session.call(`session_${verb as "join" | "leave" | "opened"}`, now);
   }
 }
 
@@ -71,7 +74,7 @@ test("there are conversations to hold the session to", () =>
 
 test.each([...CONVERSATIONS.keys()])("conversation %d goes as it does in Rust", (nth) => {
   const [id, ...lines] = CONVERSATIONS[nth]!.trimEnd().split("\n");
-  const session = new Session("ticket", BigInt(id!), { handshakeTrips: 1, pumpEvery: 0 });
+  const session = bareSession(BigInt(id!));
   for (const [at, line] of lines.entries()) {
     const [asked, recorded] = line.split("=>").map((it) => it.trim());
     const [now, verb, ...rest] = asked!.split(" ");

@@ -1,7 +1,6 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { Client, type Cue, passedTick, Programme, UNTIL_REPLACED } from "../src/index.js";
-import { Cues } from "../src/session/cues.js";
-import { unsigned } from "../src/wire/bytes.js";
+import { unsigned } from "./bytes.js";
 import { ADMISSION, Gates, joined, message, pass } from "./gates.js";
 
 beforeEach(() => void vi.useFakeTimers());
@@ -40,34 +39,9 @@ test("however many moments there have been, none takes the place of a cue that h
   expect(programme.holding("song", 5_000)?.number).toBe(1);
 });
 
-test("a latecomer whose pages lie on both sides of a jump in the numbers is told of no move", () => {
-  const cues = new Cues();
-  const hear = (after: number, through: number, cue: Cue) =>
-    cues.hear(0, { kind: "Cues", after, through, cues: [cue] }).map((it) => it.kind);
-  const [song, lights] = [cueOf(1, 400, "song", 50), cueOf(2, 420, "lights", 50)];
-  const told = [0, 1].flatMap(() => [...hear(0, 1, song), ...hear(1, 300_000, lights)]);
-  expect(told).toEqual(["cue", "cue"]);
-});
-
-test("a cue that ended before a takeover is not told after an upgrade", () => {
-  const cues = new Cues();
-  const hear = (through: number, numbers: number[], tick: number) =>
-    cues
-      .hear(0, { kind: "Cues", after: 0, through, cues: numbers.map((it) => cueOf(it, tick, "jump", 0)) })
-      .map((it) => it.kind !== "cueJudged" && `${it.kind} ${it.cue.number}`);
-  expect(hear(3, [2], 100)).toEqual(["cue 2"]);
-  expect(hear(300_000, [1, 2, 3, 4], 400)).toEqual(["cueMoved 2", "cue 4"]);
-});
-
-test("a cue that a new generation has moved is asked for again, and holds by its new tick", () => {
-  const [cues, programme] = [new Cues(), new Programme()];
-  const hear = (after: number, through: number, ...page: Cue[]) =>
-    cues.hear(0, { kind: "Cues", after, through, cues: page }).map((it) => it.kind);
+test("a cue that a new generation has moved holds by its new tick", () => {
+  const programme = new Programme();
   const [song, moved] = [cueOf(1, 100, "song", 50), cueOf(1, 400, "song", 50)];
-  expect(hear(0, 1, song)).toEqual(["cue"]);
-  expect(hear(1, 300_000)).toEqual([]);
-  expect(cues.takeDue(0, 1)).toEqual([{ kind: "CuesHeard", through: 0 }]);
-  expect(hear(0, 300_000, moved, cueOf(2, 420, "jump", 0))).toEqual(["cueMoved", "cue"]);
   programme.add(song, 90);
   programme.move(moved, 390);
   expect([120, 420].map((tick) => programme.holding("song", tick))).toEqual([undefined, moved]);
@@ -93,22 +67,6 @@ test.each([0, 3_000])(
     expect(told).toEqual([1, 1]);
   },
 );
-
-test("a set list's cue that a restored world gives again is the old one, with a later tick", () => {
-  const cues = new Cues();
-  const hear = (through: number, numbers: number[], places: number[]) => {
-    const page = numbers.map((number) => cueOf(number, through, "jump", 0));
-    const events = cues.hear(0, { kind: "Cues", after: 0, through, cues: page, places });
-    return events.map((it) => "cue" in it && `${it.kind} ${it.cue.number}`);
-  };
-  expect(hear(2, [1, 2], [0, 7])).toEqual(["cue 1", "cue 2"]);
-  expect(hear(300_003, [300_001, 300_002, 300_003], [0, 7, 8])).toEqual([
-    "cue 300001",
-    "cueMoved 2",
-    "cue 300003",
-  ]);
-  expect(hear(600_000, [300_002], [7])).toEqual(["cueMoved 2"]);
-});
 
 test("a song holds though the ending that it replaced, for the same tick, is forgotten and then moved", () => {
   const programme = new Programme();

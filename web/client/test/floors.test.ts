@@ -1,7 +1,6 @@
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
-import { Ground } from "../src/index.js";
-import { readVenue } from "../src/wire/venue.js";
+import { Ground, readVenue } from "../src/index.js";
 
 const whole = (...numbers: number[]) => Buffer.from(new Int32Array(numbers).buffer);
 const units = (...metres: number[]) => whole(...metres.map((it) => it * 65_536));

@@ -1,7 +1,8 @@
 import { vi } from "vitest";
 import { type Admission, Client, type Dial } from "../src/index.js";
-import { Reader, unsigned } from "../src/wire/bytes.js";
-import { venueTag } from "../src/wire/venue.js";
+import { message, Reader, step, unsigned, venueTag } from "./bytes.js";
+
+export { message };
 
 export const ADMISSION: Admission = { ticket: "t", gates: ["a:1", "b:1"] };
 /** The venue's clock is this far ahead of the player's, and tick 0 starts when it reads 0. */
@@ -13,15 +14,6 @@ const BODY = unsigned(4, 7);
 const VENUE = new Uint8Array(26).with(4, 2);
 const TAG = unsigned(4, venueTag(VENUE));
 const TERMS = [...unsigned(8, 1), ...unsigned(8, 0), ...unsigned(8, 0), ...TAG];
-
-/** One message from a gate. */
-export const message = (kind: number, contents: number[]) => [
-  kind,
-  0,
-  0,
-  ...unsigned(2, contents.length),
-  ...contents,
-];
 
 export const pass = (ms: number) => vi.advanceTimersByTimeAsync(ms);
 
@@ -35,6 +27,8 @@ export class Gates {
   /** By which each became the player's own gate. */
   readonly #attempts = new Map<string, number>();
   isFull = false;
+  /** The first tick of the body. */
+  since = 0;
   /** Whoever is willing to wait is called to the door, and not let in. One who resumes is let in if they have a body. */
   waiter: { hasBody: boolean } | undefined;
   /** The address that each gate names as a partner, with its welcome. */
@@ -118,7 +112,7 @@ export class Gates {
           ...attempt,
           ...unsigned(8, 1),
           ...BODY,
-          ...unsigned(12, 0),
+          ...unsigned(12, this.since),
           ...TERMS,
           ...unsigned(8, 0xc1),
         ]);
@@ -146,10 +140,6 @@ export class Gates {
       }
     }
   }
-}
-
-function step(value: number, zigzag = 2 * value): number[] {
-  return zigzag < 128 ? [zigzag] : [(zigzag & 127) | 128, ...step(value, zigzag >> 7)];
 }
 
 export async function joined(gates: Gates): Promise<Client> {

@@ -1,10 +1,8 @@
 // The client never takes its host down. Whatever is thrown from its timer, or from a packet's handler, fails `pass`.
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { Renewal } from "../src/admission.js";
-import { type Admission, Client, dial, Ground, type Slab } from "../src/index.js";
-import { Malformed, unsigned } from "../src/wire/bytes.js";
-import { decode } from "../src/wire/down.js";
-import { venueTag } from "../src/wire/venue.js";
+import { type Admission, Client, decode, dial, Ground, Malformed, type Slab } from "../src/index.js";
+import { unsigned, venueTag } from "./bytes.js";
 import { ADMISSION, DISPLACED, Gates, joined, message, pass } from "./gates.js";
 
 beforeEach(() => void vi.useFakeTimers());

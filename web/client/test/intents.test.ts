@@ -1,10 +1,6 @@
 // The latest intent holds, whatever became of the input that carried it.
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { Client, type Wish } from "../src/index.js";
-import type { Path } from "../src/session/clock.js";
-import { Inputs } from "../src/session/inputs.js";
-import type { Welcome } from "../src/wire/down.js";
-import { saying } from "../src/wire/rules.js";
 import { ADMISSION, DISPLACED, Gates, joined, pass } from "./gates.js";
 
 beforeEach(() => void vi.useFakeTimers());
@@ -81,16 +77,4 @@ test("no two words that are said at once share a tick, in which the rules would 
   await pass(2_000);
   const ticks = (await Promise.all(answers)).flatMap((it) => ("tick" in it ? [it.tick] : []));
   expect(new Set(ticks).size).toBe(100);
-});
-
-test("nor is a word stamped for an accepted one's tick when the schedule has gone back", () => {
-  const inputs = new Inputs({ body: 7, since: 0, lastInput: 0 } as Welcome, 0);
-  const path = { offset: 0, longestWayUp: 0, roundTrip: 0, isFar: false } as Path;
-  const ticks = Array.from({ length: 80 }, (_, nth) => {
-    const [now, starts] = [nth * 100_000, nth < 40 ? 0 : 4_000_000];
-    const { number, tick } = inputs.act(now, { version: 1, tick: 0, starts, venue: 0 }, path, saying(1))!;
-    inputs.answer(now, { number, answer: "Accepted", tick });
-    return tick;
-  });
-  expect([new Set(ticks).size, Math.max(...ticks) < 125]).toEqual([80, true]);
 });

@@ -1,7 +1,7 @@
 import { expect, test, vi } from "vitest";
 import { Renewal } from "../src/admission.js";
 
-vi.mock("../src/wire/ticket.js", () => ({ expiryOf: (): number => 300_000 }));
+vi.mock("../src/ticket.js", () => ({ expiryOf: (): number => 300_000 }));
 
 test("a service that gives the same ticket back is asked again until that expires", () => {
   vi.spyOn(Math, "random").mockReturnValue(0);

@@ -1,11 +1,19 @@
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
-import { CrowdDecoder } from "../src/crowd/decoder.js";
-import type { Member } from "../src/crowd/model.js";
-import { refine, type Showing, showingOf } from "../src/crowd/showing.js";
-import { decodeFine, decodeSlice, type Slice } from "../src/crowd/slice.js";
-import { type Build, buildOf, decode, encode, Malformed, type Up, viewOf, WholeCrowd } from "../src/index.js";
-import { readVenue, venueTag } from "../src/wire/venue.js";
+import {
+  type Build,
+  buildOf,
+  decode,
+  encode,
+  Malformed,
+  readVenue,
+  type Showing,
+  type Up,
+  viewOf,
+  WholeCrowd,
+} from "../src/index.js";
+import { venueTag } from "./bytes.js";
+import { crowdDecoder } from "./session.js";
 
 type Vector = { name: string; hex: string; messages: object[] };
 const text = readFileSync(new URL("../../../docs/protocol-vectors.json", import.meta.url), "utf8");
@@ -76,128 +84,129 @@ test("a packet with any one byte changed or cut off is read or refused, and does
   }
 });
 
-const membersOf = ({ members }: Slice) =>
-  members.map(({ column, row, east, north, eastBefore, northBefore, hasMoves, ...rest }) => ({
-    ...rest,
-    cell: [column, row],
-    moves: hasMoves
-      ? [
-          [east, north],
-          [eastBefore, northBefore],
-        ]
-      : null,
-  }));
+/** Each member is drawn in their cell, in their pose. */
+function expectDrawn(crowd: WholeCrowd, { tick, members, side }: any): void {
+  crowd.draw(tick);
+  expect([crowd.count, crowd.slices, crowd.indexOf(1)]).toEqual([members.length, 1, -1]);
+  for (const { body, corner } of members) {
+    const within = [0, 1].map(
+      (axis) => ((crowd.position[3 * crowd.indexOf(body) + axis]! - corner[axis]) * 64) / side,
+    );
+    expect(
+      within.every((share) => share > 0 && share < 1),
+      `${body}: ${within}`,
+    ).toBe(true);
+  }
+}
+
+function showingOfKey({ tick, keyHex }: any): Showing {
+  return crowdDecoder()({ tick, piece: "Key", bytes: bytes(keyHex) })[0]!;
+}
+
+function crowdOf(...showings: Showing[]): WholeCrowd {
+  const crowd = new WholeCrowd();
+  showings.forEach((it) => crowd.add(it));
+  return crowd;
+}
+
+const columnsOf = ({ body, pose, onset, at }: Showing) =>
+  [...body].map((it, nth) => [it, pose[nth], onset[nth], 2 * at[3 * nth + 2]!]);
 
 test("decodes the whole crowd's keys, its deltas and its fine layer", () => {
-  let held: Slice | undefined;
-  for (const { tick, keyHex, deltaHex, fineHex, members, fines } of vectors.crowd) {
-    const key = decodeSlice(tick, bytes(keyHex)) as Slice;
-    expect(members.map((it: object) => ({ ...it, moves: null }))).toMatchObject(membersOf(key));
-    const slice = deltaHex ? (decodeSlice(tick, bytes(deltaHex), held) as Slice) : key;
-    expect(members).toMatchObject(membersOf(slice));
-    const fine = decodeFine(slice, bytes(fineHex))!;
-    expect(
-      [...fine.indices].map((at, nth) => ({ body: slice.members[at]!.body, byte: fine.bytes[nth] })),
-    ).toEqual(fines);
-    held = slice;
+  const hear = crowdDecoder();
+  for (const vector of vectors.crowd) {
+    const { tick, keyHex, deltaHex, fineHex, members, fines } = vector;
+    const [held] = hear({ tick, piece: deltaHex ? "Delta" : "Key", bytes: bytes(deltaHex || keyHex) });
+    for (const showing of [showingOfKey(vector), held!]) {
+      expect(columnsOf(showing)).toEqual(members.map((it: any) => [it.body, it.pose, it.onset, it.height]));
+      expectDrawn(crowdOf(showing), vector);
+    }
+    const { body, at, facing } = hear({ tick, piece: "Fine", bytes: bytes(fineHex) })[0]!;
+    for (const fine of fines) {
+      const nth = body.indexOf(fine.body);
+      const quarter = (axis: number) =>
+        Math.floor(((at[3 * nth + axis]! - members[nth].corner[axis]) * 256) / vector.side);
+      expect(quarter(0) + 4 * quarter(1) + Math.round((facing[nth]! * 128) / Math.PI)).toBe(fine.byte);
+    }
   }
 });
 
 test("decodes the notes before a showing, refuses them if they are damaged, and draws the small small", () => {
   const noted = vectors.crowd.filter((it) => it.keyHex.startsWith("80"));
   expect(noted.length).toBeGreaterThan(3);
-  for (const { tick, keyHex, sizes, newcomers, leavers } of noted) {
-    const [piece, crowd] = [bytes(keyHex), new WholeCrowd()];
-    const slice = decodeSlice(tick, piece) as Slice;
-    const listed = [slice.notes!.newcomers, slice.notes!.leavers].map((all) =>
-      [...all].map(([body, it]) => ({ body, ...it })),
+  for (const vector of noted) {
+    const [{ tick, sizes, newcomers, leavers }, piece] = [vector, bytes(vector.keyHex)];
+    const [showing, crowd] = [showingOfKey(vector), crowdOf(showingOfKey(vector))];
+    const stays = [...showing.body].flatMap((body, nth) =>
+      showing.stay?.[nth] ? [[body, showing.stay[nth]]] : [],
     );
-    expect(listed).toEqual([newcomers, leavers]);
-    crowd.add(showingOf(slice));
+    expect(stays).toEqual(newcomers.map((it: any) => [it.body, 10 * (it.thirds + 1)]));
+    expect(showing.leavers ?? []).toEqual(leavers);
     crowd.draw(tick);
     expect([...crowd.size.subarray(0, crowd.count)]).toEqual(sizes);
+    const hear = crowdDecoder();
     for (let bit = 0; bit < 8 * (7 + piece[1]! + 256 * piece[2]!); bit++)
-      expect(decodeSlice(tick, piece.with(bit >> 3, piece[bit >> 3]! ^ (1 << (bit & 7))))).toBeTypeOf(
-        "string",
-      );
+      expect(hear({ tick, piece: "Key", bytes: flipped(piece, bit) })).toEqual([]);
   }
 });
 
+const flipped = (piece: Uint8Array, bit: number) => piece.with(bit >> 3, piece[bit >> 3]! ^ (1 << (bit & 7)));
+
 test("a piece of the whole crowd with any bit changed is refused, or means the same", () => {
-  let held: Slice | undefined;
-  const views = ({ members }: Slice) => members.map((it) => [it.body, it.column, it.row, it.height, it.pose]);
-  for (const { tick, keyHex, deltaHex, fineHex } of vectors.crowd) {
-    const truth = decodeSlice(tick, bytes(deltaHex || keyHex), held) as Slice;
-    for (const piece of [keyHex, deltaHex].map(bytes)) {
-      for (let bit = 0; bit < 8 * piece.length; bit++) {
-        const slice = decodeSlice(tick, piece.with(bit >> 3, piece[bit >> 3]! ^ (1 << (bit & 7))), held);
-        if (typeof slice !== "string") expect(views(slice)).toEqual(views(truth));
+  const pieceOf = ({ tick, keyHex, deltaHex }: any) =>
+    ({ tick, piece: deltaHex ? "Delta" : "Key", bytes: bytes(deltaHex || keyHex) }) as const;
+  const after = (earlier: any[]) => {
+    const hear = crowdDecoder();
+    earlier.forEach((it) => hear(pieceOf(it)));
+    return hear;
+  };
+  for (const [nth, { tick, keyHex, deltaHex, fineHex }] of vectors.crowd.entries()) {
+    const earlier = vectors.crowd.slice(0, nth);
+    for (const [piece, sound] of [
+      ["Key", bytes(keyHex)],
+      ["Delta", bytes(deltaHex)],
+    ] as const) {
+      const truth = after(earlier)({ tick, piece, bytes: sound });
+      for (let bit = 0, hear = after(earlier); bit < 8 * sound.length; bit++) {
+        const [showing] = hear({ tick, piece, bytes: flipped(sound, bit) });
+        if (!showing) continue;
+        expect([columnsOf(showing), showing.at]).toEqual([columnsOf(truth[0]!), truth[0]!.at]);
+        hear = after(earlier);
       }
     }
-    const fine = bytes(fineHex);
+    const [hear, fine] = [after(vectors.crowd.slice(0, nth + 1)), bytes(fineHex)];
     for (let bit = 0; bit < 8 * fine.length; bit++)
-      expect(decodeFine(truth, fine.with(bit >> 3, fine[bit >> 3]! ^ (1 << (bit & 7))))).toBeUndefined();
-    held = truth;
+      expect(hear({ tick, piece: "Fine", bytes: flipped(fine, bit) })).toEqual([]);
+    expect(hear({ tick, piece: "Fine", bytes: fine })).toHaveLength(1);
   }
 });
 
 test("draws one who has left until the showing that lacks them", () => {
-  const slice = decodeSlice(vectors.crowd[0].tick, bytes(vectors.crowd[0].keyHex)) as Slice;
-  const [crowd, first, [leaver, ...rest]] = [new WholeCrowd(), showingOf(slice), slice.members];
-  crowd.add(first);
-  crowd.add(showingOf({ ...slice, tick: slice.tick + 30, members: rest }, first));
-  crowd.draw(slice.tick + 29);
-  expect([crowd.count, crowd.slices]).toEqual([slice.members.length, 1]);
-  for (const { body } of slice.members) expect(crowd.body[crowd.indexOf(body)]).toBe(body);
-  crowd.draw(slice.tick + 30);
-  expect([crowd.count, crowd.indexOf(leaver!.body)]).toEqual([rest.length, -1]);
-});
-
-test("draws a newcomer and a leaver on the way that the notes give, and only while they may have been there", () => {
-  const slice = decodeSlice(vectors.crowd[0].tick, bytes(vectors.crowd[0].keyHex)) as Slice;
-  const [crowd, [leaver, newcomer]] = [new WholeCrowd(), slice.members as [Member, Member]];
-  const passage = ({ body }: Member) => new Map([[body, { thirds: 1, way: [2, 0] }]]);
-  const notes = { sizes: [], leavers: passage(leaver), newcomers: passage(newcomer) };
-  const first = showingOf({ ...slice, members: [leaver] });
-  crowd.add(first);
-  crowd.add(showingOf({ ...slice, tick: slice.tick + 30, members: [newcomer], notes }, first));
-  const east = ({ body }: Member, after: number) => (
-    crowd.draw(slice.tick + after),
-    crowd.position[3 * crowd.indexOf(body)]!
-  );
-  expect(east(leaver, 10) - east(leaver, 0)).toBeCloseTo(0.5);
-  expect(east(newcomer, 30) - east(newcomer, 20)).toBeCloseTo(0.5);
-  expect([9, 10, 19, 20].map((after) => (crowd.draw(slice.tick + after), crowd.count))).toEqual([1, 2, 2, 1]);
-});
-
-test("one who turns is drawn on a curve, once the fine layer has placed them", () => {
-  const slice = decodeSlice(vectors.crowd[0].tick, bytes(vectors.crowd[0].keyHex)) as Slice;
-  const [crowd, first] = [new WholeCrowd(), slice.members[0]!];
-  let last: Showing | undefined;
-  // Out by four cells, and back.
-  for (const [nth, east] of [0, 4, 0].entries()) {
-    const members = [{ ...first, column: first.column + east }];
-    const shown = { ...slice, tick: slice.tick + 30 * nth, members };
-    crowd.add((last = showingOf(shown, last)));
-    refine(last, shown, Uint32Array.of(0), Uint8Array.of(0));
-  }
-  const east = (after: number) => (crowd.draw(slice.tick + after), crowd.position[0]!);
-  const cells = (after: number) => ((east(after) - east(0)) * 128) / slice.side;
-  expect([15, 30, 45, 60].map((after) => cells(after).toFixed(2))).toEqual(["2.00", "4.00", "2.50", "0.00"]);
+  const first = showingOfKey(vectors.crowd[0]);
+  const { tick, body } = first;
+  const lessOne = (it: any) =>
+    ArrayBuffer.isView(it) ? (it as Uint8Array).slice((it as Uint8Array).length / body.length) : it;
+  const rest = Object.fromEntries(Object.entries(first).map(([name, it]) => [name, lessOne(it)])) as Showing;
+  const crowd = crowdOf(first, { ...rest, tick: tick + 30 });
+  crowd.draw(tick + 29);
+  expect([crowd.count, crowd.slices]).toEqual([body.length, 1]);
+  for (const it of body) expect(crowd.body[crowd.indexOf(it)]).toBe(it);
+  crowd.draw(tick + 30);
+  expect([crowd.count, crowd.indexOf(body[0]!)]).toEqual([body.length - 1, -1]);
 });
 
 test("a slice that the stream has passed over is not left frozen, but a crowd whose stream stops stays", () => {
-  const slice = decodeSlice(vectors.crowd[0].tick, bytes(vectors.crowd[0].keyHex)) as Slice;
-  const [crowd, { tick }] = [new WholeCrowd(), slice];
+  const showing = showingOfKey(vectors.crowd[0]);
+  const { tick } = showing;
+  const crowd = crowdOf(showing, { ...showing, tick: tick + 1 });
   const slicesAt = (at: number) => (crowd.draw(tick + at), crowd.slices);
-  for (const after of [0, 1]) crowd.add(showingOf({ ...slice, tick: tick + after }));
   expect([-1, 1, 200].map(slicesAt)).toEqual([0, 2, 2]);
-  crowd.add(showingOf({ ...slice, tick: tick + 31 }));
+  crowd.add({ ...showing, tick: tick + 31 });
   expect([19, 20].map(slicesAt)).toEqual([2, 1]);
 });
 
 test("draws the whole crowd in its cells, from fragments that come in any order", () => {
-  const [decoder, crowd, shown] = [new CrowdDecoder(), new WholeCrowd(), vectors.crowd.slice(0, 4)];
+  const [hear, shown] = [crowdDecoder(), vectors.crowd.slice(0, 4)];
   const fragments = shown.flatMap(({ tick, keyHex, deltaHex, fineHex }, nth) => {
     const [piece, all] =
       nth === 0 ? (["Key", bytes(keyHex)] as const) : (["Delta", bytes(deltaHex)] as const);
@@ -207,22 +216,6 @@ test("draws the whole crowd in its cells, from fragments that come in any order"
       { tick, piece: "Fine" as const, offset: 0, isLast: true, bytes: bytes(fineHex) },
     ];
   });
-  const newest = shown.at(-1).tick;
-  for (const fragment of fragments.reverse())
-    decoder.receive({ attempt: 0, serial: 0, newest, fragments: [fragment] }).forEach((it) => crowd.add(it));
-
-  expect(decoder.holdings).toEqual({ newest, ages: [1, 0, 0, 0] });
-  for (const { tick, members, side } of shown) {
-    crowd.draw(tick);
-    expect([crowd.count, crowd.slices, crowd.indexOf(1)]).toEqual([members.length, 1, -1]);
-    for (const { body, corner } of members) {
-      const within = [0, 1].map(
-        (axis) => ((crowd.position[3 * crowd.indexOf(body) + axis]! - corner[axis]) * 64) / side,
-      );
-      expect(
-        within.every((share) => share > 0 && share < 1),
-        `${body}: ${within}`,
-      ).toBe(true);
-    }
-  }
+  const crowd = crowdOf(...fragments.toReversed().flatMap((it) => hear(it, shown.at(-1).tick)));
+  for (const vector of shown) expectDrawn(crowd, vector);
 });

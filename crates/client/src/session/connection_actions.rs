@@ -45,9 +45,10 @@ impl Session {
             self.watch.on_own_stall(now);
         }
         let (_, connection_action) = self.connection_actions().find(|&(due, _)| due <= now)?;
-        let round_trip = self.round_trip();
+        let (round_trip, handshake_trips) = (self.round_trip(), self.platform.handshake_trips);
         // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
-        let is_overdue = self.standby.call.is_some_and(|call| call.word_due(now, round_trip) <= now);
+        let is_overdue =
+            self.standby.call.is_some_and(|call| call.word_due(now, round_trip, handshake_trips) <= now);
         // Not so a partner that is still being dialled as the old seat covers. It would be hung up, and is the nearest to ready.
         let is_dialled = self.covering_seat().is_some() && self.standby.naming.is_dialling();
         // A gate that only fails to answer goes on sending final ticks until another has taken over.
@@ -87,7 +88,7 @@ impl Session {
                     let may_cover = call.kind == Kind::AnyGate || call.watches;
                     self.old_seat = Some(OldSeat::of_gate(hush_due, may_cover));
                 }
-                self.greet(now, call.word_due(now, round_trip));
+                self.greet(now, call.word_due(now, round_trip, handshake_trips));
                 if let (Line::Greeting { takes_inputs, .. }, Some(inputs)) =
                     (&mut self.line, &mut self.inputs)
                     && call.is_seated()
@@ -107,7 +108,7 @@ impl Session {
     pub fn connected(&mut self, now: Duration) {
         match self.wish {
             Wish::StayOut => self.line = Line::Unused,
-            _ => self.greet(now, now + 2 * self.round_trip() + WORD_WITHIN),
+            _ => self.greet(now, now + (self.platform.handshake_trips + 1) * self.round_trip() + WORD_WITHIN),
         }
     }
 

@@ -9,6 +9,7 @@ use quayside_wire::{
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 use super::NEVER;
+use super::Platform;
 use super::clock::Estimate;
 use super::holding::Holding;
 
@@ -220,6 +221,7 @@ impl Inputs {
         (now, time): (Duration, Time),
         schedule: Schedule,
         path: &Estimate,
+        platform: Platform,
         intent: Intent,
     ) -> Result<Acted, CannotAct> {
         if self.given_up {
@@ -227,18 +229,19 @@ impl Inputs {
         }
         // A new reading may set the clock back a little, and the player's ticks then stand still.
         let present = not_before(self.present, schedule.tick_at(time));
-        if present < self.since {
+        if present < self.since && !platform.acts_ahead {
             return Err(CannotAct::NotYet);
         }
         let number = self.last.number.0.checked_add(1).filter(|_| self.unanswered.len() < MOST_UNANSWERED);
         let number = InputNumber(number.ok_or(CannotAct::Backlogged)?);
 
+        let (present, leaves) = (present.max(self.since), time + platform.turn_every);
         self.present = present;
         // A newer intent must not apply before an older one.
-        let tick = not_before(self.last.tick, present.max(first_tick_in_reach(time, schedule, path)));
+        let tick = not_before(self.last.tick, present.max(first_tick_in_reach(leaves, schedule, path)));
         let tick = if intent.word() != 0 { self.first_wordless(tick) } else { tick };
         (self.last, self.last_acted, self.wanted) = (Stamped { number, tick, intent }, now, Wanted::Sent);
-        let spare = schedule.window_closes(tick).since(time + path.longest_way_up + LOOP_DELAY);
+        let spare = schedule.window_closes(tick).since(leaves + path.longest_way_up + LOOP_DELAY);
         let (input, last_chance) = (self.last, now + spare);
         self.unanswered.push_back(Unanswered {
             input,

@@ -118,8 +118,8 @@ impl Call {
     }
 
     /// When a sound gate should have replied to something that is sent `now`.
-    pub fn word_due(&self, now: Duration, round_trip: Duration) -> Duration {
-        let opens = if self.is_open { now } else { self.dialled + round_trip };
+    pub fn word_due(&self, now: Duration, round_trip: Duration, handshake_trips: u32) -> Duration {
+        let opens = if self.is_open { now } else { self.dialled + handshake_trips * round_trip };
         opens + round_trip + WORD_WITHIN
     }
 }

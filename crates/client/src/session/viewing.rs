@@ -97,6 +97,10 @@ impl Viewing {
         self.crowd.as_deref()
     }
 
+    pub fn crowd_mut(&mut self) -> Option<&mut WholeCrowd> {
+        self.crowd.as_deref_mut()
+    }
+
     pub fn on_new_gate(&mut self) {
         (self.heard, self.tellings) = (None, TELLINGS);
     }

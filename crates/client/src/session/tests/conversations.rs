@@ -1,5 +1,5 @@
-//! Records sessions through every kind of trouble. `web/client/test/conversations.test.ts` then tells the
-//! TypeScript session the same things at the same times, and it must say the same, to the byte and the microsecond.
+//! Records sessions through every kind of trouble. `web/client/test/conversations.test.ts` then tells the kept
+//! WebAssembly module the same things at the same times, and it must say the same, to the byte and the microsecond.
 
 use quayside_wire::{Cue, CueDown, CueDraft, CueNumber, Down, PlayerId, Reason, Schedule, Seat, WhoDown};
 use quayside_world::PlayerRole::{Fan, Performer, Spectator};

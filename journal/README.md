@@ -85,6 +85,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Bans in checkpoints](bans-in-checkpoints.md): storing a long list every five minutes, not every ten seconds.
 - [An empty venue](an-empty-venue.md): from 51,840 files a day to 48, with no election and no hole.
 - [A copy of history on each machine](a-copy-of-history-on-each-machine.md): surviving a lost disk without a shared store.
+- [One checked read](one-checked-read.md): when a file counts as lost, restoring from several copies, and giving up no tick unasked.
 - [Pruning history, and parts that come back](pruning-and-twins.md): three things that go wrong on day two.
 - [Naming a world](naming-a-world.md): why there are lineages, claims and generations.
 - [Changing a running cluster](changing-a-running-cluster.md): one short switch, who decides it, and what it costs.

@@ -10,7 +10,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | The line | Crate | Test |
 |---|---|---|
 | Two restores use the same tick numbers | `server` | `and_though_its_clock_is_wrong` |
-| `replay --calls` on a bare store | `server` | `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` |
 | The feed misplaces a reader of another restore | `server` | `so_does_a_reader_of_two_restores_in_a_row`, `so_does_a_reader_of_a_restore_that_opened_at_the_same_tick` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** A far newcomer's late ticks showed in 1 show of 66. A full house's have shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |

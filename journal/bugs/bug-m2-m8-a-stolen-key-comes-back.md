@@ -13,7 +13,7 @@ History also records the file's key while no call's are in force, at a world's f
 
 **Rejected.** Taking the newer key unasked: a rotation may have been called off because that key was the stolen one. Asking about every known key that is not in force: an old `keys/` is common, and history is sure of it.
 
-**What is left.** A key that was replaced in the file alone under an earlier release is still unknown. And `restore` cannot see a `keys/` that is put in place after it has run.
+**What is left.** A key that was replaced in the file alone under an earlier release is still unknown. A `keys/` that is put in place after `restore` has run is [dealt with elsewhere](../one-checked-read.md#keys-that-are-put-in-place-afterwards).
 
 **Tests.** `a_key_of_a_rotation_that_was_called_off_is_still_the_newer`, `a_key_that_was_replaced_in_the_file_alone_is_known_to_have_been_put_away` and `a_ticket_key_that_was_put_away_stays_so_through_a_restore_without_keys`.
 

@@ -36,4 +36,8 @@ The test is `so_does_a_reader_who_has_only_the_store`, which was expected to fai
 
 **Cost.** Eleven more reads. A copy that is made while the show runs may have a double without its segment. Its list is short too, and exits 1.
 
-**What is left** is the case of the proof above: a store that has gone back with all its files. `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` is expected to fail.
+## What a note in the store tells
+
+The note that was rejected above now exists: see [one checked read](../one-checked-read.md#where-history-ends). It shows the loss of the last segments together with their doubles.
+
+What is left is the case of the proof: a store that has gone back with all its files, the note included. That is a limit and no longer an open bug, so its expected failure is gone. `replay --calls` says that its list may be short for that reason.

@@ -71,6 +71,11 @@ impl KnownKeys {
         self.seen_in_file.push(made);
     }
 
+    /// Whether some `tickets.pub` of this world may have a key that must not hold again.
+    pub fn may_have_put_any_away(&self) -> bool {
+        self.keys.len() > 1 || !self.is_complete
+    }
+
     /// For a history that ends with no call's keys in force, so that the file's would hold.
     pub fn may_have_put_away(&self, in_file: TicketKey) -> bool {
         !self.seen_in_file.contains(&in_file) && (self.keys.contains(&in_file) || !self.is_complete)

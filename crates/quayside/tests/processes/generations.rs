@@ -295,12 +295,13 @@ fn a_restore_goes_on_past_a_bad_sector_but_not_past_a_file_that_it_may_not_read(
             .enumerate()
     {
         let file = format!("show/history/{}", kind.name(Tick(1200)));
-        let line = format!("restore --store show/history --data new-{nth}");
+        let line = format!("restore --store show/history --data new-{nth} --accept-loss 1140");
         let settings = [("BAD_FILE", &*file), ("BAD_ERROR", error)];
         let (succeeds, said) = with_fault(folder, "tests/fixtures/bad_sector.c", &settings, &line);
         assert_eq!(succeeds, error == bad_sector, "{said}");
         assert_eq!(said.contains("with 208 bodies"), succeeds, "{said}");
-        assert_eq!(said.contains("000000001200.bin"), kind == Kind::Segment, "{said}");
+        assert!(said.contains("000000001200.bin"), "{said}");
+        assert_eq!(said.contains("The history is whole"), kind == Kind::Checkpoint, "{said}");
     }
 }
 
@@ -387,6 +388,8 @@ fn a_passing_failure_of_the_store_leaves_no_opening_that_names_the_wrong_file() 
         fs::remove_file(store.join(Kind::Segment.name(tick))).unwrap();
     }
     fs::remove_dir_all(store.join("doubles")).unwrap();
+    fs::remove_file(store.join("last-stored")).unwrap();
+    fs::remove_dir_all(folder.join("show/parts")).unwrap();
     let lost = store.join(Kind::Segment.name(last - 120));
     fs::rename(&lost, folder.join("aside")).unwrap();
 
@@ -552,7 +555,9 @@ fn a_world_whose_disks_are_gone_goes_on_from_its_store_and_can_then_be_upgraded(
     fs::remove_dir_all(store.join("doubles")).unwrap();
     assert!(!quayside(&lost, "replay show").status.success());
     assert_eq!(quayside(&lost, "restore --store show/history --data show").status.code(), Some(2));
-    let said = succeed(&lost, "restore --store show/history --data show --take-over");
+    let line = "restore --store show/history --data show --take-over";
+    assert_eq!(quayside(&lost, line).status.code(), Some(2));
+    let said = succeed(&lost, &format!("{line} --accept-loss {sound}"));
     assert!(said.contains(&format!("whole up to tick {sound}.")) && said.contains("hole"), "{said}");
     assert_eq!(History::in_folder(&store).unwrap().claim().unwrap().unwrap().generation, 2);
     assert!(succeed(&lost, "replay show").contains("restored"));
@@ -671,10 +676,11 @@ fn a_restore_keeps_the_later_players_and_bans_of_e83258b_past_damage_and_names_t
     [60, 1200].into_iter().for_each(|tick| fs::write(segment(tick), "rot").unwrap());
     [1260, 1320].into_iter().for_each(|tick| fs::remove_file(segment(tick)).unwrap());
 
-    let said = succeed(folder, "restore --store show/history --data told");
+    let said = succeed(folder, "restore --store show/history --data told --accept-loss 0");
     assert!(said.contains("Ticks 1141 to 1320 are lost. Any ban") && !said.contains("is whole"), "{said}");
     assert!(said.contains(r#""gaps":[[1,60],[1141,1320]]"#), "{said}");
-    let opening = restored(folder, "new");
+    let opening =
+        History::in_folder(&folder.join("told/history")).unwrap().last_stretch().unwrap().opening.unwrap();
     assert!(opening.after == whole.after && !whole.banned.is_empty());
     assert_eq!((opening.players, opening.banned), (whole.players, whole.banned));
     assert_eq!(opening.stewards, whole.stewards);
@@ -689,7 +695,8 @@ fn a_take_over_that_is_run_again_tells_the_same_losses_and_revives_no_ticket_key
         fs::write(store.join(Kind::Segment.name(Tick(tick))), "rot").unwrap();
     }
     fs::remove_file(store.join(Kind::Checkpoint.name(Tick(2700)))).unwrap();
-    let take_over = |name: &str| format!("restore --store show/history --data {name} --take-over");
+    let take_over =
+        |name: &str| format!("restore --store show/history --data {name} --take-over --accept-loss 0");
     let losses = |name: &str| {
         let said: serde_json::Value =
             serde_json::from_str(succeed(folder, &take_over(name)).lines().last().unwrap()).unwrap();
@@ -720,7 +727,7 @@ fn a_take_over_that_is_run_again_accepts_the_keys_that_it_made_itself() {
     let folder = top.path();
     unpack(PIT, folder);
     let line = "restore --store show/history --data new --take-over";
-    assert!(succeed(folder, line).contains("Those no longer hold"));
+    assert!(succeed(folder, line).contains("ticket keys no longer hold"));
     fs::remove_dir_all(folder.join("new/parts")).unwrap();
     assert!(succeed(folder, line).contains("so only that one holds"));
 }
@@ -734,7 +741,10 @@ fn a_ban_in_a_rotten_segment_of_e83258b_is_named_by_restore_and_saved_by_upgrade
     let whole = restored(folder, "whole");
     let last = whole.banned[0].1.tick.0.next_multiple_of(60);
     fs::write(folder.join("show/history").join(Kind::Segment.name(Tick(last))), "rot").unwrap();
-    let said = succeed(folder, "restore --store show/history --data without-logs");
+    let said = succeed(
+        folder,
+        &format!("restore --store show/history --data without-logs --accept-loss {}", last - 60),
+    );
     assert!(said.contains(&format!("Ticks {} to {last} are lost. Any ban", last - 59)), "{said}");
     assert!(said.contains(&format!(r#""gaps":[[{},{last}]]"#, last - 59)), "{said}");
 

@@ -191,7 +191,8 @@ fn assert_is_restored_whole(world: &Released) {
     let top = unpack_world(world);
     let folder = top.path();
     fs::rename(folder.join("show"), folder.join("lost")).unwrap();
-    succeed(folder, "restore --store lost/history --data show");
+    crate::worlds::copy(&folder.join("lost/keys"), &folder.join("show/keys"));
+    succeed(folder, "restore --store lost/history --data show --older-key keep");
     assert_opens_as(
         world,
         &folder.join("expected/restored"),

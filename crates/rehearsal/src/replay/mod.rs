@@ -99,7 +99,8 @@ pub fn open(place: &Path) -> Result<History, ReplayError> {
 pub fn locate(place: &Path) -> Result<StorePlace, ReplayError> {
     let store = StorePlace::parse(&place.to_string_lossy(), Path::new("")).map_err(HistoryError::from)?;
     let StorePlace::Folder(_) = store else { return Ok(store) };
-    let holds_history = |folder: &PathBuf| ["segments", "openings"].iter().any(|it| folder.join(it).is_dir());
+    let holds_history =
+        |folder: &PathBuf| ["segments", "openings", "checkpoints"].iter().any(|it| folder.join(it).is_dir());
     let file = Home(place.into()).config();
     let folders = match file.exists() {
         // Its `history` may be a copy that was left behind when it got another store.
@@ -186,7 +187,9 @@ fn sound_history_checkpoints(
     notes.extend(
         damaged.iter().map(|tick| format!("The checkpoint of tick {tick} is damaged, and was not used.")),
     );
-    let next_best = sound.first().copied().filter(|_| damaged.first() == Some(&stretch.start.0));
+    let lacks_its_start =
+        || damaged.first() == Some(&stretch.start.0) && history.state(stretch, stretch.start.0).is_err();
+    let next_best = sound.first().copied().filter(|_| lacks_its_start());
     (start.or(next_best).unwrap_or(stretch.start.0), sound)
 }
 

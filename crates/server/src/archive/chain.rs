@@ -11,6 +11,7 @@ use quayside_world::{Rules, Tick};
 use super::holes::HoleFinder;
 use super::stored::{Damaged, Header, Kind, Opening};
 use super::{Entry, History, HistoryError, Segment, unless_lost};
+use crate::generation::Derivation;
 
 /// The history of one generation.
 #[derive(Clone, Debug, PartialEq)]
@@ -230,8 +231,36 @@ impl History {
         Err(HistoryError::Fork(format!("{} {flaw}", Kind::Segment.name(last))))
     }
 
-    /// The state of a stretch's world at its start, or at a stored checkpoint.
+    /// Reads every segment since the last cut. Gives the first thing that would stop a replay, if there is any.
+    pub fn first_break(&self) -> Result<Option<HistoryError>, HistoryError> {
+        let read = |stretch: &Stretch| {
+            if stretch.is_replayable() {
+                self.state(stretch, stretch.start.0)?;
+                return self.follow(stretch, stretch.start.0).try_for_each(|read| read.map(drop));
+            }
+            // The first format has no links, and stores every tick.
+            let mut firsts = stretch.start.0.next().through(stretch.last).step_by(SEGMENT_TICKS as usize);
+            firsts.try_for_each(|first| self.file(Kind::Segment, first + (SEGMENT_TICKS - 1)).map(drop))
+        };
+        match self.stretches().and_then(|all| all.iter().try_for_each(read)) {
+            Err(error) if error.is_in_the_history() => Ok(Some(error)),
+            read => read.map(|()| None),
+        }
+    }
+
+    /// The state of a stretch's world at its start, or at a stored checkpoint. If a generation's first checkpoint is lost, it
+    /// is computed again from the generation before.
     pub fn state(&self, stretch: &Stretch, tick: Tick) -> Result<FullCheckpoint, HistoryError> {
+        match self.stored_state(stretch, tick) {
+            Err(lost) if lost.is_in_the_history() && tick == stretch.start.0 => {
+                let derivation = unless_lost(Derivation::of_opening(self, stretch))?.flatten();
+                derivation.and_then(|it| it.compute(stretch.header.rules).ok()).ok_or(lost)
+            }
+            read => read,
+        }
+    }
+
+    fn stored_state(&self, stretch: &Stretch, tick: Tick) -> Result<FullCheckpoint, HistoryError> {
         if tick == Tick::OPENING {
             let first = self.segment(Tick(1))?.entries.into_iter().next();
             let venue = first.and_then(|entry| entry.tick_events.venue.clone());
@@ -279,8 +308,9 @@ impl History {
         tick: Tick,
     ) -> Result<(FullCheckpoint, Vec<Entry>), HistoryError> {
         let stored = self.checkpoints()?.into_iter().rev().map(|(tick, _)| tick);
-        let mut states =
-            stored.filter(|it| (stretch.start.0..=tick).contains(it)).map(|it| self.state(stretch, it));
+        let mut states = stored
+            .filter(|it| (stretch.start.0..=tick).contains(it))
+            .map(|it| self.stored_state(stretch, it));
         let from = match states.find(|state| !state.as_ref().is_err_and(HistoryError::is_in_the_history)) {
             Some(state) => state?,
             None => self.state(stretch, stretch.start.0)?,

@@ -3,7 +3,6 @@
 use quayside_cluster::protocol::history::{Head, Link};
 use quayside_world::Tick;
 
-use super::history::whose;
 use super::stored::{Kind, StoredFile, Unpacked};
 use super::{History, HistoryError};
 
@@ -17,18 +16,18 @@ impl History {
         // A generation may open at the tick that the last, short segment before it is named for.
         for kind in [Kind::Opening, Kind::Segment].into_iter().filter(|_| tick > Tick::OPENING) {
             let name = kind.name(tick);
-            let Some(bytes) = self.get(&name).await? else { continue };
-            return match Unpacked::of(&bytes) {
+            return match self.checked(&name, Unpacked::of).await {
+                Err(HistoryError::Hole(_)) => continue,
                 Ok(file) if file.link() == link => Ok(Some(kind)),
                 // A prune has cut just here, and its opening stands for the segment.
                 Ok(file) if file.opening().is_ok_and(|it| it.pruned.is_some() && it.after.1 == link) => {
                     Ok(Some(Kind::Segment))
                 }
-                Ok(_) => Err(HistoryError::Fork(format!(
-                    "{name} ({}) is not what this cluster wrote",
-                    whose(&bytes)
+                Ok(Unpacked { header, .. }) => Err(HistoryError::Fork(format!(
+                    "{name} (world {}, generation {}) is not what this cluster wrote",
+                    header.world, header.generation
                 ))),
-                Err(damage) => Err(HistoryError::unreadable(name, damage)),
+                Err(error) => Err(error),
             };
         }
         Ok(None)

@@ -9,9 +9,10 @@ use object_store::PutMode;
 use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Link, SEGMENT_TICKS};
 use quayside_world::Tick;
 
+use super::stored::damaged;
 use super::{Header, History, HistoryError, Kind, Stretch, Unpacked, unless_lost};
 
-const FOLDER: &str = "doubles";
+pub(super) const FOLDER: &str = "doubles";
 const BETWEEN_CHECKPOINTS: u64 = HISTORY_CHECKPOINT_EVERY / SEGMENT_TICKS;
 /// Enough though a checkpoint is skipped, or damaged too.
 const FILES: u64 = 2 * BETWEEN_CHECKPOINTS + 1;
@@ -86,7 +87,7 @@ impl History {
     pub fn with_doubles(mut self) -> Result<History, HistoryError> {
         let mut foreign = Vec::new();
         for double in self.sound_doubles()? {
-            if self.link_named_by(double.tick)?.is_some() {
+            if self.predecessor_of(double.tick)?.is_some() {
                 continue;
             }
             if foreign.contains(&double.previous) || !self.has_a_place_for(&double)? {
@@ -102,13 +103,6 @@ impl History {
         Ok(self)
     }
 
-    /// Puts those doubles in the places of their segments.
-    pub fn mend_from_doubles(&self) -> Result<(), HistoryError> {
-        self.doubles.iter().try_for_each(|(&tick, bytes)| {
-            self.wait(self.put_with(&Kind::Segment.name(tick), bytes, PutMode::Overwrite.into()))
-        })
-    }
-
     /// The segments that have a sound double, and whose each is.
     pub(super) fn doubled(&self) -> Result<Vec<(Tick, Header)>, HistoryError> {
         Ok(self.sound_doubles()?.into_iter().map(|it| (it.tick, it.header)).collect())
@@ -117,10 +111,9 @@ impl History {
     /// Oldest first.
     fn sound_doubles(&self) -> Result<Vec<Double>, HistoryError> {
         let mut doubles = Vec::new();
-        for name in self.names_of_doubles()? {
-            match self.double(&name) {
-                Err(_) if self.passes_over(&name) => {}
-                read => doubles.extend(read?),
+        for copy in self.copies() {
+            for name in copy.names_of_doubles()? {
+                doubles.extend(copy.double(&name)?);
             }
         }
         doubles.sort_by_key(|double| double.tick);
@@ -142,20 +135,21 @@ impl History {
     }
 
     fn double(&self, name: &str) -> Result<Option<Double>, HistoryError> {
-        let read = |bytes: Vec<u8>| {
-            let file = Unpacked::of(&bytes).ok()?;
-            let (previous, idle, segment) = file.segment().ok()?;
-            let tick = segment.entries.last()?.tick_events.tick;
-            Some(Double {
+        let check = |bytes: &[u8]| {
+            let file = Unpacked::of(bytes)?;
+            let (previous, idle, segment) = file.segment()?;
+            let tick = segment.entries.last().ok_or_else(|| damaged("it has no ticks"))?.tick_events.tick;
+            let follows = idle.map_or(tick - SEGMENT_TICKS, |it| it.after);
+            Ok(Double {
                 tick,
-                follows: idle.map_or(tick - SEGMENT_TICKS, |it| it.after),
+                follows,
                 link: file.link(),
                 header: file.header,
                 previous,
-                bytes,
+                bytes: bytes.into(),
             })
         };
-        Ok(unless_lost(self.wait(self.get(name)))?.flatten().and_then(read))
+        unless_lost(self.wait(self.checked(name, check)))
     }
 
     /// Whether it goes on from the file before it, and the one after it does not. It may be left from another course.
@@ -170,10 +164,10 @@ impl History {
             (Some(tick), _) => self.read(Kind::Segment, tick, |file| Ok(file.link())),
             (None, _) => Ok(Link::default()),
         };
-        let next = segments.iter().find(|it| it.0 > double.tick).map(|it| self.link_named_by(it.0));
+        let next = segments.iter().find(|it| it.0 > double.tick).map(|it| self.predecessor_of(it.0));
         let (previous, next) = (unless_lost(previous)?, next.transpose()?.flatten());
         if previous == Some(double.previous) {
-            return Ok(next != Some(double.previous));
+            return Ok(next.is_none_or(|(_, link)| link != double.previous));
         }
         let last_before = before(&segments).max(before(&openings)).unwrap_or_default();
         let follows_a_loss =
@@ -184,12 +178,13 @@ impl History {
                 && start.0 < double.tick
         };
         Ok(follows_a_loss
-            && next.is_none_or(|it| it == double.link)
+            && next.is_none_or(|(follows, link)| follows > double.tick || link == double.link)
             && unless_lost(self.last_stretch())?.is_none_or(is_of))
     }
 
-    /// None if that segment is lost or damaged.
-    fn link_named_by(&self, segment: Tick) -> Result<Option<Link>, HistoryError> {
-        unless_lost(self.read(Kind::Segment, segment, |file| Ok(file.segment()?.0)))
+    /// The name and the link of the file that a segment follows. None if the segment is lost or damaged.
+    fn predecessor_of(&self, segment: Tick) -> Result<Option<(Tick, Link)>, HistoryError> {
+        let read = unless_lost(self.read(Kind::Segment, segment, Unpacked::segment))?;
+        Ok(read.map(|(link, idle, _)| (idle.map_or(segment - SEGMENT_TICKS, |it| it.after), link)))
     }
 }

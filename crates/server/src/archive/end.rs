@@ -1,10 +1,11 @@
-//! Whether a store's history went further than its segments do. No file names the one after it, but doubles and checkpoints
-//! may outlast the last segments. `restore` and `replay` both go by this.
+//! Whether a store's history went further than its segments do. No file names the one after it, but doubles, checkpoints
+//! and the archives' notes of the end may outlast the last segments. `restore` and `replay` both go by this.
 
 use std::fmt;
 
 use quayside_world::Tick;
 
+use super::last_stored::EndNote;
 use super::{Header, History, HistoryError, Kind, Stretch, unless_lost};
 use crate::generation::FINDINGS;
 
@@ -13,16 +14,18 @@ use crate::generation::FINDINGS;
 pub struct Shortfall {
     /// The last tick that any file shows history to have had.
     pub reached: Tick,
-    pub has_a_double: bool,
+    /// A double or a note shows it, and those are written after their segment.
+    pub was_stored: bool,
+    /// The notes show that no segment is lost, so the checkpoint is of an upload that was cut short.
+    pub is_unfinished: bool,
     /// The newest two, oldest first.
     pub checkpoints: Vec<Tick>,
 }
 
 impl Shortfall {
-    /// A double is written after its segment. A checkpoint is uploaded with a segment that reaches it, idle or not, so one
-    /// alone may be of an upload that is not finished.
+    /// A checkpoint is uploaded with a segment that reaches it, idle or not, so one alone may be of an unfinished upload.
     pub fn is_a_loss(&self) -> bool {
-        self.has_a_double || self.checkpoints.len() > 1
+        self.was_stored || self.checkpoints.len() > 1
     }
 }
 
@@ -31,7 +34,7 @@ impl fmt::Display for Shortfall {
         let reached = self.reached;
         match self.is_a_loss() {
             true => {
-                write!(f, "the store has lost its end, as its doubles or checkpoints go on to tick {reached}")
+                write!(f, "the store has lost its end, as history is known to have reached tick {reached}")
             }
             false => write!(
                 f,
@@ -45,17 +48,28 @@ impl fmt::Display for Shortfall {
 /// To be gathered before the segments are listed, as the store may grow meanwhile.
 pub(crate) struct Traces {
     doubles: Vec<(Tick, Header)>,
+    notes: Vec<EndNote>,
     checkpoints: Vec<(Tick, u64)>,
 }
 
 impl Traces {
     pub fn of(history: &History) -> Result<Traces, HistoryError> {
-        Ok(Traces { doubles: history.doubled()?, checkpoints: history.checkpoints()? })
+        Ok(Traces {
+            doubles: history.doubled()?,
+            notes: history.end_notes()?,
+            checkpoints: history.checkpoints()?,
+        })
     }
 
     pub fn beyond(&self, live: &Stretch, history: &History) -> Result<Option<Shortfall>, HistoryError> {
         let is_ours = |it: &Header| it.world == live.header.world && it.generation >= live.header.generation;
         let double = self.doubles.iter().filter(|it| it.0 > live.last && is_ours(&it.1)).map(|it| it.0).max();
+        let notes = self
+            .notes
+            .iter()
+            .filter(|it| it.world == live.header.world && it.generation >= live.header.generation);
+        let noted = notes.map(|it| it.segment).max();
+        let stored = double.max(noted.filter(|&it| it > live.last));
         let (mut checkpoints, mut may_be_a_first) = (Vec::new(), false);
         for &(tick, _) in self.checkpoints.iter().rev().take_while(|it| it.0 > live.last) {
             let read = history.read(Kind::Checkpoint, tick, |file| {
@@ -74,8 +88,9 @@ impl Traces {
         if may_be_a_first && checkpoints.len() == 1 {
             checkpoints.clear();
         }
-        let reached = double.max(checkpoints.last().copied());
-        Ok(reached.map(|reached| Shortfall { reached, has_a_double: double.is_some(), checkpoints }))
+        let (reached, was_stored) = (stored.max(checkpoints.last().copied()), stored.is_some());
+        let is_unfinished = !was_stored && checkpoints.len() == 1 && noted == Some(live.last);
+        Ok(reached.map(|reached| Shortfall { reached, was_stored, is_unfinished, checkpoints }))
     }
 }
 

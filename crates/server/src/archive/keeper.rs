@@ -106,6 +106,8 @@ impl StoreKeeper {
         }
         if tended.trouble.is_none() {
             let segments = tend.received.0.iter().filter(|(file, _)| file.kind == FileKind::Segment);
+            let newest = segments.clone().map(|(file, _)| file.tick).max();
+            self.uploader.note_end(&history, &tend.lineage, newest.filter(|&it| it >= ended));
             segments.for_each(|(file, bytes)| self.doubler.note(file.tick, bytes));
             self.doubler.write_some(&history);
         }

@@ -193,8 +193,7 @@ impl OwnCopy {
     fn read(&mut self, history: &History, wanted: &[FileId]) -> Result<HistoryFiles, HistoryError> {
         let (mut files, mut bytes) = (Vec::new(), 0);
         for &id in wanted {
-            let is_sound = |file: &StoredFile| !Unpacked::of(&file.bytes).is_err_and(|it| it.is_rot());
-            match history.file(id.kind.into(), id.tick).ok().filter(is_sound) {
+            match history.file(id.kind.into(), id.tick).ok() {
                 Some(file) => {
                     bytes += file.bytes.len();
                     files.push((id, file.bytes.into()));

@@ -71,6 +71,12 @@ impl History {
         self.every_file()?.into_iter().map(name_if_flawed).filter_map(Result::transpose).collect()
     }
 
+    /// Whether a checkpoint from which a generation is replayed is missing.
+    pub(crate) fn lacks_a_first_checkpoint(&self) -> Result<bool, HistoryError> {
+        let stored = self.checkpoints()?;
+        Ok(self.beginnings()?.iter().any(|&tick| stored.iter().all(|it| it.0 != tick)))
+    }
+
     /// Also the checkpoints that should be there.
     fn every_file(&self) -> Result<Vec<(Kind, Tick)>, HistoryError> {
         let mut files = Vec::new();

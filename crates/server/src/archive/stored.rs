@@ -87,6 +87,8 @@ pub enum Kind {
 }
 
 impl Kind {
+    pub const ALL: [Kind; 4] = [Kind::Segment, Kind::Checkpoint, Kind::Opening, Kind::Inputs];
+
     pub fn folder(self) -> &'static str {
         match self {
             Kind::Segment => "segments",
@@ -103,6 +105,12 @@ impl Kind {
     /// What a file of this kind is named for. Nothing, if it is of another.
     pub fn tick_of(self, name: &str) -> Option<Tick> {
         name.strip_prefix(self.folder())?.strip_prefix('/')?.strip_suffix(".bin")?.parse().ok().map(Tick)
+    }
+
+    /// Tests all that can be tested of such a file by itself. No checksum covers its mark.
+    pub(super) fn unpack(self, bytes: &[u8]) -> Result<Unpacked, Damaged> {
+        let file = Unpacked::of(bytes)?;
+        if file.mark == *self.mark() { Ok(file) } else { Err(damaged("it starts with the wrong mark")) }
     }
 
     fn mark(self) -> &'static [u8; 3] {

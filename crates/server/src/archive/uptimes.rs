@@ -102,12 +102,14 @@ impl History {
         let mut notes = Vec::new();
         for (_, file) in self.wait(self.list(FOLDER, ".json"))? {
             let name = file.location.to_string();
-            let Some(bytes) = self.wait(self.get(&name))? else { continue };
-            match serde_json::from_slice::<Note>(&bytes) {
+            let parse = |bytes: &[u8]| serde_json::from_slice::<Note>(bytes).map_err(super::stored::damaged);
+            match self.wait(self.checked(&name, parse)) {
                 Ok(note) => notes.push((name, date_of(&file), note)),
-                Err(error) => {
-                    tracing::warn!("{name} is damaged, and cannot correct any file's date: {error}")
+                Err(HistoryError::Hole(_)) => {}
+                Err(error @ HistoryError::Damaged(..)) => {
+                    tracing::warn!("{error}, so it corrects no file's date")
                 }
+                Err(error) => return Err(error),
             }
         }
         notes.sort_by_key(|(_, _, note)| (note.from, note.uptime.up_for));

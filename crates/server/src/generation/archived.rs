@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quayside_cluster::protocol::calls::CallRecord;
+use quayside_cluster::protocol::calls::{Action, CallRecord};
 use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_log::{Legacy, MOST_JOINS_IN_A_TICK, Residents};
@@ -49,6 +49,8 @@ pub struct Archived {
     gaps: Vec<Hole>,
     /// The calls after `last` that the register has all the same.
     salvaged: Vec<CallRecord>,
+    /// All the calls after `last` that sound files record.
+    later_calls: Vec<CallRecord>,
     shortfall: Option<Shortfall>,
 }
 
@@ -61,13 +63,13 @@ struct Foothold {
 }
 
 impl Archived {
-    /// Last segments that are known to be lost are a hole like any other. An upload that may only be unfinished is none, as
-    /// to go on from its checkpoint would leave a history that cannot be replayed.
+    /// Last segments that may be lost are a hole like any other. An upload that is known to be unfinished is none: its ticks
+    /// were never stored, and to go on from its checkpoint would leave a history that cannot be replayed.
     pub fn open(history: &History) -> Result<Archived, HistoryError> {
         let traces = Traces::of(history)?;
         let mut archived = Archived::latest(history)?;
         archived.shortfall = traces.beyond(&archived.stretch, history)?;
-        if let Some(loss) = archived.shortfall.as_ref().filter(|it| it.is_a_loss()) {
+        if let Some(loss) = archived.shortfall.as_ref().filter(|it| !it.is_unfinished) {
             archived.stretch.last = loss.reached;
         }
         Ok(archived)
@@ -78,7 +80,12 @@ impl Archived {
         let last_of = |kind| history.ticks(kind).map(|all| all.last().map_or(Tick::OPENING, |it| it.0));
         let opened = last_of(Kind::Opening)?;
         let (last, named) = (last_of(Kind::Segment)?.max(opened), history.last_stretch());
-        let newest = foothold(history, checkpoints(history, opened, last)?.rev(), None)?;
+        let mut newest = foothold(history, checkpoints(history, opened, last)?.rev(), None)?;
+        if newest.is_none() && named.as_ref().is_err_and(HistoryError::is_in_the_history) {
+            // Checkpoints may be all that is left.
+            newest = foothold(history, checkpoints(history, last, Tick(u64::MAX))?.rev(), None)?;
+        }
+        let last = newest.as_ref().map_or(last, |it| it.tick.max(last));
         let (why, newest) = match (named, newest) {
             (Err(error), Some(newest)) if error.is_in_the_history() => (error, newest),
             (Ok(stretch), Some(newest)) if follows(&newest.header, &stretch.header) => {
@@ -122,6 +129,7 @@ impl Archived {
             passed_over: None,
             gaps: Vec::new(),
             salvaged: Vec::new(),
+            later_calls: Vec::new(),
             shortfall: None,
         }
     }
@@ -136,9 +144,16 @@ impl Archived {
         let next_foothold =
             |from| foothold(history, checkpoints(history, from, stretch.last)?, Some(&stretch.header));
         // An opening lacks the record of calls. The checkpoint beside it has that.
-        if let Some(first) = stretch.opening.as_ref().map(|it| next_foothold(it.tick)).transpose()?.flatten()
-        {
-            self.step_to(history, first)?;
+        match stretch.opening.as_ref().map(|it| next_foothold(it.tick)).transpose()? {
+            Some(Some(first)) => {
+                // If that is a later checkpoint, the inputs before it may still be owed their answers.
+                let mut up_to_it = stretch.clone();
+                up_to_it.last = first.tick;
+                unless_lost(self.follow(history, &up_to_it))?;
+                self.step_to(history, first)?;
+            }
+            Some(None) => _ = unless_lost(self.inherit(history))?,
+            None => {}
         }
         while let Err(error) = self.follow(history, &stretch) {
             let goes_on = match error {
@@ -169,6 +184,29 @@ impl Archived {
         Ok(())
     }
 
+    /// For a generation that has no sound checkpoint.
+    fn inherit(&mut self, history: &History) -> Result<(), HistoryError> {
+        let earlier = history.stretches()?.into_iter().rfind(|it| it.start.0 < self.stretch.start.0);
+        if let Some(mut earlier) = earlier.filter(Stretch::is_replayable).map(Archived::at_start_of) {
+            earlier.read(history)?;
+            self.register = Register::opened_after(earlier.register.residents, &self.stretch);
+        }
+        Ok(())
+    }
+
+    /// The last tick before the first that is known to have been stored, and that the world will lack. None if there is no such.
+    pub fn loses_after(&self) -> Option<Tick> {
+        let is_unfinished =
+            self.last >= self.stretch.last && self.shortfall.as_ref().is_some_and(|it| it.is_unfinished);
+        let at_the_end = (self.flaw.is_some() && !is_unfinished).then_some(self.last);
+        self.gaps.first().map(|it| it.after).or(at_the_end)
+    }
+
+    /// When the last tick was, by the venue's clock.
+    pub fn ended_at(&self) -> Option<Time> {
+        self.register.schedule.map(|it| it.start_of(self.last))
+    }
+
     /// Bodies cannot be stepped past lost inputs. But a ban, say, holds whatever came before it.
     fn salvage(&mut self, history: &History) -> Result<(), HistoryError> {
         let later = self.register_beyond_the_end(history)?;
@@ -190,7 +228,7 @@ impl Archived {
                     reached = tick_events.tick;
                     let due = recorded.drain(..recorded.partition_point(|call| call.tick <= reached));
                     self.salvage_calls(due.filter(|call| call.tick < reached));
-                    self.salvaged.extend(self.register.residents.salvage(&tick_events));
+                    self.salvage_tick(&tick_events);
                 }
             }
         }
@@ -205,8 +243,27 @@ impl Archived {
     fn salvage_calls(&mut self, calls: impl IntoIterator<Item = CallRecord>) {
         for call in calls {
             let tick_events = TickEvents { tick: call.tick, calls: vec![call], ..TickEvents::default() };
-            self.salvaged.extend(self.register.residents.salvage(&tick_events));
+            self.salvage_tick(&tick_events);
         }
+    }
+
+    fn salvage_tick(&mut self, tick_events: &TickEvents) {
+        self.later_calls.extend_from_slice(&tick_events.calls);
+        self.salvaged.extend(self.register.residents.salvage(tick_events));
+    }
+
+    /// The calls after `after` that took effect and are not `kept`, by the store and by those that are known from `elsewhere`.
+    pub fn undone(&self, after: Tick, kept: &[CallRecord], elsewhere: Vec<CallRecord>) -> Vec<CallRecord> {
+        let mut undone = Vec::new();
+        for call in self.later_calls.iter().cloned().chain(elsewhere) {
+            let has_effect =
+                call.refused.is_none() && !matches!(call.action, Action::KeyInFile(_) | Action::Note(_));
+            if call.tick > after && has_effect && !kept.contains(&call) && !undone.contains(&call) {
+                undone.push(call);
+            }
+        }
+        undone.sort_by_key(|call| call.tick);
+        undone
     }
 
     /// That of the newest sound checkpoint which no segment reaches. It has the record of calls.
@@ -343,7 +400,7 @@ impl Archived {
             None => start.0,
         };
         let for_played = self.last.since(opened) * (SKIPPED_TICKS_A_SECOND / TICKS_PER_SECOND - 1);
-        *last + for_played + skipped_ticks(self.register.schedule.map(|it| it.start_of(self.last)), now)
+        *last + for_played + skipped_ticks(self.ended_at(), now)
     }
 
     pub fn ending(&self, history: &History, now: Time) -> anyhow::Result<Ending> {
@@ -436,7 +493,7 @@ mod tests {
     use std::io;
     use std::path::{Path, PathBuf};
 
-    use quayside_cluster::protocol::calls::{Action, CallId, OPERATOR, TokenHash};
+    use quayside_cluster::protocol::calls::{CallId, OPERATOR, TokenHash};
     use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
     use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head};
     use quayside_log::stored::REGISTER;
@@ -880,16 +937,18 @@ mod tests {
 
     #[test]
     fn without_doubles_it_reaches_the_last_checkpoint() {
-        let (findings, banned) = after_losing_the_end(420, 1200, &[]);
-        assert_eq!((findings.whole_through, banned), (Tick(1200), segments(60, 1200)));
-        assert!(findings.passed_over.is_some());
+        for (left, last) in [(420, 1200), (1260, 1500)] {
+            let (findings, banned) = after_losing_the_end(left, last, &[]);
+            assert_eq!((findings.whole_through, banned), (Tick(last), segments(60, last)));
+            assert!(findings.passed_over.is_some());
+        }
     }
 
     #[test]
     fn what_it_cannot_reach_is_told_and_the_bans_of_every_sound_file_hold() {
-        for (last_checkpoint, doubled, last) in [(1200, &[1440, 1500][..], 1500), (1500, &[], 1500)] {
+        for (last_checkpoint, doubled, last) in [(1200, &[1440, 1500][..], 1500), (1200, &[1500], 1500)] {
             let (findings, banned) = after_losing_the_end(1260, last_checkpoint, doubled);
-            let salvaged = if doubled.is_empty() { segments(1320, last) } else { doubled.to_vec() };
+            let salvaged = doubled.to_vec();
             assert_eq!(banned, [segments(60, 1260), salvaged.clone()].concat());
             assert_eq!(Vec::from_iter(findings.salvaged.iter().map(|it| it.tick.0)), salvaged);
             assert_eq!([findings.whole_through.0, findings.last_stored.0], [1260, last]);

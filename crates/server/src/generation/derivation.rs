@@ -60,6 +60,9 @@ impl Derivation {
 
     /// None if the store has no generation before this one that this program can step.
     pub fn of_opening(history: &History, stretch: &Stretch) -> Result<Option<Derivation>, HistoryError> {
+        if stretch.opening.is_none() || stretch.begins_at_a_cut() {
+            return Ok(None);
+        }
         let earlier = history.readable_stretches()?.0.into_iter().rfind(|it| it.start.0 < stretch.start.0);
         let Some((earlier, opening)) = earlier.filter(Stretch::is_replayable).zip(stretch.opening.clone())
         else {

@@ -17,10 +17,10 @@ use crate::{Config, keys, misuse};
 
 const FILE: &str = "unfinished-restore";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Handover {
     pub lineage: Lineage,
-    /// The store that was read, and whether it was taken over.
+    /// The stores that were read, and whether the first was taken over.
     pub source: (String, bool),
     pub makes_keys: bool,
     /// As PEM, if history knows of it.
@@ -72,12 +72,13 @@ impl Handover {
             }
             match io::stdout().write_all(self.report.as_bytes()) {
                 Err(error) if error.kind() != ErrorKind::BrokenPipe => return Err(error.into()),
-                _ => fs::remove_file(home.disks().join(FILE))?,
+                _ => {}
             }
-            // A second run would find nothing to finish.
-            if let Err(error) = files.sync_name(&home.disks().join(FILE)) {
-                tracing::warn!("the world is restored, but a power cut may bring back parts/{FILE}: {error}");
-            }
+            // A run that is killed in a sync must leave a note to go on from. So the key is wiped for good first, and the
+            // removal is not synced: if a power cut brings the note back, a second run only repeats the report.
+            let note = home.disks().join(FILE);
+            files.replace(&note, &serde_json::to_vec(&Handover { ticket_key: None, ..self.clone() })?)?;
+            fs::remove_file(note)?;
             anyhow::Ok(())
         };
         steps()

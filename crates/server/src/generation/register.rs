@@ -16,6 +16,11 @@ pub(super) struct Register {
 
 impl Register {
     pub fn at_start_of(stretch: &Stretch) -> Register {
+        Register::opened_after(Residents::default(), stretch)
+    }
+
+    /// What an opening does not record, such as the latest calls, is as the generation before `left` it.
+    pub fn opened_after(left: Residents, stretch: &Stretch) -> Register {
         let Some(opening) = stretch.opening.clone() else { return Register::default() };
         let residents = Residents {
             players: opening.players.into_iter().collect(),
@@ -28,7 +33,7 @@ impl Register {
             numbering: opening.numbering,
             is_off_air: opening.is_off_air,
             programme: opening.programme,
-            ..Residents::default()
+            ..left
         };
         let (schedule, assignment) = opening.pruned.map(|cut| (cut.schedule, cut.assignment)).unzip();
         Register { residents, schedule, assignment: assignment.unwrap_or_default() }

@@ -13,9 +13,9 @@ use crate::config::{Ports, Size};
 use crate::files::{Access, File, FileSystem, Files};
 use crate::launcher::Home;
 
-/// Has what the last folder to be synced held then, which is what a power cut may leave of it.
+/// Has the names and the files' text in the last folder to be synced, which is what a power cut may leave of it.
 #[derive(Clone, Default)]
-struct SyncedNames(Arc<Mutex<Vec<PathBuf>>>);
+struct SyncedNames(Arc<Mutex<Vec<PathBuf>>>, Arc<Mutex<String>>);
 
 impl FileSystem for SyncedNames {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn File>> {
@@ -39,7 +39,10 @@ impl FileSystem for SyncedNames {
     }
 
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
-        Files::real().list(path).map(|names| *self.0.lock().unwrap() = names)
+        let names = Files::real().list(path)?;
+        *self.1.lock().unwrap() = names.iter().filter_map(|it| fs::read_to_string(it).ok()).collect();
+        *self.0.lock().unwrap() = names;
+        Ok(())
     }
 }
 
@@ -60,7 +63,7 @@ fn a_power_cut_does_not_bring_back_the_folder_that_an_upgrade_has_deleted() {
 }
 
 #[test]
-fn nor_the_note_that_a_restore_is_unfinished() {
+fn a_restores_last_sync_leaves_a_note_to_go_on_from_and_no_key_in_it() {
     let (top, synced) = (tempfile::tempdir().unwrap(), SyncedNames::default());
     let (home, size) = (Home(top.path().into()), Size::for_this_computer(4, 100));
     let mut config = Config::new(home.config(), size.layout());
@@ -70,10 +73,12 @@ fn nor_the_note_that_a_restore_is_unfinished() {
         lineage: Lineage::default(),
         source: ("store".into(), false),
         makes_keys: false,
-        ticket_key: None,
-        report: String::new(),
+        ticket_key: Some("a secret".into()),
+        report: "the report".into(),
     };
     handover.commit(&home, &config).unwrap();
     handover.finish_on(&Files::over(synced.clone()), &home).unwrap();
-    assert_eq!(*synced.0.lock().unwrap(), [home.disks().join("control-0")]);
+    let left = synced.1.lock().unwrap();
+    assert!(left.contains("the report") && !left.contains("a secret"), "{left}");
+    assert_eq!(Files::real().list(&home.disks()).unwrap(), [home.disks().join("control-0")]);
 }

@@ -87,11 +87,11 @@ impl HttpService for Bucket {
         let files = self.files.lock().unwrap();
         if let Some(prefix) = query.get("prefix") {
             let after = query.get("start-after").map_or("", |it| it);
-            let names = files.keys().filter(|it| it.starts_with(&**prefix) && it.as_str() > after);
+            let names = files.iter().filter(|(it, _)| it.starts_with(&**prefix) && it.as_str() > after);
             let date = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
-            let rows = String::from_iter(
-                names.map(|it| format!("<Contents><Key>{it}</Key><Size>1</Size>{date}</Contents>")),
-            );
+            let rows = String::from_iter(names.map(|(it, bytes)| {
+                format!("<Contents><Key>{it}</Key><Size>{}</Size>{date}</Contents>", bytes.len())
+            }));
             return reply(status(200), format!("<ListBucketResult>{rows}</ListBucketResult>").as_bytes());
         }
         let is_cut_short = self.cuts_short.lock().unwrap().as_mut().is_some_and(|it| it.f32() < 0.3);
@@ -136,10 +136,22 @@ fn a_file_that_is_withheld_is_passed_over_only_on_request_and_only_if_others_are
     let history = history.passing_over_withheld_files();
     bucket.answers(".bin", 500);
     assert!(is_out_of_reach(history.checkpoint(Tick(300))));
-    history.check_withheld_nothing().unwrap();
     bucket.answers("300.bin", 500);
     assert!(matches!(history.checkpoint(Tick(300)), Err(HistoryError::Damaged(..))));
-    assert!(history.check_withheld_nothing().unwrap_err().to_string().contains("300.bin"));
+}
+
+#[test]
+fn a_read_that_is_cut_short_or_denied_is_never_taken_for_a_lost_file() {
+    let (bucket, history) = Bucket::with_checkpoints("show");
+    *bucket.cuts_short.lock().unwrap() = Some(fastrand::Rng::with_seed(1));
+    let file = StoredFile::checkpoint(&Header::new(&lineage(1), "test"), &full_checkpoint(300), &[]);
+    for _ in 0..100 {
+        assert_eq!(history.checkpoint(Tick(300)).unwrap(), full_checkpoint(300));
+        assert_eq!(history.file(Kind::Checkpoint, Tick(300)).unwrap(), file);
+        history.put(std::slice::from_ref(&file)).unwrap();
+    }
+    *bucket.denies.lock().unwrap() = Some("show/checkpoints/");
+    assert!(is_out_of_reach(history.checkpoint(Tick(300))));
 }
 
 #[test]

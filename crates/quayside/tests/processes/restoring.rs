@@ -1,0 +1,231 @@
+//! `restore` reads every copy that it is given, gives up no stored tick unasked, and says only what it has checked.
+
+use std::fs;
+use std::path::Path;
+
+use quayside_log::Residents;
+use quayside_server::Config;
+use quayside_server::archive::{History, Kind, Unpacked};
+use quayside_server::launcher::Signal;
+use quayside_wire::{Reason, TicketIssuer};
+use quayside_world::Tick;
+use serde_json::Value;
+
+use crate::generations::{succeed, unpack};
+use crate::operator::operate;
+use crate::released::unpacked;
+use crate::up::Up;
+use crate::worlds::{archived, contents, copy};
+use crate::{quayside, take_turn, wait_until};
+
+/// The world of [`unpacked`] is stored up to here, and has a checkpoint there.
+const LAST: u64 = 4500;
+
+fn summary(said: &str) -> Value {
+    serde_json::from_str(said.lines().last().unwrap()).unwrap()
+}
+
+/// What it prints, and then its error.
+fn refused(folder: &Path, line: &str) -> [String; 2] {
+    let output = quayside(folder, line);
+    assert_eq!(output.status.code(), Some(2), "{line}: {output:?}");
+    [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap())
+}
+
+fn lose(store: &Path, kind: Kind, is_lost: impl Fn(u64) -> bool) {
+    let ticks = History::in_folder(store).unwrap().ticks(kind).unwrap().into_iter().map(|it| it.0);
+    ticks.filter(|it| is_lost(it.0)).for_each(|it| fs::remove_file(store.join(kind.name(it))).unwrap());
+}
+
+fn rot(store: &Path, kind: Kind, tick: u64) {
+    let file = store.join(kind.name(Tick(tick)));
+    let mut bytes = fs::read(&file).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 0x55;
+    fs::write(file, bytes).unwrap();
+}
+
+/// The tick of the last generation's opening, with its bodies' bytes and its register, without what a restore's time decides.
+fn opened(store: &Path) -> (u64, (Vec<u8>, Residents)) {
+    let history = History::in_folder(store).unwrap();
+    let tick = history.ticks(Kind::Opening).unwrap().pop().unwrap().0;
+    let (mut residents, _) = history.read(Kind::Checkpoint, tick, Unpacked::register).unwrap();
+    residents.programme = Default::default();
+    let lots = history.checkpoint(tick).unwrap().lots;
+    (tick.0, (lots.iter().flat_map(|(_, bodies)| bytemuck::cast_slice(bodies).to_vec()).collect(), residents))
+}
+
+/// Restores with the world's own keys, so that two restores can be compared.
+fn restore(folder: &Path, name: &str, options: &str) -> String {
+    copy(&folder.join("show/keys"), &folder.join(name).join("keys"));
+    succeed(folder, &format!("restore --data {name} --older-key keep {options}"))
+}
+
+#[test]
+fn copies_that_each_lack_something_restore_as_the_whole_history_does_and_the_first_is_mended_if_it_is_taken_over()
+ {
+    let top = unpacked();
+    let (folder, [behind, holed]) = (top.path(), ["behind", "holed"].map(|it| top.path().join(it)));
+    restore(folder, "whole", "--store show/history");
+    [&behind, &holed].iter().for_each(|it| copy(&folder.join("show/history"), it));
+    [Kind::Segment, Kind::Checkpoint].into_iter().for_each(|kind| lose(&behind, kind, |tick| tick > 4020));
+    rot(&behind, Kind::Segment, 1800);
+    lose(&holed, Kind::Segment, |tick| tick == 2400);
+    rot(&holed, Kind::Checkpoint, 1500);
+
+    for (name, option, store) in [("trial", "", "trial/history"), ("heir", " --take-over", "behind")] {
+        let said = restore(folder, name, &format!("--store behind --store holed{option}"));
+        assert!(said.contains(&format!("The history is whole up to tick {LAST}.")), "{said}");
+        assert!(opened(&folder.join(store)).1 == opened(&folder.join("whole/history")).1);
+        assert!(!succeed(folder, &format!("replay {store}")).contains("damaged"));
+    }
+}
+
+#[test]
+fn copies_of_different_worlds_or_of_courses_that_have_parted_are_not_read_as_one() {
+    let top = unpacked();
+    let folder = top.path();
+    unpack(crate::generations::PIT, &folder.join("other"));
+    let [_, error] = refused(folder, "restore --store show --store other/show --data new");
+    assert!(error.contains("copies 1 and 2 hold different worlds"), "{error}");
+
+    copy(&folder.join("show/history"), &folder.join("backup"));
+    [Kind::Segment, Kind::Checkpoint]
+        .into_iter()
+        .for_each(|kind| lose(&folder.join("backup"), kind, |tick| tick > 4020));
+    restore(folder, "drill", "--store backup");
+    let [_, error] = refused(folder, "restore --store show --store drill --data new");
+    assert!(error.contains("went different ways after tick 4020"), "{error}");
+}
+
+#[test]
+fn stored_ticks_are_given_up_only_with_the_option_that_the_refusal_names() {
+    let top = unpacked();
+    let (folder, store) = (top.path(), top.path().join("show/history"));
+    lose(&store, Kind::Checkpoint, |tick| tick > 4200);
+    rot(&store, Kind::Segment, 4320);
+    let (before, line) = (contents(&store), "restore --store show/history --data new --take-over");
+    for too_little in ["", " --accept-loss 4261"] {
+        let [said, error] = refused(folder, &format!("{line}{too_little}"));
+        assert!(
+            error.contains("`--accept-loss 4260`") && summary(&said)["accept_loss"] == 4260,
+            "{said}{error}"
+        );
+        assert!(contents(&store) == before && !folder.join("new/parts").exists());
+    }
+    copy(&store, &folder.join("twin"));
+    let line = format!("{line} --store twin --accept-loss 0");
+    let said = succeed(folder, &line);
+    assert!(summary(&said)["whole_through"] == 4260 && said.contains("after tick 4260 (20"), "{said}");
+
+    fs::remove_dir_all(folder.join("new")).unwrap();
+    assert_eq!(summary(&succeed(folder, &line))["whole_through"], 4260, "when it is run again");
+}
+
+#[test]
+fn one_of_three_archives_copies_is_not_called_whole_and_two_are() {
+    let top = unpacked();
+    let folder = top.path();
+    let mut config = Config::load(&folder.join("show/cluster.toml")).unwrap();
+    for post in config.parts.values_mut() {
+        post.inner = post.inner.replace("127.0.0.1", &format!("127.0.0.{}", 1 + post.machine.0));
+    }
+    config.save().unwrap();
+    copy(&folder.join("show/history"), &folder.join("second"));
+
+    let said = succeed(folder, "restore --store show/history --store show --data one");
+    assert!(!said.contains("is whole") && said.contains("only 1 of the 3"), "{said}");
+    assert!(summary(&said)["flaw"].is_string());
+    let said = succeed(folder, "restore --store show/history --store second --data two");
+    assert!(said.contains("The history is whole") && summary(&said)["flaw"].is_null(), "{said}");
+}
+
+#[test]
+fn a_generations_only_checkpoint_is_computed_again_if_it_has_rotted() {
+    let top = unpacked();
+    let (folder, store) = (top.path(), top.path().join("show/history"));
+    succeed(folder, "upgrade --data show");
+    restore(folder, "sound", "--store show/history");
+    rot(&store, Kind::Checkpoint, opened(&store).0);
+    let said = restore(folder, "new", "--store show/history");
+    assert!(said.contains("The history is whole"), "{said}");
+    assert_eq!(opened(&folder.join("new/history")).1, opened(&folder.join("sound/history")).1);
+    succeed(folder, "replay new");
+}
+
+#[test]
+fn a_history_is_not_called_whole_if_an_older_generation_has_lost_a_segment_or_has_one_that_is_rotten() {
+    let top = unpacked();
+    let (folder, store) = (top.path(), top.path().join("show/history"));
+    succeed(folder, "upgrade --data show");
+    copy(&store, &folder.join("rotten"));
+    rot(&folder.join("rotten"), Kind::Segment, 1800);
+    lose(&store, Kind::Segment, |tick| tick == 1800);
+    for (nth, options) in
+        ["show/history", "rotten", "show/history --take-over", "rotten --take-over"].iter().enumerate()
+    {
+        let said = succeed(folder, &format!("restore --data new{nth} --store {options}"));
+        assert!(
+            said.contains("Older history cannot be replayed") && !said.contains("history is whole"),
+            "{said}"
+        );
+        assert!(summary(&said)["passed_over"].as_str().unwrap().contains("1800.bin"));
+    }
+}
+
+#[test]
+fn a_store_with_nothing_but_checkpoints_is_restored_from_the_last() {
+    let top = unpacked();
+    let folder = top.path();
+    restore(folder, "whole", "--store show/history");
+    copy(&folder.join("show/history/checkpoints"), &folder.join("bare/checkpoints"));
+    let said = restore(folder, "new", "--store bare");
+    assert!(
+        said.contains("Older history cannot be replayed") && summary(&said)["whole_through"] == LAST,
+        "{said}"
+    );
+    assert!(opened(&folder.join("new/history")).1 == opened(&folder.join("whole/history")).1);
+}
+
+#[test]
+fn the_calls_that_are_undone_are_listed_from_a_control_replicas_disk_that_is_left() {
+    let top = unpacked();
+    let (folder, store) = (top.path(), top.path().join("store"));
+    let calls = succeed(folder, "replay show --calls");
+    let ban = calls.lines().rfind(|it| it.contains(": ban player")).unwrap();
+    let tick: u64 = ban.split(' ').nth(1).unwrap().parse().unwrap();
+    fs::rename(folder.join("show/history"), &store).unwrap();
+    [Kind::Segment, Kind::Checkpoint].into_iter().for_each(|kind| lose(&store, kind, |it| it >= tick));
+    copy(&folder.join("show/parts/control-1"), &folder.join("left/control-1"));
+
+    let before = contents(&folder.join("left"));
+    let said = succeed(folder, "restore --store store --data new --old-parts left");
+    let (_, undone) = said.split_once("are undone:").expect(&said);
+    assert!(undone.contains(ban) && contents(&folder.join("left")) == before, "{said}");
+    let [_, error] = refused(folder, "restore --store store --data other --old-parts left/control-1");
+    assert!(error.contains("holds no part's folder"), "{error}");
+}
+
+#[test]
+fn keys_that_are_put_in_place_after_a_restore_bring_back_no_ticket_key_that_was_put_away() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (lost, heir) = (top.path().join("lost"), top.path().join("heir"));
+    fs::create_dir(&lost).unwrap();
+    let up = Up::start(&lost, 2);
+    fs::write(lost.join("new.pub"), TicketIssuer::from_secret([2; 32]).checker().to_pem()).unwrap();
+    let said = operate(&up.config, "ticket-keys ../new.pub").unwrap();
+    let tick = Tick(said.split(' ').nth(1).unwrap().parse().unwrap());
+    wait_until("it is in history", || archived(&up.config) > tick);
+    up.stop(Signal::INT);
+    succeed(top.path(), "restore --store lost/show/history --data heir/show");
+    fs::remove_dir_all(heir.join("show/keys")).unwrap();
+    copy(&lost.join("show/keys"), &heir.join("show/keys"));
+
+    // It signs its tickets with the key in its folder.
+    let up = Up::start(&heir, 2);
+    let join = || crate::generations::run(up.join_as(7)).map(drop);
+    assert!(join().err().and_then(crate::stewards::reason) == Some(Reason::BadTicket), "the old key holds");
+    operate(&up.config, "ticket-keys keys/tickets.pub").unwrap();
+    join().unwrap();
+    up.stop(Signal::INT);
+}

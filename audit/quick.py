@@ -1,4 +1,4 @@
-"""Plays the stories of quick.txt, as `./test` does. Exits 1 if one that should pass does not."""
+"""Plays the stories of quick.txt, as `./test` does. Exits 1 if one does not go as that file says."""
 
 import argparse
 import contextlib
@@ -21,9 +21,13 @@ from operators.stories import STORIES as OPERATORS
 from players import checks as players_checks
 from players.stories import STORIES as PLAYERS
 
-Entry = namedtuple("Entry", "whose story bug check flags", defaults=[()])
+Entry = namedtuple("Entry", "whose story bug check flags must_show", defaults=[(), True])
 STORIES = {"operators": OPERATORS, "players": PLAYERS}
 PLAYERS_CHECKS = {check.run.__name__: check for check in players_checks.CHECKS}
+# The promises that hold however slow the computer is.
+SAFETY = ["P1", "P2", "P5", "P6", "P8", "P10", "P11"]
+REHEARSED = {}
+CORES = {"operators": 4, "players": 8, "rehearse": 8}
 
 
 def has_check(entry):
@@ -39,8 +43,8 @@ def read_list():
         match shlex.split(line, comments=True):
             case []:
                 continue
-            case ["rehearse", scenario, *flags, "fails", guard, "bug", bug] if bug.isdigit():
-                yield Entry("rehearse", scenario, int(bug), guard, flags)
+            case ["rehearse", scenario, *flags, "fails" | "may-fail" as verb, guard, "bug", bug] if bug.isdigit():
+                yield Entry("rehearse", scenario, int(bug), guard, tuple(flags), verb == "fails")
                 continue
             case ["operators" as whose, story]:
                 entry = Entry(whose, story, None, None)
@@ -70,13 +74,27 @@ def run(command, seconds):
 
 
 def rehearse(entry, program, out):
-    command = [program, "rehearse", CHECKOUT / f"scenarios/{entry.story}.toml", *entry.flags, "--out", out]
-    (_, said), file = run(command, 200), out / "report.json"
-    report = json.loads(file.read_text()) if file.exists() else {"guards": []}
-    for guard in report["guards"]:
-        if guard["name"] == entry.check and guard["verdict"] == "fail":
-            return True, f"known  {entry.story} ({report['verdict']}) misses '{entry.check}', for bug {entry.bug}: {guard['judged']:.1f} {guard['unit']}"
-    return False, f"NOT SHOWN: {entry.story} should miss '{entry.check}', for bug {entry.bug}\n{said[-1000:]}"
+    """Lines that name the same rehearsal are judged by one run of it."""
+    if len(os.sched_getaffinity(0)) < CORES["rehearse"]:
+        return True, f"SKIPPED: {entry.story} would miss any guard on fewer than {CORES['rehearse']} cores"
+    if (entry.story, entry.flags) not in REHEARSED:
+        command = [program, "rehearse", CHECKOUT / f"scenarios/{entry.story}.toml", *entry.flags, "--out", out]
+        (_, said), file = run(command, 900), out / "report.json"
+        REHEARSED[entry.story, entry.flags] = said, json.loads(file.read_text()) if file.exists() else None
+    said, report = REHEARSED[entry.story, entry.flags]
+    if not report or any(report["violations"][promise] for promise in SAFETY):
+        return False, f"FAILED {entry.story}: it gave a wrong answer, or no report\n{said[-6000:]}"
+    guard = next((it for it in report["guards"] if it["name"] == entry.check and it["figure"] is not None), None)
+    if not guard and report["verdict"] == "void":
+        return True, f"SKIPPED: the run of {entry.story} was void, and did not measure '{entry.check}'"
+    if not guard:
+        return False, f"FAILED {entry.story}: it did not measure '{entry.check}'\n{said[-6000:]}"
+    told = f"'{entry.check}', for bug {entry.bug}: {guard['figure']:.2f} {guard['unit']}"
+    if guard["verdict"] == "fail" or guard["excused"]:
+        return True, f"known  {entry.story} ({report['verdict']}) misses {told}"
+    if entry.must_show:
+        return False, f"NOT SHOWN: {entry.story} should miss {told}"
+    return True, f"SKIPPED: in this run {entry.story} did not miss {told}"
 
 
 def play(entry, program, out, port):
@@ -88,7 +106,7 @@ def play(entry, program, out, port):
         command += ["--port", str(port)]
     if entry.whose == "players" and not PLAYERS_CHECKS[entry.check].timed:
         command.append("--safety")
-    (code, said), file = run(command, 240 if entry.check else 900), out / entry.story / "breaches.json"
+    (code, said), file = run(command, 900), out / entry.story / "breaches.json"
     if not entry.check:
         return code == 0, said if code else said.splitlines()[0]
     breaches = json.loads(file.read_text()) if file.exists() else {}
@@ -104,10 +122,10 @@ def main():
     add_program(parser)
     parser.add_argument("--only", type=lambda names: names.split(","), metavar="STORY,...")
     parser.add_argument("--jobs", type=int, default=min(8, max(2, len(os.sched_getaffinity(0)) // 2)), help="stories at once")
-    # Gains word of an expected failure that no longer shows. Off, because a race that is not lost would then fail CI. Turn
-    # it on by hand, on a quiet computer. No gain was measured, and the journal has no page on it.
-    parser.add_argument("--strict", action="store_true", help="also exit 1 if an expected failure does not show")
+    parser.add_argument("--list", action="store_true", help="only print each story, and how many cores it wants")
     options = parser.parse_args()
+    if options.list:
+        return print(*dict.fromkeys(f"{it.story} wants {CORES[it.whose]} cores" for it in read_list()), sep="\n")
     need_program(parser, options)
     entries = [entry for entry in read_list() if not options.only or entry.story in options.only]
     if unlisted := set(options.only or ()) - {entry.story for entry in entries}:
@@ -123,7 +141,7 @@ def main():
         print(said + f"\nIts record is in {out}" * (not as_listed), flush=True)
         if as_listed:
             shutil.rmtree(out, ignore_errors=True)
-        return as_listed or (entry.check and not options.strict)
+        return as_listed
 
     # A players' story or a rehearsal wants the computer to itself, and so does whatever would run beside it.
     with ThreadPoolExecutor(options.jobs) as pool:

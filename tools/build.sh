@@ -62,7 +62,7 @@ set_up_tests() {
   need buildah 'has buildah'
   need pkgconf 'has pkg-config'
   need curl 'has curl'
-  need iproute2 'has ip'
+  need ca-certificates '[ -s /etc/ssl/certs/ca-certificates.crt ]'
   need python3-venv 'python3 -c "import ensurepip"'
   install_needs
   CHROMIUM=$(find_chromium) && FIREFOX=$(find_firefox) && export CHROMIUM FIREFOX

@@ -1,0 +1,1 @@
+"""What `./test` runs, and how it shares the machine's cores among it. CONTRIBUTING.md describes both."""

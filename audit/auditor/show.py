@@ -67,8 +67,10 @@ def play(venue, watch, options, others, trouble):
         players_ended_well = crowd.stop()
         guests_notes, guests_ended_well = guests.stop()
         notes |= guests_notes | {"clients_ended_well": players_ended_well and guests_ended_well}
-    # The archive is a few seconds behind.
+    # The archive is a few seconds behind, or more on a slow disk. If it never catches up, the replay's check says so.
+    last = max(watch.says(name, "tick") for name in watch.polls)
     watch.advances(150, 20)
+    wait_for(lambda: any(watch.says(name, "archived_tick") > last for name in watch.polls), STUCK_S)
     watch.stop()
     return notes | {"polls": watch.polls}
 

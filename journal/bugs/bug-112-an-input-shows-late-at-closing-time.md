@@ -6,5 +6,5 @@
 
 **Fix.** None was tried.
 
-**Test.** None shows it. The rehearsal was an expected failure in `audit/quick.txt`, but did not miss that guard in CI, on 32 cores, and was taken off the list.
-That does not show that it is fixed. To look for it, run `quayside rehearse scenarios/closing-time.toml --nodes 4` on twelve cores.
+**Test.** `audit/quick.txt` plays the rehearsal on eight cores. It must give no wrong answer, and its figure for that guard is printed. It did not miss the guard on 32 cores,
+so a run in which it holds is counted as skipped, and not as a sign that the bug is fixed. To look for it as it was seen, run `quayside rehearse scenarios/closing-time.toml --nodes 4` on twelve cores.

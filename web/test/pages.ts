@@ -23,7 +23,12 @@ export async function openPage(
   page.on("pageerror", (error) => complaints.push(String(error)));
   if (pathname !== "/venue/")
     page.on("request", (it) => it.url().startsWith(origin) || complaints.push(it.url()));
-  onTestFinished(() => page.close().then(() => expect(complaints).toEqual([])));
+  onTestFinished(async ({ task }) => {
+    if (task.result?.state === "fail")
+      console.error(`${page.url()} showed:`, await page.innerText("body", { timeout: 5000 }).catch(String));
+    await page.close();
+    expect(complaints).toEqual([]);
+  });
   await page.goto(url);
   return page;
 }

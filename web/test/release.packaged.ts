@@ -18,7 +18,7 @@ const WALKED = /^a second later I am at \D?\d/;
 
 vi.setConfig({ testTimeout: PATIENCE_MS, hookTimeout: PATIENCE_MS });
 const work = mkdtempSync(join(tmpdir(), "quayside-packages-"));
-let demo: Demo, rustBuild: Promise<string>;
+let demo: Demo;
 
 /** Starts a script in a project's folder. What it runs last takes its place, so that a time-out ends that. */
 function start(project: string, script: string, ...words: string[]) {
@@ -31,9 +31,9 @@ const wordsOf = (it: Admission) => [it.gates.join(), it.certificates![0]!, it.ti
 const key = () => readFileSync(join(demo.folder, "keys/tickets.key"), "utf8");
 
 beforeAll(async () => {
-  // It is slow, so it goes on beside the other tests. The last one awaits it.
+  // It is slow, so it goes on beside the other builds. It ends before the cluster starts, which needs the cores.
   // With the release's own lock file, so that the test needs no network, and no new version of a library can fail it.
-  rustBuild = run(
+  const rustBuild = run(
     "rust",
     `
     mkdir quayside && tar xf "$DIST"/quayside-rust-*.tar.gz -C quayside --strip-components 1
@@ -41,7 +41,7 @@ beforeAll(async () => {
     cp ../quayside/Cargo.lock . && cp ../quayside/crates/client/examples/walk.rs src/main.rs
     cargo add --quiet --offline --path ../quayside/crates/client
     cargo add --quiet --offline tokio@1 --features macros,rt
-    CARGO_PROFILE_DEV_DEBUG=false exec nice cargo build --quiet --offline --target-dir target`,
+    CARGO_PROFILE_DEV_DEBUG=false exec cargo build --quiet --offline --target-dir target`,
   );
   rustBuild.catch(() => {});
   await run(
@@ -66,11 +66,13 @@ beforeAll(async () => {
       mcs -r:Quayside.dll "$file" -out:"$(basename "$file" .cs).exe"
     done`,
   );
+  await rustBuild;
   demo = await Demo.start(BOTS, 2, join(work, "program/quayside"));
   // A cluster that has only just started is no fault of a package's.
+  await demo.untilCalm();
   await (await Client.join(await demo.admit(100))).leave();
-});
-afterAll(() => Promise.allSettled([demo?.stop(), rustBuild]).then(() => rmSync(work, { recursive: true })));
+}, 5 * PATIENCE_MS);
+afterAll(() => Promise.allSettled([demo?.stop()]).then(() => rmSync(work, { recursive: true })));
 
 test.concurrent("the npm package joins from an empty project", async () => {
   const script = `
@@ -165,8 +167,9 @@ test("in C, every input is answered once while all gates are killed, after the f
   expect((await playing).stdout).toBe("everyone is here\n");
 });
 
-test("the Rust package joins from an empty project", { timeout: 4 * PATIENCE_MS }, async () => {
-  await rustBuild;
+test("the Rust package joins from an empty project", async () => {
+  // The last test has killed every gate.
+  await demo.untilCalm();
   const all = await demo.admit(2);
   const admission = { ...all, gates: [all.gates[0]!] };
   // The example gives up on a gate that is still starting again.

@@ -58,7 +58,7 @@ Some aims and limits have such a test too:
 
 | The line | Crate | Test |
 |---|---|---|
-| A thick crowd that stands still is handed about | `placement` | `nor_is_it_between_lots_of_the_usual_size` |
+| A thick crowd that stands still is handed about | `placement` | `a_thick_crowd_whose_islands_flicker_is_not_passed_to_and_fro` |
 | Old final ticks double a thread's searches | `gate` | `players_who_ask_for_every_old_tick_add_at_most_a_quarter_to_a_threads_searches` |
 | Most disks are rolled back together | `log` | `a_world_whose_disks_all_go_back_together_says_so` |
 | A machine of a copy is put into the original | `server` | `a_folder_of_a_copy_that_ran_without_one_machine_stays_in_doubt` |

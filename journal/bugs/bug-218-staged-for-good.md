@@ -1,6 +1,6 @@
 # Bug 218: a kill at the edge of a change left its staged folder for good
 
-**How it showed.** Once in CI. `so_does_a_power_cut_and_the_old_one_goes_on_without_a_machine_that_hangs` waited in vain for `change/staged` to go. The one machine whose logs were kept ran the old generation again, at tick 210.
+**How it showed.** Once in CI. `a_power_cut_leaves_one_generation_running_and_the_old_one_goes_on_without_a_machine_that_hangs` waited in vain for `change/staged` to go. The one machine whose logs were kept ran the old generation again, at tick 210.
 
 **Cause.** The folder is made before the ledger opens a change, and removed after the ledger has closed it. A start looked only at the ledger. So a kill in either gap left the folder until some later change began.
 Nothing was lost or answered wrongly, but it held a copy of the disks, and keys.

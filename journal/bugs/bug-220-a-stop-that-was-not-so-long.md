@@ -6,4 +6,4 @@
 
 **Fix.** When it gives a machine up, it ends the requests that are under way to it.
 
-**Test.** None asserts a length, as a busy computer may take any. `so_does_a_power_cut_and_the_old_one_goes_on_without_a_machine_that_hangs` takes this path.
+**Test.** None asserts a length, as a busy computer may take any. `a_power_cut_leaves_one_generation_running_and_the_old_one_goes_on_without_a_machine_that_hangs` takes this path.

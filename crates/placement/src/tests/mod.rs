@@ -79,21 +79,23 @@ fn lots_of_the_usual_size_keep_islands_whole_and_share_a_giant_one_evenly() {
     }
 }
 
-#[test]
-fn a_thick_crowd_whose_islands_flicker_is_not_passed_to_and_fro() {
-    let (mut trial, cues) = opened("standing");
+fn assert_a_standing_crowd_stays_on_its_nodes(sizing: Sizing) {
+    let (mut trial, cues) = opened_with(sizing, "standing");
     let figures = trial.run(4, cues);
     assert!(figures.per_second(figures.merges) > 1_000.0);
-    assert!(figures.per_second(figures.handoffs as u64) < 2_500.0, "{} handoffs", figures.handoffs);
+    assert!(figures.per_second(figures.handoffs as u64) < 2_500.0, "{} are handed over", figures.handoffs);
 }
 
 /// An open bug: see `journal/what-a-sim-node-costs.md`.
 #[test]
-#[should_panic(expected = "handoffs")]
-fn nor_is_it_between_lots_of_the_usual_size() {
-    let (mut trial, cues) = opened_with(Sizing::default(), "standing");
-    let figures = trial.run(4, cues);
-    assert!(figures.per_second(figures.handoffs as u64) < 2_500.0, "{} handoffs", figures.handoffs);
+#[should_panic(expected = "are handed over")]
+fn a_thick_crowd_whose_islands_flicker_is_not_passed_to_and_fro() {
+    assert_a_standing_crowd_stays_on_its_nodes(Sizing::default());
+}
+
+#[test]
+fn a_thick_crowd_is_not_passed_to_and_fro_between_lots_of_1500() {
+    assert_a_standing_crowd_stays_on_its_nodes(Sizing { usual_lot: 1_500 });
 }
 
 #[test]

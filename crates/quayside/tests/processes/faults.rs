@@ -7,7 +7,7 @@ use quayside_server::recorder::{self, Recorded};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::{processes_in, quayside, take_turn};
+use crate::{processes_in, quayside, take_turn, tell_skipped};
 
 /// The promises that hold however slow the computer is.
 pub const SAFETY: [&str; 7] = ["P1", "P2", "P5", "P6", "P8", "P10", "P11"];
@@ -39,6 +39,13 @@ fn script(players: u32, duration_s: u32, faults: &[(f64, &str, &str, &str)]) -> 
 }
 
 fn rehearse_script_safely(scenario: &str) -> (TempDir, Manifest) {
+    let (folder, manifest, _, said) = rehearse_with_no_wrong_answer(scenario);
+    assert!(manifest.strikes.iter().all(|strike| strike.struck.is_some()), "{said}");
+    (folder, manifest)
+}
+
+/// Also gives the report, and what the program said.
+fn rehearse_with_no_wrong_answer(scenario: &str) -> (TempDir, Manifest, Value, String) {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     std::fs::write(folder.path().join("scenario.toml"), scenario).unwrap();
     let run = RunFolder(folder.path().join("run"));
@@ -51,15 +58,27 @@ fn rehearse_script_safely(scenario: &str) -> (TempDir, Manifest) {
         serde_json::from_slice(&std::fs::read(run.0.join("report.json")).expect(&said)).unwrap();
     let manifest = run.manifest().unwrap();
     assert_eq!(processes_in(folder.path()), 0);
-    assert!(
-        manifest.mishaps.is_empty() && manifest.strikes.iter().all(|strike| strike.struck.is_some()),
-        "{said}"
-    );
+    assert!(manifest.mishaps.is_empty(), "{said}");
     assert!(report["inputs"]["acknowledged"].as_u64().unwrap() > 1000, "{said}");
     for promise in SAFETY {
         assert_eq!(report["violations"][promise], 0, "{promise} was broken:\n{said}");
     }
-    (folder, manifest)
+    (folder, manifest, report, said)
+}
+
+/// With these, the 500 players whom any venue lets in make two lots, so handoffs come however busy the computer is.
+pub const SMALL_LOTS: &str = "bodies_per_node = 1500\n";
+
+/// At the usual size a second lot takes over 750 bodies, and a venue that is short of cores rightly lets in only 500.
+/// If that has left a fault with no handoff to strike in, this says so, and the test counts as skipped.
+pub fn skip_for_want_of_room(manifest: &Manifest, report: &Value) -> bool {
+    let was_short = report["players"]["joined"].as_u64().unwrap() < 1000
+        || !report["overloaded_s"].as_array().unwrap().is_empty();
+    let is_skipped = was_short && manifest.strikes.iter().any(|strike| strike.struck.is_none());
+    if is_skipped {
+        tell_skipped("no answer was wrong, but the venue had no room for the crowd that a handoff takes");
+    }
+    is_skipped
 }
 
 fn events_of(folder: &TempDir) -> Vec<Recorded> {
@@ -93,6 +112,15 @@ fn no_fault_of_any_kind_makes_an_answer_wrong() {
 
 #[test]
 fn a_crash_or_a_pause_in_a_handoff_neither_loses_nor_doubles_a_body() {
+    strike_in_handoffs("");
+}
+
+#[test]
+fn a_crash_or_a_pause_in_a_handoff_between_small_lots_neither_loses_nor_doubles_a_body() {
+    strike_in_handoffs(SMALL_LOTS);
+}
+
+fn strike_in_handoffs(lots: &str) {
     let script = script(
         1000,
         14,
@@ -101,8 +129,10 @@ fn a_crash_or_a_pause_in_a_handoff_neither_loses_nor_doubles_a_body() {
             (3.0, "pause", "machine", "when = 'handoff', for_s = 1"),
         ],
     );
-    // A busy computer lets in only 500, and handoffs take two lots.
-    let (folder, manifest) = rehearse_script_safely(&format!("bodies_per_node = 1500\n{script}"));
+    let (folder, manifest, report, said) = rehearse_with_no_wrong_answer(&format!("{lots}{script}"));
+    if lots != SMALL_LOTS && skip_for_want_of_room(&manifest, &report) {
+        return;
+    }
     let events = events_of(&folder);
     for Strike { struck, victims, .. } in manifest.strikes {
         let hits = |node| victims.contains(&Address::Sim(node));
@@ -111,7 +141,7 @@ fn a_crash_or_a_pause_in_a_handoff_neither_loses_nor_doubles_a_body() {
             _ => false,
         };
         // A plan is in the log for longer than this before its first tick can be final.
-        let lately = struck.unwrap() - Duration::from_millis(200)..=struck.unwrap();
+        let lately = struck.expect(&said) - Duration::from_millis(200)..=struck.unwrap();
         assert!(events.iter().any(|recorded| is_its_plan(recorded) && lately.contains(&recorded.at)));
     }
 }

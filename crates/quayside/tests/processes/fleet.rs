@@ -5,15 +5,13 @@ use quayside_rehearsal::manifest::RunFolder;
 use quayside_server::recorder::wall_time;
 use serde_json::Value;
 
-use crate::faults::SAFETY;
+use crate::faults::{SAFETY, SMALL_LOTS, skip_for_want_of_room};
 use crate::{processes_in, quayside, take_turn};
 
 const MACHINES: usize = 8;
 const SCENARIO: &str = r#"
 duration_s = 9
 warmup_s = 1
-# A busy computer lets in only 500, and handoffs take two lots.
-bodies_per_node = 1500
 fault = [
   { at_s = 0, do = "pause", target = "sim", when = "handoff", for_s = 0.5 },
   { at_s = 3, do = "kill", target = "log-leader", count = 2, for_s = 1 },
@@ -44,9 +42,18 @@ fn first_port() -> u16 {
 
 #[test]
 fn machines_that_share_only_a_plan_strike_each_fault_once_and_their_records_join() {
+    play_on_a_fleet("");
+}
+
+#[test]
+fn a_fleet_with_small_lots_strikes_each_fault_once_and_its_records_join() {
+    play_on_a_fleet(SMALL_LOTS);
+}
+
+fn play_on_a_fleet(lots: &str) {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     let (folder, hosts, port) = (folder.path(), ["127.0.0.1"; MACHINES].join(","), first_port());
-    std::fs::write(folder.join("scenario.toml"), SCENARIO).unwrap();
+    std::fs::write(folder.join("scenario.toml"), format!("{lots}{SCENARIO}")).unwrap();
     let options = "--zones a,b,c,a,b,c,a,b --nodes 5 --witnesses 20 --players-per-connection 10 --out plan";
     assert!(
         quayside(folder, &format!("fleet plan scenario.toml --hosts {hosts} --first-port {port} {options}"))
@@ -76,7 +83,8 @@ fn machines_that_share_only_a_plan_strike_each_fault_once_and_their_records_join
     let victims = Vec::from_iter(manifest.strikes.iter().map(|strike| strike.victims.len()));
 
     assert_eq!(processes_in(folder), 0);
-    assert!(manifest.mishaps.is_empty() && victims == [1, 2, 1, 1], "{victims:?}\n{said}");
+    assert!(manifest.mishaps.is_empty() && victims[1..] == [2, 1, 1], "{victims:?}\n{said}");
+    assert!(victims[0] == 1 || lots != SMALL_LOTS && skip_for_want_of_room(&manifest, &report), "{said}");
     assert!(
         report["witnesses"]["players"] == 20 && report["inputs"]["acknowledged"].as_u64() > Some(1000),
         "{said}"

@@ -63,11 +63,23 @@ impl Player {
     }
 }
 
+/// A venue that is short of cores rightly lets a crowd in a few at a time. So the wait is for each player, and not for all.
+pub fn await_let_in(players: &[Player]) {
+    let count = || players.iter().filter(|it| it.accepted.load(Ordering::Relaxed) > 0).count();
+    for nth in 0..players.len() {
+        wait_until("one more player is let in", || {
+            assert!(!players.iter().any(|it| it.playing.is_finished()), "a player has failed, as told above");
+            count() > nth
+        });
+    }
+}
+
 impl Show {
     /// The parts in `later` have addresses, but are not in the file. They are returned with the rest.
     pub fn open(size: Size, later: &[Address]) -> (Show, Config) {
         let (mut show, whole) = Show::without_a_crowd(size, later);
         (0..CROWD).for_each(|_| show.admit());
+        await_let_in(&show.players);
         show.play_on();
         (show, whole)
     }
@@ -220,6 +232,11 @@ async fn play(config: &Config, player: PlayerId, count: &AtomicU64, over: &Atomi
             Err(Error::TurnedAway { reason: Turnaway::Overloaded, retry_after }) => {
                 last_refused_try = Some(tried);
                 tokio::time::sleep(retry_after).await;
+            }
+            // A gate that is short of cores may not answer in time. The waits fail if none ever does.
+            Err(Error::Unreachable(why)) if !over.load(Ordering::Relaxed) => {
+                println!("{player:?} knocks again: {why}");
+                tokio::time::sleep(Duration::from_secs(1)).await;
             }
             joined => break joined.unwrap(),
         }

@@ -1,6 +1,7 @@
 //! A cluster as `init` lays it out: each machine has an address, a bundle, a disk and a `run --machine` of its own. A crowd plays
 //! throughout, and notes every answer.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -15,29 +16,24 @@ use quayside_server::{Config, Operator, process};
 use quayside_wire::PlayerId;
 use tempfile::TempDir;
 
+use super::stalls::StallWatch;
 use crate::generations::succeed;
-use crate::show::{Player, assert_history_holds};
+use crate::show::{Player, assert_history_holds, await_let_in};
 use crate::{PROGRAM, Turn, processes_in, take_turn, wait_until};
 
 const CROWD: u64 = 40;
 const FAULTS: &str = "faults.so";
 
-/// Whether a change went back only because something was silent for 2 s, as anything may be on a busy computer.
-pub fn was_too_slow(said: &str) -> bool {
-    let silences = [
-        "it does not answer",
-        "connection timed out",
-        "it has given the change up",
-        "most voters had given it up",
-        "it has started again or ended the change",
-        "hangs on its disk",
-    ];
-    said.contains("nothing has been changed") && silences.iter().any(|it| said.contains(it))
+/// One try at a change, with what must still hold if it goes back.
+pub struct Attempt {
+    pub stalls: StallWatch,
+    generation: u32,
+    config: Box<Config>,
 }
 
 pub struct Deployment {
     pub machines: BTreeMap<u16, Child>,
-    players: Vec<Player>,
+    players: RefCell<Vec<Player>>,
     over: Arc<AtomicBool>,
     pub top: TempDir,
     _turn: Turn,
@@ -72,8 +68,9 @@ impl Deployment {
         wait_until("ticks are final", || {
             it.config().gates().all(|(gate, _)| it.operator().status(gate).is_ok_and(|it| it.tick.is_some()))
         });
-        it.players =
+        *it.players.get_mut() =
             (0..CROWD).map(|player| Player::start(it.config(), PlayerId(player), it.over.clone())).collect();
+        await_let_in(it.players.get_mut());
         it.play_on();
         it
     }
@@ -141,18 +138,29 @@ impl Deployment {
         command
     }
 
-    /// It tries again only if the computer [was too slow](was_too_slow).
+    pub fn begin_attempt(&self) -> Attempt {
+        self.await_supervisors();
+        Attempt { stalls: StallWatch::start(), generation: self.generation(), config: self.config().into() }
+    }
+
+    /// If a stall explains what a change has `said`, checks that it has left no trace and lost nothing, and ends the story.
+    pub fn end_if_stalled(&self, attempt: &Attempt, said: &str) {
+        if let Some(stall) = attempt.stalls.explain(said) {
+            assert_eq!((self.settle(), &self.config()), (attempt.generation, &*attempt.config), "{said}");
+            self.close();
+            stall.end_the_story();
+        }
+    }
+
     pub fn try_change(&self, program: &Path, options: &str) -> (Option<i32>, String) {
-        let (mut code, mut said) = Default::default();
-        wait_until("the computer is quick enough", || {
-            self.await_supervisors();
-            let Output { status, stdout, stderr } = self.command(program, options).output().unwrap();
-            (code, said) = (status.code(), String::from_utf8_lossy(&[stdout, stderr].concat()).into_owned());
-            println!("{said}");
-            let is_void = code == Some(1) && was_too_slow(&said);
-            is_void.then(|| self.settle()).is_none()
-        });
-        (code, said)
+        let attempt = self.begin_attempt();
+        let Output { status, stdout, stderr } = self.command(program, options).output().unwrap();
+        let said = String::from_utf8_lossy(&[stdout, stderr].concat()).into_owned();
+        println!("{said}");
+        if status.code() == Some(1) {
+            self.end_if_stalled(&attempt, &said);
+        }
+        (status.code(), said)
     }
 
     pub fn change(&self, program: &Path, options: &str) -> String {
@@ -185,13 +193,11 @@ impl Deployment {
     }
 
     pub fn play_on(&self) {
-        let counts = || self.players.iter().map(|player| player.accepted.load(Relaxed));
+        let players = self.players.borrow();
+        let counts = || players.iter().map(|player| player.accepted.load(Relaxed));
         let counted = Vec::from_iter(counts());
         wait_until("everyone has played on", || {
-            assert!(
-                !self.players.iter().any(|it| it.playing.is_finished()),
-                "a player has failed, as told above"
-            );
+            assert!(!players.iter().any(|it| it.playing.is_finished()), "a player has failed, as told above");
             counts().zip(&counted).all(|(now, then)| now >= then + 10)
         });
     }
@@ -201,7 +207,12 @@ impl Deployment {
         let homes = || self.machines.keys().map(|&machine| self.home(machine));
         wait_until("the change has ended", || homes().all(|home| !home.changes().join("staged").exists()));
         self.play_on();
-        let disks = homes().filter_map(|home| home.disks().read_dir().ok()).flatten().flatten();
+        self.generation()
+    }
+
+    fn generation(&self) -> u32 {
+        let homes = self.machines.keys().map(|&machine| self.home(machine));
+        let disks = homes.filter_map(|home| home.disks().read_dir().ok()).flatten().flatten();
         let generations =
             BTreeSet::from_iter(disks.filter_map(|it| Some(Stamp::lineage_in(&it.path())?.generation)));
         assert_eq!(generations.len(), 1, "{generations:?}");
@@ -223,10 +234,10 @@ impl Deployment {
     }
 
     /// Each player must have kept one body, and history must hold exactly the inputs that they were told were accepted.
-    pub fn close(mut self) {
+    pub fn close(&self) {
         self.play_on();
         self.over.store(true, Relaxed);
-        let visits = self.players.drain(..).map(|player| player.playing.join().unwrap());
+        let visits = self.players.take().into_iter().map(|player| player.playing.join().unwrap());
         let told = BTreeMap::from_iter(visits.map(|visit| (visit.body, visit.accepted)));
         let (last, config) = (*told.values().flatten().max().unwrap(), self.config());
         let archive = config.layout.archives().next().unwrap();
@@ -244,7 +255,7 @@ impl Drop for Deployment {
     fn drop(&mut self) {
         self.over.store(true, Relaxed);
         if std::thread::panicking() {
-            let counts = Vec::from_iter(self.players.iter().map(|it| it.accepted.load(Relaxed)));
+            let counts = Vec::from_iter(self.players.get_mut().iter().map(|it| it.accepted.load(Relaxed)));
             eprintln!("Each player's accepted inputs: {counts:?}");
             let story = r#""$0" status --config show/cluster.toml; df -h .; cat /proc/loadavg; tail -n 45 */data/change/ledger.json"#;
             if let Ok(told) = Command::new("sh").args(["-c", story, PROGRAM]).current_dir(&self.top).output()

@@ -2,6 +2,7 @@
 
 mod deployment;
 mod every_write;
+mod stalls;
 mod truthful;
 
 use std::fs;
@@ -17,7 +18,8 @@ use quayside_server::config::Post;
 use quayside_server::launcher::Signal;
 use quayside_server::{Config, Operator};
 
-use self::deployment::{Deployment, was_too_slow};
+use self::deployment::{Attempt, Deployment};
+use self::stalls::{StallWatch, story};
 use crate::generations::{run, succeed};
 use crate::up::{Up, act};
 use crate::worlds::copy;
@@ -27,237 +29,269 @@ fn part(name: &str) -> Address {
     name.parse().unwrap()
 }
 
+struct Failure {
+    attempt: Attempt,
+    said: String,
+}
+
+impl Failure {
+    /// For a change that had to be made. The story fails, unless a stall ends it.
+    #[track_caller]
+    fn was_not_to_be(self, cluster: &Deployment) -> ! {
+        cluster.end_if_stalled(&self.attempt, &self.said);
+        panic!("the change failed, and no stall explains that: {}", self.said)
+    }
+}
+
+/// Runs the command, and kills it as soon as it has printed `word`.
+fn kill_at(cluster: &Deployment, options: &str, word: &str) {
+    let (attempt, mut command) = (cluster.begin_attempt(), cluster.command(Path::new(PROGRAM), options));
+    let mut command = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(command.stdout.take().unwrap()).lines();
+    let has_come = lines.any(|line| line.unwrap().contains(word));
+    let said = command.kill().and_then(|()| command.wait_with_output()).unwrap().stderr;
+    if !has_come {
+        Failure { attempt, said: String::from_utf8_lossy(&said).into_owned() }.was_not_to_be(cluster);
+    }
+}
+
 /// Changes the authority, and the number of shards to another, with `meddle` called `before` one step.
 fn conduct(
     cluster: &mut Deployment,
     before: Step,
     mut meddle: impl FnMut(&mut Deployment),
-) -> anyhow::Result<()> {
+) -> Result<(), Failure> {
     let config = cluster.config();
     let wish = Wish {
         shards: Some(config.layout.shards % 2 + 1),
         new_authority: true,
         program: PROGRAM.into(),
         longest_stop: Duration::from_secs(60),
-        ..Wish::new(&config.path, "test")?
+        ..Wish::new(&config.path, "test").unwrap()
     };
-    let mut outcome = Ok(());
-    wait_until("a change comes to that step", || {
-        cluster.await_supervisors();
-        let mut has_come = false;
-        let mut tell = |step| has_come |= (step == before).then(|| meddle(cluster)).is_some();
-        outcome = Conductor::survey(wish.clone()).and_then(|it| it.conduct(false, &mut tell)).map(drop);
-        if !has_come {
-            assert!(outcome.as_ref().is_err_and(|why| was_too_slow(&format!("{why:#}"))), "{outcome:?}");
-            cluster.settle();
+    let (attempt, mut has_come) = (cluster.begin_attempt(), false);
+    let mut tell = |step| has_come |= (step == before).then(|| meddle(cluster)).is_some();
+    let outcome = Conductor::survey(wish).and_then(|it| it.conduct(false, &mut tell));
+    println!("meddling before {before:?}: {outcome:?}");
+    match outcome.map(drop).map_err(|why| Failure { attempt, said: format!("{why:#}") }) {
+        Err(failure) if !has_come => failure.was_not_to_be(cluster),
+        outcome => {
+            assert!(has_come, "the change never came to {before:?}");
+            outcome
         }
-        has_come
-    });
-    outcome
+    }
 }
 
 #[test]
 fn a_show_goes_on_through_other_shards_five_replicas_a_new_authority_and_a_new_program() {
-    let (mut cluster, program) = (Deployment::open(5, ""), Path::new(PROGRAM));
-    assert!(cluster.change(program, "").contains("is as its file says"));
-    let before = cluster.config();
-    assert!(cluster.change(program, "--shards 3 --dry-run").contains("shards from 1 to 3"));
-    assert_eq!((cluster.settle(), cluster.config()), (1, before));
+    story(|| {
+        let (mut cluster, program) = (Deployment::open(5, ""), Path::new(PROGRAM));
+        assert!(cluster.change(program, "").contains("is as its file says"));
+        let before = cluster.config();
+        assert!(cluster.change(program, "--shards 3 --dry-run").contains("shards from 1 to 3"));
+        assert_eq!((cluster.settle(), cluster.config()), (1, before));
 
-    copy(&cluster.path("show"), &cluster.path("old"));
-    assert!(
-        cluster.change(program, "--shards 3 --replicas 5 --new-authority").contains("Ticks stood still for")
-    );
-    wait_until("the last replica is trusted", || {
-        cluster.operator().status(part("shard2-4")).is_ok_and(|it| it.ready)
+        copy(&cluster.path("show"), &cluster.path("old"));
+        assert!(
+            cluster
+                .change(program, "--shards 3 --replicas 5 --new-authority")
+                .contains("Ticks stood still for")
+        );
+        wait_until("the last replica is trusted", || {
+            cluster.operator().status(part("shard2-4")).is_ok_and(|it| it.ready)
+        });
+        let with_old_keys = Operator::new(Config::load(&cluster.path("old/cluster.toml")).unwrap()).unwrap();
+        assert!(with_old_keys.status(part("control-0")).is_err());
+
+        let another = cluster.another_program();
+        let (code, said) = cluster.try_change(&another, "");
+        assert!(code == Some(2) && said.contains("machine 4 may not run this program"), "{said}");
+        fs::create_dir(cluster.home(4).programs()).unwrap();
+        fs::hard_link(&another, cluster.home(4).programs().join("next")).unwrap();
+        cluster.change(&another, "--shards 2");
+        assert_eq!(cluster.settle(), 3);
+        wait_until("`status` tells of the stop", || {
+            let status = quayside(cluster.top.path(), "status --config show/cluster.toml").stdout;
+            String::from_utf8(status)
+                .unwrap()
+                .lines()
+                .any(|it| it.starts_with("STOP") && it.contains("shards from 3 to 2"))
+        });
+
+        // It boots with the old program, and must go on with the new.
+        cluster.kill(4);
+        cluster.start(4);
+        assert!(cluster.change(&another, "").contains("runs this program"));
+        cluster.close();
     });
-    let with_old_keys = Operator::new(Config::load(&cluster.path("old/cluster.toml")).unwrap()).unwrap();
-    assert!(with_old_keys.status(part("control-0")).is_err());
-
-    let another = cluster.another_program();
-    let (code, said) = cluster.try_change(&another, "");
-    assert!(code == Some(2) && said.contains("machine 4 may not run this program"), "{said}");
-    fs::create_dir(cluster.home(4).programs()).unwrap();
-    fs::hard_link(&another, cluster.home(4).programs().join("next")).unwrap();
-    cluster.change(&another, "--shards 2");
-    assert_eq!(cluster.settle(), 3);
-    wait_until("`status` tells of the stop", || {
-        let status = quayside(cluster.top.path(), "status --config show/cluster.toml").stdout;
-        String::from_utf8(status)
-            .unwrap()
-            .lines()
-            .any(|it| it.starts_with("STOP") && it.contains("shards from 3 to 2"))
-    });
-
-    // It boots with the old program, and must go on with the new.
-    cluster.kill(4);
-    cluster.start(4);
-    assert!(cluster.change(&another, "").contains("runs this program"));
-    cluster.close();
 }
 
 #[test]
 fn gates_and_sim_nodes_come_and_go_with_no_switch_and_a_file_that_cannot_work_changes_nothing() {
-    let (cluster, program) = (Deployment::open(3, ""), Path::new(PROGRAM));
-    let (before, cluster_name) =
-        (cluster.config(), cluster.operator().cluster_state().unwrap().lineage.cluster);
-    let mut next = Config { path: cluster.path("next.toml"), ..before.clone() };
-    let at = |port: u16| format!("{}:{port}", before.parts[&part("control-2")].host());
-    let sim = next.parts.remove(&part("sim-0")).unwrap();
-    let machine = before.parts[&part("control-2")].machine;
-    next.parts
-        .insert(part("sim-9"), Post { machine, inner: at(24490), monitor: Some(at(24491)), ..sim.clone() });
-    let gate = Post {
-        machine,
-        inner: at(24492),
-        monitor: Some(at(24493)),
-        public: Some(at(24494)),
-        ..before.parts[&part("gate-0")].clone()
-    };
-    next.parts.insert(part("gate-2"), gate);
-    next.parts.get_mut(&part("gate-1")).unwrap().threads = 2.try_into().ok();
-    next.save().unwrap();
+    story(|| {
+        let (cluster, program) = (Deployment::open(3, ""), Path::new(PROGRAM));
+        let (before, cluster_name) =
+            (cluster.config(), cluster.operator().cluster_state().unwrap().lineage.cluster);
+        let mut next = Config { path: cluster.path("next.toml"), ..before.clone() };
+        let at = |port: u16| format!("{}:{port}", before.parts[&part("control-2")].host());
+        let sim = next.parts.remove(&part("sim-0")).unwrap();
+        let machine = before.parts[&part("control-2")].machine;
+        next.parts.insert(
+            part("sim-9"),
+            Post { machine, inner: at(24490), monitor: Some(at(24491)), ..sim.clone() },
+        );
+        let gate = Post {
+            machine,
+            inner: at(24492),
+            monitor: Some(at(24493)),
+            public: Some(at(24494)),
+            ..before.parts[&part("gate-0")].clone()
+        };
+        next.parts.insert(part("gate-2"), gate);
+        next.parts.get_mut(&part("gate-1")).unwrap().threads = 2.try_into().ok();
+        next.save().unwrap();
 
-    let squatter = std::net::TcpListener::bind(at(24490)).unwrap();
-    let (code, said) = cluster.try_change(program, "--to next.toml");
-    assert!(code == Some(1) && said.contains("cannot listen on"), "{said}");
-    assert_eq!((cluster.settle(), cluster.config()), (1, before.clone()));
-    drop(squatter);
+        let squatter = std::net::TcpListener::bind(at(24490)).unwrap();
+        let (code, said) = cluster.try_change(program, "--to next.toml");
+        assert!(code == Some(1) && said.contains("cannot listen on"), "{said}");
+        assert_eq!((cluster.settle(), cluster.config()), (1, before.clone()));
+        drop(squatter);
 
-    assert!(cluster.change(program, "--to next.toml").contains("Changed, with no stop"));
-    assert_eq!(Config::load(&cluster.file_of(0)).unwrap().parts, next.parts);
-    let old = Operator::new(before).unwrap();
-    wait_until("sim-0 has left", || old.status(part("sim-0")).is_err());
-    assert_eq!(cluster.operator().cluster_state().unwrap().lineage.cluster, cluster_name);
+        assert!(cluster.change(program, "--to next.toml").contains("Changed, with no stop"));
+        assert_eq!(Config::load(&cluster.file_of(0)).unwrap().parts, next.parts);
+        let old = Operator::new(before).unwrap();
+        wait_until("sim-0 has left", || old.status(part("sim-0")).is_err());
+        assert_eq!(cluster.operator().cluster_state().unwrap().lineage.cluster, cluster_name);
 
-    copy(&cluster.path("show"), &cluster.path("viewer"));
-    fs::copy(cluster.path("show/keys/viewer.token"), cluster.path("viewer/keys/operator.token")).unwrap();
-    let refusal = quayside(cluster.top.path(), "change --config viewer/cluster.toml --shards 2").stderr;
-    assert!(String::from_utf8(refusal).unwrap().contains("operator.token"));
-    cluster.close();
+        copy(&cluster.path("show"), &cluster.path("viewer"));
+        fs::copy(cluster.path("show/keys/viewer.token"), cluster.path("viewer/keys/operator.token")).unwrap();
+        let refusal = quayside(cluster.top.path(), "change --config viewer/cluster.toml --shards 2").stderr;
+        assert!(String::from_utf8(refusal).unwrap().contains("operator.token"));
+        cluster.close();
+    });
 }
 
 #[test]
 fn a_cluster_is_changed_after_a_repair_and_takes_replaced_keys() {
-    let (mut cluster, program) = (Deployment::open(3, "--store store"), Path::new(PROGRAM));
-    let config = cluster.config();
-    let has_no_gate = |&it: &u16| !config.parts_on(MachineId(it)).any(|it| matches!(it, Address::Gate(_)));
-    let dead = (0..3).find(has_no_gate).unwrap();
-    let network = config.parts[&part("control-0")].host().rsplit_once('.').unwrap().0;
-    config.parts.keys().for_each(|&part| {
-        wait_until("it is ready", || cluster.operator().status(part).is_ok_and(|it| it.ready))
+    story(|| {
+        let (mut cluster, program) = (Deployment::open(3, "--store store"), Path::new(PROGRAM));
+        let config = cluster.config();
+        let has_no_gate =
+            |&it: &u16| !config.parts_on(MachineId(it)).any(|it| matches!(it, Address::Gate(_)));
+        let dead = (0..3).find(has_no_gate).unwrap();
+        let network = config.parts[&part("control-0")].host().rsplit_once('.').unwrap().0;
+        config.parts.keys().for_each(|&part| {
+            wait_until("it is ready", || cluster.operator().status(part).is_ok_and(|it| it.ready))
+        });
+        cluster.kill(dead);
+        let repair = format!("repair --config show/cluster.toml --machine {dead} --host {network}.9");
+        wait_until("the others have leaders", || quayside(cluster.top.path(), &repair).status.success());
+        cluster.start(3);
+        for part in cluster.config().parts_on(MachineId(3)) {
+            wait_until("it has been rebuilt", || cluster.operator().status(part).is_ok_and(|it| it.ready));
+        }
+        succeed(cluster.top.path(), "keys --config show/cluster.toml --replace control-0,control-1");
+        assert!(cluster.change(program, "--dry-run").contains("replaced keys"));
+        cluster.change(program, "--shards 2");
+        assert!(cluster.change(program, "").contains("is as its file says"));
+        assert_eq!(cluster.settle(), 2);
+        cluster.close();
     });
-    cluster.kill(dead);
-    let repair = format!("repair --config show/cluster.toml --machine {dead} --host {network}.9");
-    wait_until("the others have leaders", || quayside(cluster.top.path(), &repair).status.success());
-    cluster.start(3);
-    for part in cluster.config().parts_on(MachineId(3)) {
-        wait_until("it has been rebuilt", || cluster.operator().status(part).is_ok_and(|it| it.ready));
-    }
-    succeed(cluster.top.path(), "keys --config show/cluster.toml --replace control-0,control-1");
-    assert!(cluster.change(program, "--dry-run").contains("replaced keys"));
-    cluster.change(program, "--shards 2");
-    assert!(cluster.change(program, "").contains("is as its file says"));
-    assert_eq!(cluster.settle(), 2);
-    cluster.close();
 }
 
 #[test]
 fn no_command_goes_by_a_file_that_a_killed_change_has_outdated() {
-    let (mut cluster, program) = (Deployment::open(3, "--store store"), Path::new(PROGRAM));
-    wait_until("a command is killed after the vote", || {
-        cluster.await_supervisors();
-        let mut command = cluster.command(program, "--shards 2").stdout(Stdio::piped()).spawn().unwrap();
-        let mut lines = BufReader::new(command.stdout.take().unwrap()).lines();
-        lines.any(|line| line.unwrap().contains("Decided"));
-        command.kill().and_then(|()| command.wait()).unwrap();
-        cluster.settle() == 2
-    });
-    // On a busy computer the signal may come only after the command has brought the file up to date.
-    if cluster.config().layout.shards == 1 {
-        for line in ["upgrade --data show --anew", "restore --store store --data show"] {
-            let said = String::from_utf8(quayside(cluster.top.path(), line).stderr).unwrap();
-            assert!(said.contains("a `change` was cut short"), "{line}: {said}");
+    story(|| {
+        let mut cluster = Deployment::open(3, "--store store");
+        kill_at(&cluster, "--shards 2", "Decided");
+        assert_eq!(cluster.settle(), 2);
+        // On a busy computer the signal may come only after the command has brought the file up to date.
+        if cluster.config().layout.shards == 1 {
+            for line in ["upgrade --data show --anew", "restore --store store --data show"] {
+                let said = String::from_utf8(quayside(cluster.top.path(), line).stderr).unwrap();
+                assert!(said.contains("a `change` was cut short"), "{line}: {said}");
+            }
         }
-    }
-    cluster.kill(2);
-    let host = cluster.config().parts[&part("control-0")].host().to_owned() + "9";
-    let repair = format!("repair --config show/cluster.toml --machine 2 --host {host} --no-disk-is-old");
-    wait_until("the others answer", || quayside(cluster.top.path(), &repair).status.success());
-    assert_eq!(Config::load(&cluster.path("show/machines/3/cluster.toml")).unwrap().layout.shards, 2);
+        cluster.kill(2);
+        let host = cluster.config().parts[&part("control-0")].host().to_owned() + "9";
+        let repair = format!("repair --config show/cluster.toml --machine 2 --host {host} --no-disk-is-old");
+        wait_until("the others answer", || quayside(cluster.top.path(), &repair).status.success());
+        assert_eq!(Config::load(&cluster.path("show/machines/3/cluster.toml")).unwrap().layout.shards, 2);
+    });
 }
 
 #[test]
 fn a_spare_that_is_off_is_not_left_behind() {
-    let (cluster, program) = (Deployment::open(3, "--spares 127.0.0.9"), Path::new(PROGRAM));
-    let (code, said) = cluster.try_change(program, "--shards 2");
-    assert!(code == Some(1) && said.contains("start this spare") && said.contains("machine 3"), "{said}");
-    assert_eq!(cluster.settle(), 1);
-    let mut next = Config { path: cluster.path("next.toml"), ..cluster.config() };
-    next.supervisors.remove(&MachineId(3));
-    next.save().unwrap();
-    let (code, said) = cluster.try_change(program, "--to next.toml --new-authority");
-    assert!(code == Some(2) && said.contains("the spare, machine 3, is not in"), "{said}");
-    Config { spares: Vec::new(), ..cluster.config() }.save().unwrap();
-    cluster.change(program, "--shards 2");
-    cluster.close();
+    story(|| {
+        let (cluster, program) = (Deployment::open(3, "--spares 127.0.0.9"), Path::new(PROGRAM));
+        let (code, said) = cluster.try_change(program, "--shards 2");
+        assert!(code == Some(1) && said.contains("start this spare") && said.contains("machine 3"), "{said}");
+        assert_eq!(cluster.settle(), 1);
+        let mut next = Config { path: cluster.path("next.toml"), ..cluster.config() };
+        next.supervisors.remove(&MachineId(3));
+        next.save().unwrap();
+        let (code, said) = cluster.try_change(program, "--to next.toml --new-authority");
+        assert!(code == Some(2) && said.contains("the spare, machine 3, is not in"), "{said}");
+        Config { spares: Vec::new(), ..cluster.config() }.save().unwrap();
+        cluster.change(program, "--shards 2");
+        cluster.close();
+    });
 }
 
 #[test]
 fn no_switch_is_made_while_the_store_can_be_read_but_takes_no_history() {
-    let cluster = Deployment::open(3, "--store store");
-    let segments = cluster.path("store/segments");
-    wait_until("the store has been claimed", || {
-        cluster.operator().cluster_state().is_ok_and(|it| it.archived.0 > 0)
-    });
-    wait_until("a file is in the segments' way", || {
-        _ = fs::remove_dir_all(&segments);
-        fs::write(&segments, "").is_ok()
-    });
-    let mut said = String::new();
-    // Not by `try_change`, whose patience is no longer than the command's.
-    for _ in 0..5 {
-        cluster.await_supervisors();
+    story(|| {
+        let cluster = Deployment::open(3, "--store store");
+        let segments = cluster.path("store/segments");
+        wait_until("the store has been claimed", || {
+            cluster.operator().cluster_state().is_ok_and(|it| it.archived.0 > 0)
+        });
+        wait_until("a file is in the segments' way", || {
+            _ = fs::remove_dir_all(&segments);
+            fs::write(&segments, "").is_ok()
+        });
+        // Not by `try_change`, as no history can be checked in this store.
+        let attempt = cluster.begin_attempt();
         let output = cluster.command(Path::new(PROGRAM), "--shards 2").output().unwrap();
-        said = format!("{output:?}");
+        let said = format!("{output:?}");
         assert_eq!((output.status.code(), cluster.settle()), (Some(1), 1), "{said}");
-        if !was_too_slow(&said) {
-            break;
+        if let Some(stall) =
+            attempt.stalls.explain(&said).filter(|_| !said.contains("history does not reach"))
+        {
+            stall.end_the_story();
         }
-    }
-    assert!(said.contains("history does not reach the store"), "{said}");
+        assert!(said.contains("history does not reach the store"), "{said}");
+    });
 }
 
 #[test]
 fn the_last_ticks_before_a_switch_outlive_each_archives_folder_while_the_store_is_away() {
-    let mut cluster = Deployment::open(3, "--store store");
-    let (store, away) = (cluster.path("store"), cluster.path("away"));
-    wait_until("the change is made", || {
-        let lose_the_store = |_: &mut Deployment| fs::rename(&store, &away).unwrap();
-        let Err(why) = conduct(&mut cluster, Step::Computing, lose_the_store) else { return true };
-        assert!(was_too_slow(&format!("{why:#}")), "{why:#}");
-        fs::rename(&away, &store).unwrap();
-        assert_eq!(cluster.settle(), 1);
-        false
-    });
-    let (config, operator) = (cluster.config(), cluster.operator());
-    for archive in config.layout.archives() {
-        for &part in config.parts.keys() {
-            wait_until("it is ready", || operator.status(part).is_ok_and(|it| it.ready));
+    story(|| {
+        let mut cluster = Deployment::open(3, "--store store");
+        let (store, away) = (cluster.path("store"), cluster.path("away"));
+        if let Err(failure) = conduct(&mut cluster, Step::Computing, |_| fs::rename(&store, &away).unwrap()) {
+            fs::rename(&away, &store).unwrap();
+            failure.was_not_to_be(&cluster);
         }
-        let machine = config.parts[&archive].machine.0;
-        let folder = cluster.home(machine).disk(archive);
-        cluster.kill(machine);
-        fs::remove_dir_all(&folder).unwrap();
-        cluster.start(machine);
-        wait_until("it has fetched the outbox", || folder.join("outbox").exists());
-    }
-    fs::rename(&away, &store).unwrap();
-    for archive in config.layout.archives() {
-        let outbox = cluster.home(config.parts[&archive].machine.0).disk(archive).join("outbox");
-        wait_until("a standby's outbox has gone too", || !outbox.exists());
-    }
-    cluster.close();
+        let (config, operator) = (cluster.config(), cluster.operator());
+        for archive in config.layout.archives() {
+            for &part in config.parts.keys() {
+                wait_until("it is ready", || operator.status(part).is_ok_and(|it| it.ready));
+            }
+            let machine = config.parts[&archive].machine.0;
+            let folder = cluster.home(machine).disk(archive);
+            cluster.kill(machine);
+            fs::remove_dir_all(&folder).unwrap();
+            cluster.start(machine);
+            wait_until("it has fetched the outbox", || folder.join("outbox").exists());
+        }
+        fs::rename(&away, &store).unwrap();
+        for archive in config.layout.archives() {
+            let outbox = cluster.home(config.parts[&archive].machine.0).disk(archive).join("outbox");
+            wait_until("a standby's outbox has gone too", || !outbox.exists());
+        }
+        cluster.close();
+    });
 }
 
 #[test]
@@ -292,189 +326,184 @@ const STEPS: [(Step, &str); 10] = [
 
 #[test]
 fn a_command_that_is_killed_at_any_step_leaves_one_generation_running() {
-    let (cluster, program) = (Deployment::open(3, ""), Path::new(PROGRAM));
-    let mut generation = 1;
-    for (_, word) in STEPS {
-        let shards = cluster.config().layout.shards % 2 + 1;
-        wait_until("a command comes to that step", || {
-            cluster.await_supervisors();
-            let mut command = cluster.command(program, &format!("--shards {shards} --new-authority"));
-            let mut command = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-            let mut lines = BufReader::new(command.stdout.take().unwrap()).lines();
-            let has_come = lines.any(|line| line.unwrap().contains(word));
-            let said = command.kill().and_then(|()| command.wait_with_output()).unwrap().stderr;
-            let said = String::from_utf8_lossy(&said);
-            assert!(has_come || was_too_slow(&said) && cluster.settle() == generation, "{said}");
-            has_come
-        });
-
-        let before = std::mem::replace(&mut generation, cluster.settle());
-        println!("killed at {word}: generation {generation}");
-        // That brings the operator's own file and keys up to date.
-        assert!(cluster.change(program, "").contains("is as its file says"));
-        assert_eq!(cluster.config().layout.shards == shards, generation > before);
-    }
-    cluster.close();
+    story(|| {
+        let (cluster, program) = (Deployment::open(3, ""), Path::new(PROGRAM));
+        let mut generation = 1;
+        for (_, word) in STEPS {
+            let shards = cluster.config().layout.shards % 2 + 1;
+            kill_at(&cluster, &format!("--shards {shards} --new-authority"), word);
+            let before = std::mem::replace(&mut generation, cluster.settle());
+            println!("killed at {word}: generation {generation}");
+            // That brings the operator's own file and keys up to date.
+            assert!(cluster.change(program, "").contains("is as its file says"));
+            assert_eq!(cluster.config().layout.shards == shards, generation > before);
+        }
+        cluster.close();
+    });
 }
 
 #[test]
-fn so_does_a_machine_that_is_killed_before_any_step() {
-    let mut cluster = Deployment::open(3, "--store store");
-    let mut generation = 1;
-    for ((fatal, word), victim) in STEPS.into_iter().zip((0..3).cycle()) {
-        let outcome = conduct(&mut cluster, fatal, |cluster| {
-            cluster.kill(victim);
-            cluster.start(victim);
-        });
-        let before = std::mem::replace(&mut generation, cluster.settle());
-        println!("killed at {word}: generation {generation}, {outcome:?}");
-        assert_eq!(generation > before, outcome.is_ok());
-    }
-    cluster.close();
+fn a_machine_that_is_killed_before_any_step_leaves_one_generation_running() {
+    story(|| {
+        let mut cluster = Deployment::open(3, "--store store");
+        let mut generation = 1;
+        for ((fatal, word), victim) in STEPS.into_iter().zip((0..3).cycle()) {
+            let outcome = conduct(&mut cluster, fatal, |cluster| {
+                cluster.kill(victim);
+                cluster.start(victim);
+            });
+            let before = std::mem::replace(&mut generation, cluster.settle());
+            println!("killed at {word}: generation {generation}");
+            assert_eq!(generation > before, outcome.is_ok());
+        }
+        cluster.close();
+    });
 }
 
 #[test]
-fn so_does_a_power_cut_and_the_old_one_goes_on_without_a_machine_that_hangs() {
-    let mut cluster = Deployment::open(3, "");
-    let mut generation = 1;
-    for fatal in [Step::Sending, Step::Voting, Step::Switching] {
-        let outcome = conduct(&mut cluster, fatal, |cluster| {
-            (0..3).for_each(|machine| cluster.kill(machine));
-            (0..3).for_each(|machine| cluster.start(machine));
-        });
-        let before = std::mem::replace(&mut generation, cluster.settle());
-        println!("cut at {fatal:?}: generation {generation}, {outcome:?}");
-        assert_eq!(generation > before, outcome.is_ok());
-    }
+fn a_power_cut_leaves_one_generation_running_and_the_old_one_goes_on_without_a_machine_that_hangs() {
+    story(|| {
+        let mut cluster = Deployment::open(3, "");
+        let mut generation = 1;
+        for fatal in [Step::Sending, Step::Voting, Step::Switching] {
+            let outcome = conduct(&mut cluster, fatal, |cluster| {
+                (0..3).for_each(|machine| cluster.kill(machine));
+                (0..3).for_each(|machine| cluster.start(machine));
+            });
+            let before = std::mem::replace(&mut generation, cluster.settle());
+            println!("cut at {fatal:?}: generation {generation}");
+            assert_eq!(generation > before, outcome.is_ok());
+        }
 
-    let (operator, replicas) = (cluster.operator(), cluster.config().parts.into_keys());
-    replicas.for_each(|part| wait_until("it is ready", || operator.status(part).is_ok_and(|it| it.ready)));
-    conduct(&mut cluster, Step::Sending, |cluster| cluster.machines[&1].signal(Signal::STOP)).unwrap_err();
-    cluster.play_on();
-    cluster.machines[&1].signal(Signal::CONT);
-    assert_eq!(cluster.settle(), generation);
-    cluster.close();
+        let (operator, replicas) = (cluster.operator(), cluster.config().parts.into_keys());
+        replicas
+            .for_each(|part| wait_until("it is ready", || operator.status(part).is_ok_and(|it| it.ready)));
+        assert!(
+            conduct(&mut cluster, Step::Sending, |cluster| cluster.machines[&1].signal(Signal::STOP))
+                .is_err()
+        );
+        cluster.play_on();
+        cluster.machines[&1].signal(Signal::CONT);
+        assert_eq!(cluster.settle(), generation);
+        cluster.close();
+    });
 }
 
 #[test]
 fn the_show_goes_on_without_a_machine_that_dies_with_its_new_disks_staged() {
-    let mut cluster = Deployment::open(3, "--store store");
-    let config = cluster.config();
-    let has_no_gate = |&it: &u16| !config.parts_on(MachineId(it)).any(|it| matches!(it, Address::Gate(_)));
-    let dead = (0..3).find(has_no_gate).unwrap();
-    let has_switched = (0..5).any(|_| {
-        let Err(why) = conduct(&mut cluster, Step::Switching, |cluster| cluster.kill(dead)) else {
-            return true;
-        };
-        assert!(was_too_slow(&format!("{why:#}")), "{why:#}");
-        cluster.start(dead);
-        assert_eq!(cluster.settle(), 1);
-        false
-    });
-    assert!(has_switched, "the others went back five times");
-    assert_eq!(cluster.settle(), 2);
+    story(|| {
+        let mut cluster = Deployment::open(3, "--store store");
+        let config = cluster.config();
+        let has_no_gate =
+            |&it: &u16| !config.parts_on(MachineId(it)).any(|it| matches!(it, Address::Gate(_)));
+        let dead = (0..3).find(has_no_gate).unwrap();
+        if let Err(failure) = conduct(&mut cluster, Step::Switching, |cluster| cluster.kill(dead)) {
+            cluster.start(dead);
+            failure.was_not_to_be(&cluster);
+        }
+        assert_eq!(cluster.settle(), 2);
 
-    cluster.start(dead);
-    for part in cluster.config().parts_on(MachineId(dead)) {
-        wait_until("it has caught up", || cluster.operator().status(part).is_ok_and(|it| it.ready));
-    }
-    let first_starts = |machine| {
-        let home = cluster.home(machine).0.display().to_string();
-        let has = |it: &fs::DirEntry, file, text: &str| {
-            fs::read_to_string(it.path().join(file)).is_ok_and(|it| it.contains(text))
+        cluster.start(dead);
+        for part in cluster.config().parts_on(MachineId(dead)) {
+            wait_until("it has caught up", || cluster.operator().status(part).is_ok_and(|it| it.ready));
+        }
+        let first_starts = |machine| {
+            let home = cluster.home(machine).0.display().to_string();
+            let has = |it: &fs::DirEntry, file, text: &str| {
+                fs::read_to_string(it.path().join(file)).is_ok_and(|it| it.contains(text))
+            };
+            let processes = fs::read_dir("/proc").unwrap().flatten();
+            processes
+                .filter(|it| has(it, "cmdline", &home) && has(it, "environ", "QUAYSIDE_FIRST_START"))
+                .count()
         };
-        let processes = fs::read_dir("/proc").unwrap().flatten();
-        processes.filter(|it| has(it, "cmdline", &home) && has(it, "environ", "QUAYSIDE_FIRST_START")).count()
-    };
-    assert!(first_starts((dead + 1) % 3) > 0);
-    assert_eq!(first_starts(dead), 0, "its folder might have been a backup of one that has run since");
-    cluster.close();
+        assert!(first_starts((dead + 1) % 3) > 0);
+        assert_eq!(first_starts(dead), 0, "its folder might have been a backup of one that has run since");
+        cluster.close();
+    });
 }
 
 /// If one voter were told to go and another to give up, only the dead one could settle it.
 #[test]
 fn a_command_that_has_begun_the_vote_tells_nobody_to_give_up() {
-    let mut cluster = Deployment::open(3, "--store store");
-    let be_missed = |cluster: &mut Deployment| {
-        cluster.kill(2);
-        std::thread::sleep(Duration::from_secs(1));
-        cluster.start(2);
-    };
-    let has_switched = (0..5).any(|_| {
-        let outcome = conduct(&mut cluster, Step::Voting, be_missed);
-        assert_eq!(cluster.settle(), if outcome.is_ok() { 2 } else { 1 }, "{outcome:?}");
-        let Err(why) = outcome else { return true };
-        println!("went back: {why:#}");
-        assert!(was_too_slow(&format!("{why:#}")), "{why:#}");
-        false
+    story(|| {
+        let mut cluster = Deployment::open(3, "--store store");
+        let be_missed = |cluster: &mut Deployment| {
+            cluster.kill(2);
+            std::thread::sleep(Duration::from_secs(1));
+            cluster.start(2);
+        };
+        conduct(&mut cluster, Step::Voting, be_missed)
+            .unwrap_or_else(|failure| failure.was_not_to_be(&cluster));
+        assert_eq!(cluster.settle(), 2);
+        cluster.close();
     });
-    assert!(has_switched, "the others went back five times");
-    cluster.close();
 }
 
 /// As systemd does to every process of a service before it ends them.
 #[test]
 fn a_halted_replica_that_is_woken_confirms_nothing() {
-    let mut cluster = Deployment::open(3, "");
-    let wake = |cluster: &mut Deployment| {
-        for machine in 0..3 {
-            let (home, parts) = (cluster.home(machine), cluster.config());
-            let stands =
-                |part| fs::read_to_string(home.log(part)).unwrap().matches("has halted this machine").count();
-            let with_disks = parts.parts_on(MachineId(machine)).filter(|part| part.has_disk());
-            let stood = Vec::from_iter(with_disks.map(|part| (part, stands(part))));
-            let is_its = |it: &fs::DirEntry| {
-                fs::read_to_string(it.path().join("cmdline"))
-                    .is_ok_and(|it| it.contains(home.0.to_str().unwrap()))
-            };
-            let ids = fs::read_dir("/proc").unwrap().flatten().filter(is_its).map(|it| it.file_name());
-            assert!(
-                Command::new("sh")
-                    .args(["-c", r#"kill -CONT "$@""#, "sh"])
-                    .args(ids)
-                    .status()
-                    .unwrap()
-                    .success()
-            );
-            // Before the vote, that folder goes only if the change is given up. Then all is done again.
-            let is_given_up = || !home.changes().join("staged").exists();
-            for (part, before) in stood {
-                wait_until("it stands", || stands(part) > before || is_given_up());
+    story(|| {
+        let mut cluster = Deployment::open(3, "");
+        let wake = |cluster: &mut Deployment| {
+            for machine in 0..3 {
+                let (home, parts) = (cluster.home(machine), cluster.config());
+                let stands = |part| {
+                    fs::read_to_string(home.log(part)).unwrap().matches("has halted this machine").count()
+                };
+                let with_disks = parts.parts_on(MachineId(machine)).filter(|part| part.has_disk());
+                let stood = Vec::from_iter(with_disks.map(|part| (part, stands(part))));
+                let is_its = |it: &fs::DirEntry| {
+                    fs::read_to_string(it.path().join("cmdline"))
+                        .is_ok_and(|it| it.contains(home.0.to_str().unwrap()))
+                };
+                let ids = fs::read_dir("/proc").unwrap().flatten().filter(is_its).map(|it| it.file_name());
+                assert!(
+                    Command::new("sh")
+                        .args(["-c", r#"kill -CONT "$@""#, "sh"])
+                        .args(ids)
+                        .status()
+                        .unwrap()
+                        .success()
+                );
+                // Before the vote, that folder goes only if the change is given up.
+                let is_given_up = || !home.changes().join("staged").exists();
+                for (part, before) in stood {
+                    wait_until("it stands", || stands(part) > before || is_given_up());
+                }
             }
-        }
-    };
-    wait_until("the change is made", || {
-        let Err(why) = conduct(&mut cluster, Step::Sending, wake) else { return true };
-        assert!(was_too_slow(&format!("{why:#}")), "{why:#}");
-        assert_eq!(cluster.settle(), 1);
-        false
+        };
+        conduct(&mut cluster, Step::Sending, wake).unwrap_or_else(|failure| failure.was_not_to_be(&cluster));
+        cluster.close();
     });
-    cluster.close();
 }
 
 #[test]
 fn up_is_changed_in_place_and_its_folder_goes_on_so() {
-    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
-    let up = Up::start(top.path(), 3);
-    let body = run(async {
-        let (client, body) = up.join().await;
-        let before = act(&client).await;
-        let line = "change --config show/cluster.toml --shards 2 --replicas 5 --new-authority";
-        wait_until("the change is made", || {
-            wait_until("no change is open", || !top.path().join("show/change/staged").exists());
-            let output = quayside(top.path(), line);
+    story(|| {
+        let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+        let up = Up::start(top.path(), 3);
+        let body = run(async {
+            let (client, body) = up.join().await;
+            let before = act(&client).await;
+            let line = "change --config show/cluster.toml --shards 2 --replicas 5 --new-authority";
+            let (stalls, output) = (StallWatch::start(), quayside(top.path(), line));
             let said = String::from_utf8_lossy(&output.stderr);
-            assert!(output.status.success() || was_too_slow(&said), "{said}");
-            output.status.success()
+            let stall = stalls.explain(&said);
+            assert!(output.status.success() || stall.is_some(), "{said}");
+            assert!(act(&client).await > before);
+            if let Some(stall) = stall {
+                assert_eq!(Config::load(&up.config.path).unwrap(), up.config);
+                stall.end_the_story();
+            }
+            body
         });
-        assert!(act(&client).await > before);
-        body
+        up.stop(Signal::INT);
+        assert!(succeed(top.path(), "upgrade --data show").contains("up to date"));
+        let up = Up::start(top.path(), 3);
+        assert_eq!((up.config.layout.replicas, run(up.join()).1), (5, body));
+        up.stop(Signal::INT);
     });
-    up.stop(Signal::INT);
-    assert!(succeed(top.path(), "upgrade --data show").contains("up to date"));
-    let up = Up::start(top.path(), 3);
-    assert_eq!((up.config.layout.replicas, run(up.join()).1), (5, body));
-    up.stop(Signal::INT);
 }
 
 #[test]
@@ -484,8 +513,14 @@ fn the_last_final_ticks_can_be_asked_for_after_a_switch() {
     let up = Up::start(top.path(), 3);
     let finding = run(async {
         let (client, body) = up.join().await;
+        // An expected failure cannot be skipped, so this one sits a stall out.
         wait_until("the change is made", || {
-            quayside(top.path(), "change --config show/cluster.toml --shards 2").status.success()
+            wait_until("no change is open", || !top.path().join("show/change/staged").exists());
+            let stalls = StallWatch::start();
+            let output = quayside(top.path(), "change --config show/cluster.toml --shards 2");
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.success() || stalls.explain(&said).is_some(), "{said}");
+            output.status.success()
         });
         let mut opening = None;
         wait_until("its opening is stored", || {

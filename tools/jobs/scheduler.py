@@ -132,9 +132,11 @@ class Scheduler:
     def has_room(self, job: Job, running: list[Job]) -> bool:
         alike = [it for it in running if it.kind is job.kind]
         match job.kind:
-            # Most of these use many cores each.
-            case Kind.BUILD | Kind.COMPUTE:
+            case Kind.BUILD:
+                # Most of these use many cores each.
                 return len(alike) < (len(self.cores) + 1) // 2
+            case Kind.COMPUTE:
+                return len(alike) < len(self.cores)
             case Kind.REAL_TIME:
                 return (
                     not any(it.kind is Kind.BUILD for it in self.waiting + running)

@@ -98,6 +98,31 @@ Live, a clip already waited for its checkpoint, so the chosen rule only makes `r
 
 A file with which no archive has ever reached the log is still no switch.
 
+## Off air, from the call and through a restore
+
+`operator.off-air` was an ordinary cue, which leaked twice. It started two seconds after its call, so 1.6 s more was published. And it was confirmed up to 3 s before the store had it,
+so a cluster that was lost just then and restored with its own file went on broadcasting.
+
+**The lead.** Our first plan was to start this one cue at once. But a call to go back on air, made a second earlier, would then start *after* it and end it, and old log entries would have needed their old dates.
+So the cue is dated as before, and the camera leaves out the time from the call to the cue's start. It reads the call in the tick's events, so `replay` agrees.
+
+**The restore.**
+
+| Option | For | Against |
+|---|---|---|
+| A restored world is off air until told | Holds whatever the store has lost | Every restore needs one more command, which the manual never asked for. A world that never broadcast loses its aftermovie, or needs `--with-breaks` |
+| **Confirm the call only once it is stored** | Nothing else changes. What a restore promises of stored ticks now covers it | The answer takes about 3 s, and is "not confirmed" while the store is away |
+
+The effect waits for nothing. Only the director's answer does, until the cluster state's `archived` has passed the call. A restore past damaged ticks salvages the call, as it does bans.
+
+We weighed the same rule for the other calls that a restore can undo, and left them out:
+
+- **Bans.** Stewards may make 50 a second through 32 places at a director. At 3 s each that would be 10, and none could be confirmed while the store is away.
+- **Dismissals.** `operate revoke` dismisses each steward in turn and then drops the keys, so the later effects would wait for the store.
+- **Dropped keys** have a witness outside history already: `restore` compares `tickets.pub`.
+
+A ban or a dismissal that a restore has undone can also be made again, and `restore` says so. A published clip cannot be taken back.
+
 ## Not done
 
 Finality has not been timed with and without a broadcast: `broadcast = true` in a scenario is for that. The simulator does not run the writer. Its logic has tests of its own, and real processes are killed under it, seven times in a test and three of those all at once.

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use quayside_cluster::cues::USUAL_LEAD;
+use quayside_cluster::protocol::calls::{Action, OFF_AIR};
 use quayside_cluster::protocol::cue_sheet::Posted;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{Cue, Numbering, Profile, Schedule};
@@ -17,6 +19,9 @@ pub struct Bill {
     pub numbering: Option<Numbering>,
     /// The operator has switched the broadcast off.
     pub is_off_air: bool,
+    /// The start of the latest off-air cue that was meant for now. Like any cue it starts two seconds after its call, so that
+    /// calls keep their order, but the broadcast does not wait for that.
+    hushed_until: Tick,
 }
 
 impl Bill {
@@ -27,7 +32,7 @@ impl Bill {
     ) -> Bill {
         profiles.retain(|_, profile| profile.role == PlayerRole::Performer);
         let cues = cues.iter().map(|posted| (posted.cue.clone(), posted.ends)).collect();
-        Bill { performers: profiles, cues, schedule: None, numbering, is_off_air: false }
+        Bill { performers: profiles, cues, numbering, ..Bill::default() }
     }
 
     pub fn follow(&mut self, tick_events: &TickEvents) {
@@ -35,9 +40,23 @@ impl Bill {
         self.performers.extend(performers.cloned());
         tick_events.leaves.iter().for_each(|(body, _)| _ = self.performers.remove(body));
         tick_events.cues.iter().for_each(|cue| self.post(cue));
+        self.hush(tick_events);
         self.schedule = tick_events.schedule.or(self.schedule);
         self.numbering = self.numbering.or(tick_events.numbering);
         self.is_off_air = tick_events.off_air.unwrap_or(self.is_off_air);
+    }
+
+    fn hush(&mut self, tick_events: &TickEvents) {
+        let is_for_now = |action: &Action| matches!(action, Action::Cue(draft) if draft.tick == Tick(0));
+        let calls = tick_events.calls.iter().filter(|it| it.action.goes_off_air() && is_for_now(&it.action));
+        // A generation's first tick has the cues that were still to come, but not their calls.
+        let carried_over = tick_events.cues.iter().map(|cue| &cue.says).filter(|says| {
+            self.schedule.is_none()
+                && (&*says.topic == OFF_AIR && says.lasts > 0)
+                && says.tick <= tick_events.tick + USUAL_LEAD
+        });
+        let starts = calls.filter_map(|it| Some(it.cue?.1)).chain(carried_over.map(|says| says.tick));
+        self.hushed_until = starts.fold(self.hushed_until, Tick::max);
     }
 
     fn post(&mut self, cue: &Cue) {
@@ -57,10 +76,11 @@ impl Bill {
         self.performers.get(&body)
     }
 
-    /// Whether a cue on this topic holds in any of these ticks.
-    pub(super) fn holds(&self, topic: &str, first: Tick, last: Tick) -> bool {
-        let mut spans = self.cues.iter().filter(|(cue, _)| &*cue.says.topic == topic);
-        spans.any(|(cue, ends)| cue.says.tick <= last && cue.says.tick.max(first) < *ends)
+    /// Whether a cue keeps any of these ticks off air. The last is no earlier than the last that it has followed.
+    pub(super) fn hides(&self, first: Tick, last: Tick) -> bool {
+        let mut spans = self.cues.iter().filter(|(cue, _)| &*cue.says.topic == OFF_AIR);
+        first < self.hushed_until
+            || spans.any(|(cue, ends)| cue.says.tick <= last && cue.says.tick.max(first) < *ends)
     }
 
     pub(super) fn forget_cues_before(&mut self, tick: Tick) {

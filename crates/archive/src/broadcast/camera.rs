@@ -21,9 +21,6 @@ pub const REEL_TICKS: u64 = HISTORY_CHECKPOINT_EVERY;
 
 const _: () = assert!(Clip::TICKS == CHECKPOINT_EVERY, "each kept checkpoint confirms a clip");
 
-/// While a cue on this topic holds there are no clips. Only the operator can give one.
-const OFF_AIR: &str = "operator.off-air";
-
 /// A viewer has no budget, so cells never grow, and a slice is as large as a decoder takes.
 const LIMITS: CrowdLimits = CrowdLimits { delta_bytes: usize::MAX, members: 8192 };
 
@@ -221,11 +218,11 @@ impl Camera {
         let first = (last - Clip::TICKS).next();
         let is_in_a_break = last <= self.break_through;
         let is_on_air = last <= self.on_air_through
-            && !self.bill.holds(OFF_AIR, first, last)
+            && !self.bill.hides(first, last)
             && (!is_in_a_break || self.breaks == Breaks::Filmed);
         // A reel ahead is time to fetch a song, and gives little of the show away.
         self.bill.forget_cues_before(first);
-        let is_on_air_at = |tick| tick <= last || !self.bill.holds(OFF_AIR, tick, tick);
+        let is_on_air_at = |tick| tick <= last || !self.bill.hides(tick, tick);
         let cues =
             self.bill.cues().filter(|cue| cue.says.tick <= last + REEL_TICKS && is_on_air_at(cue.says.tick));
         let files = self.aliases.as_ref().filter(|_| is_on_air).map(|aliases| {

@@ -22,7 +22,7 @@ use crate::protocol::tick_events::TickEvents;
 const SEALED_AFTER: u64 = 3;
 /// Each counts from the last sealed tick. A second lets a gate send a far player a cue three times.
 const LEAST_LEAD: u64 = SEALED_AFTER + TICKS_PER_SECOND;
-const USUAL_LEAD: u64 = SEALED_AFTER + 2 * TICKS_PER_SECOND;
+pub const USUAL_LEAD: u64 = SEALED_AFTER + 2 * TICKS_PER_SECOND;
 const MOST_LEAD: u64 = 3600 * TICKS_PER_SECOND;
 /// Cues that hold or are still to come. Performers cannot take the operator's last places.
 const MOST_OPEN: usize = 64;

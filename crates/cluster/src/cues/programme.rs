@@ -1,10 +1,11 @@
 //! The cues and the set list as of one tick, in the form in which they pass from one generation to the next.
 
-use quayside_wire::{CueDraft, ListPlace};
+use quayside_wire::{Cue, CueDraft, CueNumber, ListPlace};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::{CueBook, USUAL_LEAD};
+use crate::protocol::calls::OFF_AIR;
 use crate::protocol::cue_sheet::{CueSheet, Posted};
 use crate::protocol::set_list::{Runner, SetChange};
 use crate::protocol::tick_events::TickEvents;
@@ -62,12 +63,26 @@ impl Programme {
         (self.sealed, self.runner) = (tick, None);
     }
 
+    /// For the cue with this number, which took the show off air after ticks that are lost. Nothing tells when it should
+    /// start and end in the world that goes on from here, so it holds until the operator ends it.
+    pub fn go_off_air(&mut self, number: CueNumber) {
+        self.post_unrecorded();
+        let tick = self.sealed.next() + USUAL_LEAD;
+        let says = CueDraft { tick, lasts: u32::MAX, topic: OFF_AIR.into(), ..CueDraft::default() };
+        self.sheet.post_again(self.sealed, &Cue { number, by: None, says }, ListPlace::NONE);
+    }
+
     /// For a generation that opens after `tick`. The ticks in between never happened, so the show has stood still in them.
-    pub fn moved_to(self, tick: Tick) -> Programme {
-        let Programme { sealed, mut sheet, unrecorded, runner } = self;
-        unrecorded.into_iter().for_each(|it| _ = sheet.post(sealed, it.by, it.says, it.place));
-        sheet.move_to(tick, tick.since(sealed));
-        Programme { sealed: tick, sheet, unrecorded: Vec::new(), runner }
+    pub fn moved_to(mut self, tick: Tick) -> Programme {
+        self.post_unrecorded();
+        self.sheet.move_to(tick, tick.since(self.sealed));
+        Programme { sealed: tick, ..self }
+    }
+
+    fn post_unrecorded(&mut self) {
+        for Unrecorded { by, says, place } in self.unrecorded.drain(..) {
+            self.sheet.post(self.sealed, by, says, place);
+        }
     }
 }
 

@@ -206,7 +206,23 @@ pub const RUN_A_SET_LIST: &str = "run a set list";
 /// The record of loading and of unloading has this in it.
 pub const LOAD_THE_RULES: &str = "load the rules";
 
+/// While a cue on this topic holds, a broadcast has no clips. Only the operator can give one.
+pub const OFF_AIR: &str = "operator.off-air";
+
 impl Action {
+    /// Whether it takes the show off air, now or later. What has been published cannot be taken back, so no restore may
+    /// undo such a call: it is confirmed only once the store has it.
+    pub fn goes_off_air(&self) -> bool {
+        let hides = |topic: &str, lasts: u32| topic == OFF_AIR && lasts > 0;
+        match self {
+            Action::Cue(draft) => hides(&draft.topic, draft.lasts),
+            Action::Set(SetCommand::Run(list)) => {
+                list.items.iter().flat_map(|item| &item.cues).any(|cue| hides(&cue.topic, cue.lasts))
+            }
+            _ => false,
+        }
+    }
+
     /// Whether this would take back or replace what a call on record has done.
     pub fn would_undo(&self, recorded: &Action) -> bool {
         match (self, recorded) {

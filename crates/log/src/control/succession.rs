@@ -84,8 +84,8 @@ impl Residents {
         self.is_off_air = tick_events.off_air.unwrap_or(self.is_off_air);
     }
 
-    /// Takes from a tick that comes after lost ones what does not depend on those: who may come in, and who may give orders.
-    /// Gives the calls that it has taken.
+    /// Takes from a tick that comes after lost ones what does not depend on those: who may come in, who may give orders,
+    /// and that the show is off air. Gives the calls that it has taken.
     pub fn salvage(&mut self, tick_events: &TickEvents) -> Vec<CallRecord> {
         let stands_alone = |call: &&CallRecord| {
             use Action::*;
@@ -102,8 +102,11 @@ impl Residents {
                         | TicketKeys(_)
                 )
         };
-        let calls = Vec::from_iter(tick_events.calls.iter().filter(stands_alone).cloned());
+        let off_air = |call: &CallRecord| call.cue.filter(|_| call.action.goes_off_air());
+        let kept = tick_events.calls.iter().filter(|call| stands_alone(call) || off_air(call).is_some());
+        let calls = Vec::from_iter(kept.cloned());
         calls.iter().for_each(|call| self.follow_call(call));
+        calls.iter().filter_map(off_air).for_each(|(number, _)| self.programme.go_off_air(number));
         self.known_keys.follow_after_a_loss(tick_events, &self.ticket_keys);
         self.last_body = tick_events.joins.last().map_or(self.last_body, |join| join.body);
         self.is_off_air = tick_events.off_air.unwrap_or(self.is_off_air);

@@ -102,6 +102,10 @@ fn a_broadcast_whose_writers_are_killed_again_and_again_has_no_gap_and_is_the_re
     };
     replay::replay(&History::of(&config).unwrap(), replay::Options::default(), compare).unwrap();
     assert!(errors.len() > 30_000 && quantile(errors.into_iter().map(f64::from), 0.99) < 0.45);
+
+    succeed(&home, "operate --config cluster.toml cue operator.off-air");
+    let is_stored = stored_ticks(&config).iter().flat_map(|it| &it.calls).any(|it| it.action.goes_off_air());
+    assert!(is_stored, "going off air was confirmed before a restore would find it");
     show.close();
 }
 

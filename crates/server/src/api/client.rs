@@ -61,6 +61,9 @@ impl ApiClient {
         let made = self.made.unwrap_or_else(Instant::now);
         let line = format!("{method} {PREFIX}{path}");
         let headers = format!("Authorization: Bearer {}\r\nIdempotency-Key: {key}\r\n", self.bearer);
+        // Any cue may be one that waits for the store.
+        let may_be_stored = method != "GET" && matches!(path, "cues" | "set-list");
+        let held = if may_be_stored { relay::STORE_AWAITED_FOR } else { OLD_LEASES_END_WITHIN };
         let request = Arc::new((self.monitors.clone(), line, headers, body.to_vec()));
         let (answer, answers) = mpsc::channel();
         let mut failure = anyhow!("none answered");
@@ -85,7 +88,7 @@ impl ApiClient {
             let (request, answer, may_have_acted) = (request.clone(), answer.clone(), may_have_acted.clone());
             thread::Builder::new().spawn(move || {
                 let (monitors, line, headers, body) = &*request;
-                let patience = relay::LONGEST_WAIT + OLD_LEASES_END_WITHIN + Duration::from_secs(1);
+                let patience = relay::LONGEST_WAIT + held + Duration::from_secs(1);
                 let request = Outgoing { line, headers, body, patience, made };
                 let count = || _ = may_have_acted.fetch_add(acts, Ordering::SeqCst);
                 answer.send(monitors.exchange(director, &request, count)).ok()
@@ -108,7 +111,7 @@ impl ApiClient {
 
 /// Whether the call has its outcome in the log, and only lacks a disk elsewhere to confirm it.
 pub fn is_unconfirmed(error: &anyhow::Error) -> bool {
-    error.to_string().ends_with(replies::NOT_CONFIRMED)
+    [replies::NOT_CONFIRMED, replies::NOT_STORED].iter().any(|words| error.to_string().ends_with(words))
 }
 
 fn refuses_the_token(error: &anyhow::Error) -> bool {

@@ -324,7 +324,7 @@ paths:
     post:
       tags: [operator]
       operationId: giveCue
-      summary: Send every player a small message for a given tick. See docs/cues.md
+      summary: Send every player a small message for a given tick. See docs/cues.md. One that takes the show off air is answered once the store has it, or with 503 after 8 s
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true

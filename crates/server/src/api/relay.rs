@@ -14,6 +14,7 @@ use quayside_cluster::protocol::calls::{
 };
 use quayside_cluster::protocol::lineage::ClusterId;
 use quayside_wire::{LoginId, Numbering, Time};
+use quayside_world::Tick;
 
 use crate::http::Request;
 
@@ -30,6 +31,9 @@ const MARGIN: Duration = Duration::from_millis(300);
 /// A read waits this long to be confirmed. An operator must be able to look while no other disk can be reached.
 const READS_WAIT: Duration = Duration::from_millis(500);
 
+/// By a call that waits for the store. A segment is 2 s long, and a second archive steps in after 6 s.
+pub(super) const STORE_AWAITED_FOR: Duration = Duration::from_secs(8);
+
 /// Each reply comes with whether it is confirmed.
 type Waiting = BTreeMap<CallId, SyncSender<(CallReply, bool)>>;
 
@@ -42,6 +46,10 @@ pub(crate) struct Relay {
     /// From the director's latest cluster state.
     cluster: Mutex<Option<ClusterId>>,
     numbering: Mutex<Option<Numbering>>,
+    /// Its `archived`, as this director first heard it and as it is now.
+    archived: Mutex<Option<[Tick; 2]>>,
+    has_archived: Condvar,
+    pub(super) store_patience: Duration,
     /// How long a visit may take, the reading of its request included.
     pub(super) patience: Duration,
 }
@@ -78,6 +86,9 @@ impl Relay {
             clock: Mutex::default(),
             cluster: Mutex::default(),
             numbering: Mutex::default(),
+            archived: Mutex::default(),
+            has_archived: Condvar::new(),
+            store_patience: STORE_AWAITED_FOR,
             patience: LONGEST_WAIT,
         }
     }
@@ -96,6 +107,24 @@ impl Relay {
 
     pub fn numbering(&self) -> Option<Numbering> {
         *lock(&self.numbering)
+    }
+
+    pub fn set_archived(&self, tick: Tick) {
+        let mut archived = lock(&self.archived);
+        let [_, latest] = archived.get_or_insert([tick; 2]);
+        if std::mem::replace(latest, tick) != tick {
+            self.has_archived.notify_all();
+        }
+    }
+
+    /// Waits until the store has this tick, and returns whether it has. A new generation counts all earlier ticks as
+    /// archived while their last may still wait in an outbox, so the store must also have been seen to take more.
+    pub fn await_store(&self, tick: Tick) -> bool {
+        let lacks = |archived: &mut Option<[Tick; 2]>| {
+            archived.is_none_or(|[first, latest]| latest < tick.max(first.next()))
+        };
+        let waited = self.has_archived.wait_timeout_while(lock(&self.archived), self.store_patience, lacks);
+        !waited.expect("no holder panics").1.timed_out()
     }
 
     pub fn set_clock(&self, now: Option<Time>) {

@@ -13,6 +13,8 @@ use crate::http::Reply;
 pub const UNCONFIRMED_READ: u16 = 203;
 pub(super) const NOT_CONFIRMED: &str = "but not confirmed: no shard or archive can write to its disk, so it would be lost \
     if the control group's disks went back. See `quayside status`, and then make the call again";
+pub(super) const NOT_STORED: &str = "but not confirmed: the store does not have it yet, so a restore would put the show \
+    back on air. See `quayside status`, and then make the call again";
 
 /// What a newcomer would meet now.
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +54,10 @@ pub(super) fn doors_set(call: &CallRecord, now: Option<calls::Reply>) -> Reply {
 pub(super) fn unconfirmed(refused: Option<CallError>) -> Reply {
     let outcome = refused.map_or("in force".into(), |why| format!("refused ({why})"));
     Reply::text(503, &format!("this call is {outcome}, {NOT_CONFIRMED}"))
+}
+
+pub(super) fn unstored() -> Reply {
+    Reply::text(503, &format!("this call is in force, {NOT_STORED}"))
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use quayside_cluster::protocol::calls::{CallAttempt, CallReply, LeaderTime};
 use quayside_wire::{TicketIssuer, Time};
+use quayside_world::Tick;
 
 use super::*;
 
@@ -229,10 +230,15 @@ fn a_stewards_name_may_be_escaped() {
 
 /// The status and the text, from the log of an overloaded venue.
 fn ask_of_the_doors(method: &str, is_confirmed: bool) -> (u16, String) {
+    ask_of_a_log(method, "doors", r#"{"closed": false}"#, is_confirmed, &[])
+}
+
+/// It records each action in tick 100, and its director has heard of these ticks as `archived`.
+fn ask_of_a_log(method: &str, path: &str, body: &str, is_confirmed: bool, archived: &[u64]) -> (u16, String) {
     let relay = Arc::new_cyclic(|relay: &Weak<Relay>| {
         let relay = relay.clone();
-        Relay::new(move |CallAttempt { call: calls::Call { id, request, .. }, .. }| {
-            let (tick, by, body, name, cue, refused) = Default::default();
+        let mut made = Relay::new(move |CallAttempt { call: calls::Call { id, request, .. }, .. }| {
+            let (tick, (by, body, name, cue, refused)) = (Tick(100), Default::default());
             let result = Ok(match request {
                 calls::Request::Ask(Query::Doors) => calls::Reply::Doors(vec![calls::Obstacle::Overloaded]),
                 calls::Request::Ask(_) => calls::Reply::Me(calls::OPERATOR.into()),
@@ -251,10 +257,13 @@ fn ask_of_the_doors(method: &str, is_confirmed: bool) -> (u16, String) {
             let (relay, reply) = (relay.upgrade().unwrap(), CallReply { id, result, at: LEADERS_CLOCK });
             std::thread::sleep(Duration::from_millis(10));
             if is_confirmed { relay.hear(&reply) } else { relay.hear_unconfirmed(&calls::Unconfirmed(reply)) }
-        })
+        });
+        made.store_patience = Duration::ZERO;
+        archived.iter().for_each(|&tick| made.set_archived(Tick(tick)));
+        made
     });
-    let (method, body) = (method.parse().unwrap(), br#"{"closed": false}"#.into());
-    let mut request = Request { method, path: format!("{PREFIX}doors"), body, ..Request::default() };
+    let (method, body) = (method.parse().unwrap(), body.into());
+    let mut request = Request { method, path: format!("{PREFIX}{path}"), body, ..Request::default() };
     request.headers.insert("authorization", format!("Bearer {OPERATOR}").parse().unwrap());
     let reply = Api { feed: None, verifier: Verifier::of(OPERATOR), relay }.answer(&request).unwrap();
     (reply.status, String::from_utf8(reply.body).unwrap())
@@ -272,4 +281,23 @@ fn what_the_log_has_not_confirmed_is_never_answered_with_200() {
 fn opening_the_doors_of_an_overloaded_venue_says_that_they_stay_shut() {
     let set: replies::DoorsSet = serde_json::from_str(&ask_of_the_doors("PUT", true).1).unwrap();
     assert!(set.doors.is_some_and(|it| !it.open && it.words.contains("overloaded")));
+}
+
+#[test]
+fn going_off_air_is_confirmed_only_once_the_store_has_it_and_no_other_cue_waits_for_that() {
+    let list = "[[item]]\ntitle = 'a'\nlength_s = 9\ncues = [{ topic = 'operator.off-air' }]";
+    for (method, path, body) in
+        [("POST", "cues", r#"{"topic": "operator.off-air"}"#), ("PUT", "set-list", list)]
+    {
+        // A generation that opened in tick 300 has yet to show that the store takes its files.
+        for archived in [&[][..], &[0, 60], &[300]] {
+            let (status, words) = ask_of_a_log(method, path, body, true, archived);
+            assert!(status == 503 && words.contains("in force, but not confirmed"), "{status} {words}");
+            assert!(is_unconfirmed(&anyhow::anyhow!(words.trim().to_owned())));
+        }
+        assert_eq!(ask_of_a_log(method, path, body, true, &[0, 120]).0, 200);
+    }
+    for body in [r#"{"topic": "operator.off-air", "for_s": 0}"#, r#"{"topic": "lights"}"#] {
+        assert_eq!(ask_of_a_log("POST", "cues", body, true, &[0]).0, 200);
+    }
 }

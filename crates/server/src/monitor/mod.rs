@@ -271,6 +271,9 @@ impl Monitor {
         self.relay.iter().for_each(|relay| relay.set_cluster(cluster));
         let numbering = vitals.console_cache.cluster_state.as_ref().and_then(|it| it.admission.numbering);
         self.relay.iter().for_each(|relay| relay.set_numbering(numbering));
+        if let Some((relay, state)) = self.relay.as_ref().zip(vitals.console_cache.cluster_state.as_ref()) {
+            relay.set_archived(state.archived);
+        }
         vitals.turned = Some((Instant::now(), now));
         vitals.status.ready = now.is_some() && !draining;
         vitals.status.draining = draining;

@@ -2,11 +2,13 @@ mod screen;
 
 use std::collections::BTreeSet;
 
+use quayside_cluster::cues::CueBook;
+use quayside_cluster::protocol::calls::{Action, CallId, CallRecord, OFF_AIR};
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::tick_events::{Join, TickEvents};
 use quayside_wire::broadcast::{Aliases, Clip};
-use quayside_wire::{Cue, CueDraft, CueNumber, Numbering, Profile};
+use quayside_wire::{Cue, CueDraft, CueNumber, Numbering, Profile, Schedule, Time};
 use quayside_world::scenes::quantile;
 use quayside_world::{BodyId, Digest, Input, InputNumber, Intent, Place, PlayerRole, Stance, Tick, Venue};
 
@@ -198,4 +200,48 @@ fn a_break_or_a_move_to_another_place_reaches_back_to_the_last_checkpoint_that_w
             assert_eq!([take.is_in_a_break, take.files.is_none()], [is_private; 2], "tick {}", take.last);
         }
     }
+}
+
+/// The seconds, of the first ten, that have clips. Each cue is a tick that logs it, and its draft's `tick` and `lasts`.
+fn seconds_on_air(given: &[(u64, u64, u32)], has_the_calls: bool) -> Vec<u64> {
+    let (mut camera, mut book) = (camera_at(Tick(0), Tick(0)), CueBook::default());
+    for (mut events, inputs) in Tick(1).through(Tick(300)).map(log_of) {
+        let tick = events.tick;
+        (events.cues, events.schedule) =
+            (Vec::new(), (tick.0 == 1).then_some(Schedule { tick, starts: Time(0) }));
+        for &(_, starts, lasts) in given.iter().filter(|it| it.0 == tick.0) {
+            let draft = CueDraft { tick: Tick(starts), lasts, topic: OFF_AIR.into(), ..CueDraft::default() };
+            let number = book.give(tick - 1, None, &draft).unwrap();
+            events.cues = book.unrecorded().into();
+            let (id, action, cue) = (CallId(0), Action::Cue(draft), Some((number, events.cues[0].says.tick)));
+            let (by, body, name, refused, login) = Default::default();
+            let call = CallRecord { id, tick, by, action, body, name, cue, refused, login };
+            events.calls.extend(has_the_calls.then_some(call));
+        }
+        book.seal(&events);
+        camera.step(&events, &inputs).unwrap();
+    }
+    camera.confirm(camera.tick(), camera.digest()).unwrap();
+    std::iter::from_fn(|| camera.poll_take())
+        .filter(|it| it.files.is_some())
+        .map(|it| it.last.0 / 30)
+        .collect()
+}
+
+#[test]
+fn no_clip_has_the_tick_in_which_the_show_was_called_off_air_or_a_later_one() {
+    assert_eq!(seconds_on_air(&[(60, 0, u32::MAX)], true), [1]);
+    assert_eq!(seconds_on_air(&[(61, 0, u32::MAX), (170, 0, 0)], true), [1, 2, 9, 10]);
+    // The call to go back on air has yet to take effect.
+    assert_eq!(seconds_on_air(&[(61, 0, u32::MAX), (170, 0, 0), (180, 0, u32::MAX)], true), [1, 2]);
+}
+
+#[test]
+fn an_off_air_cue_that_names_its_tick_cuts_nothing_before_that() {
+    assert_eq!(seconds_on_air(&[(61, 121, u32::MAX)], true), [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_generation_that_opens_before_an_off_air_cue_has_started_opens_off_air() {
+    assert_eq!(seconds_on_air(&[(1, 0, u32::MAX)], false), [0; 0]);
 }

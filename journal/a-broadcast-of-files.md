@@ -123,6 +123,32 @@ We weighed the same rule for the other calls that a restore can undo, and left t
 
 A ban or a dismissal that a restore has undone can also be made again, and `restore` says so. A published clip cannot be taken back.
 
+## A name has one content
+
+Clips were named by their ticks, and cached for a year. After a rehearsal of 40 was deleted and a new world of 7 broadcast in its place, the page said "Live" and "40 in the venue", from the browser's cache.
+A page that had stayed open took the new index for an old one, as its ticks were lower, and waited for ever.
+
+| What goes into the address | Verdict |
+|---|---|
+| A query, with the files left where they were | No program would break, but many CDNs leave queries out of their keys by default |
+| A hash of each clip | Exact, but the index would grow by 60 kB an hour, and each viewer polls it three times a second |
+| A random name for each broadcast | The archives' own folders would differ, and a copy of a whole folder would go on under the original's name |
+| The cluster's name | History does not say from which tick a copy has its new name, so `replay` could not agree with the live writer. Snapshots of machines share it |
+| **A hash of the world, the topics and the schedule** | A course can only branch off by starting, and a start sets the schedule by the microsecond. It is in every tick's history |
+
+The index gains a line whenever the venue's clock restarts, and a show runs on across it. One gap is left: a copy of the disks of a *running* cluster may lack the inputs of a few ticks that keep the old schedule.
+If a clip ends in those, the copy's differs from the original's under one name. It matters only if both are served at one address.
+
+A broadcast of format 1 goes on in that format. Its page was copied beside it, and viewers who are watching through a switch must not lose the show.
+
+## Behind caches and slow buckets
+
+| Seen | Cause | Now |
+|---|---|---|
+| Three viewers behind Squid reached the origin 97 times in 10 s | `cache: "no-store"` makes a browser send `no-cache` | The page polls plainly if the last answer had `max-age=0`. Plain polls always would let a browser keep the index of a server that sends no headers for a tenth of its age |
+| A bucket that takes one write a second for a name: the index went back 11 times in a minute | Each archive's client sent a refused index again up to a second later, unseen | Each try is one request, and the index is read before the next |
+| Three folders served in turn: no clip for 28 s of 60 | One index listed a clip that another folder got 0.3 s later, and a cache kept the 404 | The page asks again with the time in a query, and keeps its decoder |
+
 ## Not done
 
 Finality has not been timed with and without a broadcast: `broadcast = true` in a scenario is for that. The simulator does not run the writer. Its logic has tests of its own, and real processes are killed under it, seven times in a test and three of those all at once.

@@ -124,12 +124,16 @@ async def a_broadcast_under_faults(s: Stage) -> None:
     c.config.write_text(f'broadcast = {{ to = "{live}" }}\n' + c.config.read_text())
     await s.open()
     clips: dict[int, bytes] = {}
+    names_of_clips: dict[int, str] = {}
 
     def latest_clip() -> int:
-        index = live / "index.json"
-        for show in json.loads(index.read_text())["shows"] if index.exists() else []:
+        file = live / "index.json"
+        index = json.loads(file.read_text()) if file.exists() else {"shows": []}
+        for show in index["shows"]:
             for tick in set(range(show["after"] + 30, show["through"] + 1, 30)) - set(clips):
-                clips[tick] = (live / f"clips/{tick:012}.bin").read_bytes()
+                folder = [it["name"] for it in index["folders"] if it["after"] < tick][-1]
+                names_of_clips[tick] = f"clips/{folder}/{tick:012}.bin"
+                clips[tick] = (live / names_of_clips[tick]).read_bytes()
         return max(clips, default=0)
 
     async def catch_up() -> None:
@@ -146,7 +150,7 @@ async def a_broadcast_under_faults(s: Stage) -> None:
     await s.history("after the broadcast")
     s.expect("clips_are_the_replays", "the exit code", (await c.run("replay", c.store, "--broadcast", movie)).code, 0)
     for place in live, movie:
-        other = [tick for tick, clip in clips.items() if clip != (place / f"clips/{tick:012}.bin").read_bytes()]
+        other = [tick for tick, clip in clips.items() if clip != (place / names_of_clips[tick]).read_bytes()]
         s.expect("clips_are_the_replays", f"of {len(clips)} that were watched, those that differ in {place.name}", other, [])
     named = [guest.role for guest in s.guests if any(guest.name.encode() in clip for clip in clips.values())]
     s.expect("no_fan_is_named", "the roles of those who are named", named, ["performer"])

@@ -71,10 +71,11 @@ test(
       return JSON.parse(readFileSync(join(movie, "index.json"), "utf8"));
     };
     await eventually(async () => (await remake()).through).toBeGreaterThan(seen + 90);
-    const [{ after }] = (await remake()).shows;
+    const index = await remake();
+    const [{ after }] = index.shows;
     await demo.stop();
 
-    const first = join(movie, clipName(after + 30));
+    const first = join(movie, clipName(after + 30, index));
     const sound = readFileSync(first);
     writeFileSync(first, sound.subarray(1));
     const later = await openPage(browser, `${await serve(movie)}/watch/index.html?quality=0&tick=0`, PHONE);

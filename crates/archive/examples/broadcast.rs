@@ -81,7 +81,7 @@ fn show(bodies: usize) -> Scene {
 fn write(folder: &Path, takes: &[Take]) -> std::io::Result<()> {
     ["clips", "venues"].iter().try_for_each(|inner| fs::create_dir_all(folder.join(inner)))?;
     for (last, (clip, venue)) in takes.iter().filter_map(|take| Some((take.last, take.files.as_ref()?))) {
-        fs::write(folder.join(Clip::file_name(last)), clip)?;
+        fs::write(folder.join(Clip::file_name(None, last)), clip)?;
         fs::write(folder.join(VenuePlan::file_name(venue.hash)), &venue.bytes)?;
     }
     let shows = format!(r#"[{{"after": 0, "through": {}, "time_ms": 0}}]"#, LAST.0);

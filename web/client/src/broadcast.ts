@@ -11,7 +11,10 @@ export const REEL_TICKS = 10 * CLIP_TICKS;
 /** What `index.json` tells a viewer. Each show has a clip for every second after `after`, up to `through`. */
 export interface BroadcastIndex {
   format: number;
+  world?: string;
   shows: { after: number; through: number; time_ms: number }[];
+  /** Each has the clips after its `after`, up to the next one's. Format 1 has none. */
+  folders?: { after: number; name: string }[];
 }
 
 /** One second of a show. Bodies have other numbers here than in the venue. */
@@ -29,7 +32,11 @@ export interface Clip {
   cues: Cue[];
 }
 
-export const clipName = (last: number): string => `clips/${String(last).padStart(12, "0")}.bin`;
+/** The file of the clip that ends with the tick `last`. Only a broadcast of format 1 needs no `index`. */
+export function clipName(last: number, index?: BroadcastIndex): string {
+  const folder = index?.folders?.findLast((it) => it.after < last);
+  return `clips/${folder ? `${folder.name}/` : ""}${String(last).padStart(12, "0")}.bin`;
+}
 
 /** Decodes consecutive clips. */
 export class ClipDecoder {

@@ -44,3 +44,38 @@ test("a show that is over opens at its start, waits for its clips, pauses, and s
   playhead.togglePause();
   expect([tickAt(6000, 600), tickAt(60_000, 600), playhead.isAtEnd]).toEqual([500, 570, true]);
 });
+
+const named = (second: number, world: string, ...folders: [after: number, name: string][]) => ({
+  ...indexAt(second),
+  format: 2,
+  world,
+  folders: folders.map(([after, name]) => ({ after, name })),
+});
+
+test("the page starts afresh on the index of another world or another copy, wherever that ends", () => {
+  for (const second of [20, 100, 101]) {
+    for (const other of [named(second, "b", [0, "y"]), named(second, "a", [0, "x"], [300, "y"])]) {
+      const playhead = new Playhead();
+      playhead.hear(named(100, "a", [0, "x"]), 100_000);
+      playhead.seek(900);
+      const { jumps } = playhead;
+      playhead.hear(other, 1000 * second);
+      expect([playhead.index, playhead.isLive, playhead.tick]).toEqual([other, true, 30 * second - 78]);
+      expect(playhead.jumps).toBeGreaterThan(jumps);
+    }
+  }
+});
+
+test("it drops the old show as soon as a new world has an index, though that has no clip yet", () => {
+  const playhead = new Playhead();
+  playhead.hear(named(100, "a", [0, "x"]), 100_000);
+  playhead.hear({ format: 2, world: "b", shows: [] }, 101_000);
+  expect([playhead.show, playhead.shows]).toEqual([undefined, []]);
+});
+
+test("it does not start afresh when the venue's clock restarts, nor on an older index from before that", () => {
+  const [playhead, later] = [new Playhead(), named(101, "a", [0, "x"], [3000, "y"])];
+  for (const index of [named(100, "a", [0, "x"]), later, named(99, "a", [0, "x"])])
+    playhead.hear(index, 100_000);
+  expect([playhead.index, playhead.jumps]).toEqual([later, 1]);
+});

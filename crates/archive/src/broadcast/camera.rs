@@ -9,7 +9,7 @@ use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::broadcast::{Aliases, Billing, Clip, Showing, VenuePlan};
 use quayside_wire::{
     CrowdEncoder, CrowdLimits, Cue, FOLLOWED_EVERY, FarView, Fine, Held, Level, MAX_PERFORMERS, Record,
-    SAMPLE_EVERY, SLICES, Time,
+    SAMPLE_EVERY, SLICES, Schedule, Time,
 };
 use quayside_world::{Body, Digest, Input, PlayerRole, Tick};
 
@@ -35,8 +35,8 @@ pub enum Breaks {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Take {
     pub last: Tick,
-    /// When that tick started.
-    pub time: Time,
+    /// The one that holds in that tick.
+    pub schedule: Schedule,
     /// The broadcast was switched off in it, or earlier in its reel.
     pub is_in_a_break: bool,
     /// The clip's file, and the venue that it names. An empty venue has none.
@@ -214,7 +214,8 @@ impl Camera {
 
     fn cut(&mut self) {
         let (last, filmed) = (self.tick(), std::mem::take(&mut self.clip));
-        let time = self.bill.schedule.map(|schedule| schedule.start_of(last)).unwrap_or_default();
+        let schedule = self.bill.schedule.unwrap_or(Schedule { tick: last, starts: Time::default() });
+        let time = schedule.start_of(last);
         let first = (last - Clip::TICKS).next();
         let is_in_a_break = last <= self.break_through;
         let is_on_air = last <= self.on_air_through
@@ -235,7 +236,7 @@ impl Camera {
             self.held = Default::default();
         }
         if last > self.rolls_after {
-            self.takes.push_back((Take { last, time, is_in_a_break, files }, self.digest()));
+            self.takes.push_back((Take { last, schedule, is_in_a_break, files }, self.digest()));
         }
     }
 }

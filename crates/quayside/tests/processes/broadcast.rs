@@ -42,7 +42,13 @@ fn wait_for_a_clip_after(tick: Tick, folder: &Path) -> Index {
 fn clips(index: &Index, folder: &Path) -> Vec<Vec<u8>> {
     let lasts =
         index.shows.iter().flat_map(|show| (show.after + Clip::TICKS).through(show.through).step_by(30));
-    lasts.map(|last| fs::read(folder.join(Clip::file_name(last))).unwrap()).collect()
+    lasts.map(|last| fs::read(folder.join(index.clip_name(last))).unwrap()).collect()
+}
+
+/// In any folder, whether or not the index lists it.
+fn has_a_clip(place: &Path, last: Tick) -> bool {
+    let mut folders = fs::read_dir(place.join("clips")).unwrap().map(|it| it.unwrap().file_name());
+    folders.any(|folder| place.join(Clip::file_name(folder.to_str(), last)).exists())
 }
 
 /// As far as they can be read just now.
@@ -131,7 +137,7 @@ fn a_broadcast_goes_on_through_an_upgrade_and_replay_puts_back_a_lost_clip() {
     assert_eq!(&*Clip::decode(files.last().unwrap()).unwrap().cues[0].says.data, "one");
     up.stop(Signal::INT);
 
-    fs::remove_file(live.join(Clip::file_name(index.shows[0].through))).unwrap();
+    fs::remove_file(live.join(index.clip_name(index.shows[0].through))).unwrap();
     succeed(folder, "replay show --broadcast show/live");
     assert!(clips(&index_in(&live).unwrap(), &live).starts_with(&files));
     for (line, words) in [
@@ -195,7 +201,7 @@ fn the_time_in_which_a_broadcast_was_switched_off_is_never_published() {
     switch(on_air(), &archives);
     wait_for_a_clip_after(private, &live);
 
-    let lost = live.join(Clip::file_name(first.through));
+    let lost = live.join(first.clip_name(first.through));
     fs::remove_file(&lost).unwrap();
     succeed(&home, "replay . --broadcast live");
     // A slow archive may put an older index back for a second.
@@ -204,15 +210,11 @@ fn the_time_in_which_a_broadcast_was_switched_off_is_never_published() {
     let last_kept = before.filter_map(|it| Some(it.announced.last()?.0)).max().unwrap();
     assert!(shows[0].after == first.shows[0].after && shows[0].through >= published.through, "{shows:?}");
     assert!(shows[0].through <= last_kept.min(off - 1) && shows[1].after >= private, "{shows:?}");
-    assert!(lost.exists() && !live.join(Clip::file_name(private)).exists());
+    assert!(lost.exists() && !has_a_clip(&live, private));
     for (flag, shows_it) in [("", false), (" --with-breaks", true)] {
         succeed(&home, &format!("replay . --broadcast movie{flag}"));
         for last in [last_kept + 30, Tick(off.0.next_multiple_of(30))] {
-            assert_eq!(
-                home.join("movie").join(Clip::file_name(last)).exists(),
-                shows_it,
-                "{last}, and off at {off}"
-            );
+            assert_eq!(has_a_clip(&home.join("movie"), last), shows_it, "{last}, and off at {off}");
         }
     }
     show.close();

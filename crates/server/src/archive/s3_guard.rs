@@ -38,6 +38,10 @@ impl Doubt {
     }
 }
 
+/// Marks a request that is not to be made again if it fails, as what it writes may be out of date by then.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SentOnce;
+
 #[derive(Debug)]
 pub(super) struct Guarded<C>(pub C);
 
@@ -57,6 +61,9 @@ struct Guard {
 #[async_trait::async_trait]
 impl HttpService for Guard {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.extensions().get::<SentOnce>().is_some() {
+            return self.send_once(request).await;
+        }
         let query = request.uri().query().unwrap_or_default();
         let lists = query.split('&').any(|pair| pair.starts_with("list-type="));
         let reads = request.method() == Method::GET && query.is_empty();
@@ -90,6 +97,16 @@ impl HttpService for Guard {
 }
 
 impl Guard {
+    /// `object_store` repeats a request after most failures, but not after one of this kind.
+    async fn send_once(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let why = match self.client.execute(request).await {
+            Ok(answer) if answer.status().is_success() => return Ok(answer),
+            Ok(answer) => format!("the store answered {}", answer.status()),
+            Err(error) => error.to_string(),
+        };
+        Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(why)))
+    }
+
     /// An upload makes many requests at once, and fails if one does. So each waits its turn for as long as others get through.
     async fn send(&self, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
         let began = Instant::now();

@@ -57,8 +57,12 @@ pub struct Billing {
 impl Clip {
     pub const TICKS: u64 = crate::SLICES;
 
-    pub fn file_name(last: Tick) -> String {
-        format!("clips/{:012}.bin", last.0)
+    /// `folder` is the one that the index gives for it. An index of format 1 gives none.
+    pub fn file_name(folder: Option<&str>, last: Tick) -> String {
+        match folder {
+            Some(folder) => format!("clips/{folder}/{:012}.bin", last.0),
+            None => format!("clips/{:012}.bin", last.0),
+        }
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -1,5 +1,4 @@
 // The page that plays a broadcast. docs/broadcast.md lists what its address may end in.
-import type { BroadcastIndex } from "quayside-client";
 import { Directory } from "../play/directory.js";
 import { World } from "../play/world.js";
 import { Picture } from "../scene/picture.js";
@@ -7,12 +6,11 @@ import { Music } from "../sound/music.js";
 import { Controls } from "../ui/controls.js";
 import { element } from "../ui/status.js";
 import { Tags } from "../ui/tags.js";
-import { fetchFile } from "./files.js";
+import { IndexReader } from "./files.js";
 import { Panel } from "./panel.js";
 import { Playhead } from "./playhead.js";
 import { Projector } from "./projector.js";
 
-const FORMAT = 1;
 const CHORES_EVERY_MS = 100;
 /** Between two fetches of the index: while it is growing and is played live, and otherwise. */
 const POLL_MS = { live: 300, idle: 2_000 };
@@ -22,7 +20,7 @@ const query = new URLSearchParams(location.search);
 const [folder, canvas] = [new URL("../", location.href).href, document.querySelector("canvas")!];
 
 const world = new World(new Directory({ who() {}, follow() {} }), () => 0);
-const playhead = new Playhead();
+const [reader, playhead] = [new IndexReader(folder), new Playhead()];
 const projector = new Projector(folder, playhead, world);
 const music = new Music(world.show, (tick) => playhead.timeOf(tick));
 const controls = new Controls(canvas, world.surf, () => {});
@@ -38,13 +36,13 @@ if (query.has("meanwhile")) {
 
 async function poll(grewAt: number): Promise<void> {
   try {
-    const response = await fetchFile(folder, "index.json", { cache: "no-store" });
-    const [index, known]: [BroadcastIndex, unknown[]] = [await response.json(), playhead.shows];
-    if (index.format !== FORMAT) throw new Error("it is of another format than this page");
-    playhead.hear(index, Date.parse(response.headers.get("date") ?? "") || Date.now());
+    const known = playhead.shows;
+    playhead.hear(...(await reader.read()));
     if (playhead.shows !== known) grewAt = performance.now();
-    if (playhead.shows !== known && known.length === 0 && query.has("tick"))
+    if (playhead.show && query.has("tick")) {
       playhead.seek(Number(query.get("tick")) || 0);
+      query.delete("tick");
+    }
     indexTrouble = undefined;
   } catch (why) {
     indexTrouble = `index.json: ${(why as Error).message}`;

@@ -10,6 +10,7 @@ export class Panel {
   readonly #seek = element("seek") as HTMLInputElement;
   readonly #shows = element("shows") as HTMLSelectElement;
   #isDragging = false;
+  #listed = "";
 
   constructor(
     private readonly playhead: Playhead,
@@ -76,7 +77,9 @@ export class Panel {
 
   #listShows(): void {
     const { shows, show } = this.playhead;
-    if (this.#shows.length !== shows.length) {
+    const listed = `${this.playhead.index.world} ${shows.map((it) => it.after).join()}`;
+    if (listed !== this.#listed) {
+      this.#listed = listed;
       const options = shows.map(({ after, through, time_ms }) => {
         const began = new Date(time_ms - ((through - after) * 1000) / TICKS_PER_SECOND);
         return new Option(

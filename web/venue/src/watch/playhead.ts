@@ -1,4 +1,4 @@
-import { type BroadcastIndex, CLIP_TICKS, TICKS_PER_SECOND } from "quayside-client";
+import { type BroadcastIndex, CLIP_TICKS, clipName, TICKS_PER_SECOND } from "quayside-client";
 import { clamp } from "../maths.js";
 
 type Show = BroadcastIndex["shows"][number];
@@ -14,7 +14,7 @@ const TICKS_PER_MS = TICKS_PER_SECOND / 1000;
 
 /** Which tick of which show is on. Every `now` is a reading of `performance.now()`. */
 export class Playhead {
-  shows: Show[] = [];
+  index: BroadcastIndex = { format: 0, shows: [] };
   show: Show | undefined;
   tick = 0;
   isLive = false;
@@ -25,6 +25,10 @@ export class Playhead {
   jumps = 0;
   #at = 0;
   #hasChosen = false;
+
+  get shows(): Show[] {
+    return this.index.shows;
+  }
 
   /** The ticks that can be drawn: each needs a showing of every body on both sides. */
   get range(): [first: number, last: number] {
@@ -42,10 +46,12 @@ export class Playhead {
   }
 
   /** `dateMs` is the server's time. A cache may give an older index than the last, which is passed over. */
-  hear({ shows }: BroadcastIndex, dateMs: number): void {
+  hear(index: BroadcastIndex, dateMs: number): void {
+    if (this.show && !areOfOneBroadcast(this.index, index)) this.#startAfresh();
+    const { shows } = index;
     const [latest, known] = [shows.at(-1), this.shows.at(-1)];
     if (!latest || latest.through <= (known?.through ?? 0)) return;
-    this.shows = shows;
+    this.index = index;
     this.show = shows.findLast((it) => it.after <= this.tick) ?? shows[0];
     if (!this.#hasChosen) this.isLive = known !== undefined || dateMs - latest.time_ms < OVER_AFTER_MS;
     if (this.isLive && (!known || this.show !== latest || latest.through - this.tick > LIVE.most))
@@ -82,9 +88,23 @@ export class Playhead {
     this.#at = Math.max(now, this.#at);
   }
 
+  #startAfresh(): void {
+    [this.index, this.isPaused] = [{ ...this.index, shows: [] }, false];
+    this.#hasChosen &&= this.isLive;
+    this.#jump(0, undefined);
+  }
+
   #jump(tick: number, show: Show | undefined): void {
     this.show = show;
     [this.tick, this.isRunning] = [clamp(tick, ...this.range), false];
     this.jumps++;
   }
+}
+
+/** They are if the one that ends later lists the other's last clip too, under the same name. */
+function areOfOneBroadcast(one: BroadcastIndex, other: BroadcastIndex): boolean {
+  const last = Math.min(...[one, other].map((it) => it.shows.at(-1)?.through ?? 0));
+  const lists = ({ shows }: BroadcastIndex) => shows.some((it) => it.after < last && last <= it.through);
+  if (one.world !== other.world) return false;
+  return last === 0 || (lists(one) && lists(other) && clipName(last, one) === clipName(last, other));
 }

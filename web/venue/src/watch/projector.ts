@@ -1,4 +1,4 @@
-import { type Clip, CLIP_TICKS, REEL_TICKS, type Venue } from "quayside-client";
+import { type Clip, CLIP_TICKS, clipName, REEL_TICKS, type Venue } from "quayside-client";
 import type { World } from "../play/world.js";
 import type { Playhead } from "./playhead.js";
 import type { Delivery, Order } from "./worker.js";
@@ -35,17 +35,17 @@ export class Projector {
 
   keepUp(now: number): void {
     const { playhead, folder } = this;
-    if (!playhead.show) return;
     const isLeftBehind = playhead.tick > this.loaded + 3 * REEL_TICKS;
     if (playhead.jumps !== this.#run.jumps || now > this.#run.againAt || isLeftBehind)
-      this.#rewind(playhead.show.after);
+      this.#rewind(playhead.show?.after ?? 0);
+    if (!playhead.show) return;
     playhead.advance(now, this.loaded);
     const run = this.#run;
     while (run.ordered < Math.min(playhead.show.through, playhead.tick + FETCHED_AHEAD_TICKS))
       this.#worker.postMessage({
         folder,
         run: run.number,
-        last: (run.ordered += CLIP_TICKS),
+        name: clipName((run.ordered += CLIP_TICKS), playhead.index),
       } satisfies Order);
     while (this.#due[0] && this.#due[0].tick <= playhead.tick) this.#due.shift()!.tell();
     this.timeMs = this.#tickZeroMs + (playhead.tick * 1000) / CLIP_TICKS;

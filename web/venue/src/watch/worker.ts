@@ -1,13 +1,13 @@
 // Fetches and decodes clips off the page's thread. They are fetched side by side, and answered in order.
-import { type Clip, ClipDecoder, clipName, Ground, readVenue, type Venue } from "quayside-client";
+import { type Clip, ClipDecoder, Ground, readVenue, type Venue } from "quayside-client";
 import { standOn } from "../play/far-crowd.js";
-import { fetchFile } from "./files.js";
+import { fetchListed } from "./files.js";
 
 /** Clips of one `run` are consecutive. A new run drops what is left of the last. */
 export interface Order {
   folder: string;
   run: number;
-  last: number;
+  name: string;
 }
 
 /** `venue` comes whenever it is another than the run's last. */
@@ -21,12 +21,11 @@ class Run {
 
   constructor(readonly number: number) {}
 
-  take({ folder, run, last }: Order): void {
+  take({ folder, run, name }: Order): void {
     const { signal } = this.ended;
-    const bytesOf = async (name: string) =>
-      new Uint8Array(await (await fetchFile(folder, name, { signal })).arrayBuffer());
+    const bytesOf = (listed: string) => fetchListed(folder, listed, signal);
     const deliver = (delivery: Delivery) => void (signal.aborted || postMessage(delivery));
-    const file = bytesOf(clipName(last));
+    const file = bytesOf(name);
     file.catch(() => {});
     this.#turn = this.#turn
       .then(async () => {
@@ -38,7 +37,7 @@ class Run {
         deliver({ run, clip: { ...clip, showings }, venue });
       })
       .catch((why: Error) => {
-        deliver({ run, failure: `${clipName(last)}: ${why.message}` });
+        deliver({ run, failure: `${name}: ${why.message}` });
         this.ended.abort();
       });
   }

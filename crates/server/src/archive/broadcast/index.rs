@@ -7,11 +7,14 @@ use quayside_archive::broadcast::{REEL_TICKS, Take};
 use quayside_cluster::protocol::lineage::{Lineage, WorldId};
 use quayside_wire::broadcast::Clip;
 use quayside_world::Tick;
+use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::misuse;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// Its clips are named by their ticks alone. Such a broadcast stays so, as the page that was put beside it knows no other way.
+const FLAT_FORMAT: u32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Index {
@@ -25,6 +28,16 @@ pub struct Index {
     pub after: Tick,
     pub through: Tick,
     pub shows: Vec<Show>,
+    /// In order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub folders: Vec<Folder>,
+}
+
+/// Where the clips after a tick are, up to the next such.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Folder {
+    pub after: Tick,
+    pub name: String,
 }
 
 /// An unbroken run of clips.
@@ -40,7 +53,27 @@ impl Index {
     /// It begins with the first reel that has no tick up to `after`.
     pub fn new(world: WorldId, topics: BTreeSet<String>, after: Tick) -> Index {
         let (world, after) = (world.to_string(), Tick(after.0.next_multiple_of(REEL_TICKS)));
-        Index { format: FORMAT, world, writer: None, topics, after, through: after, shows: Vec::new() }
+        let (shows, folders) = Default::default();
+        Index { format: FORMAT, world, writer: None, topics, after, through: after, shows, folders }
+    }
+
+    /// The name of a clip that it lists.
+    pub fn clip_name(&self, last: Tick) -> String {
+        Clip::file_name(self.folders.iter().rfind(|it| it.after < last).map(|it| &*it.name), last)
+    }
+
+    /// The name that a clip gets in this broadcast.
+    pub fn name_for(&self, take: &Take) -> String {
+        Clip::file_name(self.folder_for(take).as_deref(), take.last)
+    }
+
+    /// Clips are cached for ever, so two that differ must never share a name. A world takes another course only by starting,
+    /// as a copy or a restore does, and then sets its schedule by the microsecond. The schedule is in history, so every
+    /// archive and `replay` come to the same name.
+    fn folder_for(&self, Take { schedule, .. }: &Take) -> Option<String> {
+        let all = serde_json::json!([FORMAT, self.world, self.topics, schedule.tick.0, schedule.starts.0]);
+        let hash = digest(&SHA256, all.to_string().as_bytes());
+        (self.format != FLAT_FORMAT).then(|| hex::encode(&hash.as_ref()[..8]))
     }
 
     pub fn add(&mut self, take: &Take) {
@@ -49,15 +82,22 @@ impl Index {
         }
         self.through = take.last;
         if take.files.is_some() {
-            let before = take.last - Clip::TICKS;
+            let (before, time_ms) = (take.last - Clip::TICKS, take.schedule.start_of(take.last).0 / 1000);
             let after = self.shows.pop_if(|show| show.through == before).map_or(before, |show| show.after);
-            self.shows.push(Show { after, through: take.last, time_ms: take.time.0 / 1000 });
+            self.shows.push(Show { after, through: take.last, time_ms });
+            let folder =
+                self.folder_for(take).filter(|it| self.folders.last().map(|it| &it.name) != Some(it));
+            self.folders.extend(folder.map(|name| Folder { after: before, name }));
         }
     }
 
     /// Whether the clip that ends with `last` is of a time when the broadcast was on.
     pub fn covers(&self, last: Tick) -> bool {
-        last > self.after || self.shows.iter().any(|show| show.after < last && last <= show.through)
+        last > self.after || self.lists(last)
+    }
+
+    pub fn lists(&self, last: Tick) -> bool {
+        self.shows.iter().any(|show| show.after < last && last <= show.through)
     }
 
     /// What a writer goes on from, who finds `there` in its place. One that ends earlier is a slow twin's, unless it began
@@ -79,13 +119,17 @@ impl Index {
             }
             touches
         });
+        self.folders.extend_from_slice(&other.folders);
+        self.folders.sort_by_key(|folder| folder.after);
+        self.folders.dedup_by(|next, folder| next.name == folder.name);
         self
     }
 
     /// Whether its clips are those that `ours` would list.
     pub fn check_against(&self, ours: &Index) -> anyhow::Result<()> {
         let refusal = |what: String| misuse!("it holds {what}; give this broadcast an empty place");
-        ensure!(self.format == FORMAT, refusal(format!("a broadcast of format {}", self.format)));
+        let is_known = [FLAT_FORMAT, FORMAT].contains(&self.format);
+        ensure!(is_known, refusal(format!("a broadcast of format {}", self.format)));
         ensure!(self.world == ours.world, refusal(format!("the broadcast of world {}", self.world)));
         ensure!(
             self.topics == ours.topics,
@@ -94,7 +138,7 @@ impl Index {
         Ok(())
     }
 
-    /// A copy of a world has other clips of the same names, so it must not add to the original's broadcast.
+    /// A copy of a world has other clips of the same ticks, so it must not add to the original's broadcast.
     pub fn is_open_to(&self, lineage: &Lineage) -> bool {
         self.writer.as_ref().is_none_or(|(cluster, generation)| {
             *cluster == lineage.cluster.to_string()
@@ -107,7 +151,51 @@ impl Index {
 mod tests {
     use quayside_cluster::protocol::lineage::{Start, StartId};
 
+    use quayside_wire::broadcast::VenuePlan;
+    use quayside_wire::{Schedule, Time};
+
     use super::*;
+
+    /// Of a world whose clock was last set at `starts`.
+    fn take(last: u64, starts: u64) -> Take {
+        let files = Some((Vec::new(), VenuePlan::of(&quayside_world::Venue::plaza()).into()));
+        let schedule = Schedule { tick: Tick(1), starts: Time(starts) };
+        Take { last: Tick(last), schedule, is_in_a_break: false, files }
+    }
+
+    fn index_of(takes: &[Take]) -> Index {
+        let mut index = Index::new(WorldId(1), BTreeSet::new(), Tick(0));
+        takes.iter().for_each(|take| index.add(take));
+        index
+    }
+
+    #[test]
+    fn clips_of_one_tick_have_other_names_in_another_world_in_a_copy_and_with_other_topics() {
+        let name = |world, topic: &str, starts| {
+            Index::new(WorldId(world), [topic.into()].into(), Tick(0)).name_for(&take(30, starts))
+        };
+        let names = [name(1, "song", 7), name(2, "song", 7), name(1, "jump", 7), name(1, "song", 8)];
+        assert_eq!(BTreeSet::from(names).len(), 4);
+    }
+
+    #[test]
+    fn an_index_gives_each_clips_name_through_restarts_and_after_replay_has_added_to_it() {
+        let takes = [take(30, 1), take(60, 1), take(90, 2), take(120, 2), take(150, 3)];
+        let whole = index_of(&takes);
+        assert_eq!((whole.shows.len(), whole.folders.len()), (1, 3));
+        assert!(takes.iter().all(|take| whole.clip_name(take.last) == whole.name_for(take)));
+        assert_eq!(index_of(&takes[3..]).joined_with(&index_of(&takes[..4])), whole);
+    }
+
+    #[test]
+    fn a_broadcast_of_format_1_goes_on_under_its_old_names() {
+        let stored = r#"{"format":1,"world":"0000000000000001","writer":null,"topics":[],"after":0,"through":30,"shows":[{"after":0,"through":30,"time_ms":0}]}"#;
+        let mut index: Index = serde_json::from_str(stored).unwrap();
+        index.check_against(&index_of(&[])).unwrap();
+        assert_eq!(serde_json::to_string(&index).unwrap(), stored);
+        index.add(&take(60, 7));
+        assert_eq!([index.clip_name(Tick(60)), index.name_for(&take(60, 7))], ["clips/000000000060.bin"; 2]);
+    }
 
     #[test]
     fn a_writer_replaces_a_slow_twins_index_but_not_one_that_began_elsewhere() {

@@ -311,7 +311,7 @@ impl Studio {
             let there = self.adopt(outlet.index_unless_emptied()?.context("its index has gone")?, &index)?;
             index = index.merged_with(there)?;
             batch.retain(|take| take.last > index.through);
-            outlet.put(&batch)?;
+            outlet.put(&index, &batch)?;
             // A share may have come or gone meanwhile.
             let there = self.adopt(outlet.index()?.context("its index has gone")?, &index)?;
             batch.iter().for_each(|take| index.add(take));

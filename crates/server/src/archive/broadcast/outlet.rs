@@ -1,5 +1,8 @@
 //! The folder or bucket that a broadcast goes to.
 
+use std::thread;
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use object_store::{Attribute, Attributes, PutMode, PutOptions};
@@ -7,12 +10,15 @@ use quayside_archive::broadcast::Take;
 use quayside_wire::broadcast::{Clip, VenuePlan};
 
 use super::Index;
+use crate::archive::s3_guard::SentOnce;
 use crate::archive::{History, HistoryError, StorePlace};
 use crate::misuse;
 
 const INDEX: &str = "index.json";
 /// More clips than are written between the emptying of a place and the next look at its index.
 const LATEST_CLIPS: usize = 8;
+const INDEX_TRIES: u32 = 12;
+const INDEX_REST: Duration = Duration::from_millis(100);
 const FOR_EVER: &str = "max-age=31536000, immutable";
 const FOR_A_MOMENT: &str = "max-age=0, s-maxage=1";
 
@@ -51,9 +57,9 @@ impl Outlet {
         let mut clips = index.shows.iter().flat_map(|show| {
             (1..=show.through.since(show.after) / Clip::TICKS).map(|nth| show.after + nth * Clip::TICKS)
         });
-        let is_there = async |last| match self.store.exists(&Clip::file_name(last)).await? {
+        let is_there = async |last| match self.store.exists(&index.clip_name(last)).await? {
             true => Ok(true),
-            false => self.store.confirm_absence(&Clip::file_name(last)).await.map(|()| false),
+            false => self.store.confirm_absence(&index.clip_name(last)).await.map(|()| false),
         };
         let (first, latest) = (clips.next(), Vec::from_iter(clips.rev().take(LATEST_CLIPS)));
         let lacks_any = |clips: &[_]| {
@@ -71,7 +77,7 @@ impl Outlet {
         for show in ours.shows.iter().filter(|show| show.through > there.through) {
             let first = show.after.max(there.through) + Clip::TICKS;
             for last in first.through(show.through).step_by(Clip::TICKS as usize) {
-                if !self.store.wait(self.store.exists(&Clip::file_name(last)))? {
+                if !self.store.wait(self.store.exists(&ours.clip_name(last)))? {
                     return Ok(false);
                 }
             }
@@ -79,23 +85,35 @@ impl Outlet {
         Ok(ours.after == there.after)
     }
 
+    /// A bucket may take only one write a second for each name. Another archive may get further while this one waits its
+    /// turn, so the index is sent again only if it has not been overtaken.
     pub(super) fn put_index(&self, index: &Index) -> anyhow::Result<()> {
-        self.replace(INDEX, "application/json", &serde_json::to_vec(index)?)
+        let (bytes, mut tries) = (serde_json::to_vec(index)?, 1..INDEX_TRIES);
+        let mut options = options(PutMode::Overwrite, "application/json", FOR_A_MOMENT);
+        options.extensions.insert(SentOnce);
+        while let Err(error) = self.store.wait(self.store.put_with(INDEX, &bytes, options.clone())) {
+            tries.next().ok_or(error)?;
+            thread::sleep(INDEX_REST);
+            if self.index()?.is_some_and(|now| now == *index || now.through > index.through) {
+                break;
+            }
+        }
+        Ok(())
     }
 
-    /// For files that may change: the index, and the page.
+    /// For the page's files, which may change.
     pub fn replace(&self, name: &str, content_type: &'static str, bytes: &[u8]) -> anyhow::Result<()> {
         let options = options(PutMode::Overwrite, content_type, FOR_A_MOMENT);
         Ok(self.store.wait(self.store.put_with(name, bytes, options))?)
     }
 
-    pub(super) fn put(&mut self, takes: &[Take]) -> anyhow::Result<()> {
+    pub(super) fn put(&mut self, index: &Index, takes: &[Take]) -> anyhow::Result<()> {
         let (mut files, mut known) = (Vec::new(), self.venue);
-        for (last, (clip, venue)) in takes.iter().filter_map(|take| Some((take.last, take.files.as_ref()?))) {
+        for (take, (clip, venue)) in takes.iter().filter_map(|take| Some((take, take.files.as_ref()?))) {
             if known.replace(venue.hash) != Some(venue.hash) {
                 files.push((VenuePlan::file_name(venue.hash), &venue.bytes));
             }
-            files.push((Clip::file_name(last), clip));
+            files.push((index.name_for(take), clip));
         }
         self.store.wait(try_join_all(files.iter().map(|(name, bytes)| self.create(name, bytes))))?;
         self.venue = known;
@@ -132,16 +150,32 @@ mod tests {
     }
 
     #[test]
+    fn an_index_that_a_bucket_has_put_off_is_sent_again_unless_it_has_been_overtaken() {
+        let index = |through| Index {
+            through: quayside_world::Tick(through),
+            ..Index::new(Default::default(), Default::default(), Default::default())
+        };
+        for (there, stays) in [(30, 60), (90, 90)] {
+            let bucket = crate::archive::tests::buckets::Bucket::default();
+            let outlet = Outlet { store: bucket.open("live"), venue: None };
+            outlet.put_index(&index(there)).unwrap();
+            *bucket.puts_off.lock().unwrap() = 1;
+            outlet.put_index(&index(60)).unwrap();
+            assert_eq!(outlet.index().unwrap(), Some(index(stays)));
+        }
+    }
+
+    #[test]
     fn a_bucket_that_denies_having_files_which_it_lists_is_not_taken_for_emptied() {
         let bucket = crate::archive::tests::buckets::Bucket::default();
         let mut outlet = Outlet { store: bucket.open("live"), venue: None };
         assert_eq!(outlet.index_unless_emptied().unwrap(), None);
         let files = Some((b"clip".into(), VenuePlan::of(&quayside_world::Venue::plaza()).into()));
         let mut index = Index::new(Default::default(), Default::default(), Default::default());
-        let take =
-            Take { last: index.after + Clip::TICKS, time: Default::default(), is_in_a_break: false, files };
+        let schedule = quayside_wire::Schedule { tick: index.after, starts: Default::default() };
+        let take = Take { last: index.after + Clip::TICKS, schedule, is_in_a_break: false, files };
         index.add(&take);
-        outlet.put(&[take]).and_then(|()| outlet.put_index(&index)).unwrap();
+        outlet.put(&index, &[take]).and_then(|()| outlet.put_index(&index)).unwrap();
         for denied in ["live/index.json", "live/clips", "live"] {
             *bucket.denies.lock().unwrap() = Some(denied);
             let said = outlet.index_unless_emptied().unwrap_err().to_string();

@@ -27,7 +27,7 @@ pub fn remake(
         crate::misuse!("a cluster has broadcast there; give `--with-breaks` an empty place")
     );
     let through = there.shows.first().map_or(there.after, |show| show.after.min(there.after));
-    let mut index = Index { through, shows: Vec::new(), ..there.clone() };
+    let mut index = Index { through, shows: Vec::new(), folders: Vec::new(), ..there.clone() };
     let ((takes, taken), start) = (mpsc::sync_channel(Outlet::BATCH), index.clone());
     // A generation that has not broadcast there may never have been asked to, as after a restore.
     let is_later =
@@ -46,7 +46,15 @@ pub fn remake(
                 has_ended |= ends.is_some_and(|ends| take.last > ends);
                 there.covers(take.last) && !has_ended
             });
-            outlet.put(&batch)?;
+            anyhow::ensure!(
+                batch
+                    .iter()
+                    .all(|it| !there.lists(it.last) || there.clip_name(it.last) == there.name_for(it)),
+                crate::misuse!(
+                    "another copy of this world has broadcast there; give this one an empty place"
+                )
+            );
+            outlet.put(&index, &batch)?;
             batch.iter().for_each(|take| index.add(take));
         }
         anyhow::Ok(filming.join().expect("filming does not panic"))

@@ -21,6 +21,8 @@ pub(crate) struct Bucket {
     amiss: Arc<Mutex<Option<(&'static str, u16)>>>,
     /// It says that it has no file whose name begins so, though it lists them.
     pub denies: Arc<Mutex<Option<&'static str>>>,
+    /// It answers so many more writes with 429.
+    pub puts_off: Arc<Mutex<u32>>,
     /// If there is one, it picks the reads that are cut short.
     pub cuts_short: Arc<Mutex<Option<fastrand::Rng>>>,
     /// How many writes have begun, and how many have ended, if the link is so thin that those which share it fail.
@@ -40,6 +42,11 @@ impl Bucket {
     pub fn open(&self, prefix: &str) -> History {
         let s3 = AmazonS3Builder::new().with_access_key_id("test").with_secret_access_key("test");
         History::in_s3_by(self.clone(), s3.with_endpoint("https://store.invalid"), "bucket", prefix).unwrap()
+    }
+
+    fn puts_a_write_off(&self) -> bool {
+        let mut left = self.puts_off.lock().unwrap();
+        left.checked_sub(1).map(|fewer| *left = fewer).is_some()
     }
 
     async fn carries_a_write(&self) -> bool {
@@ -77,6 +84,9 @@ impl HttpService for Bucket {
             BTreeMap::from_iter(url::form_urlencoded::parse(address.query().unwrap_or("").as_bytes()));
         let name = percent_decode_str(address.path()).decode_utf8().unwrap().replace("/bucket/", "");
         if request.method() == Method::PUT {
+            if self.puts_a_write_off() {
+                return reply(status(429), b"<Error><Code>TooManyRequests</Code></Error>");
+            }
             if !self.carries_a_write().await {
                 return reply(status(400), b"<Error><Code>RequestTimeout</Code></Error>");
             }

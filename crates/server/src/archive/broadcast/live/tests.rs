@@ -2,7 +2,7 @@ use std::fs;
 
 use quayside_cluster::protocol::finality::Checkpoint;
 use quayside_cluster::protocol::history::Head;
-use quayside_wire::broadcast::{Clip, VenuePlan};
+use quayside_wire::broadcast::VenuePlan;
 use quayside_wire::{Schedule, Time};
 use quayside_world::Venue;
 use tempfile::TempDir;
@@ -95,14 +95,15 @@ impl Rig {
         let takes = Vec::from_iter((after + 30..=through).step_by(30).map(take));
         let mut index = Index { after: Tick(after), ..self.blank.clone() };
         takes.iter().for_each(|take| index.add(take));
-        self.outlet().put(&takes).and_then(|()| self.outlet().put_index(&index)).unwrap();
+        self.outlet().put(&index, &takes).and_then(|()| self.outlet().put_index(&index)).unwrap();
         index
     }
 }
 
 fn take(last: u64) -> Take {
-    let files = Some((Clip::file_name(Tick(last)).into(), VenuePlan::of(&Venue::plaza()).into()));
-    Take { last: Tick(last), time: Time(0), is_in_a_break: false, files }
+    let files = Some((last.to_string().into(), VenuePlan::of(&Venue::plaza()).into()));
+    let schedule = Schedule { tick: Tick::OPENING, starts: Time(0) };
+    Take { last: Tick(last), schedule, is_in_a_break: false, files }
 }
 
 #[test]
@@ -131,7 +132,7 @@ fn an_index_that_lands_in_a_place_that_has_just_been_emptied_is_not_gone_on_with
     for (lost, is_emptied) in [(30..=570, true), (30..=120, false), (570..=570, false)] {
         let ours = rig.mount(0, 600);
         for last in lost.step_by(30) {
-            fs::remove_file(rig.place.path().join("live").join(Clip::file_name(Tick(last)))).unwrap();
+            fs::remove_file(rig.place.path().join("live").join(ours.clip_name(Tick(last)))).unwrap();
         }
         assert_eq!(rig.publish(&ours, 630).is_err(), is_emptied);
         rig.studio.open(&rig.blank, true).unwrap();
@@ -168,4 +169,14 @@ fn a_hole_is_passed_only_if_no_other_copy_can_fill_it_and_it_is_still_there() {
         };
         assert_eq!(rig.shows(), expected);
     }
+}
+
+#[test]
+fn replay_adds_nothing_to_the_broadcast_of_another_copy_of_its_world() {
+    let rig = Rig::new();
+    let theirs = rig.mount(0, 60);
+    let history = History::open(&rig.studio.history).unwrap();
+    let made = super::super::remake(&history, &mut rig.outlet(), BTreeSet::new(), Tick(0), Breaks::LeftOut);
+    assert!(made.unwrap_err().to_string().contains("another copy"));
+    assert_eq!(rig.outlet().index().unwrap(), Some(theirs));
 }

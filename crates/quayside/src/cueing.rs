@@ -42,12 +42,15 @@ pub enum Call {
         /// For `run`. docs/cues.md describes it
         #[arg(required_if_eq("what", "run"))]
         file: Option<PathBuf>,
+        /// For `run`: end the set list that is running, and its cues, in place of being refused
+        #[arg(long, requires = "file")]
+        replace: bool,
     },
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum SetCall {
-    /// From its first item, in place of any that runs
+    /// From its first item. Only one set list can run at a time
     Run,
     /// End its cues that hold, and wait
     Pause,
@@ -73,11 +76,11 @@ impl Call {
                 return Ok(format!("Cue {} is in the log, for tick {}.", cue.number, cue.tick));
             }
             Call::Cues => return api.call("GET", "cues", "").map(describe),
-            Call::SetList { what: SetCall::Run, file } => {
+            Call::SetList { what: SetCall::Run, file, replace } => {
                 let file = file.unwrap_or_default();
                 let list = quayside_server::typed::text(&file)
                     .map_err(|why| misuse!("cannot read {}: {why}", file.display()))?;
-                ("PUT", "set-list", list)
+                (if replace { "PUT" } else { "POST" }, "set-list", list)
             }
             Call::SetList { what: SetCall::Pause, .. } => ("POST", "set-list/pause", String::new()),
             Call::SetList { what: SetCall::Resume, .. } => ("POST", "set-list/resume", String::new()),

@@ -38,12 +38,18 @@ export class SetList {
 
   constructor() {
     const file = byId<HTMLInputElement>("set-file");
-    byId("set-run").onclick = () => file.click();
+    let method = "PUT";
+    byId("set-run").onclick = () => {
+      // Only a button that said so replaces a list. One may have been started since the screen was drawn.
+      method = this.shown ? "PUT" : "POST";
+      file.click();
+    };
     file.onchange = async () => {
       // It goes as it was saved. The cluster says if that is not text.
       const list = file.files?.[0];
       file.value = "";
-      if (list !== undefined) await this.tell("PUT", "set-list", list, "The set list starts in two seconds.");
+      if (list !== undefined)
+        await this.tell(method, "set-list", list, "The set list starts in two seconds.");
     };
     onceAtATime("set-pause", () => {
       const [path, does] = this.shown?.paused ? ["resume", "goes on"] : ["pause", "pauses"];
@@ -83,6 +89,7 @@ export class SetList {
     const notice = cues.find((it) => it.topic === "operator.notice" && it.tick <= tick);
     byId("announced").hidden = !wordsOf(notice?.data);
     write("announced-words", `Fans see: ${wordsOf(notice?.data)}`);
+    write("set-run", set ? "Replace the set list…" : "Run a set list…");
     write("set-pause", set?.paused ? "Resume" : "Pause");
     for (const id of ["set-pause", "set-skip", "set-stop"]) byId(id).hidden = !set;
     write(

@@ -238,3 +238,20 @@ test("Skip does not drop an item that fans have yet to hear", async () => {
   expect(api.act).not.toHaveBeenCalled();
   expect(element("toast").textContent).toBe("Not done: “Two” is only about to start.");
 });
+
+test("the console replaces a set list only by a button that says so", async () => {
+  const screen = new SetList();
+  const running = { items: [{ title: "One", length_s: 60 }], item: 0, position_s: 1, paused: false };
+  for (const [set_list, words, method] of [
+    [null, "Run a set list…", "POST"],
+    [running, "Replace the set list…", "PUT"],
+  ] as const) {
+    api.ask.mockResolvedValue({ tick: 0, cues: [], set_list });
+    await screen.refresh();
+    expect(element("set-run").textContent).toBe(words);
+    const file = Object.assign(element("set-file"), { files: ["a list"], click() {} });
+    await press("set-run");
+    await file.onchange!();
+    expect(api.act).toHaveBeenLastCalledWith(method, "set-list", "a list", expect.any(String));
+  }
+});

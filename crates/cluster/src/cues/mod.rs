@@ -136,7 +136,7 @@ impl CueBook {
         if !(was_playing && *command == SetCommand::Resume) {
             change.taken_since.clear();
         }
-        if let SetCommand::Run(list) = command {
+        if let Some(list) = command.list() {
             change.list = Some(list.clone());
         }
         Ok(())

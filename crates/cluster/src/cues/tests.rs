@@ -490,3 +490,18 @@ fn a_skip_that_names_an_item_ends_no_other() {
     assert_eq!(skipped, [Err(BadSetList::OtherItem), Ok(()), Err(BadSetList::OtherItem)]);
     assert_eq!(log.book.sheet().set.as_ref().unwrap().item, 2);
 }
+
+#[test]
+fn a_second_set_list_is_refused_while_one_runs_or_is_paused_and_changes_nothing() {
+    let (mut log, start) = (Log::default(), SetCommand::Start(two_songs().into()));
+    for command in [start.clone(), SetCommand::Pause] {
+        log.command_then_run(command, 100);
+        let before = log.book.programme(log.sealed);
+        assert_eq!(log.book.command(log.sealed, &start), Err(BadSetList::OneRuns));
+        assert_eq!((log.book.programme(log.sealed), log.book.set_change()), (before, None));
+    }
+    log.command_then_run(SetCommand::Stop, 1);
+    log.command_then_run(start, 1);
+    let restored = CueBook::opening(Tick(9000), log.followed);
+    assert!(restored.runs(&two_songs()), "history lacks the list");
+}

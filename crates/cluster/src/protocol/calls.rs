@@ -216,7 +216,7 @@ impl Action {
         let hides = |topic: &str, lasts: u32| topic == OFF_AIR && lasts > 0;
         match self {
             Action::Cue(draft) => hides(&draft.topic, draft.lasts),
-            Action::Set(SetCommand::Run(list)) => {
+            Action::Set(SetCommand::Run(list) | SetCommand::Start(list)) => {
                 list.items.iter().flat_map(|item| &item.cues).any(|cue| hides(&cue.topic, cue.lasts))
             }
             _ => false,
@@ -286,7 +286,7 @@ impl Action {
                 Err(CallError::BadKeys)
             }
             Action::Cue(draft) => Ok(draft.check_size()?),
-            Action::Set(SetCommand::Run(list)) => Ok(list.check()?),
+            Action::Set(SetCommand::Run(list) | SetCommand::Start(list)) => Ok(list.check()?),
             _ => Ok(()),
         }
     }
@@ -294,10 +294,12 @@ impl Action {
     /// Without what is large, and is in the tick events anyway.
     pub fn abridged(&self) -> Action {
         match self {
-            Action::Venue(_) | Action::Set(SetCommand::Run(_)) | Action::Rules(_) => Action::Abridged {
-                text: self.to_string(),
-                hash: fnv1a(&postcard::to_stdvec(self).expect("plain data always encodes")),
-            },
+            Action::Venue(_) | Action::Set(SetCommand::Run(_) | SetCommand::Start(_)) | Action::Rules(_) => {
+                Action::Abridged {
+                    text: self.to_string(),
+                    hash: fnv1a(&postcard::to_stdvec(self).expect("plain data always encodes")),
+                }
+            }
             other => other.clone(),
         }
     }
@@ -349,7 +351,9 @@ impl fmt::Display for Action {
             Action::Rules(module) if module.is_none() => write!(f, "un{LOAD_THE_RULES}"),
             Action::Rules(module) => write!(f, "{LOAD_THE_RULES} {}", module.id),
             Action::Cue(draft) => write!(f, "give a cue on {:?}", draft.topic),
-            Action::Set(SetCommand::Run(list)) => write!(f, "{RUN_A_SET_LIST} of {} items", list.items.len()),
+            Action::Set(SetCommand::Run(list) | SetCommand::Start(list)) => {
+                write!(f, "{RUN_A_SET_LIST} of {} items", list.items.len())
+            }
             Action::Set(SetCommand::Pause) => write!(f, "pause the set list"),
             Action::Set(SetCommand::Resume) => write!(f, "resume the set list"),
             Action::Set(SetCommand::Skip | SetCommand::SkipItem(_)) => {

@@ -54,6 +54,18 @@ pub enum SetCommand {
     Stop,
     /// The same as `Skip`, but only while it is at this item, counted from 0.
     SkipItem(usize),
+    /// The same as `Run`, but only if none runs or is paused.
+    Start(Arc<SetList>),
+}
+
+impl SetCommand {
+    /// The one that it runs.
+    pub fn list(&self) -> Option<&Arc<SetList>> {
+        match self {
+            SetCommand::Run(list) | SetCommand::Start(list) => Some(list),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -70,6 +82,11 @@ pub enum BadSetList {
     Cue(usize, CueRefusal),
     #[error("that item has just ended")]
     OtherItem,
+    #[error(
+        "a set list is running already, and only one can. To play two stages at once, put their cues into one list. To end \
+         the one that runs, stop it, or replace it: `set-list run --replace`, or PUT in the API"
+    )]
+    OneRuns,
 }
 
 /// What an operator is shown.
@@ -168,7 +185,8 @@ impl Runner {
         let mut drafts =
             Vec::from_iter(playing.flat_map(|runner| runner.holding(tick)).filter(&is_its_own).map(ending));
         match (command, slot.as_mut()) {
-            (SetCommand::Run(list), _) => {
+            (SetCommand::Start(_), Some(_)) => return Err(BadSetList::OneRuns),
+            (SetCommand::Run(list) | SetCommand::Start(list), _) => {
                 list.check()?;
                 *slot = Some(Runner { list: list.clone(), at: Playhead::default(), began: None });
             }

@@ -107,6 +107,8 @@ fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart_an
 
         std::fs::write(up.config.path.with_file_name("set.toml"), SET_LIST).unwrap();
         assert!(said(run(up, "operate", "set-list run set.toml")).contains("item 1 of 2"));
+        let second = run(up, "operate", "set-list run set.toml");
+        assert!(!second.status.success() && String::from_utf8_lossy(&second.stderr).contains("--replace"));
         (next_cue(&mut fan).await, singer)
     });
     assert_eq!(&*song.says.data, r#"{"bpm":128}"#);
@@ -128,5 +130,8 @@ fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart_an
         said(run(up, "operate", "set-list skip"));
         assert_eq!(&*next_cue(&mut latecomer).await.says.data, "");
         assert_eq!(&*next_cue(&mut latecomer).await.says.data, "two");
+        assert!(
+            said(run(up, "operate", "set-list run ../../show/set.toml --replace")).contains("item 1 of 2")
+        );
     });
 }

@@ -357,10 +357,18 @@ paths:
       responses: *acted
   /set-list:
     parameters: [$ref: "#/components/parameters/Key"]
+    post:
+      tags: [operator]
+      operationId: startSetList
+      summary: Run a set list from its first item. It is refused with 409 if one runs or is paused. Like the calls below, it takes effect in two seconds
+      requestBody:
+        required: true
+        content: { application/toml: { schema: { type: string, description: A set list's file } } }
+      responses: *acted
     put:
       tags: [operator]
       operationId: runSetList
-      summary: Run a set list from its first item, in place of any that runs. Like the calls below, it takes effect in two seconds
+      summary: Run a set list from its first item, in place of any that runs. That one's cues end, whatever their topics
       requestBody:
         required: true
         content: { application/toml: { schema: { type: string, description: A set list's file } } }

@@ -3,6 +3,7 @@
 
 use quayside_cluster::protocol::calls::{self, CallError, CallRecord, Found, Obstacle};
 use quayside_cluster::protocol::lineage::ClusterId;
+use quayside_cluster::protocol::set_list::BadSetList;
 use serde::{Deserialize, Serialize};
 
 use super::cues::Programme;
@@ -158,6 +159,7 @@ pub(super) fn refusal(error: CallError) -> Reply {
         CallError::TokenTaken
         | CallError::ListFull
         | CallError::IdTaken
+        | CallError::Set(BadSetList::OneRuns)
         | CallError::Overtaken
         | CallError::HeldUp => 409,
         CallError::VenueChanged => 412,

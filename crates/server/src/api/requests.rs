@@ -154,6 +154,9 @@ pub fn read(
         ("PUT", ["set-list"]) => toml(request, caller, RUN_A_SET_LIST, |text| {
             Ok(Action::Set(SetCommand::Run(read_set_list(text)?.into())))
         })?,
+        ("POST", ["set-list"]) => toml(request, caller, RUN_A_SET_LIST, |text| {
+            Ok(Action::Set(SetCommand::Start(read_set_list(text)?.into())))
+        })?,
         ("POST", ["set-list", "pause"]) => Action::Set(SetCommand::Pause),
         ("POST", ["set-list", "resume"]) => Action::Set(SetCommand::Resume),
         ("POST", ["set-list", "skip"]) => Action::Set(match request.parameter("item") {

@@ -589,7 +589,9 @@ impl Sessions {
         }
         if purpose == Purpose::Join {
             // Not by the clock, which during an outage runs far ahead of the ticks.
-            *player.cues = CueCursor::of_newcomer(context.announcements.latest().max(since));
+            let came =
+                if admitted.follows_a_restore { since } else { context.announcements.latest().max(since) };
+            *player.cues = CueCursor::of_newcomer(came);
         }
         player.heard.note(context.now);
         player.sight.next_final = first_timely_tick(context).max(Some(since));

@@ -86,6 +86,8 @@ pub struct Rig {
     pub leader: ReplicaId,
     /// When every body is said to have joined.
     pub since: Tick,
+    /// Each session is its body's first since a restore.
+    pub is_restored: bool,
     /// Says which of the messages to the gate are lost.
     pub lose: Loss,
     /// How long the gate's shell takes over each packet.
@@ -180,6 +182,7 @@ impl Rig {
             cluster_state,
             leader: ReplicaId(0),
             since: Tick(4),
+            is_restored: false,
             lose: Box::new(|_, _| false),
             packet_cost: Duration::ZERO,
             paused_until: Time::default(),
@@ -529,6 +532,7 @@ impl Rig {
                         since,
                         last_input,
                         role,
+                        follows_a_restore: false,
                     }),
                     None => session_reply.ended.push((session, SessionEnd::TurnedAway(Turnaway::Closed))),
                 }
@@ -545,6 +549,7 @@ impl Rig {
                         since: self.since,
                         last_input,
                         role: self.crowd.role_of(body),
+                        follows_a_restore: self.is_restored,
                     });
                 }
                 Err(_) => session_reply.ended.push((session, SessionEnd::TurnedAway(why))),

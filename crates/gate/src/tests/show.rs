@@ -149,6 +149,24 @@ fn a_latecomer_is_sent_the_cues_that_hold_in_pages_until_they_reply() {
     assert!(pages_after(5).is_empty());
 }
 
+#[test]
+fn a_player_who_is_back_after_a_restore_is_sent_the_moments_since_then_and_a_latecomer_is_not() {
+    for is_restored in [true, false] {
+        let (mut rig, mut book) = (small_venue(), CueBook::default());
+        (rig.is_restored, rig.since) = (is_restored, rig.tick() - 200);
+        for given in [rig.since - 100, rig.since] {
+            book.give(given, None, &CueDraft { topic: "jump".into(), ..CueDraft::default() }).unwrap();
+        }
+        rig.post_cues(&book);
+        rig.admit([1]);
+        let CueDown::Cues { cues, .. } = rig.cue_messages(1).remove(0) else { panic!() };
+        assert_eq!(
+            Vec::from_iter(cues.iter().map(|it| it.number.0)),
+            Vec::from_iter(is_restored.then_some(2))
+        );
+    }
+}
+
 /// The player is 300 ms away, and takes a page only if it goes on from what they have, as the clients do.
 fn lose_a_page_among_long_cues(lower_budget_kbit: Option<u16>) {
     let (mut rig, mut book) = (small_venue(), CueBook::default());

@@ -255,7 +255,8 @@ impl ControlState {
 
     pub fn admitted(&self, body: BodyId, last_input: InputNumber) -> Admitted {
         let Member { session, epoch, since, .. } = self.members[&body];
-        Admitted { session, body, epoch, since, last_input, role: self.role_of(body) }
+        let follows_a_restore = body <= self.restored_through && epoch == Epoch(1);
+        Admitted { session, body, epoch, since, last_input, role: self.role_of(body), follows_a_restore }
     }
 
     pub fn role_of(&self, body: BodyId) -> PlayerRole {

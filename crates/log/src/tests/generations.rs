@@ -186,6 +186,22 @@ fn a_restore_keeps_the_residents_raises_the_version_and_lets_a_lost_session_ask_
 }
 
 #[test]
+fn only_a_restored_bodys_first_session_follows_a_restore() {
+    let rig = eventful_show();
+    let (old, body) = (stop(&rig), rig.witness.admitted(3).body);
+    let new = open_next(old.residents.clone(), Legacy::default());
+    let follows = [old, new].map(|remains| {
+        let mut state = remains.legacy.control.unwrap();
+        [77, 78].map(|id| {
+            let takeovers = vec![(body, SessionId(id))];
+            state.apply(&crate::control::ControlEntry { takeovers, ..Default::default() });
+            state.admitted(body, InputNumber(0)).follows_a_restore
+        })
+    });
+    assert_eq!(follows, [[false, false], [true, false]]);
+}
+
+#[test]
 fn an_upgrade_keeps_a_spectators_session() {
     let mut rig = Rig::new(1, 2, 3, u32::MAX).with_players(1);
     let session = SessionKey { player: PlayerId(70), id: SessionId(1) };

@@ -449,6 +449,18 @@ tests:
         eval_time: 26m
         exp_samples: [{ labels: "{}", value: 1 }]
 
+  - name: a machine that cannot run the rules is a page
+    interval: 1m
+    input_series:
+      - { series: 'quayside_cannot_run_rules{role="sim", part="sim-0"}', values: 0 0 1 1 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideCannotRunRules", alertstate="firing"}) or vector(0)
+        eval_time: 1m
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideCannotRunRules", alertstate="firing"}) or vector(0)
+        eval_time: 3m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
   - name: halted rules are a page, until a module is loaded again
     interval: 1m
     input_series:

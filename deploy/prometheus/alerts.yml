@@ -251,6 +251,13 @@ groups:
           summary: "The show's own rules are halted, so its games have stopped"
           runbook: docs/rules.md#limits
 
+      - alert: QuaysideCannotRunRules
+        expr: quayside_cannot_run_rules == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The machine of {{ $labels.part }} cannot run the show's own rules, so that part reports no result"
+          runbook: docs/rules.md#a-machine-that-cannot-run-a-module
+
       - alert: QuaysideCertificateExpiring
         expr: min(quayside_certificate_expiry_seconds) - time() < 14 * 86400
         labels: { severity: ticket }

@@ -36,7 +36,7 @@ fn main() -> std::io::Result<()> {
     for tick in Tick(1).through(LAST) {
         scene.step();
         let (events, began) = (TickEvents { tick, ..TickEvents::default() }, Instant::now());
-        bare.step(&events, scene.inputs());
+        bare.step(&events, scene.inputs()).expect("it has no rules");
         let stepped = Instant::now();
         camera.step(&events, scene.inputs()).expect("nothing has been announced");
         (stepping, filming) = (stepping + (stepped - began), filming + stepped.elapsed());

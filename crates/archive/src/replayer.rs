@@ -7,7 +7,7 @@ use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::protocol::show::Takings;
 use quayside_cluster::protocol::tick_events::TickEvents;
-use quayside_rules::{Acted, Ruling, WholeShow};
+use quayside_rules::{Acted, HostFault, Ruling, WholeShow};
 use quayside_world::{Body, BodyId, Events, Input, MemberHash, Rules, World};
 
 use super::FullCheckpoint;
@@ -60,8 +60,8 @@ impl Replayer {
         }
     }
 
-    /// `tick_events` are the next tick's, and `inputs` are sorted.
-    pub fn step(&mut self, tick_events: &TickEvents, inputs: &[Input]) {
+    /// `tick_events` are the next tick's, and `inputs` are sorted. After a failure it must be dropped.
+    pub fn step(&mut self, tick_events: &TickEvents, inputs: &[Input]) -> Result<(), HostFault> {
         assert_eq!(tick_events.tick, self.world.tick().next(), "ticks are replayed in order");
         for handoff in &tick_events.handoffs {
             self.lots.extend(handoff.bodies.iter().map(|&body| (body, handoff.taker)));
@@ -86,14 +86,14 @@ impl Replayer {
                 lots.entry(*lot).or_default().extend([(at, *body)]);
             }
             for (lot, (places, mut theirs)) in lots {
-                let acted = ruling.act(tick_events.tick, &mut theirs, inputs);
+                let acted = ruling.act(tick_events.tick, &mut theirs, inputs)?;
                 places.into_iter().zip(theirs).for_each(|(at, body)| bodies[at] = body);
                 all.add(&acted);
                 self.takings.extend(ruling.report(acted.takings).map(|report| (lot, report)));
             }
-            all
+            Ok(all)
         };
-        self.show.act_by(self.world.resume(), events, tick_events, lot_by_lot);
+        self.show.act_by(self.world.resume(), events, tick_events, lot_by_lot).map(drop)
     }
 
     /// The events of the next tick, if nothing happens in it.

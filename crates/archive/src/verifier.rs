@@ -16,6 +16,7 @@ use quayside_cluster::protocol::message::{
 use quayside_cluster::source::Source;
 use quayside_cluster::timeouts::VERIFIER_STAYS_FOR;
 use quayside_cluster::{Address, Layout, Outbox};
+use quayside_rules::{Fitness, HostFault};
 use quayside_wire::Time;
 use quayside_world::{Input, RULES_VERSION, Tick};
 
@@ -36,6 +37,7 @@ pub(super) struct Verifier {
     id: ArchiveId,
     machine: MachineId,
     called_until: Time,
+    fitness: Fitness,
     replay: Option<Replay>,
 }
 
@@ -61,7 +63,14 @@ struct Pull {
 
 impl Verifier {
     pub fn new(layout: Layout, id: ArchiveId, machine: MachineId) -> Verifier {
-        Verifier { layout, id, machine, called_until: Time::default(), replay: None }
+        Verifier {
+            layout,
+            id,
+            machine,
+            called_until: Time::default(),
+            fitness: Fitness::default(),
+            replay: None,
+        }
     }
 
     pub fn hear_call(&mut self, now: Time, call: &CallVerifiers) {
@@ -109,7 +118,9 @@ impl Verifier {
         out: &mut Outbox<Job>,
     ) {
         let kept = cluster_state.kept.tick;
-        let is_wanted = now < self.called_until && cluster_state.rules == RULES_VERSION;
+        self.fitness.review(now, &cluster_state.kept, out);
+        let is_wanted =
+            now < self.called_until && self.fitness.is_fit() && cluster_state.rules == RULES_VERSION;
         self.replay.take_if(|replay| !is_wanted || replay.done() < kept);
         if is_wanted && self.replay.is_none() {
             let source = Source::new(self.layout, self.id.index());
@@ -125,7 +136,14 @@ impl Verifier {
         }
         let Some(replay) = &mut self.replay else { return };
         replay.reports.drain(..replay.reports.partition_point(|report| report.tick <= kept));
-        let stepped = replay.step();
+        let next = replay.done().next();
+        let stepped = match replay.step().transpose() {
+            Ok(stepped) => stepped,
+            Err(fault) => {
+                self.replay = None;
+                return self.fitness.fail(next, fault, out);
+            }
+        };
         replay.next_wake = if stepped.is_some() { now } else { Time::NEVER };
         for report in stepped.into_iter().flatten() {
             let verifier_report = VerifierReport { machine: self.machine, report: report.clone() };
@@ -146,7 +164,7 @@ impl Replay {
     }
 
     /// The next tick's reports, once it is sealed. As in a lane, the crowd moves while it waits.
-    fn step(&mut self) -> Option<Vec<Report>> {
+    fn step(&mut self) -> Option<Result<Vec<Report>, HostFault>> {
         let tick = self.done().next();
         let (tick_events, lookahead) =
             (self.control.tick_events(tick)?, Lookahead::after(tick, &self.control)?);
@@ -156,10 +174,14 @@ impl Replay {
         }
         let mut inputs = self.inputs.remove(&tick).unwrap_or_default();
         inputs.sort();
-        self.replayer.step(tick_events, &inputs);
+        if let Err(fault) = self.replayer.step(tick_events, &inputs) {
+            return Some(Err(fault));
+        }
         let lots = self.replayer.lots();
         let reports = lots.iter().map(|(lot, bodies)| lookahead.report(tick_events, *lot, bodies));
-        Some(reports.map(|report| Report { show: self.replayer.takings_of(report.lot), ..report }).collect())
+        Some(Ok(reports
+            .map(|report| Report { show: self.replayer.takings_of(report.lot), ..report })
+            .collect()))
     }
 
     fn pull(&mut self, now: Time, layout: Layout, cluster_state: &ClusterState, out: &mut Outbox<Job>) {

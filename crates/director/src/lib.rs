@@ -35,6 +35,7 @@ use quayside_cluster::stall::{StallMeter, Trouble};
 use quayside_cluster::timeouts::{ANNOUNCEMENTS_SENT_FOR, DIRECTOR_HEARTBEAT_EVERY};
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part, Worker};
 use quayside_placement::{PlanInput, Planner, Sizing};
+use quayside_rules::Fitness;
 use quayside_wire::{FINAL_WITHIN, TICK, Time};
 use quayside_world::{TICKS_PER_SECOND, Tick};
 
@@ -50,7 +51,7 @@ use self::relief::Gates;
 pub use self::room::LEAST_PLACES;
 use self::room::Room;
 use self::succession::Succession;
-use self::tally::{Alarm, Tally};
+use self::tally::{Alarm, Stop, Tally};
 use self::unfed::Unfed;
 
 /// How often it looks at its timers, none of which is in a healthy tick's path.
@@ -73,6 +74,7 @@ pub struct Director {
     /// From the first cluster state on.
     tally: Option<Tally>,
     alarmed: bool,
+    fitness: Fitness,
     /// In the last tick that it announced.
     bodies: Option<u32>,
     gates: Gates,
@@ -113,6 +115,7 @@ impl Director {
             control: ControlClient::new(layout, me.index()),
             tally: None,
             alarmed: false,
+            fitness: Fitness::default(),
             bodies: None,
             gates: Gates::default(),
             refills: Refills::default(),
@@ -223,7 +226,8 @@ impl Director {
     }
 
     fn announce(&mut self, now: Time, cluster_state: &ClusterState, out: &mut Outbox<PlanInput>) {
-        while let Some(tally) = self.tally.as_mut().filter(|_| !self.alarmed) {
+        self.fitness.review(now, &cluster_state.kept, out);
+        while let Some(tally) = self.tally.as_mut().filter(|_| !self.alarmed && self.fitness.is_fit()) {
             // With nobody in the venue there is no report to wait for, and the tick would end early.
             let next = tally.last().next();
             let is_empty = self
@@ -236,7 +240,8 @@ impl Director {
             let (announcement, checkpoint) = match tally.close(&self.control, &self.quorum) {
                 Ok(Some(closed)) => closed,
                 Ok(None) => return,
-                Err(alarm) => return self.raise(alarm, out),
+                Err(Stop::Alarm(alarm)) => return self.raise(alarm, out),
+                Err(Stop::Host(fault)) => return self.fitness.fail(next, fault, out),
             };
             // A gate needs only one director's word, so each begins with another share of them.
             let mut gates: Vec<_> = self.gates.ids().map(Address::Gate).collect();
@@ -333,7 +338,7 @@ impl Director {
         if let Some(span) = self.detector.outvoted_for(now) {
             self.trouble.add(now, span);
         }
-        let fit = !self.draining && !self.trouble.is_grave(now);
+        let fit = !self.draining && self.fitness.is_fit() && !self.trouble.is_grave(now);
         let (machines, hearing) = (self.quorum.stepping().len() as u8, self.detector.vote(now));
         let timely = self.overload.take_timely();
         let heartbeat = DirectorHeartbeat { last_final: self.last_final(), fit, machines, timely, hearing };

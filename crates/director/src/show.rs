@@ -8,7 +8,7 @@ use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_rules::{Ruling, follow};
 use quayside_world::{StateSum, TICKS_PER_SECOND, Tick};
 
-use super::tally::Alarm;
+use super::tally::{Alarm, Stop};
 
 #[derive(Default)]
 pub struct ShowTally {
@@ -27,17 +27,17 @@ impl ShowTally {
         &mut self,
         tick_events: &TickEvents,
         reports: impl Iterator<Item = &'a Report>,
-    ) -> Result<(StateSum, Option<Arc<ShowNews>>), Alarm> {
+    ) -> Result<(StateSum, Option<Arc<ShowNews>>), Stop> {
         let (tick, mut takings) = (tick_events.tick, Takings::default());
         let ruling = self.state.as_deref().and_then(|show| Ruling::after(show).hash());
         for Report { lot, show, .. } in reports {
             if show.as_ref().map(|it| it.0) != ruling {
                 let what = format!("lot {} was stepped with another board of the show's rules", lot.0);
-                return Err(Alarm { tick, what });
+                return Err(Alarm { tick, what }.into());
             }
             show.iter().for_each(|it| takings.add(&it.1));
         }
-        let followed = follow(&mut self.state, tick_events, &takings);
+        let followed = follow(&mut self.state, tick_events, &takings).map_err(Stop::Host)?;
         let latest = self.state.as_ref().map(|show| show.latest());
         if latest.is_some_and(|stage| stage.since == tick) {
             self.usage = Usage::default();

@@ -15,6 +15,7 @@ use quayside_cluster::protocol::finality::{
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::{Report, VerifierReport};
 use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_rules::HostFault;
 use quayside_world::{Digest, StateSum, Tick, Venue};
 
 use super::quorum::{Agreeing, Quorum};
@@ -45,6 +46,20 @@ pub struct Tally {
 pub struct Alarm {
     pub tick: Tick,
     pub what: String,
+}
+
+/// Why a tick whose reports have all come is not final.
+#[derive(Debug)]
+pub enum Stop {
+    Alarm(Alarm),
+    /// Nothing has changed, so it can be tried again.
+    Host(HostFault),
+}
+
+impl From<Alarm> for Stop {
+    fn from(alarm: Alarm) -> Stop {
+        Stop::Alarm(alarm)
+    }
 }
 
 /// A tick that has just become final, and its checkpoint if it has one.
@@ -136,7 +151,7 @@ impl Tally {
     }
 
     /// Makes the next tick final, if enough lanes have reported every lot.
-    pub fn close(&mut self, control: &ControlClient, quorum: &Quorum) -> Result<Option<FinalTick>, Alarm> {
+    pub fn close(&mut self, control: &ControlClient, quorum: &Quorum) -> Result<Option<FinalTick>, Stop> {
         let tick = self.last.next();
         let (Some(tick_events), Some(lookahead)) =
             (control.tick_events(tick), Lookahead::after(tick, control))
@@ -282,7 +297,10 @@ mod tests {
                 9 => tally.hear_verifier(archive, VerifierReport { machine, report }),
                 _ => tally.hear(NodeId(node), report),
             }?;
-            tally.close(&control, &quorum)?;
+            match tally.close(&control, &quorum) {
+                Err(Stop::Alarm(alarm)) => return Err(alarm),
+                closed => _ = closed.unwrap(),
+            }
         }
         Ok(tally.last())
     }

@@ -9,7 +9,7 @@ use quayside_cluster::protocol::show::{Module, ShowHealth, Usage};
 use quayside_rehearsal::bots::{DryRun, dry_run};
 use quayside_rehearsal::scenario::Scenario;
 use quayside_rules::abi::{MEAN_BODY_FUEL, SHOW_FUEL};
-use quayside_rules::{LEAD_TICKS, admit};
+use quayside_rules::{LEAD_TICKS, NotAdmitted, admit};
 use quayside_server::api::ApiClient;
 use quayside_server::api::replies::Record;
 use quayside_server::misuse;
@@ -54,7 +54,7 @@ impl Options {
         let (module, wasm) = read(&module)?;
         let scenario = Scenario::load(&scenario).map_err(|error| misuse!("{error}"))?;
         writeln!(stdout(), "Trying {module:?} on the {} players of {}.", scenario.players(), scenario.name)?;
-        let run = dry_run(&scenario, module, &wasm);
+        let run = dry_run(&scenario, module, &wasm)?;
         account_of(&run).iter().try_for_each(|line| writeln!(stdout(), "{line}"))?;
         Ok(if run.first_trap.is_none() && run.halted.is_none() {
             ExitCode::SUCCESS
@@ -81,7 +81,11 @@ impl Call {
 
 fn read(file: &Path) -> anyhow::Result<(Module, Vec<u8>)> {
     let wasm = std::fs::read(file).with_context(|| misuse!("cannot read {}", file.display()))?;
-    Ok((admit(&wasm).map_err(|why| misuse!("{} is refused: {why}", file.display()))?, wasm))
+    match admit(&wasm) {
+        Ok(module) => Ok((module, wasm)),
+        Err(why @ NotAdmitted::Unfit(_)) => Err(misuse!("{} {why}", file.display()).into()),
+        Err(why @ NotAdmitted::Host(_)) => anyhow::bail!("{} {why}", file.display()),
+    }
 }
 
 fn account_of(run: &DryRun) -> Vec<String> {

@@ -6,7 +6,7 @@ use quayside_cluster::protocol::show::{Module, ShowState, Stage, Takings, Usage}
 use quayside_world::{Body, BodyId, Digest, Input, Memo, StateSum, TICKS_PER_SECOND, Tick};
 
 use crate::abi::{BODY_FUEL, MEAN_BODY_FUEL, Me, SUM_COUNT};
-use crate::guest::{Guest, with_guest};
+use crate::guest::{Guest, HostFault, with_guest};
 use crate::show::hash_of;
 
 /// A smaller crowd may use as much fuel as this many, so that a few players who make the rules trap cannot halt them.
@@ -39,6 +39,10 @@ impl Ruling {
 
     pub fn of(show: &ShowState, stage: &Stage) -> Ruling {
         let module = show.modules.iter().find(|module| module.id == stage.module);
+        assert!(
+            module.is_some() || stage.module == Default::default(),
+            "a show keeps every module that it names"
+        );
         Ruling { module: module.cloned().unwrap_or_default(), stage: stage.clone() }
     }
 
@@ -52,12 +56,12 @@ impl Ruling {
         Some(Arc::new((self.hash()?, takings)))
     }
 
-    /// Ends the tick of bodies that have acted on `inputs`. Both are sorted.
-    pub fn act(&self, tick: Tick, bodies: &mut [Body], inputs: &[Input]) -> Acted {
+    /// Ends the tick of bodies that have acted on `inputs`. Both are sorted. After a failure the bodies are of no tick.
+    pub fn act(&self, tick: Tick, bodies: &mut [Body], inputs: &[Input]) -> Result<Acted, HostFault> {
         let pass = Pass { tick, inputs, sums: [0; SUM_COUNT], acted: Acted::default() };
         if self.module.is_none() {
             bodies.iter_mut().for_each(Body::forget_memo);
-            return pass.acted;
+            return Ok(pass.acted);
         }
         if self.stage.is_halted {
             return pass.run(None, bodies);
@@ -68,9 +72,11 @@ impl Ruling {
         })
     }
 
-    /// The same for a guess. That is made ten times as often, so it halts by itself as soon as these bodies cost too much.
+    /// The same for a guess. That is made ten times as often, so it halts by itself as soon as these bodies cost too much,
+    /// or the machine fails.
     pub fn predict(&mut self, tick: Tick, bodies: &mut [Body], inputs: &[Input]) {
-        self.stage.is_halted |= is_too_costly(self.act(tick, bodies, inputs).takings.usage);
+        self.stage.is_halted |=
+            !self.act(tick, bodies, inputs).is_ok_and(|it| !is_too_costly(it.takings.usage));
     }
 }
 
@@ -88,17 +94,17 @@ struct Pass<'a> {
 }
 
 impl Pass<'_> {
-    fn run(mut self, mut guest: Option<&mut Guest>, bodies: &mut [Body]) -> Acted {
+    fn run(mut self, mut guest: Option<&mut Guest>, bodies: &mut [Body]) -> Result<Acted, HostFault> {
         for body in bodies {
             let word = self.take_inputs(body.id);
-            match guest.as_mut().and_then(|guest| self.call(guest, body, word)) {
+            match guest.as_mut().map_or(Ok(None), |guest| self.call(guest, body, word))? {
                 Some(memo) => body.set_memo(memo),
                 None => body.keep_memo(),
             }
         }
         self.acted.takings.sums = self.sums.into();
         self.acted.takings.trim();
-        self.acted
+        Ok(self.acted)
     }
 
     /// Gives the first word among a body's inputs, or 0.
@@ -117,11 +123,11 @@ impl Pass<'_> {
 
     /// Gives the body's new memo. A call that traps changes nothing.
     #[inline]
-    fn call(&mut self, guest: &mut Guest, body: &mut Body, word: u16) -> Option<Memo> {
+    fn call(&mut self, guest: &mut Guest, body: &mut Body, word: u16) -> Result<Option<Memo>, HostFault> {
         self.acted.takings.usage.calls += 1;
-        let Ok(fuel) = guest.body(|me| self.describe(body, word, me)) else {
+        let Ok(fuel) = guest.body(|me| self.describe(body, word, me))? else {
             self.note_trap(body, word);
-            return None;
+            return Ok(None);
         };
         let (me, may_emit) = (guest.me(), self.may_emit(body));
         let Acted { takings, events, .. } = &mut self.acted;
@@ -137,7 +143,7 @@ impl Pass<'_> {
             takings.hash = takings.hash.wrapping_add(hash.0);
         }
         body.kick(me.kick);
-        Some(Memo { own: me.memo, passes: me.passes as u8, badge: me.badge as u8 })
+        Ok(Some(Memo { own: me.memo, passes: me.passes as u8, badge: me.badge as u8 }))
     }
 
     #[cold]

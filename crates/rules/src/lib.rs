@@ -5,10 +5,13 @@
 //! from what the bodies have added up.
 //!
 //! Every function here is pure. The compiled code and the instances that are kept behind them only save time.
+//! Where the machine cannot run a module there is a [`HostFault`], and no result.
 
 pub mod abi;
 mod bodies;
+mod fitness;
 mod guest;
+mod outline;
 mod seal;
 mod show;
 #[cfg(test)]
@@ -17,10 +20,11 @@ mod trial;
 mod whole;
 
 pub use bodies::{Acted, Ruling, ShowEvent};
-pub use guest::prepare;
+pub use fitness::Fitness;
+pub use guest::{HostFault, prepare};
 pub use seal::Unfit;
 pub use show::{Followed, LEAD_TICKS, follow};
-pub use trial::{Trap, admit, explain};
+pub use trial::{NotAdmitted, Trap, admit, explain};
 pub use whole::WholeShow;
 
 /// The demo's games, as `rules/build` compiles them from `rules/games.ts`.

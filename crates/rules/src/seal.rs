@@ -18,6 +18,7 @@ use wasmparser::{
 };
 
 use crate::abi::{BODY_FUEL, DATA, ME, ME_END, PAGE, SHOW_FUEL, SUMS};
+use crate::outline::Outline;
 
 /// What compilers use unasked. Floats are left out, as their NaNs differ between processors, and their time with
 /// their values.
@@ -63,6 +64,18 @@ pub enum Unfit {
          options in docs/rules.md"
     )]
     Layout,
+    #[error(
+        "it exports `{0}`, which would set it up, and only `body` and `show` are ever called; make each global a \
+         constant that the compiler can work out, and export no other function"
+    )]
+    SetUp(String),
+    #[error(
+        "its stack begins at address {0}, and must lie below {ME}; link it with `--stack-first -z stack-size={ME}`"
+    )]
+    Stack(u32),
+    /// Innermost first.
+    #[error("{flaw}: see {}", .functions.join(", called by "))]
+    In { flaw: Box<Unfit>, functions: Vec<String> },
     #[error("in a trial, {0}")]
     Traps(crate::Trap),
     #[error(
@@ -92,19 +105,22 @@ pub fn strip(wasm: &[u8]) -> Result<Vec<u8>, Unfit> {
     Ok(module.finish())
 }
 
-pub fn seal(wasm: &[u8]) -> Result<Vec<u8>, Unfit> {
+/// `outline` only serves to name the function that is at fault.
+pub fn seal(wasm: &[u8], outline: &Outline) -> Result<Vec<u8>, Unfit> {
     at_most("bytes of code and constants", wasm.len(), MAX_MODULE_BYTES)?;
-    let types = Validator::new_with_features(FEATURES).validate_all(wasm)?;
-    Parts::of(wasm, types)?.sealed()
+    let types = Validator::new_with_features(FEATURES).validate_all(wasm);
+    let types = types.map_err(|error| outline.blame_at(error.offset(), error.into()))?;
+    Parts::of(wasm, outline, types)?.sealed()
 }
 
-fn at_most(of: &'static str, found: usize, most: usize) -> Result<(), Unfit> {
+pub fn at_most(of: &'static str, found: usize, most: usize) -> Result<(), Unfit> {
     if found > most { Err(Unfit::TooLarge { of, found, most }) } else { Ok(()) }
 }
 
 /// What is kept of a valid module. Tables are not, as nothing may use one.
 struct Parts<'a> {
     wasm: &'a [u8],
+    outline: &'a Outline,
     types: Types,
     type_section: Range<usize>,
     data_section: Option<Range<usize>>,
@@ -116,10 +132,11 @@ struct Parts<'a> {
 }
 
 impl<'a> Parts<'a> {
-    fn of(wasm: &'a [u8], types: Types) -> Result<Parts<'a>, Unfit> {
+    fn of(wasm: &'a [u8], outline: &'a Outline, types: Types) -> Result<Parts<'a>, Unfit> {
         let (signatures, bodies, globals, exports) = Default::default();
         let mut parts = Parts {
             wasm,
+            outline,
             types,
             type_section: 0..0,
             data_section: None,
@@ -169,8 +186,9 @@ impl<'a> Parts<'a> {
                 let functions = section.into_iter().flatten().filter(|it| it.kind == ExternalKind::Func);
                 self.exports = functions.map(|it| (it.name, it.index)).collect();
             }
-            Payload::StartSection { .. } => {
-                return Err(Unfit::Uses("has a start function, as for a global that is not a constant"));
+            Payload::StartSection { func, .. } => {
+                let flaw = Unfit::Uses("has a start function, as for a global that is not a constant");
+                return Err(self.outline.blame(func, flaw));
             }
             Payload::DataSection(section) => {
                 self.data_section = Some(section.range());
@@ -198,7 +216,7 @@ impl<'a> Parts<'a> {
     fn sealed(&self) -> Result<Vec<u8>, Unfit> {
         let (mut code, mut callees, mut locals) = (CodeSection::new(), Vec::new(), 0);
         let mut jumps_by_locals = 0;
-        for (index, body) in (0..).zip(&self.bodies) {
+        let mut add = |index, body: &FunctionBody| {
             let mut rewriter = self.rewriter(index, body)?;
             locals += rewriter.scratch as usize;
             at_most("local variables or more", locals, MOST_LOCALS)?;
@@ -211,8 +229,14 @@ impl<'a> Parts<'a> {
             rewriter.rewrite(self.wasm, body)?;
             code.function(&rewriter.function);
             callees.push(rewriter.callees);
+            Ok(())
+        };
+        for (index, body) in (0..).zip(&self.bodies) {
+            add(index, body).map_err(|flaw| self.outline.blame(index, flaw))?;
         }
-        refuse_recursion(callees)?;
+        if let Some(function) = find_recursion(&callees) {
+            return Err(self.outline.blame(function, Unfit::Uses("has a function that calls itself")));
+        }
 
         let (mut exports, mut signatures) = (ExportSection::new(), self.signatures.clone());
         for (name, fuel, fence) in ENTRIES {
@@ -439,14 +463,17 @@ fn check_fence(code: &mut InstructionSink, fence: u32) {
     code.if_(BlockType::Empty).i32_const(0).global_set(fence).unreachable().end();
 }
 
-/// How deep a machine's stack lets calls go differs between machines.
-fn refuse_recursion(callees: Vec<Vec<u32>>) -> Result<(), Unfit> {
+/// A function that calls itself, perhaps through others. How deep a machine's stack lets calls go differs between machines.
+fn find_recursion(callees: &[Vec<u32>]) -> Option<u32> {
     let mut ends = vec![false; callees.len()];
     let is_next = |ends: &[bool], at: usize| !ends[at] && callees[at].iter().all(|&it| ends[it as usize]);
     while let Some(function) = (0..ends.len()).find(|&at| is_next(&ends, at)) {
         ends[function] = true;
     }
-    if ends.contains(&false) { Err(Unfit::Uses("has a function that calls itself")) } else { Ok(()) }
+    // Each that is left calls another that is, so a walk as long as their number ends in a cycle.
+    let first = ends.iter().position(|ends| !ends)? as u32;
+    let next = |&at: &u32| callees[at as usize].iter().copied().find(|&it| !ends[it as usize]);
+    std::iter::successors(Some(first), next).nth(ends.len())
 }
 
 fn integer(ty: wasmparser::ValType) -> Result<ValType, Unfit> {

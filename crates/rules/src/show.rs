@@ -1,7 +1,6 @@
 //! The rules' part in the whole venue's tick: swapping modules, giving cues, and making the next board.
 
 use std::iter::repeat_n;
-use std::sync::Arc;
 
 use quayside_cluster::protocol::finality::HORIZON;
 use quayside_cluster::protocol::show::{Show, ShowState, Stage, Takings, Usage};
@@ -12,7 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::abi::{SHOW_FUEL, Turn};
 use crate::bodies::{Ruling, is_too_costly};
-use crate::guest::{Guest, Outcome, prepare, with_guest};
+use crate::guest::{Guest, HostFault, Outcome, prepare, with_guest};
 
 /// A module takes over this long after the tick that logs it. Every part has compiled it by then.
 pub const LEAD_TICKS: u64 = 2 * TICKS_PER_SECOND;
@@ -43,7 +42,7 @@ pub(crate) struct ShowCall {
 }
 
 impl ShowCall {
-    pub fn make(&self, guest: &mut Guest) -> Outcome {
+    pub fn make(&self, guest: &mut Guest) -> Result<Outcome, HostFault> {
         guest.show(&self.ruling.stage.board, &self.sums, self.turn, self.cue.as_ref())
     }
 }
@@ -52,13 +51,15 @@ impl ShowCall {
 ///
 /// While the venue is empty the rules are called only for cues that have no room to wait, and leave its digests alone. So its
 /// ticks stay idle, and need no files.
-pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> Followed {
+///
+/// A failure leaves `show` as it was.
+pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> Result<Followed, HostFault> {
     if show.is_none() && tick_events.modules.is_empty() {
-        return Followed::default();
+        return Ok(Followed::default());
     }
     let opening = || ShowState { stages: vec![Stage::default(); HORIZON as usize], ..ShowState::default() };
-    let state = Arc::make_mut(show.get_or_insert_with(|| opening().into()));
-    take_in(state, tick_events);
+    let mut state = show.as_deref().cloned().unwrap_or_else(opening);
+    take_in(&mut state, tick_events);
 
     let (tick, mut stage) = (tick_events.tick, state.latest().clone());
     // For a few ticks after a swap, the bodies still go by the module before.
@@ -90,8 +91,8 @@ pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> F
             };
             let cue = (nth < due).then(|| state.cues.remove(0));
             followed.cues.extend(cue.as_ref().map(|cue| cue.number));
-            let call = ShowCall { ruling: Ruling::of(state, &stage), turn, sums, cue };
-            call_show(call, &mut stage, &mut followed);
+            let call = ShowCall { ruling: Ruling::of(&state, &stage), turn, sums, cue };
+            call_show(call, &mut stage, &mut followed)?;
             stage.has_begun &= !has_old_sums;
         }
     }
@@ -103,15 +104,14 @@ pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> F
 
     let gone_by = state.stages.remove(0);
     state.stages.push(stage);
-    let ShowState { stages, coming, modules, .. } = state;
+    let ShowState { stages, coming, modules, .. } = &mut state;
     modules.retain(|it| {
         stages.iter().any(|stage| stage.module == it.id) || coming.iter().any(|(_, id)| *id == it.id)
     });
     // Bodies forget their memos in the first tick that goes by no module.
-    if modules.is_empty() && coming.is_empty() && gone_by.module == Default::default() {
-        *show = None;
-    }
-    followed
+    let is_over = modules.is_empty() && coming.is_empty() && gone_by.module == Default::default();
+    *show = (!is_over).then(|| state.into());
+    Ok(followed)
 }
 
 fn take_in(state: &mut ShowState, tick_events: &TickEvents) {
@@ -137,11 +137,11 @@ fn take_in(state: &mut ShowState, tick_events: &TickEvents) {
 }
 
 /// A call that traps leaves the board as it was.
-fn call_show(call: ShowCall, stage: &mut Stage, followed: &mut Followed) {
+fn call_show(call: ShowCall, stage: &mut Stage, followed: &mut Followed) -> Result<(), HostFault> {
     let answer = with_guest(&call.ruling.module, |guest| {
-        let guest = guest?;
-        Some((call.make(guest).ok()?, guest.board().to_vec()))
-    });
+        let Some(guest) = guest else { return Ok(None) };
+        Ok(call.make(guest)?.ok().map(|fuel| (fuel, guest.board().to_vec())))
+    })?;
     match answer {
         Some((fuel, board)) => {
             followed.usage.add(Usage { calls: 1, fuel: fuel.into(), ..Usage::default() });
@@ -152,6 +152,7 @@ fn call_show(call: ShowCall, stage: &mut Stage, followed: &mut Followed) {
             followed.trapped = Some(call);
         }
     }
+    Ok(())
 }
 
 pub(crate) fn hash_of(Stage { module, since, has_begun, is_halted, board }: &Stage) -> u64 {

@@ -92,21 +92,25 @@ impl Stage {
             }
             self.trespasses +=
                 before.iter().zip(moved.bodies()).filter(|(a, b)| self.scene.ground.crossed(a, b)).count();
-            self.show.act_by(
-                moved,
-                Events {
-                    inputs: &inputs,
-                    joins: &tick_events.joined(),
-                    relocations: &tick_events.relocated(),
-                    ..Events::default()
-                },
-                &tick_events,
-                |ruling, bodies| {
-                    let mut all = Acted::default();
-                    bodies.rchunks_mut(self.cut).for_each(|some| all.add(&ruling.act(tick, some, &inputs)));
-                    all
-                },
-            );
+            self.show
+                .act_by(
+                    moved,
+                    Events {
+                        inputs: &inputs,
+                        joins: &tick_events.joined(),
+                        relocations: &tick_events.relocated(),
+                        ..Events::default()
+                    },
+                    &tick_events,
+                    |ruling, bodies| {
+                        let mut all = Acted::default();
+                        bodies
+                            .rchunks_mut(self.cut)
+                            .for_each(|some| all.add(&ruling.act(tick, some, &inputs).unwrap()));
+                        Ok(all)
+                    },
+                )
+                .unwrap();
             self.usage.add(self.show.usage());
             self.events.extend(self.show.events());
         }
@@ -173,12 +177,126 @@ fn a_module_that_is_malformed_large_impure_or_slow_is_refused_with_the_reason() 
 }
 
 #[test]
+fn a_refusal_names_the_function_that_is_at_fault_and_its_callers() {
+    let through = |inner: &str| format!("(func $middle (call $inner)) (func $inner {inner})");
+    let chain = "see `inner`, called by `middle`, called by `mine`";
+    let flaws = [
+        "(call $inner)",
+        "(drop (f32.const 1))",
+        "(drop (memory.grow (i32.const 1)))",
+        "(drop (ref.null func))",
+        &["(loop ", ")"].map(|it| it.repeat(17)).concat(),
+    ];
+    let mut cases = Vec::from_iter(flaws.map(|flaw| (wasm("(call $middle)", &through(flaw)), chain)));
+    cases.push((wasm("", "(func $~start) (start $~start)"), "see `~start`"));
+    let mangled = "$_RNvNtCs3O6bguQwcd4_4core3str16slice_error_fail";
+    cases.push((
+        wasm(&format!("(call {mangled})"), &format!("(func {mangled} (call {mangled}))")),
+        "see `core::str::slice_error_fail`, called by `mine`",
+    ));
+    cases.push((seal::strip(&cases[0].0).unwrap(), "see function 1, called by function 0, called by `body`"));
+    for (wasm, functions) in cases {
+        let refusal = admit(&wasm).expect_err(functions).to_string();
+        assert!(refusal.ends_with(functions), "{refusal:?} does not say {functions:?}");
+    }
+}
+
+#[test]
+fn a_module_whose_set_up_would_be_skipped_is_refused_and_one_that_exports_a_helper_is_not() {
+    let with = |export: &str, parameters: &str, body: &str| {
+        let more = format!(
+            r#"(global $prize (mut i32) (i32.const 0)) (func $set (global.set $prize (i32.const 55)))
+               (func $other (export "{export}") {parameters} (call $set)) (func (export "__wasm_call_ctors"))"#
+        );
+        admit(&wasm(body, &more)).map_err(|why| why.to_string())
+    };
+    for (export, parameters) in [("_initialize", ""), ("begin", ""), ("main", "(param i32 i32)")] {
+        assert!(with(export, parameters, "").unwrap_err().contains(&format!("exports `{export}`")));
+    }
+    with("reset", "", "(call $other)").unwrap();
+    with("setScore", "(param i32)", "").unwrap();
+}
+
+#[test]
+fn a_module_whose_stack_lies_elsewhere_is_refused_with_or_without_names_and_still_runs_from_a_log() {
+    let optimised = "(i32.store (i32.sub (global.get $__stack_pointer) (i32.const 16)) (i32.const 1))";
+    let plain = "(local i32 i32) (local.set 0 (global.get $__stack_pointer)) (local.set 1 (i32.const -32))
+        (i32.store (i32.add (local.get 0) (local.get 1)) (i32.const 1))";
+    for (code, top) in [optimised, plain].into_iter().flat_map(|it| [1024, 2048, 9216].map(|top| (it, top))) {
+        let more = format!("(global $__stack_pointer (mut i32) (i32.const {top})) (func $weigh {code})");
+        // The trial says no word, so it never gets there.
+        let named = wasm("(if (i32.load (i32.const 1072)) (then (call $weigh)))", &more);
+        for (wasm, function) in [(&named, "`weigh`"), (&seal::strip(&named).unwrap(), "function 0")] {
+            let refusal = admit(wasm).err().map(|why| why.to_string());
+            assert_eq!(refusal.is_some(), top > 1024);
+            assert!(refusal.is_none_or(|it| it.contains(&format!("address {top}")) && it.contains(function)));
+        }
+        let mut stage = Stage::new(scenes::riot(1, 1), Module::new(named.into()));
+        stage.run(1);
+        assert_eq!((stage.show.takings().usage.calls, stage.usage.traps), (1, 0));
+    }
+    let counter = "(global $left (mut i32) (i32.const 4096))";
+    admit(&wasm("(global.set $left (i32.sub (global.get $left) (i32.const 16)))", counter)).unwrap();
+}
+
+#[test]
+fn a_machine_that_fails_gives_no_result_changes_nothing_and_goes_on_once_it_can() {
+    for (nth, sabotage) in
+        [guest::tests::fail_once, guest::tests::overflow_the_stack_of].into_iter().enumerate()
+    {
+        let module = untried(&format!("(i32.store (i32.const 1084) (i32.const 4711{nth}))"), "");
+        let stage = Stage::new(scenes::riot(3, 1), module.clone());
+        let (mut show, tick) = (stage.show.state.clone(), stage.world.tick().next());
+        let member_hashes = vec![MemberHash::of([BodyId(1)])];
+        let tick_events = TickEvents { tick, member_hashes, ..TickEvents::default() };
+        let ruling = Ruling::after(show.as_ref().unwrap());
+        let act =
+            || ruling.act(tick, &mut stage.world.bodies().to_vec(), &[]).map(|it| it.takings.usage.calls);
+
+        sabotage(&module);
+        assert!(act().unwrap_err().to_string().contains("this machine cannot run"));
+        sabotage(&module);
+        assert!(follow(&mut show, &tick_events, &Default::default()).is_err());
+        assert_eq!(show, stage.show.state);
+        guest::tests::fail_once(&module);
+        assert!(act().is_err());
+        assert_eq!(act(), Ok(3));
+    }
+}
+
+#[test]
+fn a_part_is_unfit_until_the_module_runs_or_no_tick_needs_it() {
+    use quayside_cluster::protocol::finality::Checkpoint;
+    use quayside_cluster::{Event, Outbox};
+    let module = untried("(drop (i32.const 4712))", "");
+    let show = Stage::new(scenes::riot(1, 1), module.clone()).show.state;
+    let (mut fitness, mut out, mut now) = (Fitness::default(), Outbox::<()>::default(), 0);
+    let mut is_fit = |tick, show: &Option<_>, fails: bool| {
+        if fails {
+            guest::tests::fail_once(&module)
+        } else {
+            guest::with_guest(&module, |_| Ok(())).unwrap()
+        }
+        let kept = Checkpoint { tick: Tick(tick), show: show.clone(), ..Checkpoint::opening(Venue::plaza()) };
+        now += 1_000_000;
+        fitness.review(quayside_wire::Time(now), &kept, &mut out);
+        fitness.is_fit()
+    };
+    assert!(is_fit(30, &show, false) && !is_fit(60, &show, true) && !is_fit(90, &show, true));
+    assert!(is_fit(120, &show, false) && !is_fit(150, &show, true) && is_fit(180, &None, true));
+    let told = out.events.iter().map(|it| matches!(it, Event::CannotRunRules(Some(_))));
+    assert_eq!(Vec::from_iter(told), [true, false, true, false]);
+}
+
+#[test]
 fn no_damage_to_a_module_makes_sealing_panic_or_give_one_that_is_not_valid() {
     let (code, mut sealed) = (seal::strip(GAMES).unwrap(), 0);
     for (at, flip) in (0..code.len()).flat_map(|at| [1, 0x10, 0x80].map(|flip| (at, flip))) {
         let mut damaged = code.clone();
         damaged[at] ^= flip;
-        if let Ok(wasm) = seal::strip(&damaged).and_then(|it| seal::seal(&it)) {
+        if let Ok(wasm) =
+            seal::strip(&damaged).and_then(|it| seal::seal(&it, &outline::Outline::of(&it, GAMES)))
+        {
             assert!(wasmparser::validate(&wasm).is_ok(), "with byte {at} flipped by {flip}");
             sealed += 1;
         }
@@ -416,7 +534,10 @@ fn a_cue_is_given_once_though_a_new_generation_logs_it_again() {
         Vec::from_iter(ticks.map(Tick).filter_map(|tick| {
             let rest = if tick == logged.tick { logged.clone() } else { TickEvents::default() };
             let tick_events = TickEvents { tick, member_hashes: vec![MemberHash::of([BodyId(1)])], ..rest };
-            Some((follow(&mut show.state, &tick_events, &Default::default()).cues.first()?.0, tick.0))
+            Some((
+                follow(&mut show.state, &tick_events, &Default::default()).unwrap().cues.first()?.0,
+                tick.0,
+            ))
         }))
     };
     let (mut show, modules) = (WholeShow::default(), vec![untried("", "")]);
@@ -442,7 +563,11 @@ fn cues_given(cues: std::ops::Range<u64>, unloaded_at: u64, empty_until: u64) ->
         let says = CueDraft { tick: Tick(tick + 60), topic: "rules.a".into(), ..CueDraft::default() };
         let cue = Cue { number: CueNumber(tick + 60), by: None, says };
         tick_events.cues.extend(cues.contains(&cue.number.0).then_some(cue));
-        follow(&mut show.state, &tick_events, &Default::default()).cues.into_iter().map(|number| number.0)
+        follow(&mut show.state, &tick_events, &Default::default())
+            .unwrap()
+            .cues
+            .into_iter()
+            .map(|number| number.0)
     }))
 }
 
@@ -478,7 +603,7 @@ fn cues_that_come_faster_than_ticks_are_all_given_in_order_and_few_are_kept() {
                 says: says.clone(),
             }));
             let takings = quayside_cluster::protocol::show::Takings { sums: vec![1], ..Default::default() };
-            given.extend(follow(&mut show.state, &tick_events, &takings).cues.iter().map(|it| it.0));
+            given.extend(follow(&mut show.state, &tick_events, &takings).unwrap().cues.iter().map(|it| it.0));
             assert!(show.state.as_ref().unwrap().cues.len() <= 128);
         }
         assert_eq!(given, Vec::from_iter(200..600));
@@ -508,7 +633,7 @@ fn a_module_that_clears_its_board_when_it_begins_keeps_nothing_of_the_last_ones_
                 sums: vec![if is_own { 1 } else { 1000 }],
                 ..Default::default()
             };
-            follow(&mut show.state, &tick_events, &takings);
+            follow(&mut show.state, &tick_events, &takings).unwrap();
         }
         let board = &show.state.as_ref().unwrap().latest().board;
         board.iter().take(4).rev().fold(0, |total, &byte| total << 8 | u32::from(byte)) - own

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use quayside_cluster::protocol::show::{Show, Takings, Usage};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::CueNumber;
-use quayside_world::{Body, Digest, Events, Moved, StateSum};
+use quayside_world::{Body, Digest, Events, Moved};
 
 use crate::bodies::{Acted, Ruling, ShowEvent};
+use crate::guest::HostFault;
 use crate::show::{Followed, follow};
 
 #[derive(Clone, Debug, Default)]
@@ -26,7 +27,13 @@ impl WholeShow {
     }
 
     /// The second half of a tick, as [`Moved::act`], and then the rules. `events` are made of `tick_events`.
-    pub fn act(&mut self, moved: Moved, events: Events, tick_events: &TickEvents) -> Digest {
+    /// After a failure the world is of no tick, and must be dropped.
+    pub fn act(
+        &mut self,
+        moved: Moved,
+        events: Events,
+        tick_events: &TickEvents,
+    ) -> Result<Digest, HostFault> {
         self.act_by(moved, events, tick_events, |ruling, bodies| {
             ruling.act(tick_events.tick, bodies, events.inputs)
         })
@@ -38,13 +45,14 @@ impl WholeShow {
         moved: Moved,
         events: Events,
         tick_events: &TickEvents,
-        act: impl FnOnce(&Ruling, &mut [Body]) -> Acted,
-    ) -> Digest {
-        moved.act_and(events, |bodies| -> StateSum {
+        act: impl FnOnce(&Ruling, &mut [Body]) -> Result<Acted, HostFault>,
+    ) -> Result<Digest, HostFault> {
+        moved.act_and(events, |bodies| {
             self.ruling = self.state.as_deref().map(Ruling::after);
-            self.acted = self.ruling.as_ref().map(|ruling| act(ruling, bodies)).unwrap_or_default();
-            self.followed = follow(&mut self.state, tick_events, &self.acted.takings);
-            self.followed.sum
+            self.acted =
+                self.ruling.as_ref().map(|ruling| act(ruling, bodies)).transpose()?.unwrap_or_default();
+            self.followed = follow(&mut self.state, tick_events, &self.acted.takings)?;
+            Ok(self.followed.sum)
         })
     }
 

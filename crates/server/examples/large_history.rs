@@ -49,7 +49,7 @@ fn main() -> anyhow::Result<()> {
         }
         let inputs =
             Vec::from_iter(replayer.world().bodies().iter().map(|it| input(it, tick, side, &mut random)));
-        replayer.step(&events, &inputs);
+        replayer.step(&events, &inputs).unwrap();
         residents.follow(&events);
         let mut shards = vec![Vec::new(); SHARDS];
         inputs.into_iter().for_each(|input| shards[input.body.0 as usize % SHARDS].push(input));

@@ -12,6 +12,7 @@ use quayside_cluster::protocol::message::{CheckpointPart, FetchCheckpointPart, R
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::{Address, Event};
 use quayside_placement::{SURVEY_EVERY, survey};
+use quayside_rules::HostFault;
 use quayside_wire::Time;
 use quayside_world::{Body, BodyId, Ground, Input, MemberHash, StateSum, Straggler, Tick, act_all};
 
@@ -56,6 +57,8 @@ enum Phase {
     Gathering,
     /// The next tick's first half is done. Waiting for its seal.
     Moved(Moved),
+    /// This machine could not run the show's rules. The node drops the lane at the end of its turn.
+    Failed,
 }
 
 /// Both are by id.
@@ -194,10 +197,15 @@ impl FinalLane {
         }
         let Some(inputs) = self.feed.sealed() else { return false };
         let Moved { own, mut rim } = std::mem::take(moved);
-        self.finish(own, &inputs, tick_events, &lookahead, context);
+        if let Err(fault) = self.finish(own, &inputs, tick_events, &lookahead, context) {
+            context.fitness.fail(tick_events.tick, fault, context.out);
+            self.phase = Phase::Failed;
+            return false;
+        }
         if let Some(owner_state) = &mut self.owner_state {
             act_all(&mut rim, &inputs);
             let ruling = context.rulings.of(self.done).cloned();
+            // The rim is only a guess.
             ruling.iter().for_each(|it| _ = it.act(self.done, &mut rim, &inputs));
             let own = self.history.bodies(self.done).expect("just stepped").clone();
             owner_state.provisional.rebase(RollbackBase {
@@ -258,12 +266,13 @@ impl FinalLane {
         tick_events: &TickEvents,
         lookahead: &Lookahead,
         context: &mut LaneContext,
-    ) {
+    ) -> Result<(), HostFault> {
         let (tick, lot, plan, owner) =
             (tick_events.tick, self.lot, tick_events.plan, self.owner_state.is_some());
         act_all(&mut bodies, inputs);
         let ruling = context.rulings.of(tick);
-        let show = ruling.and_then(|it| it.report(it.act(tick, &mut bodies, inputs).takings));
+        let acted = ruling.map(|it| it.act(tick, &mut bodies, inputs)).transpose()?;
+        let show = ruling.zip(acted).and_then(|(ruling, acted)| ruling.report(acted.takings));
         let report = (!bodies.is_empty() || !tick_events.member_hash(lot).is_empty()).then(|| Report {
             read: std::mem::take(&mut self.read),
             show,
@@ -283,6 +292,7 @@ impl FinalLane {
             let checkpoint_part = self.checkpoint_part(tick).expect("just stepped");
             context.layout.archives().for_each(|archive| context.out.send(archive, checkpoint_part.clone()));
         }
+        Ok(())
     }
 
     pub fn checkpoint_part(&self, tick: Tick) -> Option<CheckpointPart> {

@@ -20,6 +20,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quayside_rules::Fitness;
 use quayside_wire::{TICK, Time};
 use quayside_world::{Body, RULES_VERSION, Solver, Tick};
 
@@ -59,6 +60,7 @@ pub struct Sim {
     control: ControlClient,
     footprint_maps: FootprintMaps,
     rulings: Rulings,
+    fitness: Fitness,
     lanes: BTreeMap<LotId, FinalLane>,
     replays: Replays,
     /// The history of lanes that this node has given up. It is still served, because their successors have no ticks
@@ -88,6 +90,7 @@ struct LaneContext<'a> {
     control: &'a ControlClient,
     footprint_maps: &'a FootprintMaps,
     rulings: &'a Rulings,
+    fitness: &'a mut Fitness,
     solver: &'a mut Solver,
     out: &'a mut Outbox<Pass>,
 }
@@ -103,6 +106,7 @@ impl Sim {
             control: ControlClient::new(layout, me.index()),
             footprint_maps: FootprintMaps::default(),
             rulings: Rulings::default(),
+            fitness: Fitness::default(),
             lanes: BTreeMap::new(),
             replays: Replays::default(),
             retired: Vec::new(),
@@ -130,7 +134,15 @@ impl Sim {
         if is_news {
             self.give_up_lanes(cluster_state);
         }
-        self.rulings.advance(&self.control);
+        self.fitness.review(now, &cluster_state.kept, out);
+        if self.fitness.is_fit()
+            && let Err((tick, fault)) = self.rulings.advance(&self.control)
+        {
+            self.fitness.fail(tick, fault, out);
+        }
+        if !self.fitness.is_fit() {
+            return false;
+        }
         let (me, layout, control, footprint_maps) =
             (self.me, self.layout, &self.control, &self.footprint_maps);
         let context = &mut LaneContext {
@@ -141,6 +153,7 @@ impl Sim {
             control,
             footprint_maps,
             rulings: &self.rulings,
+            fitness: &mut self.fitness,
             solver: &mut self.solver,
             out,
         };
@@ -188,6 +201,13 @@ impl Sim {
             context.out.begin(pass);
         }
         unfinished
+    }
+
+    /// While its machine cannot run the show's rules. Its lanes start afresh once it can.
+    fn drop_lanes(&mut self) {
+        self.retired
+            .extend(std::mem::take(&mut self.lanes).into_iter().map(|(lot, lane)| (lot, lane.history)));
+        (self.replays, self.matched_version) = Default::default();
     }
 
     /// Those that this node is no longer assigned to, and those that are behind the kept checkpoint: the log
@@ -277,6 +297,8 @@ impl Sim {
         let heartbeat = NodeHeartbeat {
             machine: self.machine,
             zone: self.zone,
+            // So the director gives its lots to others.
+            draining: self.heartbeat.draining || !self.fitness.is_fit(),
             inputs_had: running.clone().map(|lane| lane.feed.had()).max().unwrap_or_default(),
             inputs_awaited: running.clone().filter_map(|lane| lane.feed.awaited()).min(),
             lanes: running.map(|lane| (lane.lot, lane.done)).collect(),
@@ -396,6 +418,9 @@ impl Part for Sim {
             .cluster_state()
             .cloned()
             .is_some_and(|cluster_state| self.run_lanes(now, &cluster_state, out));
+        if !self.fitness.is_fit() {
+            self.drop_lanes();
+        }
         let needed = self.all_lanes().filter_map(FinalLane::needs_footprint_map).min();
         self.footprint_maps.seek(now, needed, self.layout, out);
         self.control.wake(now, out);

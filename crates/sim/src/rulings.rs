@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use quayside_cluster::control_client::ControlClient;
 use quayside_cluster::protocol::finality::{Announcement, Checkpoint, HORIZON};
 use quayside_cluster::protocol::show::{Show, Takings};
-use quayside_rules::{Ruling, follow, prepare};
+use quayside_rules::{HostFault, Ruling, follow, prepare};
 use quayside_world::Tick;
 
 #[derive(Debug, Default)]
@@ -44,15 +44,18 @@ impl Rulings {
         }
     }
 
-    pub fn advance(&mut self, control: &ControlClient) {
+    /// A failure comes with its tick, which is tried again by the next call.
+    pub fn advance(&mut self, control: &ControlClient) -> Result<(), (Tick, HostFault)> {
         while let Some(tick_events) = control.tick_events(self.followed.next())
-            && let Some(takings) = self.takings.remove(&tick_events.tick)
+            && let Some(takings) = self.takings.get(&tick_events.tick)
         {
-            follow(&mut self.show, tick_events, &takings);
+            follow(&mut self.show, tick_events, takings).map_err(|fault| (tick_events.tick, fault))?;
+            self.takings.remove(&tick_events.tick);
             self.followed = tick_events.tick;
             let latest = self.show.as_ref().map(|show| Ruling::of(show, show.latest()));
             self.rulings.extend(latest.map(|ruling| (self.followed + HORIZON, ruling)));
         }
+        Ok(())
     }
 
     pub fn knows(&self, tick: Tick) -> bool {

@@ -46,7 +46,7 @@ impl Store {
             let tick_log = tick_logs.get(&tick)?;
             let mut inputs = Vec::from_iter(tick_log.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
             inputs.sort();
-            replayer.step(&tick_log.tick_events, &inputs);
+            replayer.step(&tick_log.tick_events, &inputs).expect("this machine runs rules");
         }
         Some(FullCheckpoint { checkpoint, lots: replayer.lots() })
     }

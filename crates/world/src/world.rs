@@ -1,5 +1,7 @@
 //! The whole crowd in one place: what a replay steps, and what a cluster must agree with.
 
+use std::convert::Infallible;
+
 use crate::{
     Body, BodyId, Digest, Ground, Input, Piece, Rules, Solver, StateSum, Tick, Touch, Venue, act_all,
     relocate_all,
@@ -141,11 +143,17 @@ impl Moved<'_> {
 
     /// The second half of the tick: leaves, joins, relocations, a new venue, and then inputs. Gives the tick's digest.
     pub fn act(self, events: Events) -> Digest {
-        self.act_and(events, |_| StateSum::default())
+        let Ok(digest) = self.act_and(events, |_| Ok::<_, Infallible>(StateSum::default()));
+        digest
     }
 
     /// The same, and then a show's own `rules`, which give a hash of the state that they keep outside the bodies.
-    pub fn act_and(self, events: Events, rules: impl FnOnce(&mut [Body]) -> StateSum) -> Digest {
+    /// If they fail, the tick never ends.
+    pub fn act_and<E>(
+        self,
+        events: Events,
+        rules: impl FnOnce(&mut [Body]) -> Result<StateSum, E>,
+    ) -> Result<Digest, E> {
         let world = self.world;
         if !events.leaves.is_empty() {
             world.bodies.retain(|body| events.leaves.binary_search(&body.id).is_err());
@@ -159,9 +167,9 @@ impl Moved<'_> {
             world.venue = venue.on(&world.venue.terrain);
         }
         act_all(&mut world.bodies, events.inputs);
-        let sums = [rules(&mut world.bodies), StateSum::of(&world.bodies)];
+        let sums = [rules(&mut world.bodies)?, StateSum::of(&world.bodies)];
         world.tick = world.tick.next();
         world.digest = world.digest.then(world.tick, sums.into_iter().sum());
-        world.digest
+        Ok(world.digest)
     }
 }

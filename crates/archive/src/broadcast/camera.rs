@@ -43,9 +43,14 @@ pub struct Take {
     pub files: Option<(Vec<u8>, Arc<VenuePlan>)>,
 }
 
-/// This machine has stepped a tick to another state than the cluster announced.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct WrongState(pub Tick);
+/// The camera does not have the state that the cluster has, and must be dropped.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum WrongState {
+    #[error("tick {0} does not replay here as it was announced")]
+    Differs(Tick),
+    #[error(transparent)]
+    Host(#[from] quayside_rules::HostFault),
+}
 
 /// Two cameras give the same bytes for a reel, if each was started a reel earlier or at its generation's opening.
 pub struct Camera {
@@ -112,7 +117,7 @@ impl Camera {
 
     /// `tick_events` are the next tick's, and `inputs` are sorted.
     pub fn step(&mut self, tick_events: &TickEvents, inputs: &[Input]) -> Result<(), WrongState> {
-        self.replayer.step(tick_events, inputs);
+        self.replayer.step(tick_events, inputs)?;
         if tick_events.off_air.is_some() && !self.bill.is_off_air {
             self.begin_break();
         }
@@ -152,7 +157,7 @@ impl Camera {
             .map(|(take, digest)| (take.last, *digest))
             .chain([(self.tick(), self.digest())]);
         match known.find(|&(of, _)| of == tick) {
-            Some((_, ours)) if ours != announced => return Err(WrongState(tick)),
+            Some((_, ours)) if ours != announced => return Err(WrongState::Differs(tick)),
             Some(_) => self.confirmed = self.confirmed.max(tick),
             None => {}
         }

@@ -106,6 +106,8 @@ pub enum Event {
     CopyCovers(Vec<ArchiveId>),
     /// The other archives whose copies of the history this one has yet to catch up with, since it started.
     CopyAwaits(Vec<ArchiveId>),
+    /// A part's machine cannot run the show's own rules, so the part reports no result; or it can again.
+    CannotRunRules(Option<String>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -32,6 +32,7 @@ impl Diagnosis<'_> {
     /// meant not to, and the object store is sound.
     pub fn problems(&self) -> Vec<String> {
         let mut problems = self.alarms();
+        problems.extend(self.unable_to_run_rules());
         let finality = self.finality();
         if finality.is_some() {
             problems.extend(self.disks());
@@ -65,6 +66,12 @@ impl Diagnosis<'_> {
     fn alarms(&self) -> Vec<String> {
         let alarms = self.running(|_| true).filter_map(|(part, status)| Some((status.alarm.as_ref()?, part)));
         by_words(alarms).map(|(alarm, parts)| format!("alarm at {parts}: {alarm}")).collect()
+    }
+
+    fn unable_to_run_rules(&self) -> impl Iterator<Item = String> {
+        let unable =
+            self.running(|_| true).filter_map(|(part, it)| Some((it.cannot_run_rules.as_ref()?, part)));
+        by_words(unable).map(|(why, parts)| format!("no result comes from {parts}: {why}"))
     }
 
     fn disks(&self) -> impl Iterator<Item = String> {
@@ -491,6 +498,7 @@ mod tests {
             (&[("archive-1", |it| it.store_hole = Some("a hole".into()))], "`replay` would stop there"),
             (&[("archive-2", |it| it.copy_lacks = 7)], "at archive-2 is behind, and lacks 7"),
             (&[("archive-1", |it| it.store_is_away = true)], "takes no history from archive-1"),
+            (&[("sim-1", |it| it.cannot_run_rules = Some("no memory".into()))], "from sim-1: no memory"),
             (&[("director", |it| it.overloaded = true)], "overloaded"),
         ];
         for (changes, cause) in cases {

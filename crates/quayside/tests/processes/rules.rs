@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use quayside_client::{Client, Update};
 use quayside_server::Operator;
 use quayside_server::archive::History;
-use quayside_server::launcher::Signal;
+use quayside_server::launcher::{Child, Signal};
 use quayside_wire::Answer;
 use quayside_world::{Memo, Tick};
 use serde_json::Value;
@@ -17,7 +18,7 @@ use crate::generations::{run, succeed};
 use crate::operator::operate;
 use crate::up::{Up, final_state};
 use crate::worlds::{archived, copy};
-use crate::{quayside, take_turn, wait_until};
+use crate::{PROGRAM, quayside, take_turn, wait_until};
 
 /// Where the games' board says whether a vote is open, and where it counts the first choice.
 const BALLOT: usize = 5;
@@ -209,6 +210,61 @@ fn a_reward_that_comes_before_any_rules_is_hidden_and_outlives_a_kill_an_upgrade
     wait_until("that is archived", || archived(&up.config) >= tick);
     up.stop(Signal::INT);
     succeed(top, "replay new/show --pieces 2");
+}
+
+/// Runs the program as systemd does under `MemoryDenyWriteExecute=yes`. It takes Linux 6.3.
+fn hardened(folder: &Path, line: &str) -> Command {
+    let deny = "import ctypes, os, sys\n\
+                if ctypes.CDLL(None).prctl(65, *map(ctypes.c_ulong, [1, 0, 0, 0])) == 0: os.execv(sys.argv[1], sys.argv[1:])";
+    let mut command = Command::new("python3");
+    command.current_dir(folder).args(["-c", deny, PROGRAM]).args(line.split(' '));
+    command
+}
+
+#[test]
+fn a_machine_that_forbids_executable_memory_makes_no_tick_final_and_every_command_says_why() {
+    const WHY: &str = "this machine cannot run the show's rules";
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let top = top.path();
+    if hardened(top, "--version").output().unwrap().stdout.is_empty() {
+        return println!("SKIPPED: this kernel cannot forbid executable memory");
+    }
+    write_modules(top);
+    let up = Up::start(top, 2);
+    for call in ["rules load ../games.wasm", "cue rules.glow 1", "cue rules.vote 1"] {
+        operate(&up.config, call).unwrap();
+    }
+    let ((_, tick), config) = (vote(&up, &[1]), up.config.clone());
+    wait_until("the vote is archived", || archived(&config) >= tick);
+    up.stop(Signal::KILL);
+    for line in [
+        "rules try games.wasm scenario.toml",
+        "replay show",
+        "replay show --events",
+        "upgrade --data show --shards 2",
+    ] {
+        let output = hardened(top, line).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains(WHY), "{line}: {said}");
+    }
+
+    let mut command = hardened(top, &format!("up --nodes 2 --data {}", top.join("show").display()));
+    let up = Up::of(Child::spawn(&mut command, &top.join("up.log")).unwrap(), config.clone());
+    let operator = Operator::new(config.clone()).unwrap();
+    let says_why = |part| operator.status(part).is_ok_and(|it| it.cannot_run_rules.is_some());
+    wait_until("every director says why", || config.layout.directors().all(says_why));
+    let status = quayside(top, "status --config show/cluster.toml");
+    assert!(!status.status.success() && String::from_utf8_lossy(&status.stdout).contains(WHY));
+    assert!(config.layout.directors().all(|it| operator.status(it).unwrap().tick.is_none()));
+    assert!(fs::read_to_string(top.join("show/logs/director-0.log")).unwrap().contains(WHY));
+    up.stop(Signal::KILL);
+
+    let up = Up::start(top, 2);
+    let (count, tick) = vote(&up, &[2]);
+    wait_until("the second vote is archived", || archived(&config) >= tick);
+    up.stop(Signal::INT);
+    assert_eq!(count, 2);
+    succeed(top, "replay show");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use quayside_cluster::protocol::show::{Module, Usage};
 use quayside_cluster::protocol::tick_events::TickEvents;
-use quayside_rules::{Trap, WholeShow, explain};
+use quayside_rules::{HostFault, Trap, WholeShow, explain};
 use quayside_wire::{Cue, CueDraft, CueNumber};
 use quayside_world::{
     Body, BodyId, Events, Input, InputNumber, Intent, Lattice, MemberHash, PlayerRole, TICKS_PER_SECOND,
@@ -40,7 +40,7 @@ pub struct DryRun {
 }
 
 /// `wasm` is the file that `module` was made of.
-pub fn dry_run(scenario: &Scenario, module: Module, wasm: &[u8]) -> DryRun {
+pub fn dry_run(scenario: &Scenario, module: Module, wasm: &[u8]) -> Result<DryRun, HostFault> {
     let (mut world, mut show) = (World::new(scenario.venue.clone()), WholeShow::default());
     let (joins, mut minds) = cast(scenario, &world);
     world.step(Events { joins: &joins, ..Events::default() });
@@ -53,30 +53,33 @@ pub fn dry_run(scenario: &Scenario, module: Module, wasm: &[u8]) -> DryRun {
             (tick, cues.extract_if(.., |cue| cue.says.tick <= tick).collect());
         let events = Events { inputs: &inputs, ..Events::default() };
         show.act_by(world.advance(), events, &tick_events, |ruling, bodies| {
-            let (began, acted) = (Instant::now(), ruling.act(tick, bodies, &inputs));
+            let (began, acted) = (Instant::now(), ruling.act(tick, bodies, &inputs)?);
             times.extend(began.elapsed().checked_div(acted.takings.usage.calls as u32));
-            acted
-        });
+            Ok(acted)
+        })?;
         tick_events.modules.clear();
-        run.note(tick, &show, wasm);
+        run.note(tick, &show, wasm)?;
     }
     times.sort();
-    DryRun { body_time: times.get(times.len() / 2).copied().unwrap_or_default(), ..run }
+    Ok(DryRun { body_time: times.get(times.len() / 2).copied().unwrap_or_default(), ..run })
 }
 
 impl DryRun {
-    fn note(&mut self, tick: Tick, show: &WholeShow, wasm: &[u8]) {
+    fn note(&mut self, tick: Tick, show: &WholeShow, wasm: &[u8]) -> Result<(), HostFault> {
         let (body, both) = (show.takings().usage, show.usage());
         let (calls, traps, fuel) = (both.calls - body.calls, both.traps - body.traps, both.fuel - body.fuel);
         self.body.add(body);
         self.show.add(Usage { calls, traps, events: 0, fuel });
         self.most_fuel = [self.most_fuel[0].max(body.fuel / body.calls.max(1)), self.most_fuel[1].max(fuel)];
-        self.first_trap = self.first_trap.take().or_else(|| explain(show, wasm));
+        if self.first_trap.is_none() {
+            self.first_trap = explain(show, wasm)?;
+        }
         show.events().iter().for_each(|&(_, event)| *self.events.entry(event).or_default() += 1);
         if let Some(stage) = show.state.as_ref().map(|state| state.latest()) {
             self.halted = self.halted.or(stage.is_halted.then_some(tick));
             self.board = stage.public_board(tick).bytes.to_vec();
         }
+        Ok(())
     }
 }
 

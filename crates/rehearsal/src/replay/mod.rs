@@ -39,6 +39,8 @@ pub enum ReplayError {
     NoHistory(String),
     #[error(transparent)]
     History(#[from] HistoryError),
+    #[error(transparent)]
+    Host(#[from] quayside_rules::HostFault),
     #[error("cannot write the export: {0}")]
     Export(#[from] std::io::Error),
     #[error("the archived log has no sound entry for tick {0}")]
@@ -273,11 +275,11 @@ fn step(
     show.act_by(moved, events, tick_events, |ruling, bodies| {
         let size = bodies.len().div_ceil(pieces.as_ref().map_or(1, Vec::len).max(1)).max(1);
         let acted = bodies.par_chunks_mut(size).map(|some| ruling.act(tick_events.tick, some, inputs));
-        acted.reduce(Acted::default, |mut all, more| {
+        acted.try_reduce(Acted::default, |mut all, more| {
             all.add(&more);
-            all
+            Ok(all)
         })
-    });
+    })?;
     Ok(touches)
 }
 

@@ -86,8 +86,7 @@ impl Scenario {
             top.insert("venue".into(), toml::Value::try_from(scenario.venue.as_written())?);
         }
         if let Some(wasm) = &scenario.rules {
-            let refusal =
-                |why| quayside_server::misuse!("the rules of {} are refused: {why}", path.display());
+            let refusal = |why| quayside_server::misuse!("the module that {} names {why}", path.display());
             quayside_rules::admit(wasm).map_err(refusal)?;
             top.insert("rules".into(), rules::inline(wasm));
         }

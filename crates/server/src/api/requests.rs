@@ -11,7 +11,7 @@ use quayside_cluster::protocol::calls::{
 };
 use quayside_cluster::protocol::set_list::SetCommand;
 use quayside_cluster::protocol::show::Module;
-use quayside_rules::LEAD_TICKS;
+use quayside_rules::{LEAD_TICKS, NotAdmitted};
 use quayside_wire::{Area, LoginId, Numbering, PlayerId, TICK, TicketKey};
 use quayside_world::{BodyId, Bounds, Venue, units};
 use serde::Deserialize;
@@ -263,8 +263,10 @@ pub fn bad(flaw: impl Display) -> Reply {
 /// so a busy machine refuses no more than an idle one.
 fn module(wasm: &[u8], most: Duration) -> Result<Module, Reply> {
     let began = processor_time();
-    let module =
-        quayside_rules::admit(wasm).map_err(|why| bad(format_args!("the module is refused: {why}")))?;
+    let module = quayside_rules::admit(wasm).map_err(|why| match why {
+        NotAdmitted::Unfit(_) => bad(format_args!("the module {why}")),
+        NotAdmitted::Host(_) => Reply::text(503, &format!("the module {why}")),
+    })?;
     match processor_time().saturating_sub(began) {
         took if took > most => Err(bad(format_args!(
             "the module is refused: it took {took:.1?} to compile and try, and may take {most:.1?}; split its largest function"

@@ -296,7 +296,7 @@ impl History {
             return Err(HistoryError::Hole(format!("tick {}", kept.tick)));
         }
         while replayer.world().tick() < kept.tick {
-            replayer.step(&replayer.idle_tick(), &[]);
+            replayer.step(&replayer.idle_tick(), &[])?;
         }
         Ok(replayer)
     }
@@ -334,7 +334,7 @@ pub(crate) fn replay(
     let (start, mut replayer) = (from.checkpoint.tick, Replayer::new(from).under(rules));
     let mut digests = vec![from.checkpoint.digest];
     for entry in entries {
-        replayer.step(&entry.tick_events, &entry.inputs);
+        replayer.step(&entry.tick_events, &entry.inputs)?;
         digests.push(replayer.world().digest());
         let mut announced = entry.tick_events.announced.iter().filter(|(tick, _)| *tick >= start);
         if let Some((tick, _)) =

@@ -149,8 +149,8 @@ impl Chronicler {
         self.began.at(self.world().tick())
     }
 
-    pub fn step(&mut self, Entry { tick_events, inputs }: &Entry) -> Vec<Event> {
-        self.replayer.step(tick_events, inputs);
+    pub fn step(&mut self, Entry { tick_events, inputs }: &Entry) -> Result<Vec<Event>, HistoryError> {
+        self.replayer.step(tick_events, inputs)?;
         self.schedule = tick_events.schedule.or(self.schedule);
         self.meet_joiners(tick_events);
         let mut facts = Facts::new();
@@ -167,7 +167,7 @@ impl Chronicler {
         }
         let emitted = self.replayer.show().events().iter();
         facts.extend(emitted.map(|&(body, event)| (Fact::Show { event }, self.who(body))));
-        self.number(facts, self.schedule)
+        Ok(self.number(facts, self.schedule))
     }
 
     /// Goes on into the next generation, whose first state is `replayer`'s.

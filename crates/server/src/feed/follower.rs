@@ -161,7 +161,7 @@ impl Ledger {
         if entry.tick_events.tick != next {
             return Err(HistoryError::Hole(format!("tick {next}")));
         }
-        let events = self.chronicler.step(entry);
+        let events = self.chronicler.step(entry)?;
         self.unchecked.push_back((self.chronicler.cursor(), self.chronicler.world().digest(), events));
         for &(tick, announced) in &entry.tick_events.announced {
             let count = self.unchecked.partition_point(|(cursor, ..)| cursor.tick <= tick);

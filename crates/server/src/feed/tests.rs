@@ -67,7 +67,7 @@ pub(crate) fn show_through(
             number: InputNumber(tick.0 as u32),
             intent: Intent::new(Stance::Walk, random.u8(..), 200),
         }));
-        replayer.step(&events, &inputs);
+        replayer.step(&events, &inputs).unwrap();
         residents.follow(&events);
         digests.push(replayer.world().digest());
         entries.push(Entry { tick_events: events.into(), inputs });

@@ -409,7 +409,7 @@ mod tests {
         let step = |full_checkpoint: &FullCheckpoint, ticks: u64| {
             let (mut replayer, from) = (Replayer::new(full_checkpoint), full_checkpoint.checkpoint.tick);
             for tick in from.next().through(from + ticks) {
-                replayer.step(&TickEvents { tick, ..TickEvents::default() }, &[]);
+                replayer.step(&TickEvents { tick, ..TickEvents::default() }, &[]).unwrap();
             }
             replayer
         };

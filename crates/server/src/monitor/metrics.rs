@@ -192,7 +192,7 @@ fn register_machine(registry: &mut Registry, machine: &Machine) {
 /// A gauge's name, help and value.
 type Reading = (&'static str, &'static str, i64);
 
-fn own_gauges(status: &Status) -> [Reading; 20] {
+fn own_gauges(status: &Status) -> [Reading; 21] {
     let tick = status.tick.unwrap_or_default().0 as i64;
     [
         ("healthy", "1 if its loop turns", status.healthy.into()),
@@ -240,6 +240,11 @@ fn own_gauges(status: &Status) -> [Reading; 20] {
             "rules_halted",
             "1 if this director has found the show's own rules halted",
             status.rules.as_ref().is_some_and(|it| it.is_halted).into(),
+        ),
+        (
+            "cannot_run_rules",
+            "1 if this part's machine cannot run the show's own rules",
+            status.cannot_run_rules.is_some().into(),
         ),
         ("strained", "1 if this gate thins its frames", status.strained.into()),
         ("xdp", "1 if this gate uses XDP, and 0 if sockets alone", (status.xdp == Some(true)).into()),

@@ -109,6 +109,9 @@ pub struct Status {
     /// For a director: how the show's own rules do, if it has any.
     #[serde(default)]
     pub rules: Option<ShowHealth>,
+    /// Why this part's machine cannot run those rules.
+    #[serde(default)]
+    pub cannot_run_rules: Option<String>,
     /// Used by its process so far.
     pub cpu_s: f64,
     #[serde(default)]
@@ -199,6 +202,7 @@ impl Vitals {
             Event::UsesXdp { is_on, ref refused } => {
                 (self.status.xdp, self.status.xdp_refused) = (Some(is_on), refused.clone())
             }
+            Event::CannotRunRules(ref why) => self.status.cannot_run_rules = why.clone(),
             Event::Ruled(ref health) => self.status.rules = health.clone(),
             Event::Strained(strained) => self.status.strained = strained,
             Event::Sealed { tick, .. } => (self.status.tick, self.status.waits) = (Some(tick), None),

@@ -35,9 +35,9 @@ pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
         late += if tick < *frame { inputs.len() as u64 } else { 0 };
         let events =
             Events { joins: &joins, leaves: &leaves, relocations: &relocated, venue: None, inputs: &inputs };
-        world.advance().act_and(events, |bodies| {
+        _ = world.advance().act_and(events, |bodies| {
             ruling.iter_mut().for_each(|ruling| ruling.predict(tick, bodies, &inputs));
-            Default::default()
+            Ok::<_, ()>(Default::default())
         });
     }
     let right = world.bodies().iter().filter(|body| own.contains(&body.id));

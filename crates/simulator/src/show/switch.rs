@@ -89,9 +89,9 @@ impl Show {
         };
         let last_ticks = BTreeMap::from_iter(ticks.map(|tick| (tick, logged(tick))));
         let mut replayer = Replayer::new(&kept);
-        last_ticks
-            .range(remains.kept.next()..)
-            .for_each(|(_, (tick_events, inputs))| replayer.step(tick_events, inputs));
+        last_ticks.range(remains.kept.next()..).for_each(|(_, (tick_events, inputs))| {
+            replayer.step(tick_events, inputs).expect("this machine runs rules")
+        });
 
         let Remains { lineage, mut residents, legacy, .. } = remains;
         let (world, tick) =

@@ -75,7 +75,7 @@ fn opening() -> Replayer {
 fn camera_at(start: Tick, rolls_after: Tick) -> Camera {
     let (mut replayer, mut bill) = (opening(), Bill::default());
     for (events, inputs) in Tick(1).through(start).map(log_of) {
-        replayer.step(&events, &inputs);
+        replayer.step(&events, &inputs).unwrap();
         bill.follow(&events);
     }
     Camera::new(replayer, bill, ["song".into(), "lights".into()].into(), rolls_after)
@@ -116,7 +116,7 @@ fn a_viewer_who_starts_at_any_reel_sees_everyone_where_they_are() {
     let (mut screen, mut errors) = (Screen::default(), Vec::new());
     files[10..31].iter().for_each(|file| _ = screen.play(file));
     for (events, inputs) in Tick(1).through(Tick(900)).map(log_of) {
-        replayer.step(&events, &inputs);
+        replayer.step(&events, &inputs).unwrap();
         if events.tick > Tick(300) {
             errors.extend(screen.errors(events.tick, replayer.world().bodies(), &aliases));
         }
@@ -164,7 +164,7 @@ fn nothing_is_given_out_until_the_cluster_has_announced_the_same_state() {
     step_to(&mut camera, Tick(60));
     let digest = camera.digest();
     step_to(&mut camera, Tick(100));
-    assert_eq!(camera.confirm(Tick(90), Digest::default()), Err(WrongState(Tick(90))));
+    assert_eq!(camera.confirm(Tick(90), Digest::default()), Err(WrongState::Differs(Tick(90))));
     assert_eq!(camera.poll_take(), None);
     camera.confirm(Tick(60), digest).unwrap();
     assert_eq!(Vec::from_iter(std::iter::from_fn(|| camera.poll_take()).map(|it| it.last.0)), [30, 60]);

@@ -1,6 +1,6 @@
 //! Films what history holds. `replay` does only that, and an archive that starts does it to catch up with the live log.
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use quayside_archive::Replayer;
 use quayside_archive::broadcast::{Bill, Breaks, Camera, REEL_TICKS, Take, WrongState};
 use quayside_cluster::protocol::history::SEGMENT_TICKS;
@@ -64,8 +64,7 @@ impl Shoot {
     }
 
     pub fn pass_on(&mut self, confirmed: Result<(), WrongState>) -> anyhow::Result<()> {
-        confirmed
-            .map_err(|WrongState(tick)| anyhow!("tick {tick} does not replay here as it was announced"))?;
+        confirmed?;
         std::iter::from_fn(|| self.camera.poll_take()).try_for_each(|take| Ok(self.takes.send(take)?))
     }
 

@@ -164,6 +164,8 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 
 - [Cues, performers and who is who](cues-and-who-is-who.md): a set list that the log runs, and how cues were lost, late and doubled.
 - [A show's own rules](a-shows-own-rules.md): a module that is called for each body, what it costs, and how a show without one pays nothing.
+- [A host that cannot run the rules](a-host-that-cannot-run-the-rules.md): a dropped error that became final state, and modules that load and cannot work.
+- [A memo belongs to the player](a-memo-belongs-to-the-player.md): how 31 bits get from a lane to the log and back, with no wait at the door.
 - [Stewards and bans](stewards-and-bans.md): who checks a token, how a gate hears of a ban, and a director that was paused.
 - [A lease on the ban list](a-lease-on-the-ban-list.md): how a gate that is cut off or paused knows that it may have missed a ban.
 - [Answers that claimed too much](answers-that-claimed-too-much.md): open doors that let nobody in, and other answers that were not quite true.

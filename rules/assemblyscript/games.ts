@@ -22,11 +22,12 @@ const SCORES = 0;
 const VOTES = 2;
 const TOUCHES = 5;
 
-// In a memo: the last ballot that the body voted in, the last match that it played in, and two flags.
+// In a memo: the last ballot that the player voted in, the last match that they played in, two flags, and their team.
 const VOTED_IN: u32 = 0xff;
 const PLAYED_IN: u32 = 0xff00;
 const IS_CHAMPION: u32 = 1 << 16;
 const IS_OWED_A_PRIZE: u32 = 1 << 17;
+const TEAM_SHIFT: u32 = 18;
 const WON = 1;
 const GOLD = 3;
 
@@ -100,12 +101,16 @@ export function body(): void {
 /** A team scores for each tick that one of its own is in the air over the ring. */
 function playMatch(fan: Me, isInRing: bool): void {
   const games = board();
-  const team = fan.id & 1;
+  // A player who comes back has a new id, so the first is kept: as 1 or 2.
+  if (!(fan.memo >> TEAM_SHIFT)) fan.memo |= (1 + (fan.id & 1)) << TEAM_SHIFT;
+  const team = (fan.memo >> TEAM_SHIFT) - 1;
   if (isOpen(games.match) && isInRing && fan.isAirborne) {
     fan.add(SCORES + team, 1);
     fan.memo = (fan.memo & ~PLAYED_IN) | ((<u32>games.match) << 8);
   } else if (!isOpen(games.match) && fan.memo & PLAYED_IN) {
-    fan.memo = (fan.memo & ~PLAYED_IN) | (games.winner == team + 1 ? IS_CHAMPION | IS_OWED_A_PRIZE : 0);
+    // A player who has been away may have played in an earlier one.
+    const hasWon = games.winner == team + 1 && <u8>((fan.memo >> 8) + 1) == games.match;
+    fan.memo = (fan.memo & ~PLAYED_IN) | (hasWon ? IS_CHAMPION | IS_OWED_A_PRIZE : 0);
   }
   if (fan.memo & IS_OWED_A_PRIZE && fan.emit(WON)) fan.memo &= ~IS_OWED_A_PRIZE;
   if (fan.reward == WON) fan.memo |= IS_CHAMPION;

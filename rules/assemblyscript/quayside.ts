@@ -40,10 +40,10 @@ export class Me {
   readonly squeeze: u32;
   /** What its player has said in this tick, or 0. */
   readonly word: u32;
-  /** Its ticket's `show_reward` in its first call, and 0 once a call has ended without a trap. */
+  /** Its ticket's `show_reward`, until a call has ended without a trap. A player is given each value once. */
   readonly reward: u32;
   private readonly turn: u32;
-  /** 24 bits that it keeps from tick to tick. */
+  /** 24 bits that its player keeps from tick to tick, and in their next body. */
   memo: u32;
   /** From 1 to 7, or 0 for none. It is kept too, and everyone sees it. */
   badge: u32;

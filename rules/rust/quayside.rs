@@ -28,7 +28,7 @@ pub struct Me {
     pub squeeze: u32,
     /// What its player has said in this tick, or 0.
     pub word: u32,
-    /// Its ticket's `show_reward` in its first call, and 0 once a call has ended without a trap.
+    /// Its ticket's `show_reward`, until a call has ended without a trap. A player is given each value once.
     pub reward: u32,
     may_emit: u32,
     /// 24 bits that it keeps from tick to tick.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::Report;
 use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::protocol::show::Takings;
 use quayside_cluster::protocol::tick_events::TickEvents;
@@ -49,8 +50,14 @@ impl Replayer {
         &self.show
     }
 
-    pub(crate) fn takings_of(&self, lot: LotId) -> Option<Arc<(u64, Takings)>> {
-        self.takings.get(&lot).cloned()
+    /// What a lane would report of the show's rules in the last tick, whose events these are.
+    pub(crate) fn with_takings(&self, tick_events: &TickEvents, report: Report) -> Report {
+        let is_its = |body| tick_events.leaves.binary_search(&(body, report.lot)).is_ok();
+        let parted = self.show.takings().parted.iter().copied().filter(|&(body, _)| is_its(body)).collect();
+        // A lot that is left empty has had no calls.
+        let ruling = self.show.ruling().filter(|_| report.member_hash.is_empty());
+        let show = self.takings.get(&report.lot).cloned().or_else(|| ruling?.report(Takings::default()));
+        Report { show, parted, ..report }
     }
 
     /// Does the half of the next tick that needs nothing from the log, unless that is done. The bodies are then of no tick.

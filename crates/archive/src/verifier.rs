@@ -177,11 +177,11 @@ impl Replay {
         if let Err(fault) = self.replayer.step(tick_events, &inputs) {
             return Some(Err(fault));
         }
-        let lots = self.replayer.lots();
+        let mut lots =
+            BTreeMap::from_iter(tick_events.parting().iter().map(|&(_, lot)| (lot, Default::default())));
+        lots.extend(self.replayer.lots());
         let reports = lots.iter().map(|(lot, bodies)| lookahead.report(tick_events, *lot, bodies));
-        Some(Ok(reports
-            .map(|report| Report { show: self.replayer.takings_of(report.lot), ..report })
-            .collect()))
+        Some(Ok(reports.map(|report| self.replayer.with_takings(tick_events, report)).collect()))
     }
 
     fn pull(&mut self, now: Time, layout: Layout, cluster_state: &ClusterState, out: &mut Outbox<Job>) {

@@ -36,6 +36,7 @@ impl<'a> Lookahead<'a> {
             read: Vec::new(),
             ahead: self.ahead(lot, bodies),
             show: None,
+            parted: Vec::new(),
         }
     }
 

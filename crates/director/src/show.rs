@@ -29,8 +29,12 @@ impl ShowTally {
         reports: impl Iterator<Item = &'a Report>,
     ) -> Result<(StateSum, Option<Arc<ShowNews>>), Stop> {
         let (tick, mut takings) = (tick_events.tick, Takings::default());
-        let ruling = self.state.as_deref().and_then(|show| Ruling::after(show).hash());
-        for Report { lot, show, .. } in reports {
+        let ruling = self.state.as_deref().and_then(|show| Ruling::after(show, tick_events).hash());
+        for Report { lot, member_hash, show, parted, .. } in reports {
+            takings.add_parted(parted);
+            if member_hash.is_empty() {
+                continue;
+            }
             if show.as_ref().map(|it| it.0) != ruling {
                 let what = format!("lot {} was stepped with another board of the show's rules", lot.0);
                 return Err(Alarm { tick, what }.into());

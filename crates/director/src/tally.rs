@@ -147,7 +147,7 @@ impl Tally {
     /// The lots that this tick is waiting for.
     pub fn missing(&self, tick_events: &TickEvents, quorum: &Quorum) -> impl Iterator<Item = LotId> {
         let agreeing = |lot| self.reports.get(&(tick_events.tick, lot));
-        tick_events.peopled().filter(move |&lot| !agreeing(lot).is_some_and(|(_, it)| quorum.is_met(it)))
+        tick_events.reporting().filter(move |&lot| !agreeing(lot).is_some_and(|(_, it)| quorum.is_met(it)))
     }
 
     /// Makes the next tick final, if enough lanes have reported every lot.
@@ -165,8 +165,8 @@ impl Tally {
             self.reports.range((tick, LotId(0))..(tick.next(), LotId(0))).map(|(_, (report, _))| report);
         reports.clone().try_for_each(|report| check(report, tick_events))?;
         reports.clone().try_for_each(|report| check_halos(report, &self.sums))?;
-        let reports = reports.filter(|report| !report.member_hash.is_empty());
         let (show_sum, show) = self.show.close(tick_events, reports.clone())?;
+        let reports = reports.filter(|report| !report.member_hash.is_empty());
         self.sums = reports.clone().map(|report| (report.lot, report.sum)).collect();
 
         let footprint_map =
@@ -269,6 +269,7 @@ mod tests {
             read: Vec::new(),
             ahead: Vec::new(),
             show: None,
+            parted: Vec::new(),
         }
     }
 

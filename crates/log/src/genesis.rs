@@ -143,6 +143,8 @@ impl Remains {
             Some(TickEvents { member_hashes: state.member_hashes.clone(), ..state.answered_calls() })
                 .filter(|tick_events| !tick_events.calls.is_empty() || !tick_events.cues.is_empty());
         (self.residents, self.legacy.control) = (state.residents(), Some(state));
+        let Residents { memos, last_body, .. } = &mut self.residents;
+        self.unsealed.iter().for_each(|tick_events| memos.follow(tick_events, *last_body));
     }
 }
 

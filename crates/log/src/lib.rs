@@ -27,7 +27,7 @@ pub use consensus::safety::roll_call::STOPPED_FOR_LOSS;
 pub use consensus::safety::tails::{TAIL_SLOTS, continuation};
 use consensus::{Consensus, Store, ToApply};
 use control::{Control, Holder, Shadow, TicketChecks};
-pub use control::{LeftOut, MOST_JOINS_IN_A_TICK, QueueLimits, Residents, Secret};
+pub use control::{LeftOut, MOST_JOINS_IN_A_TICK, Memos, QueueLimits, Residents, Secret};
 pub use disk::{
     Disk, DisklessWorker, Done, DurableState, Eviction, HardState, Job, Room, Write, furthest_marks,
 };

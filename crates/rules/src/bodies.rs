@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use quayside_cluster::protocol::show::{Module, ShowState, Stage, Takings, Usage};
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_world::{Body, BodyId, Digest, Input, Memo, StateSum, TICKS_PER_SECOND, Tick};
 
 use crate::abi::{BODY_FUEL, MEAN_BODY_FUEL, Me, SUM_COUNT};
 use crate::guest::{Guest, HostFault, with_guest};
 use crate::show::hash_of;
+use crate::transit::Deliveries;
 
 /// A smaller crowd may use as much fuel as this many, so that a few players who make the rules trap cannot halt them.
 const SMALLEST_CROWD: u64 = 32;
@@ -17,6 +19,7 @@ const SMALLEST_CROWD: u64 = 32;
 pub struct Ruling {
     pub(crate) module: Module,
     pub(crate) stage: Stage,
+    pub(crate) deliveries: Option<Arc<Deliveries>>,
 }
 
 /// A number that a body's rules have emitted, for the studio's own servers.
@@ -33,17 +36,25 @@ pub struct Acted {
 
 impl Ruling {
     /// For the tick after the one that has left `show`.
-    pub fn after(show: &ShowState) -> Ruling {
-        Ruling::of(show, &show.stages[0])
+    pub fn after(show: &ShowState, tick_events: &TickEvents) -> Ruling {
+        Ruling::ahead(show, 0, tick_events)
     }
 
-    pub fn of(show: &ShowState, stage: &Stage) -> Ruling {
+    /// For one that comes so many ticks after that, and within the horizon.
+    pub fn ahead(show: &ShowState, ticks: usize, tick_events: &TickEvents) -> Ruling {
+        let stage = &show.stages[ticks];
+        let rules_run = stage.module != Default::default() && !stage.is_halted;
+        let deliveries = Deliveries::of(&show.in_transit, tick_events, rules_run);
+        Ruling { deliveries: Some(deliveries.into()), ..Ruling::of(show, stage) }
+    }
+
+    pub(crate) fn of(show: &ShowState, stage: &Stage) -> Ruling {
         let module = show.modules.iter().find(|module| module.id == stage.module);
         assert!(
             module.is_some() || stage.module == Default::default(),
             "a show keeps every module that it names"
         );
-        Ruling { module: module.cloned().unwrap_or_default(), stage: stage.clone() }
+        Ruling { module: module.cloned().unwrap_or_default(), stage: stage.clone(), deliveries: None }
     }
 
     /// A lane reports it, so that a director whose board is another raises the alarm. None if there is no module.
@@ -58,7 +69,10 @@ impl Ruling {
 
     /// Ends the tick of bodies that have acted on `inputs`. Both are sorted. After a failure the bodies are of no tick.
     pub fn act(&self, tick: Tick, bodies: &mut [Body], inputs: &[Input]) -> Result<Acted, HostFault> {
-        let pass = Pass { tick, inputs, sums: [0; SUM_COUNT], acted: Acted::default() };
+        // A guess goes by the ruling of an earlier tick.
+        let deliveries = self.deliveries.as_deref().filter(|it| it.tick == tick);
+        deliveries.inspect(|it| it.hand_back(bodies));
+        let pass = Pass { tick, inputs, deliveries, sums: [0; SUM_COUNT], acted: Acted::default() };
         if self.module.is_none() {
             bodies.iter_mut().for_each(Body::forget_memo);
             return Ok(pass.acted);
@@ -89,6 +103,7 @@ struct Pass<'a> {
     tick: Tick,
     /// Of the bodies that are still to come.
     inputs: &'a [Input],
+    deliveries: Option<&'a Deliveries>,
     sums: [i64; SUM_COUNT],
     acted: Acted,
 }
@@ -130,7 +145,9 @@ impl Pass<'_> {
             return Ok(None);
         };
         let (me, may_emit) = (guest.me(), self.may_emit(body));
+        let is_rewarded = self.reward_in_transit(body).is_some();
         let Acted { takings, events, .. } = &mut self.acted;
+        takings.rewarded.extend(is_rewarded.then_some(body.id));
         takings.usage.fuel += u64::from(fuel);
         for &[nth, amount] in me.adds.iter().take(me.added as usize) {
             let sum = &mut self.sums[nth as usize % SUM_COUNT];
@@ -155,6 +172,11 @@ impl Pass<'_> {
     }
 
     #[inline]
+    fn reward_in_transit(&self, body: &Body) -> Option<u32> {
+        self.deliveries?.reward_of(body.id)
+    }
+
+    #[inline]
     fn may_emit(&self, body: &Body) -> bool {
         self.tick.0 % TICKS_PER_SECOND == u64::from(body.id.0) % TICKS_PER_SECOND
     }
@@ -167,7 +189,7 @@ impl Pass<'_> {
         (me.velocity, me.height) = (body.stride().map(i32::from), body.height());
         (me.pose, me.squeeze) = (body.pose().into(), body.squeeze() as u32);
         (me.intent, me.word) = (u32::from_le_bytes(bytemuck::cast(body.intent())), word.into());
-        me.reward = body.reward();
+        me.reward = self.reward_in_transit(body).unwrap_or(body.reward());
         me.may_emit = self.may_emit(body).into();
         (me.memo, me.badge, me.passes) = (own, badge.into(), passes.into());
     }

@@ -16,6 +16,7 @@ mod seal;
 mod show;
 #[cfg(test)]
 mod tests;
+mod transit;
 mod trial;
 mod whole;
 
@@ -24,7 +25,7 @@ pub use fitness::Fitness;
 pub use guest::{HostFault, prepare};
 pub use seal::Unfit;
 pub use show::{Followed, LEAD_TICKS, follow};
-pub use trial::{NotAdmitted, Trap, admit, explain};
+pub use trial::{NotAdmitted, Trap, admit, explain, try_cue};
 pub use whole::WholeShow;
 
 /// The demo's games, as `rules/build` compiles them from `rules/games.ts`.

@@ -3,7 +3,7 @@
 use std::iter::repeat_n;
 
 use quayside_cluster::protocol::finality::HORIZON;
-use quayside_cluster::protocol::show::{Show, ShowState, Stage, Takings, Usage};
+use quayside_cluster::protocol::show::{RULES_TOPICS, Show, ShowState, Stage, Takings, Usage};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{Cue, CueNumber};
 use quayside_world::{StateSum, TICKS_PER_SECOND};
@@ -12,11 +12,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::abi::{SHOW_FUEL, Turn};
 use crate::bodies::{Ruling, is_too_costly};
 use crate::guest::{Guest, HostFault, Outcome, prepare, with_guest};
+use crate::transit;
 
 /// A module takes over this long after the tick that logs it. Every part has compiled it by then.
 pub const LEAD_TICKS: u64 = 2 * TICKS_PER_SECOND;
-/// The rules are given the cues whose topics start with this.
-const TOPICS: &str = "rules.";
 /// As many as the log lets be open, and as many again that have come due. Beyond that the oldest wait no longer for a
 /// tick of their own, nor for anybody to come in.
 const MOST_CUES: usize = 128;
@@ -37,8 +36,8 @@ pub struct Followed {
 pub(crate) struct ShowCall {
     pub ruling: Ruling,
     pub turn: Turn,
-    sums: Vec<i64>,
-    cue: Option<Cue>,
+    pub sums: Vec<i64>,
+    pub cue: Option<Cue>,
 }
 
 impl ShowCall {
@@ -59,6 +58,7 @@ pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> R
     }
     let opening = || ShowState { stages: vec![Stage::default(); HORIZON as usize], ..ShowState::default() };
     let mut state = show.as_deref().cloned().unwrap_or_else(opening);
+    transit::follow(&mut state, tick_events, takings);
     take_in(&mut state, tick_events);
 
     let (tick, mut stage) = (tick_events.tick, state.latest().clone());
@@ -125,7 +125,9 @@ fn take_in(state: &mut ShowState, tick_events: &TickEvents) {
         }
     }
     let is_to_come = |cue: &Cue| cue.says.tick >= tick_events.tick;
-    for cue in tick_events.cues.iter().filter(|cue| cue.says.topic.starts_with(TOPICS) && is_to_come(cue)) {
+    for cue in
+        tick_events.cues.iter().filter(|cue| cue.says.topic.starts_with(RULES_TOPICS) && is_to_come(cue))
+    {
         if cue.number > state.last_cue {
             state.last_cue = cue.number;
             state.cues.push(cue.clone());
@@ -137,7 +139,7 @@ fn take_in(state: &mut ShowState, tick_events: &TickEvents) {
 }
 
 /// A call that traps leaves the board as it was.
-fn call_show(call: ShowCall, stage: &mut Stage, followed: &mut Followed) -> Result<(), HostFault> {
+pub(crate) fn call_show(call: ShowCall, stage: &mut Stage, followed: &mut Followed) -> Result<(), HostFault> {
     let answer = with_guest(&call.ruling.module, |guest| {
         let Some(guest) = guest else { return Ok(None) };
         Ok(call.make(guest)?.ok().map(|fuel| (fuel, guest.board().to_vec())))

@@ -2,15 +2,17 @@
 
 use std::fmt;
 
-use quayside_cluster::protocol::show::{MAX_MODULE_BYTES, Module, Usage};
+use quayside_cluster::protocol::show::{MAX_MODULE_BYTES, Module, RULES_TOPICS, ShowState, Usage};
 use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_wire::Cue;
 use quayside_world::{Events, MemberHash, TICKS_PER_SECOND, World, metres, scenes};
 
-use crate::abi::MEAN_BODY_FUEL;
+use crate::abi::{MEAN_BODY_FUEL, SUM_COUNT, Turn};
 use crate::bodies::{Ruling, is_too_costly};
 use crate::guest::{Guest, HostFault};
 use crate::outline::Outline;
 use crate::seal::{Unfit, at_most, seal, strip};
+use crate::show::{Followed, ShowCall, call_show};
 use crate::{LEAD_TICKS, WholeShow};
 
 const TRIAL_BODIES: usize = 200;
@@ -69,11 +71,43 @@ pub fn admit(wasm: &[u8]) -> Result<Module, NotAdmitted> {
     Ok(module)
 }
 
+/// How `show` would trap on a cue that is given after the `logged` ones, if it starts from this state. The sums of its
+/// tick cannot be known, so it must trap both on sums of 0 and on sums of 1.
+pub fn try_cue(state: &ShowState, logged: &[Cue], cue: &Cue) -> Result<Option<Trap>, HostFault> {
+    let newer =
+        logged.iter().filter(|it| it.number > state.last_cue && it.says.topic.starts_with(RULES_TOPICS));
+    let mut earlier =
+        Vec::from_iter(state.cues.iter().chain(newer).filter(|it| it.says.tick <= cue.says.tick));
+    earlier.sort_by_key(|it| it.says.tick);
+    let mut tried = WholeShow::default();
+    for sum in [1, 0] {
+        let (mut stage, mut followed) = (state.latest().clone(), Followed::default());
+        for cue in [None].into_iter().chain(earlier.iter().copied().chain([cue]).map(Some)) {
+            let (tick, is_first) = (cue.map_or(0, |it| it.says.tick.0 as u32), (!stage.has_begun).into());
+            let turn = Turn { tick, bodies: 1, is_first, ..bytemuck::Zeroable::zeroed() };
+            let call = ShowCall {
+                ruling: Ruling::of(state, &stage),
+                turn,
+                sums: vec![sum; SUM_COUNT],
+                cue: cue.cloned(),
+            };
+            followed.trapped = None;
+            call_show(call, &mut stage, &mut followed)?;
+        }
+        if followed.trapped.is_none() {
+            return Ok(None);
+        }
+        tried.followed = followed;
+    }
+    explain(&tried, &[])
+}
+
 /// Makes the first call that trapped in the last tick again, to see where. Functions' names are taken from `wasm`.
 pub fn explain(show: &WholeShow, wasm: &[u8]) -> Result<Option<Trap>, HostFault> {
     let body_call = show.acted.trapped.zip(show.ruling.as_ref());
     let show_call = show.followed.trapped.as_ref();
-    let Some(Ruling { module, stage }) = body_call.map(|it| it.1).or(show_call.map(|it| &it.ruling)) else {
+    let Some(Ruling { module, stage, .. }) = body_call.map(|it| it.1).or(show_call.map(|it| &it.ruling))
+    else {
         return Ok(None);
     };
     let outline = Outline::of(&module.code, wasm);

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use quayside_cluster::protocol::memos::Belongings;
 use quayside_cluster::protocol::show::{Show, Takings, Usage};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::CueNumber;
-use quayside_world::{Body, Digest, Events, Moved};
+use quayside_world::{Body, BodyId, Digest, Events, Moved, Tick};
 
 use crate::bodies::{Acted, Ruling, ShowEvent};
 use crate::guest::HostFault;
 use crate::show::{Followed, follow};
+use crate::transit::part_with;
 
 #[derive(Clone, Debug, Default)]
 pub struct WholeShow {
@@ -47,18 +49,27 @@ impl WholeShow {
         tick_events: &TickEvents,
         act: impl FnOnce(&Ruling, &mut [Body]) -> Result<Acted, HostFault>,
     ) -> Result<Digest, HostFault> {
+        let parted = tick_events.belongings_among(moved.bodies());
         moved.act_and(events, |bodies| {
-            self.ruling = self.state.as_deref().map(Ruling::after);
+            self.ruling = self.state.as_deref().map(|show| Ruling::after(show, tick_events));
             self.acted =
                 self.ruling.as_ref().map(|ruling| act(ruling, bodies)).transpose()?.unwrap_or_default();
+            self.acted.takings.parted = parted;
             self.followed = follow(&mut self.state, tick_events, &self.acted.takings)?;
             Ok(self.followed.sum)
         })
     }
 
     /// The state with which a new generation opens, so many ticks later. No cue falls due in ticks that never happen.
-    pub fn after_skipping(&self, ticks: u64) -> Show {
+    /// The players of the bodies that are `left_out` of it keep their memos, as if they had left in the `last` tick.
+    pub fn after_skipping<'a>(
+        &self,
+        last: Tick,
+        ticks: u64,
+        left_out: impl IntoIterator<Item = &'a Body>,
+    ) -> Show {
         let mut state = Arc::unwrap_or_clone(self.state.clone()?);
+        left_out.into_iter().for_each(|body| part_with(&mut state, last, body.id, Belongings::of(body)));
         state.cues.iter_mut().for_each(|cue| cue.says.tick = cue.says.tick + ticks);
         Some(state.into())
     }
@@ -66,6 +77,16 @@ impl WholeShow {
     /// Those that the rules were given in the last tick.
     pub fn cues(&self) -> &[CueNumber] {
         &self.followed.cues
+    }
+
+    /// Of the last tick.
+    pub fn ruling(&self) -> Option<&Ruling> {
+        self.ruling.as_ref()
+    }
+
+    /// What those who returned in the last tick were handed.
+    pub fn returns(&self) -> &[(BodyId, Belongings)] {
+        self.ruling.as_ref().and_then(|it| it.deliveries.as_deref()).map_or(&[], |it| &it.returns)
     }
 
     /// Of the last tick, by body.

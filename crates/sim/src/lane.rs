@@ -273,14 +273,21 @@ impl FinalLane {
         let ruling = context.rulings.of(tick);
         let acted = ruling.map(|it| it.act(tick, &mut bodies, inputs)).transpose()?;
         let show = ruling.zip(acted).and_then(|(ruling, acted)| ruling.report(acted.takings));
-        let report = (!bodies.is_empty() || !tick_events.member_hash(lot).is_empty()).then(|| Report {
-            read: std::mem::take(&mut self.read),
-            show,
-            ..lookahead.report(tick_events, lot, &bodies)
-        });
+        // A body is never handed off in the tick in which it leaves.
+        let held = self.history.bodies(self.done).expect("a running lane has its last tick");
+        let is_left = tick_events.parting().iter().any(|&(_, from)| from == lot);
+        let report =
+            (!bodies.is_empty() || !tick_events.member_hash(lot).is_empty() || is_left).then(|| Report {
+                parted: tick_events.belongings_among(held),
+                read: std::mem::take(&mut self.read),
+                show,
+                ..lookahead.report(tick_events, lot, &bodies)
+            });
         let count = bodies.len() as u32;
         if let Some(report) = &report {
             context.layout.directors().for_each(|director| context.out.send(director, report.clone()));
+        }
+        if count > 0 || !tick_events.member_hash(lot).is_empty() {
             context.out.note(Event::Stepped { tick, lot, plan, bodies: count, owner });
         }
         let sum = report.as_ref().map_or(StateSum::default(), |report| report.sum);

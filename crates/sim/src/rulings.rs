@@ -19,8 +19,10 @@ pub struct Rulings {
     followed: Tick,
     /// Of later ticks, which have been announced.
     takings: BTreeMap<Tick, Takings>,
-    /// Of the ticks after the kept checkpoint, up to the horizon of `followed`. A tick without rules has none.
+    /// Of the ticks after the kept checkpoint, up to `ruled`. A tick without rules has none.
     rulings: BTreeMap<Tick, Ruling>,
+    /// From `followed` up to its horizon.
+    ruled: Tick,
 }
 
 impl Rulings {
@@ -36,30 +38,39 @@ impl Rulings {
         self.rulings = self.rulings.split_off(&kept.tick.next());
         if kept.tick > self.followed {
             (self.show, self.followed) = (kept.show.clone(), kept.tick);
-            if let Some(show) = &self.show {
-                show.modules.iter().for_each(prepare);
-                let ticks = kept.tick.next().through(kept.tick + HORIZON);
-                self.rulings.extend(ticks.zip(show.stages.iter().map(|stage| Ruling::of(show, stage))));
-            }
+            self.ruled = self.ruled.max(kept.tick);
+            self.show.iter().flat_map(|show| &show.modules).for_each(prepare);
         }
     }
 
     /// A failure comes with its tick, which is tried again by the next call.
     pub fn advance(&mut self, control: &ControlClient) -> Result<(), (Tick, HostFault)> {
+        self.rule(control);
         while let Some(tick_events) = control.tick_events(self.followed.next())
             && let Some(takings) = self.takings.get(&tick_events.tick)
         {
             follow(&mut self.show, tick_events, takings).map_err(|fault| (tick_events.tick, fault))?;
             self.takings.remove(&tick_events.tick);
             self.followed = tick_events.tick;
-            let latest = self.show.as_ref().map(|show| Ruling::of(show, show.latest()));
-            self.rulings.extend(latest.map(|ruling| (self.followed + HORIZON, ruling)));
+            self.rule(control);
         }
         Ok(())
     }
 
+    /// Makes the rulings up to the horizon, as far as the ticks' events have come.
+    fn rule(&mut self, control: &ControlClient) {
+        while self.ruled < self.followed + HORIZON
+            && let Some(tick_events) = control.tick_events(self.ruled.next())
+        {
+            let ahead = self.ruled.since(self.followed) as usize;
+            self.ruled = tick_events.tick;
+            let ruling = self.show.as_ref().map(|show| Ruling::ahead(show, ahead, tick_events));
+            self.rulings.extend(ruling.map(|ruling| (tick_events.tick, ruling)));
+        }
+    }
+
     pub fn knows(&self, tick: Tick) -> bool {
-        tick <= self.followed + HORIZON
+        tick <= self.ruled
     }
 
     /// Of a tick that it knows.

@@ -56,7 +56,8 @@ pub struct Cue {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CueRefusal {
     #[error(
-        "only a performer or the operator may give a cue, and only the operator on a topic that begins with `operator.`"
+        "only a performer or the operator may give a cue, only the operator on a topic that begins with `operator.`, and \
+         nobody on one that begins with `rules.` while the show's rules do not run"
     )]
     NotAllowed,
     #[error("a cue's topic is 1 to {MAX_TOPIC_BYTES} bytes, and its data at most {MAX_CUE_DATA_BYTES}")]

@@ -4,6 +4,8 @@
 //! takes the place of its trail, and the rules' sums carry the hash of its inputs instead. A ticket's reward waits in
 //! the same place until the rules have been given it, as there is no memo before that.
 
+use serde::{Deserialize, Serialize};
+
 use crate::body::Marks;
 use crate::digest::mix;
 use crate::{Body, Input, Intent, si};
@@ -16,7 +18,7 @@ const FASTEST_DOWN: f32 = 2.0;
 const FIRST_BADGE_EMOTE: u8 = 8;
 
 /// What the rules keep in a body.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memo {
     /// 24 bits that mean nothing to the venue.
     pub own: u32,

@@ -115,6 +115,10 @@ impl CueBook {
         self.revise().note_verdict(body, cue, verdict);
     }
 
+    pub fn refuse_performer(&mut self, body: BodyId, cue: &PerformersCue, why: CueRefusal) {
+        self.revise().note_verdict(body, cue, Err(why));
+    }
+
     /// It takes effect in two seconds, since the cues before then are already on their way.
     pub fn command(&mut self, sealed: Tick, command: &SetCommand) -> Result<(), BadSetList> {
         let tick = sealed.next() + USUAL_LEAD;

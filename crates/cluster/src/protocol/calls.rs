@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::address::{GateId, ReplicaId};
 use crate::protocol::cue_sheet::CueSheet;
 use crate::protocol::set_list::{BadSetList, SetCommand};
-use crate::protocol::show::Module;
+use crate::protocol::show::{Module, Show};
 
 /// The name under which the operator's calls are recorded. No steward may have it.
 pub const OPERATOR: &str = "operator";
@@ -391,6 +391,7 @@ pub enum Query {
     Queue,
     /// Like `Me`, but the reply is [`Reply::Maker`] if the caller has made a call with this id.
     MakerOf(CallId),
+    Rules,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -434,6 +435,9 @@ pub enum Reply {
     Doors(Vec<Obstacle>),
     Queue(QueueFigures),
     Maker(String),
+    /// The kept checkpoint's state of the show's own rules, if they run and have not been swapped since. With it come the
+    /// last tick that is sealed, and the cues.
+    Rules(Show, Tick, Arc<CueSheet>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -580,6 +584,12 @@ pub enum CallError {
          gives, and add `?version=` with its version"
     )]
     NoVersion,
+    #[error("the show has no rules of its own to take that cue; load them first, with `operate rules load`")]
+    NoRules,
+    #[error("the show's rules are halted, and take no cue; load a module again, with `operate rules load`")]
+    RulesHalted,
+    #[error("the show's rules would trap on that cue, and so never act on it")]
+    RulesWouldTrap,
 }
 
 /// What gates must know of one action against a player. It ends the sessions whose bodies joined before its tick.

@@ -16,6 +16,7 @@ pub mod finality;
 pub mod history;
 pub mod ids;
 pub mod lineage;
+pub mod memos;
 pub mod message;
 pub mod packed;
 pub mod planes;

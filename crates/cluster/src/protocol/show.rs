@@ -5,12 +5,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quayside_wire::{Board, Cue, CueNumber, MAX_BOARD_BYTES};
-use quayside_world::Tick;
+use quayside_world::{BodyId, Tick};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
+use crate::protocol::memos::{Belongings, InTransit};
+
 /// Without its names and other custom sections. Every checkpoint holds it.
 pub const MAX_MODULE_BYTES: usize = 32 << 10;
+
+/// The rules are given the cues whose topics start with this.
+pub const RULES_TOPICS: &str = "rules.";
 
 /// WebAssembly, as a studio's compiler made it. One with no code stands for having no rules.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +65,8 @@ pub struct ShowState {
     /// The last that was added to those. A new generation logs some again, under the same numbers.
     #[serde(default)]
     pub last_cue: CueNumber,
+    #[serde(default)]
+    pub in_transit: Arc<InTransit>,
 }
 
 /// A venue that has no rules keeps nothing.
@@ -79,7 +86,7 @@ pub struct Stage {
     pub board: Bytes,
 }
 
-/// What the rules came to for some bodies in one tick. Each field is a sum, so it is the same under any cut.
+/// What the rules came to for some bodies in one tick. Each field is a sum or a sorted list, so it is the same under any cut.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Takings {
     pub usage: Usage,
@@ -87,6 +94,10 @@ pub struct Takings {
     pub hash: u64,
     /// The module's own, without the zeros at their end.
     pub sums: Vec<i64>,
+    /// What those who have left in this tick took with them.
+    pub parted: Vec<(BodyId, Belongings)>,
+    /// Those who have been given a reward that was in transit.
+    pub rewarded: Vec<BodyId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +131,11 @@ impl ShowState {
     pub fn latest(&self) -> &Stage {
         self.stages.last().expect("a show has stages")
     }
+
+    /// Whether the last change that has been logged was a load, and not an unload.
+    pub fn is_loaded(&self) -> bool {
+        self.coming.last().map_or(self.latest().module, |&(_, module)| module) != ModuleId::default()
+    }
 }
 
 impl Stage {
@@ -137,6 +153,14 @@ impl Takings {
         self.sums.resize(self.sums.len().max(more.sums.len()), 0);
         self.sums.iter_mut().zip(&more.sums).for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
         self.trim();
+        self.add_parted(&more.parted);
+        self.rewarded.extend(&more.rewarded);
+        self.rewarded.sort();
+    }
+
+    pub fn add_parted(&mut self, parted: &[(BodyId, Belongings)]) {
+        self.parted.extend(parted);
+        self.parted.sort_by_key(|&(body, _)| body);
     }
 
     pub fn trim(&mut self) {

@@ -1,5 +1,7 @@
 //! What the control group seals for each tick: who comes and goes, and who owns them.
 
+use std::collections::BTreeSet;
+
 use quayside_wire::{Cue, Numbering, PlayerId, Profile, Schedule};
 use quayside_world::{Body, BodyId, Digest, MemberHash, Place, PlayerRole, Tick, Venue};
 use serde::{Deserialize, Serialize};
@@ -7,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::assignment::Assignment;
 use crate::protocol::calls::CallRecord;
 use crate::protocol::ids::{LotId, PlanId};
+use crate::protocol::memos::{Belongings, MemoEvents, Return};
 use crate::protocol::set_list::SetChange;
 use crate::protocol::show::Module;
 
@@ -58,17 +61,48 @@ pub struct TickEvents {
     /// If it changes, or the broadcast moves: whether the operator has switched that off, from this tick on.
     #[serde(default)]
     pub off_air: Option<bool>,
+    /// If there are any, this tick's leavers keep their memos.
+    #[serde(default)]
+    pub memos: Option<Box<MemoEvents>>,
 }
 
 impl TickEvents {
-    /// The body of one of its joins.
+    /// The body of one of its joins. A player who returns is given their reward later in the tick, with their memo.
     pub fn joiner(&self, join: &Join) -> Body {
+        if self.returns().binary_search_by_key(&join.body, |it| it.body).is_ok() {
+            return join.newcomer();
+        }
         let profile = self.profiles.binary_search_by_key(&join.body, |(body, _)| *body);
         join.newcomer().with_reward(profile.map_or(0, |at| self.profiles[at].1.reward))
     }
 
     pub fn joined(&self) -> Vec<Body> {
         self.joins.iter().map(|join| self.joiner(join)).collect()
+    }
+
+    pub fn returns(&self) -> &[Return] {
+        self.memos.as_ref().map_or(&[], |memos| &memos.returns)
+    }
+
+    /// Those of its leavers who keep their memos.
+    pub fn parting(&self) -> &[(BodyId, LotId)] {
+        if self.memos.is_some() { &self.leaves } else { &[] }
+    }
+
+    /// What those of them who are among `bodies` take with them. The bodies are by id, and have yet to act in this tick.
+    pub fn belongings_among(&self, bodies: &[Body]) -> Vec<(BodyId, Belongings)> {
+        let found =
+            self.parting().iter().filter_map(|(id, _)| bodies.binary_search_by_key(id, |it| it.id).ok());
+        found
+            .map(|at| (bodies[at].id, Belongings::of(&bodies[at])))
+            .filter(|(_, it)| !it.is_empty())
+            .collect()
+    }
+
+    /// The lots whose reports it needs to be final: those that have anyone in them, and those that somebody leaves with a memo.
+    pub fn reporting(&self) -> impl Iterator<Item = LotId> {
+        let left = self.parting().iter().map(|&(_, lot)| lot);
+        self.peopled().chain(BTreeSet::from_iter(left.filter(|&lot| self.member_hash(lot).is_empty())))
     }
 
     pub fn relocated(&self) -> Vec<Body> {

@@ -182,6 +182,7 @@ impl ControlState {
                 }
             }
             Action::Cue(ref draft) => {
+                self.check_reaches_rules(draft)?;
                 let number = self.cues.give(self.sealed, None, draft)?;
                 record.cue = self.cues.sheet().posted().last().map(|posted| (number, posted.cue.says.tick));
             }
@@ -237,6 +238,7 @@ impl ControlState {
             Query::AllCalls => Reply::Calls(self.staff.latest().take(CALLS_REMEMBERED).cloned().collect()),
             Query::TicketKeys => Reply::TicketKeys(self.open_cluster_state().admission.ticket_keys.clone()),
             Query::Cues => Reply::Cues(self.sealed, self.cues.sheet().clone()),
+            Query::Rules => Reply::Rules(self.settled_show(), self.sealed, self.cues.sheet().clone()),
             Query::Venue => Reply::Venue(self.open_cluster_state().venue.without_terrain()),
             Query::Doors => Reply::Doors(self.obstacles()),
             // Only the leader knows them.

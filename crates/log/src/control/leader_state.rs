@@ -124,6 +124,7 @@ impl LeaderState {
         self.session_manager.admit(now, state, settings, control_entry, &mut tick_events);
         self.ushers.show_out(state, &mut self.session_manager.landings, &mut tick_events.relocations);
         tick_events.players = control_entry.sessions.iter().map(|session| session.player).collect();
+        tick_events.memos = state.memos.events_for(&tick_events, state.pending.memos.clone());
         tick_events.member_hashes = member_hashes_after(
             &tick_events,
             state.member_hashes.clone(),

@@ -13,11 +13,12 @@ use quayside_cluster::protocol::entry::Entry;
 use quayside_cluster::protocol::finality::Checkpoint;
 use quayside_cluster::protocol::ids::{Epoch, LotId, PlanId, SessionKey};
 use quayside_cluster::protocol::lineage::{Lineage, Start};
+use quayside_cluster::protocol::memos::Recorded;
 use quayside_cluster::protocol::message::{Admitted, SessionEnd};
 use quayside_cluster::protocol::show::Module;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::timeouts::JOIN_BELIEVED_FOR;
-use quayside_wire::{NO_BODY, PlayerId, Profile, SessionId, Time, Turnaway};
+use quayside_wire::{CueRefusal, NO_BODY, PlayerId, Profile, SessionId, Time, Turnaway};
 use quayside_world::{
     BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Place, PlayerRole, TICKS_PER_SECOND, Tick,
 };
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use super::Secret;
 use super::bans::Bans;
 use super::known_keys::KnownKeys;
+use super::memos::Memos;
 use super::queue::{QueueEntry, Waitlist};
 use super::sessions::PastSessions;
 use super::spectators::Spectators;
@@ -171,6 +173,8 @@ pub struct PendingChanges {
     pub modules: Vec<Module>,
     #[serde(default)]
     pub off_air: Option<bool>,
+    #[serde(default)]
+    pub memos: Option<Recorded>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -220,6 +224,8 @@ pub struct ControlState {
     pub successors: BTreeMap<PlayerId, SessionId>,
     #[serde(default)]
     pub waitlist: Waitlist,
+    #[serde(default)]
+    pub memos: Memos,
 }
 
 impl ControlState {
@@ -426,8 +432,9 @@ impl ControlState {
             assert!(self.leaving.remove(body), "a body goes only after its leaving is logged");
             let member = self.members.remove(body).expect("only members leave");
             self.bodies.remove(&member.session.player);
-            self.profiles.remove(body);
+            self.memos.note_leaving(*body, member.session.player, self.profiles.remove(body).as_ref());
         }
+        self.memos.follow(tick_events, self.last_body);
         self.places_held.retain(|player, ticks| match self.bodies.get(player) {
             Some(body) => self.leaving.contains(body),
             None => ticks.checked_sub(1).map(|left| *ticks = left).is_some(),
@@ -484,6 +491,7 @@ impl ControlState {
                 let recorded = self.open_cluster_state().kept.tick;
                 let unrecorded =
                     recorded.next().through(checkpoint.tick).rev().zip(digests.iter().rev().copied());
+                self.pending.memos = self.memos.news_in(checkpoint);
                 self.pending.announced.extend(unrecorded);
                 self.pending.announced.sort_unstable_by_key(|&(tick, _)| tick);
                 self.revise(|cluster_state| {
@@ -503,6 +511,9 @@ impl ControlState {
                 if airing.is_switched_from(&earlier) {
                     self.pending.off_air = Some(airing.is_switched_off);
                 }
+            }
+            Proposal::Cue(cue) if self.check_reaches_rules(&cue.draft).is_err() => {
+                self.cues.refuse_performer(self.bodies[&cue.session.player], cue, CueRefusal::NotAllowed)
             }
             Proposal::Cue(cue) => {
                 self.cues.hear_performer(self.sealed, self.bodies[&cue.session.player], cue)

@@ -15,6 +15,7 @@ use quayside_cluster::protocol::finality::{FullCheckpoint, LotHashes};
 use quayside_cluster::protocol::history::{Head, Link};
 use quayside_cluster::protocol::ids::{Epoch, LotId, PlanId, SessionKey};
 use quayside_cluster::protocol::lineage::Lineage;
+use quayside_cluster::protocol::show::Show;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{Numbering, PlayerId, Profile, Schedule, SessionId, TicketKey};
 use quayside_world::{BodyId, RULES_VERSION};
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bans::Bans;
 use super::known_keys::KnownKeys;
+use super::memos::Memos;
 use super::staff::{REMEMBERED_FOR_SEALS, Staff};
 use super::state::{ControlState, Member, PendingChanges};
 
@@ -56,6 +58,8 @@ pub struct Residents {
     /// The operator has switched the broadcast off.
     #[serde(default)]
     pub is_off_air: bool,
+    #[serde(default)]
+    pub memos: Memos,
 }
 
 /// The bans and calls that a stored register lacks, as earlier ones have them.
@@ -77,6 +81,7 @@ impl Residents {
         self.profiles.extend(tick_events.profiles.iter().cloned());
         self.last_body = tick_events.joins.last().map_or(self.last_body, |join| join.body);
         tick_events.leaves.iter().for_each(|(body, _)| self.part_with(body));
+        self.memos.follow(tick_events, self.last_body);
         tick_events.calls.iter().for_each(|call| self.follow_call(call));
         self.known_keys.follow(tick_events, &self.ticket_keys);
         self.programme.follow(tick_events);
@@ -113,8 +118,9 @@ impl Residents {
         calls
     }
 
-    /// For a generation that opens after `tick`, with the bodies of a world that has `ended`.
-    pub fn move_to(&mut self, tick: quayside_world::Tick, ended: &quayside_world::World) {
+    /// For a generation that opens after `tick`, with the bodies of a world that has `ended`, and its `show`.
+    pub fn move_to(&mut self, tick: quayside_world::Tick, ended: &quayside_world::World, show: &Show) {
+        self.memos.end_generation(ended.tick(), show, self.last_body);
         self.players.retain(|&body, _| ended.body(body).is_some());
         self.profiles.retain(|body, _| self.players.contains_key(body));
         self.programme = std::mem::take(&mut self.programme).moved_to(tick);
@@ -156,8 +162,10 @@ impl Residents {
     }
 
     fn part_with(&mut self, body: &BodyId) {
-        self.players.remove(body);
-        self.profiles.remove(body);
+        let profile = self.profiles.remove(body);
+        if let Some(player) = self.players.remove(body) {
+            self.memos.note_leaving(*body, player, profile.as_ref());
+        }
     }
 }
 
@@ -184,6 +192,7 @@ impl ControlState {
             bans,
             known_keys,
             cues,
+            memos,
             // History has its rate, and not its places.
             waitlist,
             // History has no sessions.
@@ -211,6 +220,10 @@ impl ControlState {
             admission: Admission { ticket_keys, numbering, sanctions: _ },
             ..
         } = &**self.open_cluster_state();
+        let mut memos = memos.clone();
+        leaving
+            .iter()
+            .for_each(|body| memos.note_leaving(*body, members[body].session.player, profiles.get(body)));
         let stays = |body: &BodyId| !leaving.contains(body);
         let players = members.iter().filter(|(body, _)| stays(body));
         let profiles = profiles.iter().filter(|(body, _)| stays(body));
@@ -231,6 +244,7 @@ impl ControlState {
             left_out: None,
             queue_rate: waitlist.rate,
             is_off_air: airing.is_switched_off,
+            memos,
         }
     }
 
@@ -258,6 +272,7 @@ impl ControlState {
             left_out,
             queue_rate,
             is_off_air,
+            memos,
         } = residents;
         assert_eq!(left_out, None, "a generation would open without some of its bans");
         let ControlState {
@@ -279,6 +294,7 @@ impl ControlState {
             last_body: _,
             known_keys: _,
             cues: _,
+            memos: _,
             // These follow from the rest, or from the checkpoint.
             bodies: _,
             ground: _,
@@ -354,6 +370,7 @@ impl ControlState {
             landings: Vec::new(),
             secret: None,
             cursors,
+            memos,
         }
     }
 }

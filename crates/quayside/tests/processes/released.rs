@@ -97,7 +97,10 @@ fn assert_opens_as(world: &Released, theirs: &Path, ours: &Path, old: &Path) -> 
     for (_, bodies) in &mut expected.1 {
         *bodies = Vec::from_iter(bodies.iter().copied().map(with_its_trail)).into();
     }
-    assert_eq!(seen(ours), expected);
+    // Neither release kept memos for players. From now on they are kept, if the world has rules.
+    let mut ours = seen(ours);
+    assert_eq!(std::mem::take(&mut ours.3.memos).loaded().is_some(), ended.show().state.is_some());
+    assert_eq!(ours, expected);
     ended.world().digest()
 }
 

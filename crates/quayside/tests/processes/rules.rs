@@ -70,7 +70,10 @@ fn vote(up: &Up, players: &[u64]) -> (u8, Tick) {
             loop {
                 if let Answer::Accepted(tick) = client.say(1).await.unwrap() {
                     let state = final_state(&mut client, body, tick).await;
-                    assert_eq!((state.memo().own, Memo::badge_in(state.pose())), (1, 1 + body.0 as u8 % 2));
+                    assert_eq!(
+                        (state.memo().own, Memo::badge_in(state.pose())),
+                        (1 | (1 + body.0 % 2) << 18, 1 + body.0 as u8 % 2)
+                    );
                     return (board_from(&client, tick, |_| true).await[VOTES], tick);
                 }
             }
@@ -85,6 +88,7 @@ fn a_vote_counts_once_across_a_kill_an_upgrade_and_a_restore_and_a_runaway_modul
     let (top, up) = (top.path(), Up::start(top.path(), 2));
     write_modules(top);
     assert!(operate(&up.config, "rules load cluster.toml").unwrap_err().contains("not a WebAssembly module"));
+    assert!(operate(&up.config, "cue rules.vote 1").unwrap_err().contains("load them first"));
     for call in ["rules load ../games.wasm", "cue rules.glow 1", "cue rules.vote 1"] {
         operate(&up.config, call).unwrap();
     }
@@ -123,6 +127,9 @@ fn a_vote_counts_once_across_a_kill_an_upgrade_and_a_restore_and_a_runaway_modul
                 .any(|it| it.starts_with("quayside_rules_halted") && it.ends_with(" 1"))
         };
         wait_until("a metric says so", || up.config.layout.directors().any(says_so));
+        let is_refused =
+            || operate(&up.config, "cue rules.wake").is_err_and(|why| why.contains("are halted"));
+        wait_until("a cue for them is refused", is_refused);
     });
     operate(&up.config, "rules unload").unwrap();
     wait_until("there are none", || {
@@ -208,6 +215,61 @@ fn a_reward_that_comes_before_any_rules_is_hidden_and_outlives_a_kill_an_upgrade
     let (last, tick) = look(&up, true);
     assert_eq!((last.id, last.memo().own), (first.id, 99));
     wait_until("that is archived", || archived(&up.config) >= tick);
+    up.stop(Signal::INT);
+    succeed(top, "replay new/show --pieces 2");
+}
+
+#[test]
+fn a_memo_and_a_reward_outlast_leaving_a_kill_an_upgrade_and_a_restore() {
+    let adds_words_and_rewards = r#"(module (memory 1) (func (export "show")) (func (export "body")
+      (i32.store (i32.const 1084) (i32.add (i32.load (i32.const 1084))
+        (i32.add (i32.load (i32.const 1072)) (i32.load (i32.const 1076)))))))"#;
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (top, up) = (top.path(), Up::start(top.path(), 2));
+    fs::write(top.join("adds.wasm"), wat::parse_str(adds_words_and_rewards).unwrap()).unwrap();
+    operate(&up.config, "rules load ../adds.wasm").unwrap();
+    // The only player says 1, and leaves. Gives the body and the memo that they had, and a tick after they have gone.
+    let visit = |up: &Up, reward: u32| {
+        let line = format!("ticket --config cluster.toml --player 7 --reward {reward}");
+        let ticket = String::from_utf8(quayside(up.config.path.parent().unwrap(), &line).stdout).unwrap();
+        run(async {
+            let mut client = up.join_with(ticket.trim()).await.unwrap();
+            let body = loop {
+                if let Update::Connected { body, .. } = client.next().await.unwrap() {
+                    break body;
+                }
+            };
+            while client.board().is_none_or(|board| board.module == 0) {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            let tick = loop {
+                if let Answer::Accepted(tick) = client.say(1).await.unwrap() {
+                    break tick + 6;
+                }
+            };
+            let memo = final_state(&mut client, body, tick).await.memo().own;
+            client.leave().await.unwrap();
+            (body.0, memo)
+        })
+    };
+    let archive_all = |up: &Up| {
+        let kept = Operator::new(up.config.clone()).unwrap().cluster_state().unwrap().kept.tick;
+        wait_until("the leave is archived", || archived(&up.config) >= kept + 90);
+    };
+    assert_eq!([100, 100, 1000].map(|reward| visit(&up, reward)), [(1, 101), (2, 102), (3, 1103)]);
+    up.stop(Signal::KILL);
+
+    succeed(top, "upgrade --data show --shards 2");
+    let up = Up::start(top, 3);
+    assert_eq!(visit(&up, 100), (4, 1104));
+    archive_all(&up);
+    up.stop(Signal::KILL);
+
+    copy(&top.join("show/keys"), &top.join("new/show/keys"));
+    succeed(top, "restore --store show/history --data new/show");
+    let up = Up::start(&top.join("new"), 3);
+    assert!(matches!(visit(&up, 1000), (5.., 1105)));
+    archive_all(&up);
     up.stop(Signal::INT);
     succeed(top, "replay new/show --pieces 2");
 }

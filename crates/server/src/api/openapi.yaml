@@ -325,6 +325,7 @@ paths:
       tags: [operator]
       operationId: giveCue
       summary: Send every player a small message for a given tick. See docs/cues.md. One that takes the show off air is answered once the store has it, or with 503 after 8 s
+      description: A cue whose topic begins with `rules.` is refused with 409 while the show's own rules are absent or halted, and with 400 if they would trap on it
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true

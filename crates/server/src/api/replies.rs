@@ -147,6 +147,8 @@ pub(super) fn write(reply: calls::Reply, cluster: Option<ClusterId>) -> Reply {
         }
         calls::Reply::Doors(obstacles) => Reply::json(&Doors::from(obstacles)),
         calls::Reply::Queue(figures) => Reply::json(&Queue::from(figures)),
+        // No request asks for it.
+        calls::Reply::Rules(..) => Reply::json(&()),
         calls::Reply::Stewards(names) => Reply::json(&names),
     }
 }
@@ -161,6 +163,8 @@ pub(super) fn refusal(error: CallError) -> Reply {
         | CallError::IdTaken
         | CallError::Set(BadSetList::OneRuns)
         | CallError::Overtaken
+        | CallError::NoRules
+        | CallError::RulesHalted
         | CallError::HeldUp => 409,
         CallError::VenueChanged => 412,
         CallError::NoVersion => 428,

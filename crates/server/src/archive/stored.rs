@@ -170,6 +170,8 @@ pub struct Opening {
     pub numbering: Option<Numbering>,
     #[serde(default)]
     pub is_off_air: bool,
+    #[serde(default)]
+    pub memos: quayside_log::Memos,
 }
 
 /// What the events of a generation's own first tick would have said.

@@ -171,7 +171,9 @@ pub(crate) fn first_state(
     // The first rules let fans on the stage. They open where they stood, and are then eased off it.
     let venue = ended.world().venue().clone().with_stage_kept();
     let mut first = Genesis::full_checkpoint(tick, ended.world().digest(), venue, lots);
-    Arc::make_mut(&mut first.checkpoint).show = ended.show().after_skipping(tick.since(ended.world().tick()));
+    let (last, keeps_memos) = (ended.world().tick(), rules >= Rules::Seventh as u32);
+    let left_out = ended.world().bodies().iter().filter(|it| keeps_memos && !stays(it.id));
+    Arc::make_mut(&mut first.checkpoint).show = ended.show().after_skipping(last, tick.since(last), left_out);
     first
 }
 

@@ -236,6 +236,7 @@ fn opening_at(
         ticket_keys: residents.ticket_keys,
         numbering: residents.numbering,
         is_off_air: residents.is_off_air,
+        memos: residents.memos,
         programme: residents.programme,
         pruned: Some(Cut {
             schedule: schedule.expect("the cut was dated by it"),

@@ -32,6 +32,7 @@ impl Register {
             ticket_keys: opening.ticket_keys,
             numbering: opening.numbering,
             is_off_air: opening.is_off_air,
+            memos: opening.memos,
             programme: opening.programme,
             ..left
         };

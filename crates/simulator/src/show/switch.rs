@@ -96,7 +96,7 @@ impl Show {
         let Remains { lineage, mut residents, legacy, .. } = remains;
         let (world, tick) =
             (replayer.world(), Tick(last.next().0.next_multiple_of(HISTORY_CHECKPOINT_EVERY)));
-        residents.move_to(tick, world);
+        residents.move_to(tick, world, &replayer.show().state);
         let stay = |bodies: &[Body]| {
             Vec::from_iter(
                 bodies.iter().filter(|it| residents.players.contains_key(&it.id)).map(Body::at_rest),
@@ -105,8 +105,9 @@ impl Show {
         let lots =
             replayer.lots().iter().map(|(_, bodies)| stay(bodies)).filter(|it| !it.is_empty()).collect();
         let mut full_checkpoint = Genesis::full_checkpoint(tick, world.digest(), world.venue().clone(), lots);
+        let left_out = world.bodies().iter().filter(|it| !residents.players.contains_key(&it.id));
         Arc::make_mut(&mut full_checkpoint.checkpoint).show =
-            replayer.show().after_skipping(tick.since(last));
+            replayer.show().after_skipping(last, tick.since(last), left_out);
         let lineage =
             Lineage::of_generation(lineage.world, lineage.generation + 1, StartId(self.rng.random()));
         self.narrate(format_args!("SWITCH to {layout:?}, from tick {last} to {tick}"));

@@ -27,3 +27,10 @@ fn no_module_makes_a_tick_late_or_takes_a_player_past_their_budget() {
     assert!(shows.iter().any(|show| show.rules.traps > 0 && show.boards > 0), "the danger did not arise");
     assert!(shows.iter().all(|show| show.late_ticks == 0 && show.received.most_bits_in_a_second <= 300_000));
 }
+
+#[test]
+fn under_faults_and_switches_a_player_who_comes_back_has_the_memo_that_they_left_with() {
+    let shows = shows(8, |seed| Script { revolving: true, ..Script::from_seed(seed) }.with_changes());
+    let returned: u64 = shows.iter().map(|it| it.memos_returned).sum();
+    assert!(returned > 20, "only {returned} memos were handed back");
+}

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_world::{Bounds, MemberHash, StateSum, Tick};
+use quayside_world::{BodyId, Bounds, MemberHash, StateSum, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::address::{MachineId, ZoneId};
 use crate::protocol::finality::LotHash;
 use crate::protocol::ids::{LotId, PlanId};
+use crate::protocol::memos::Belongings;
 use crate::protocol::packed::Packed;
 use crate::protocol::show::Takings;
 
@@ -55,6 +56,8 @@ pub struct Report {
     pub ahead: Vec<(LotId, Bounds)>,
     /// If the show has rules of its own: a hash of the board that the bodies went by, and what they came to.
     pub show: Option<Arc<(u64, Takings)>>,
+    /// What those who have left the lot in this tick took with them.
+    pub parted: Vec<(BodyId, Belongings)>,
 }
 
 /// A director to a lot's nodes, and to verifiers: send me your reports again, from this tick on.

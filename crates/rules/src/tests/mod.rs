@@ -10,6 +10,8 @@ use quayside_world::{
 
 use super::*;
 
+mod returning;
+
 fn wasm(body: &str, more: &str) -> Vec<u8> {
     wat::parse_str(format!(
         r#"(module {more} (memory 1) (func $mine (export "body") {body}) (func (export "show")))"#
@@ -83,6 +85,7 @@ impl Stage {
             let (before, tick) = (&self.scene.bodies, self.world.tick().next());
             let inputs = self.inputs.take().unwrap_or(self.scene.inputs().to_vec());
             let member_hashes = vec![MemberHash::of(before.iter().map(|body| body.id))];
+            let leaves = Vec::from_iter(self.next.leaves.iter().map(|&(body, _)| body));
             let tick_events = TickEvents { tick, member_hashes, ..std::mem::take(&mut self.next) };
             let moved = self.world.advance();
             for touch in moved.touches() {
@@ -98,6 +101,7 @@ impl Stage {
                     Events {
                         inputs: &inputs,
                         joins: &tick_events.joined(),
+                        leaves: &leaves,
                         relocations: &tick_events.relocated(),
                         ..Events::default()
                     },
@@ -249,7 +253,7 @@ fn a_machine_that_fails_gives_no_result_changes_nothing_and_goes_on_once_it_can(
         let (mut show, tick) = (stage.show.state.clone(), stage.world.tick().next());
         let member_hashes = vec![MemberHash::of([BodyId(1)])];
         let tick_events = TickEvents { tick, member_hashes, ..TickEvents::default() };
-        let ruling = Ruling::after(show.as_ref().unwrap());
+        let ruling = Ruling::after(show.as_ref().unwrap(), &tick_events);
         let act =
             || ruling.act(tick, &mut stage.world.bodies().to_vec(), &[]).map(|it| it.takings.usage.calls);
 
@@ -356,7 +360,9 @@ fn a_vote_counts_once_even_across_a_swap_and_an_unload_forgets_it() {
     }
     stage.load(vec![Module::default(), games]);
     stage.run(2);
-    assert!(stage.board(28) == 0 && stage.world.bodies().iter().all(|body| body.memo() == Memo::default()));
+    let has_only_a_team =
+        |body: &Body| Memo { own: (1 + body.id.0 % 2) << 18, ..Memo::default() } == body.memo();
+    assert!(stage.board(28) == 0 && stage.world.bodies().iter().all(has_only_a_team));
     stage.load(vec![Module::default()]);
     stage.run(1);
     assert_eq!(stage.show.state, None);
@@ -546,7 +552,7 @@ fn a_cue_is_given_once_though_a_new_generation_logs_it_again() {
     assert_eq!(play(&mut show, 1..=100, logged), [(2, 80), (4, 99)]);
 
     // Events were sealed up to tick 94, so the log moves cues by 206. Cue 1 is from before the rules, and no history has cue 6.
-    let mut show = WholeShow::new(show.after_skipping(200));
+    let mut show = WholeShow::new(show.after_skipping(Tick(100), 200, []));
     let cues = [(1, 206), (2, 286), (3, 356), (4, 305), (5, 308), (6, 360)].map(cue).into();
     let logged = TickEvents { tick: Tick(304), cues, ..TickEvents::default() };
     assert_eq!(play(&mut show, 301..=400, logged), [(5, 302), (3, 356), (6, 360)]);
@@ -569,6 +575,26 @@ fn cues_given(cues: std::ops::Range<u64>, unloaded_at: u64, empty_until: u64) ->
             .into_iter()
             .map(|number| number.0)
     }))
+}
+
+#[test]
+fn a_cue_is_found_to_trap_only_if_no_earlier_cue_or_sum_would_prevent_that() {
+    // It divides by the first byte of the cue's data less the board's, and by the first sum if that byte is an `s`.
+    let text = r#"(module (memory 1) (func (export "body")) (func (export "show") (local $byte i32)
+      (br_if 0 (i32.eqz (local.tee $byte (i32.load8_u (i32.const 4144)))))
+      (drop (i32.div_u (i32.const 1) (i32.sub (local.get $byte) (i32.add (i32.const 48) (i32.load (i32.const 2048))))))
+      (if (i32.eq (local.get $byte) (i32.const 115)) (then (drop (i32.div_u (i32.const 1) (i32.load (i32.const 3072))))))
+      (i32.store (i32.const 2048) (i32.const 9))))"#;
+    let state =
+        Stage::new(scenes::riot(1, 1), admit(&wat::parse_str(text).unwrap()).unwrap()).show.state.unwrap();
+    let cue = |tick, data: &str| {
+        let says =
+            CueDraft { tick: Tick(tick), topic: "rules.a".into(), data: data.into(), ..CueDraft::default() };
+        Cue { number: CueNumber(1), by: None, says }
+    };
+    let why = |logged: &[Cue], data| try_cue(&state, logged, &cue(500, data)).unwrap().map(|trap| trap.why);
+    assert_eq!([why(&[], "0"), why(&[], "1"), why(&[], "s")], [Some("divided by zero"), None, None]);
+    assert_eq!([why(&[cue(499, "1")], "0"), why(&[cue(501, "1")], "0")], [None, Some("divided by zero")]);
 }
 
 #[test]

@@ -22,6 +22,8 @@ export interface Live {
   overloaded: boolean;
   mayKill: boolean;
   worstLagMs: number | null;
+  /** The show's own rules have used too much fuel, and are no longer called. */
+  rulesHalted: boolean;
 }
 
 export interface FloorPlan {

@@ -87,7 +87,7 @@ function judge(board: Board, overview: Overview, isMapOld: boolean): Verdict {
 
 function judgeLive(
   { parts, past }: Board,
-  { worstLagMs, overloaded, closed }: Live,
+  { worstLagMs, overloaded, closed, rulesHalted }: Live,
   isMapOld: boolean,
 ): Verdict {
   const alarmed = parts.find((part) => part.alarm);
@@ -98,7 +98,8 @@ function judgeLive(
   // The directors count a tick that is still awaited. The stages count the gates too.
   const lag = Math.ceil(Math.max(worstLagMs, worstLag(past.stages.slice(-LATELY_TICKS)) ?? 0));
   const [lost, resting] = [troubles(parts, ["down", "hung"]), troubles(parts, ["starting", "draining"])];
-  const notes = `${overloaded ? " · overloaded" : ""}${closed ? " · doors closed" : ""}${isMapOld ? " · the map is old" : ""}`;
+  const halted = rulesHalted ? " · the show's rules are halted, so its games have stopped" : "";
+  const notes = `${halted}${overloaded ? " · overloaded" : ""}${closed ? " · doors closed" : ""}${isMapOld ? " · the map is old" : ""}`;
   if (lag > FINAL_WITHIN_MS)
     return ["bad", `${lost}${resting}Late · worst of the last 5 s: ${count(lag)} ms${notes}`];
   const tone = lost ? "bad" : resting || notes ? "warn" : "good";

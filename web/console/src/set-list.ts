@@ -21,6 +21,8 @@ const minutes = (seconds: number) => clock(Math.max(seconds, 0) * TICKS_PER_SECO
 
 /** Other clients may know other topics, so any cue is sent. This says what the venue's own page makes of it. */
 export function effectOf(topic: string, data: string): string {
+  // The cluster refuses such a cue unless the rules run.
+  if (topic.startsWith("rules.")) return "The cue is sent, and the show's rules take it in two seconds.";
   if (!TOPICS.includes(topic))
     return `The cue is sent, but fans will see nothing: the venue's page knows only the topics ${TOPICS.join(", ")}.`;
   if (!WORDED_TOPICS.includes(topic)) return "The cue is sent, for two seconds from now.";

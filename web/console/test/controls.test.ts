@@ -1,8 +1,8 @@
 import { beforeEach, expect, test, vi } from "vitest";
-import type { Board, Rect } from "../src/board";
+import type { Board, Live, Rect } from "../src/board";
 import { pronounce, Screen } from "../src/screen";
 import { readOverview } from "../src/overview";
-import { SetList } from "../src/set-list";
+import { effectOf, SetList } from "../src/set-list";
 import { element, openPage, press } from "./page";
 
 const api = vi.hoisted(() => ({
@@ -34,7 +34,14 @@ const STAGE: Rect = [0, 0, 10, 10];
 function openConsole(): { screen: Screen; board: Board } {
   const part = { machine: 0, leads: false, cores: null, alarm: null };
   const board: Board = {
-    source: { kind: "live", closed: false, overloaded: false, mayKill: false, worstLagMs: 320 },
+    source: {
+      kind: "live",
+      closed: false,
+      overloaded: false,
+      mayKill: false,
+      worstLagMs: 320,
+      rulesHalted: false,
+    },
     venue: { size: [40, 30], zones: {}, blocks: [DECK, STAGE], heights: [3.6, 2], undersides: [3.3, 0] },
     cast: [],
     parts: [
@@ -188,6 +195,27 @@ test("a headline that names a lost part grows old too, and one that says why a r
   pronounce(["bad", "Start it again."]);
   screen.checkAge();
   expect(element("verdict").textContent).toBe("Start it again.");
+});
+
+test("halted rules turn a green headline into a warning", () => {
+  const { screen, board } = openConsole();
+  const headline = (rulesHalted: boolean) => {
+    screen.showBoard({
+      ...board,
+      parts: board.parts.slice(0, 1),
+      source: { ...(board.source as Live), rulesHalted },
+    });
+    return [element("verdict").dataset.tone, element("verdict").textContent?.includes("rules are halted")];
+  };
+  expect([headline(false), headline(true)]).toEqual([
+    ["good", false],
+    ["warn", true],
+  ]);
+});
+
+test("a cue for the show's rules is not said to show nothing", () => {
+  expect(effectOf("rules.match", "1")).toContain("rules take it");
+  expect(effectOf("ruler", "1")).toContain("see nothing");
 });
 
 test("a name that begins with # is found", async () => {

@@ -24,7 +24,7 @@ pub struct Board {
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub enum Source {
-    Live { closed: bool, overloaded: bool, may_kill: bool, worst_lag_ms: Option<f64> },
+    Live { closed: bool, overloaded: bool, may_kill: bool, worst_lag_ms: Option<f64>, rules_halted: bool },
     Recording { first: Tick, last: Tick },
 }
 

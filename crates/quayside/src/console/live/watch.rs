@@ -107,6 +107,11 @@ impl Watch {
                 overloaded: cluster_state.is_some_and(|cluster_state| cluster_state.overloaded),
                 may_kill,
                 worst_lag_ms: lags.min_by(f64::total_cmp),
+                rules_halted: config
+                    .layout
+                    .directors()
+                    .filter_map(|it| self.parts.get(&it)?.status.as_ref()?.rules.as_ref())
+                    .any(|rules| rules.is_halted),
             },
             venue: FloorPlan::of(cluster_state.map_or(&config.venue, |cluster_state| &cluster_state.venue)),
             assignment: cluster_state

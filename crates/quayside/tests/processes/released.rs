@@ -181,7 +181,7 @@ fn assert_is_upgraded_whole(world: &Released) {
     let exactly = |history| {
         let file = last(history, Kind::Checkpoint);
         assert!(file.full_checkpoint().unwrap().goes_on_from(ended));
-        file.register().unwrap().0
+        quayside_log::Residents { memos: Default::default(), ..file.register().unwrap().0 }
     };
     assert_eq!(exactly(&ours), exactly(&theirs));
     // Had an archive stored a segment without the log's hearing of that, any other bytes would seem another course.

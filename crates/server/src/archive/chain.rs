@@ -254,7 +254,11 @@ impl History {
         match self.stored_state(stretch, tick) {
             Err(lost) if lost.is_in_the_history() && tick == stretch.start.0 => {
                 let derivation = unless_lost(Derivation::of_opening(self, stretch))?.flatten();
-                derivation.and_then(|it| it.compute(stretch.header.rules).ok()).ok_or(lost)
+                let Some(derivation) = derivation else { return Err(lost) };
+                // A failure of this machine is no sign that the state is lost.
+                derivation
+                    .compute(stretch.header.rules)
+                    .map_err(|error| error.downcast().map_or(lost, HistoryError::Host))
             }
             read => read,
         }

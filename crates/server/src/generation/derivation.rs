@@ -93,7 +93,10 @@ impl Derivation {
     fn step(&self, state: &FullCheckpoint, header: &Header, entries: &[Entry]) -> anyhow::Result<Replayer> {
         let Header { rules, build, .. } = header;
         match Rules::of(*rules) {
-            Some(rules) => Ok(replay(state, rules, entries).map_err(|error| misuse!("{error}"))?),
+            Some(rules) => replay(state, rules, entries).map_err(|error| match error {
+                HistoryError::Host(fault) => fault.into(),
+                _ => misuse!("{error}").into(),
+            }),
             None if *rules == first_format::RULES => {
                 first_format::replay(state, self.start_in_first_format.as_deref(), entries)
             }

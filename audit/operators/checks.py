@@ -17,15 +17,16 @@ def check(doctor):
     return register
 
 
-def lost(record, era, tick, seen_from):
-    """Whether a restore between two eras has said that this tick is lost."""
-    return any(era <= loss["era"] < seen_from and tick > loss["after"] for loss in record["lost"])
+def lost(record, era, tick, seen_from, is_a_call=False):
+    """Whether a restore between two eras has said that this tick is lost. It names the later calls that it has kept."""
+    losses = [loss for loss in record["lost"] if not (is_a_call and tick in loss.get("kept_calls", ()))]
+    return any(era <= loss["era"] < seen_from and tick > loss["after"] for loss in losses)
 
 
 def owed(record, survey):
     state = defaultdict(dict)
     for effect in record["effects"]:
-        if effect["at"] <= survey["at"] and not lost(record, effect["era"], effect["tick"], survey["era"]):
+        if effect["at"] <= survey["at"] and not lost(record, effect["era"], effect["tick"], survey["era"], is_a_call=True):
             state[effect["field"]][effect["key"]] = effect["value"]
     return state
 

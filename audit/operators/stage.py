@@ -359,7 +359,7 @@ class Stage:
         if ran.code != 0:
             raise Stuck(f"`restore` succeeds ({ran.err.strip()[-300:]})")
         said = json.loads(ran.out.splitlines()[-1])
-        self.record["lost"].append({"era": self.era, "after": said["whole_through"], "opens_after": said["opens_after"]})
+        self.record["lost"].append({"era": self.era, "after": said["whole_through"], "opens_after": said["opens_after"], "kept_calls": said.get("kept_calls", [])})
         return heir, said
 
     async def status_says(self, what, code, *words, of=None):

@@ -888,7 +888,7 @@ async def store_loses_files(s):
 
 @story(60)
 async def every_file_damaged(s):
-    """Each file of a store of two generations is lost or rotten in turn. `restore` says if it falls short, and reuses no tick. `replay` finds it."""
+    """Each file of a store of two generations is lost or rotten in turn. `restore` refuses or reaches the end, and reuses no tick. `replay` finds it."""
     c = await s.open()
     await c.archived(await s.furnish("a") + 240)
     s.blackout()
@@ -909,7 +909,7 @@ async def every_file_damaged(s):
             shutil.rmtree(s.root / "trial", ignore_errors=True)
             if ran.code == 0:
                 said = json.loads(ran.out.splitlines()[-1])
-                s.expect("restore_says_what_is_lost", what, said["whole_through"] == int(last.stem) or bool(said["flaw"]) or said)
+                s.expect("restore_says_what_is_lost", what, said["whole_through"] >= int(last.stem) or said)
                 s.expect("no_tick_is_shown_twice", what, said["opens_after"] > s.guests[0].final.tick or said)
             if file.suffix == ".bin" and (harm is rot or file.parent.name != "checkpoints"):
                 ran = await c.run("replay", trial)

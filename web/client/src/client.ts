@@ -1,7 +1,7 @@
 import { type Admission, Renewal } from "./admission.js";
 import { finite, playerId, playerNumberOrId, rounded, text, whole } from "./arguments.js";
 import { call, CoreObject } from "./core.js";
-import type { Answer, Finding } from "./down.js";
+import type { Answer, Finding, Reason } from "./down.js";
 import { CueRefused, QuaysideError, type Setback } from "./errors.js";
 import { gatesToDial, mayDial } from "./hosts.js";
 import { intentOf, type Wish } from "./intent.js";
@@ -9,6 +9,7 @@ import { dial } from "./line/dial.js";
 import type { Dial, Transport } from "./line/line.js";
 import { readHash } from "./line/pins.js";
 import { passedTick, Programme, UNTIL_REPLACED } from "./programme.js";
+import { PUMP_EVERY_MS, startPump } from "./pump.js";
 import type { Clock, Event, QueuePlace, SessionCalls } from "./session.js";
 import { type Cue, type CueDraft, MAX_FRIENDS, type Person } from "./show.js";
 import { type ConnectionRole, ROLES, Switchboard } from "./switchboard.js";
@@ -16,7 +17,6 @@ import { MS, TICKS_PER_SECOND } from "./units.js";
 import type { Input } from "./up.js";
 import { crowdDelayMs, WholeCrowd } from "./whole-crowd.js";
 
-const PUMP_EVERY_MS = 10;
 /** A browser asks for its WebTransport session only after QUIC's own handshake. */
 const PLATFORM = { handshakeTrips: 2, turnEvery: PUMP_EVERY_MS * MS, actsAhead: true };
 /** After so long with no turn the program has stood still, and is given as long again to read what has waited. */
@@ -52,7 +52,9 @@ export interface Options {
 }
 
 export type Update =
-  | Exclude<Event, { kind: "seated" | "move" }>
+  | Exclude<Event, { kind: "seated" | "move" | "ended" }>
+  /** The client has closed by itself. It is `Unreachable` if no gate has confirmed a leave. */
+  | { kind: "ended"; reason: Reason | "Unreachable"; why: string }
   | { kind: "connected"; body: number; cluster: string; resumed: boolean; gate: string; transport: Transport }
   /** The gate has stopped serving, and another is being tried. Inputs wait for it. */
   | { kind: "reconnecting" }
@@ -85,7 +87,7 @@ export class Client {
   #follows = 0;
   readonly #subscribers = new Set<(update: Update) => void>();
   readonly #waiters = new Set<{ needsBody: boolean; fail(error: QuaysideError): void }>();
-  readonly #timer: ReturnType<typeof setInterval>;
+  readonly #stopPump: () => void;
   #lastTurn = performance.now();
   /** Until then no gate is blamed for its silence, as the program's own pause may be the reason. */
   #catchesUpUntil: number | undefined;
@@ -122,9 +124,11 @@ export class Client {
     this.#board = new Switchboard(options.dial ?? dial, {
       opened: (role) => {
         this.#chancesOfABody += 1;
-        session.call(role === "standby" ? "session_standby_opened" : "session_opened", micros());
+        this.#drive(() =>
+          session.call(role === "standby" ? "session_standby_opened" : "session_opened", micros()),
+        );
       },
-      received: (role, packet) => this.#receive(role, packet),
+      received: (role, packet) => this.#drive(() => this.#receive(role, packet)),
       closed: (role) => {
         if (role === "standby") (this.#board.hangUp(role), session.call("session_standby_disconnected"));
         if (role === "old") this.#board.hangUp(role);
@@ -134,7 +138,7 @@ export class Client {
       unreachable: () => this.#renewal.onUnreachable(performance.now()),
     });
     // Last, so that a client that could not be made leaves nothing running.
-    this.#timer = setInterval(() => this.#turn(), PUMP_EVERY_MS);
+    this.#stopPump = startPump(() => this.#drive());
   }
 
   /** Resolves once the player has a body. Rejects with a {@link QuaysideError} if they are not let in, or not within 10 s. */
@@ -429,7 +433,18 @@ export class Client {
     this.#end("Gone");
   }
 
-  /** A hidden page's timers are slowed to one a second or less, but its packets still come. Each brings a turn. */
+  /** A hidden page's timers are slow, but its connections still open and its packets still come. So each brings a turn. */
+  #drive(takeNews?: () => void): void {
+    try {
+      takeNews?.();
+      this.#turn();
+    } catch (cause) {
+      // The core has panicked, and the session is lost.
+      if (!(cause instanceof WebAssembly.RuntimeError)) throw cause;
+      this.#endWithNews("Malformed", "the client has met a bug of its own", { cause });
+    }
+  }
+
   #turn(): void {
     if (this.#closedBy) return;
     const [now, session] = [performance.now(), this.#session];
@@ -506,15 +521,12 @@ export class Client {
   #giveUp(): void {
     const why = this.#refusal;
     this.#asksForBodyUntil = Infinity;
-    if (why === undefined) return this.#end("Unreachable");
-    this.#publish({ kind: "ended", reason: "BadTicket", why });
-    this.#end("BadTicket", why);
+    this.#endWithNews(why === undefined ? "Unreachable" : "BadTicket", why);
   }
 
   #receive(from: ConnectionRole, packet: Uint8Array): void {
     const events = this.#session.call("session_receive", micros(), ROLES.indexOf(from), packet);
     events.forEach((it) => this.#handle(it));
-    this.#turn();
   }
 
   #handle(event: Event): void {
@@ -554,7 +566,7 @@ export class Client {
       return this.#stepOut(Infinity);
     }
     if (event.kind === "ended" && this.#asksForBodyUntil < Infinity) return this.close();
-    if (event.kind === "ended" && event.reason === "Idle") return this.#end("Unreachable");
+    if (event.kind === "ended" && event.reason === "Idle") return this.#endWithNews("Unreachable", event.why);
     // First, so that a subscriber who leaves is known to be outside.
     if (event.kind === "turnedAway") this.#stepOut(performance.now() + event.retryMs);
     this.#publish(event);
@@ -612,10 +624,16 @@ export class Client {
     this.#waiters.forEach((waiter) => waiter.needsBody && waiter.fail(new QuaysideError("Gone")));
   }
 
-  #end(reason: Setback, why = ""): void {
+  #endWithNews(reason: UpdateOf<"ended">["reason"], why = "", options?: ErrorOptions): void {
+    if (this.#closedBy) return;
+    this.#publish({ kind: "ended", reason, why });
+    this.#end(reason, why, options);
+  }
+
+  #end(reason: Setback, why = "", options?: ErrorOptions): void {
     const needsRenewal = reason === "BadTicket" || reason === "Unreachable";
-    const ending = (this.#closedBy ??= [reason, why, needsRenewal ? this.#renewalFailure : undefined]);
-    clearInterval(this.#timer);
+    const ending = (this.#closedBy ??= [reason, why, needsRenewal ? this.#renewalFailure : options]);
+    this.#stopPump();
     this.#board.hangUp();
     this.#waiters.forEach((waiter) => waiter.fail(new QuaysideError(...ending)));
   }

@@ -83,3 +83,19 @@ test("an input that is made before the body's first tick is stamped for that tic
   void client.act({});
   expect(stamps).toEqual([gates.since]);
 });
+
+test("a client whose core has panicked ends, and fails its calls with the cause", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const [client, ends] = [await joined(new Gates(20)), [] as string[]];
+  client.subscribe((it) => it.kind === "ended" && ends.push(it.reason));
+  const [outcome, cause] = [
+    client.next("board").catch((why) => why),
+    new WebAssembly.RuntimeError("unreachable"),
+  ];
+  const panics = vi.spyOn(CoreObject.prototype, "call").mockImplementation(() => {
+    throw cause;
+  });
+  await pass(100).finally(() => panics.mockRestore());
+  expect([await outcome, ends]).toMatchObject([{ reason: "Malformed", cause }, ["Malformed"]]);
+});

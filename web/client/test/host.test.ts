@@ -291,3 +291,33 @@ test("a venue that has come is still the next, once", async () => {
   }
   expect(told).toHaveBeenCalledOnce();
 });
+
+test.each([
+  { who: "a player who is inside", waiter: undefined, withinMs: 91_000 },
+  { who: "one who is at the front of the queue", waiter: { hasBody: true }, withinMs: 11_000 },
+])("when no gate confirms the leave of $who, subscribers are told that the client has ended", async (it) => {
+  const gates = Object.assign(new Gates(20), { waiter: it.waiter });
+  const [client, ends] = [new Client(ADMISSION, { dial: gates.dial, queue: true }), [] as string[]];
+  client.subscribe((update) => update.kind === "ended" && ends.push(update.reason));
+  await pass(2_000);
+  gates.dead.add("a:1").add("b:1");
+  const why = rejection(client.leave());
+  await pass(it.withinMs);
+  expect([why()?.reason, ends]).toEqual(["Unreachable", ["Unreachable"]]);
+});
+
+test("every kind of call that is open when a leave goes unconfirmed is settled", async () => {
+  const gates = new Gates(20);
+  const client = await joined(gates);
+  gates.dead.add("a:1").add("b:1");
+  const calls = [
+    client.act({}),
+    client.say(1),
+    client.cue({ topic: "a" }),
+    client.exact(1, 7),
+    client.who(7),
+  ];
+  const whys = [...calls, client.numberOf("ann"), client.next("board"), client.leave()].map(rejection);
+  await pass(91_000);
+  expect(whys.map((why) => why()?.reason)).toEqual(whys.map(() => "Unreachable"));
+});

@@ -19,6 +19,11 @@ test.each<[string, News[], number]>([
   ["No gate answers. Check your network", [{ kind: "reconnecting" }], 10_000],
   ["Leaving Waiting for the venue", [CONNECTED, { kind: "leaving" }, { kind: "reconnecting" }], 10_000],
   ["You have left", [CONNECTED, { kind: "leaving" }, { kind: "left" }], 0],
+  [
+    "Not in the venue The venue could not be reached to confirm",
+    [CONNECTED, { kind: "leaving" }, { kind: "ended", reason: "Unreachable", why: "" }],
+    0,
+  ],
   ["The venue is full", [{ kind: "turnedAway", reason: "Full", retryMs: 5_000 }], 0],
   [
     "Number 12,000 in the queue You should be in after about 25 minutes.",

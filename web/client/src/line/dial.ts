@@ -8,7 +8,8 @@ const HEAD_START_MS = 300;
 /** Enough for a WebSocket to win from any distance, though its handshake is the longer. */
 const LONG_HEAD_START_MS = 2_000;
 
-/** Tries `first`, and also `second` once that has failed or had its head start. The first to open is kept. */
+/** Tries `first`, and also `second` once that has failed or had its head start. The first to open is kept.
+ * In a hidden page there is no head start. */
 export function either(first: Dial, second: Dial, headStartMs = HEAD_START_MS): Dial {
   return (route, listener) => {
     const waiting = [first, second];
@@ -38,6 +39,8 @@ export function either(first: Dial, second: Dial, headStartMs = HEAD_START_MS): 
     }
 
     startNext();
+    // Its timer would end the head start only after the session had given the try up.
+    if (globalThis.document?.hidden) startNext();
     return { send: (packet) => racing.forEach((line) => line.send(packet)), close: () => closeAllBut() };
   };
 }

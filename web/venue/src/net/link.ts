@@ -6,10 +6,7 @@ const ASK_AGAIN_AFTER_MS = 2_000;
 /** The whole crowd takes up to 13 s to come back, so a glance at another tab keeps it. */
 const HIDDEN_AFTER_MS = 10_000;
 
-export type News =
-  | Exclude<FromWorker, Timing | { kind: "needsAdmission" }>
-  | { kind: "noTicket" }
-  | { kind: "refused"; why: string };
+export type News = Exclude<FromWorker, Timing | { kind: "needsAdmission" }> | { kind: "noTicket" };
 
 /** The page's end of the worker that holds the client. */
 export class Link {

@@ -23,6 +23,7 @@ export type FromWorker =
   | Timing
   | { kind: "gaveUp" }
   | { kind: "leaving" }
+  | { kind: "refused"; why: string }
   | { kind: "reachedGate" }
   | { kind: "cueRefused"; why: string }
   | { kind: "needsAdmission" };

@@ -15,7 +15,7 @@ const tell = (message: FromWorker) => postMessage(message);
 onmessage = ({ data }: MessageEvent<ToWorker>) => {
   switch (data.kind) {
     case "admit":
-      return client ? onRenewal(data.admission) : hasGivenUp || enter(data.admission, data.delayMs);
+      return client ? onRenewal(data.admission) : hasGivenUp || tryToEnter(data.admission, data.delayMs);
     case "act":
       return client?.isSpectator || client?.act(data.wish).catch(expectSetback);
     case "say":
@@ -39,6 +39,15 @@ onmessage = ({ data }: MessageEvent<ToWorker>) => {
       return leave();
   }
 };
+
+/** No client can be made where WebAssembly is turned off, or from what is no admission. */
+function tryToEnter(admission: Admission, delayMs: number): void {
+  try {
+    enter(admission, delayMs);
+  } catch (error) {
+    tell({ kind: "refused", why: (error as Error).message });
+  }
+}
 
 function enter(admission: Admission, delayMs: number): void {
   let ground: Ground | undefined;
@@ -68,7 +77,8 @@ function renew(): Promise<Admission> {
 function leave(): void {
   hasGivenUp = client?.body === undefined;
   tell({ kind: hasGivenUp ? "gaveUp" : "leaving" });
-  client?.leave().catch(expectSetback);
+  // The doors may turn them away meanwhile, which the page would take for news of a player who keeps trying.
+  client?.leave().then(() => hasGivenUp && tell({ kind: "gaveUp" }), expectSetback);
 }
 
 function tellTiming(): void {

@@ -8,6 +8,8 @@ const STILL_TRYING =
   "No gate answers. Check your network. This page keeps trying, and your place is kept for 90 s.";
 const VENUE_AT_FAULT = "The venue can be reached, but cannot let you in just now. This page keeps trying.";
 const LEAVING = "Waiting for the venue to confirm that you have left. You may close this page.";
+const UNCONFIRMED =
+  "The venue could not be reached to confirm that you have left. It takes you out by itself once it has not heard from you for 90 s.";
 const FAR_ONE_WAY_MS = 200;
 
 const REFUSALS: Record<Exclude<Answer["answer"], "Accepted">, string> = {
@@ -72,6 +74,7 @@ export class Status {
           `${describeWait(news.waitMs)} Keep this page open. A reload keeps your place.`,
         );
       case "ended":
+        if (news.reason === "Unreachable") return enter("out", UNCONFIRMED);
         return enter("out", new QuaysideError(news.reason, news.why).message + stewardsWords(news));
       case "left":
         return enter("out", "You have left the venue.");

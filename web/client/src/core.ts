@@ -124,13 +124,19 @@ function imports(): WebAssembly.ModuleImports {
   };
 }
 
+/** Undoes what embed.js has done. */
+function moduleBytes(): Uint8Array<ArrayBuffer> {
+  const bytes = encoder.encode(MODULE);
+  let length = 0;
+  for (let at = 0; at < bytes.length; at++)
+    bytes[length++] = (bytes[at]! > 122 ? 86 * (bytes[at++]! - 122) : 0) + bytes[at]! - 36;
+  return bytes.subarray(0, length);
+}
+
 function start(): Exports {
-  const text = atob(MODULE);
-  const bytes = new Uint8Array(text.length);
-  for (let at = 0; at < bytes.length; at++) bytes[at] = text.charCodeAt(at);
   [decoder, encoder] = [new TextDecoder("utf-8", { ignoreBOM: true }), new TextEncoder()];
   try {
-    const { exports } = new WebAssembly.Instance(new WebAssembly.Module(bytes), { js: imports() });
+    const { exports } = new WebAssembly.Instance(new WebAssembly.Module(moduleBytes()), { js: imports() });
     stackTop = (exports as Exports).__stack_pointer.value;
     return exports as Exports;
   } catch (cause) {

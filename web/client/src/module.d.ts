@@ -1,2 +1,2 @@
-/** core.wasm, in base 64. `npm run build` writes the file, into `dist`. */
+/** core.wasm, as text. embed.js writes the file, into `dist`. */
 export const MODULE: string;

@@ -51,13 +51,19 @@ function withFullHouse(arrivals, house) {
   const [first = 0] = arrivals[0] ?? [];
   const short = (/** @type {number} */ it) => [it & 255, it >> 8];
   for (let at = 0; at < house.length; at += 8 + house.readUInt32LE(at + 4)) {
-    const [tick, piece] = [house.readUInt32LE(at), house.subarray(at + 8, at + 8 + house.readUInt32LE(at + 4))];
+    const [tick, piece] = [
+      house.readUInt32LE(at),
+      house.subarray(at + 8, at + 8 + house.readUInt32LE(at + 4)),
+    ];
     for (let offset = 0; offset < piece.length; offset += 1_000) {
       const part = piece.subarray(offset, offset + 1_000);
       const rest = part.length + (piece[0] ? 1 << 13 : 0) + (offset + 1_000 >= piece.length ? 1 << 15 : 0);
       const newest = [((2 * tick) & 127) | 128, (2 * tick) >> 7];
       const contents = [0, 0, 0, ...newest, 0, ...short(offset), ...short(rest), ...part];
-      all.push([first + (tick - 60) / 0.03, Uint8Array.of(CROWD, 0, 0, ...short(contents.length), ...contents)]);
+      all.push([
+        first + (tick - 60) / 0.03,
+        Uint8Array.of(CROWD, 0, 0, ...short(contents.length), ...contents),
+      ]);
     }
   }
   const [last = 0] = arrivals.at(-1) ?? [];
@@ -97,7 +103,14 @@ function play(arrivals) {
   const drawn = cpuMs();
   for (let nth = 0; nth < 1_000; nth++) client.crowd.draw(tick - 60 + (nth % 60) / 2);
   const drawMs = (cpuMs() - drawn) / 1_000;
-  const figures = { importMs, newMs, tickMs, drawMs, viewsInATick: views / ticks, bodies: client.crowd.count };
+  const figures = {
+    importMs,
+    newMs,
+    tickMs,
+    drawMs,
+    viewsInATick: views / ticks,
+    bodies: client.crowd.count,
+  };
   console.log(JSON.stringify(figures, (_, it) => (typeof it === "number" ? Number(it.toFixed(3)) : it)));
 }
 

@@ -174,6 +174,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 
 ## Clients and the page
 
+- [One client core](one-client-core.md): the Rust session and crowd as WebAssembly behind the TypeScript API, and what that costs and gains.
 - [A client for game engines](a-client-for-game-engines.md): a C library that never waits or aborts, and the release.
 - [The page and the demo](the-page-and-the-demo.md): a browser joins without a certificate warning.
 - [Drawing everyone, and playing in time](drawing-everyone.md): one person on two clocks, 40,000 in a few milliseconds, and music.

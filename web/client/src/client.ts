@@ -36,7 +36,7 @@ export interface Options {
    * and while gates cannot be reached. Without it, set {@link Client.admission} in time.
    */
   renew?: () => Promise<Admission>;
-  // Gains every body of 40,000, within about 40 cm at p99, for about 120 kbit/s and 1.1 ms a tick to decode in Node. It
+  // Gains every body of 40,000, within about 40 cm at p99, for about 120 kbit/s and 0.5 ms a tick to decode in Node. It
   // is off because it takes all of the budget that is left, and a client that draws nothing has no use for it. Turn it
   // on to draw the far crowd. See journal/the-whole-crowd.md.
   /** Whether to be sent every body in the venue, for {@link Client.crowd}. It takes all of the budget that is left. */

@@ -99,3 +99,15 @@ test("a client whose core has panicked ends, and fails its calls with the cause"
   await pass(100).finally(() => panics.mockRestore());
   expect([await outcome, ends]).toMatchObject([{ reason: "Malformed", cause }, ["Malformed"]]);
 });
+
+test("where WebAssembly is forbidden, making a client says what to allow and leaves nothing running", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void (vi.useRealTimers(), vi.restoreAllMocks()));
+  vi.resetModules();
+  vi.spyOn(WebAssembly, "Module").mockImplementation(function () {
+    throw new WebAssembly.CompileError("refused by the page's policy");
+  });
+  const fresh = await import("../src/index.js");
+  expect(() => new fresh.Client(ADMISSION)).toThrow("'wasm-unsafe-eval'");
+  expect(vi.getTimerCount()).toBe(0);
+});

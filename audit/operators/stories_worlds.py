@@ -682,7 +682,7 @@ async def prune_with_damage(s):
 
 @story(40)
 async def backup_is_tried_out(s):
-    """A copy of the folders is started beside the live cluster, with the same store. It writes nothing there, and `status` says why."""
+    """A copy of the folders is started beside the live cluster, with the same store. It adds nothing to the live history, and `status` says why."""
     c = await s.open(outside=True)
     await c.archived(await s.furnish("a"))
     s.blackout()

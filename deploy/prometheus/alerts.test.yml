@@ -197,6 +197,19 @@ tests:
         eval_time: 2m
         exp_samples: [{ labels: "{}", value: 1 }]
 
+  - name: one archive finds that history has forked
+    interval: 5s
+    input_series:
+      - { series: 'quayside_store_fork{part="archive-0"}', values: 0x8 1x24 }
+      - { series: 'quayside_store_fork{part="archive-1"}', values: 0x32 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideHistoryHasForked", alertstate="firing"}) or vector(0)
+        eval_time: 30s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideHistoryHasForked", alertstate="firing"}) or vector(0)
+        eval_time: 2m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
   - name: one archive cannot add to the broadcast
     interval: 5s
     input_series:

@@ -113,6 +113,14 @@ groups:
           summary: "The object store has lost a file of history, and a replay would stop there"
           runbook: docs/worlds.md#the-store-has-one-live-cluster
 
+      - alert: QuaysideHistoryHasForked
+        expr: max(quayside_store_fork) == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Another cluster has gone on in the object store, or this one's branch is not the live one"
+          runbook: docs/worlds.md#the-store-has-one-live-cluster
+
       - alert: QuaysideBroadcastFails
         expr: quayside_broadcast_trouble == 1
         for: 1m

@@ -50,6 +50,8 @@ pub struct Tended {
     /// Why it takes no files.
     pub trouble: Option<String>,
     pub hole: Option<String>,
+    /// What an operator must know of its branches.
+    pub fork: Option<String>,
     /// Some of those that were wanted.
     pub read: HistoryFiles,
     /// None until the copy has been surveyed.
@@ -91,7 +93,7 @@ pub(crate) struct Copies {
     worker: Worker,
     next_round: Time,
     /// What it has last reported.
-    told: [Event; 4],
+    told: [Event; 5],
     next_wake: Time,
 }
 
@@ -130,6 +132,7 @@ impl Copies {
                 Event::StoreHasHole(None),
                 Event::CopyCovers(Vec::new()),
                 Event::CopyAwaits(others),
+                Event::StoreForked(None),
             ],
             next_wake: Time::NEVER,
         }
@@ -236,12 +239,13 @@ impl Copies {
 
     /// A gap is called a hole only if no other copy can fill it.
     fn report(&mut self, overdue: u64, head: Head, out: &mut Outbox<Job>) {
-        let Some(Tended { trouble, hole, unbroken, .. }) = &self.own else { return };
+        let Some(Tended { trouble, hole, fork, unbroken, .. }) = &self.own else { return };
         let lacks = Event::CopyLacks { files: overdue, why: trouble.clone().filter(|_| overdue > 0) };
         let hole = Event::StoreHasHole(hole.clone().filter(|_| overdue == 0));
         let is_current = overdue == 0 && unbroken.is_some_and(|it| it.through >= head.stored());
         let covers = Event::CopyCovers(if is_current { self.no_help.clone() } else { Vec::new() });
-        let events = [lacks, hole, covers, Event::CopyAwaits(self.awaited.clone())];
+        let events =
+            [lacks, hole, covers, Event::CopyAwaits(self.awaited.clone()), Event::StoreForked(fork.clone())];
         for (told, event) in self.told.iter_mut().zip(events).filter(|(told, it)| *told != it) {
             told.clone_from(&event);
             out.note(event);

@@ -53,6 +53,7 @@ pub(super) struct HistoryWriter {
     refusal: Option<String>,
     is_away: bool,
     hole: Option<String>,
+    fork: Option<String>,
     propose_at: Time,
     state: WriterState,
     /// By shard.
@@ -85,6 +86,7 @@ impl HistoryWriter {
             refusal: None,
             is_away: false,
             hole: None,
+            fork: None,
             propose_at: Time::default(),
             state: WriterState::Standby,
             sources: vec![Source::new(layout, id.index()); layout.shards.into()],
@@ -114,11 +116,11 @@ impl HistoryWriter {
                 *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(upload.clone())));
                 self.note_refusal(Some(why), out);
             }
-            Shipping::Arrived { head, segments, hole } => {
+            Shipping::Arrived { head, segments, hole, fork } => {
                 self.unlogged.extend(segments);
                 let last = upload.last();
                 let is_overtaken = last <= self.shipped.0;
-                self.reach(last, head, hole, out);
+                self.reach(last, head, (hole, fork), out);
                 self.propose_at = now;
                 self.state = match is_overtaken {
                     true => WriterState::Standby,
@@ -139,7 +141,7 @@ impl HistoryWriter {
     ) {
         self.next_wake = Time::NEVER;
         self.kept = cluster_state.kept.tick;
-        self.reach(cluster_state.archived, cluster_state.head, None, out);
+        self.reach(cluster_state.archived, cluster_state.head, (None, None), out);
         self.update_state(now, cluster_state.archived);
         if let WriterState::Gathering(gathering) = &mut self.state {
             gathering.copy_tick_events(control);
@@ -193,13 +195,22 @@ impl HistoryWriter {
     }
 
     /// Notes that the store has every tick up to `tick`. Only the archive that wrote the latest segment reports a
-    /// hole.
-    fn reach(&mut self, tick: Tick, head: Head, hole: Option<String>, out: &mut Outbox<Job>) {
+    /// hole, or a fork.
+    fn reach(
+        &mut self,
+        tick: Tick,
+        head: Head,
+        (hole, fork): (Option<String>, Option<String>),
+        out: &mut Outbox<Job>,
+    ) {
         if tick > self.shipped.0 {
             self.shipped = (tick, head);
             self.note_refusal(None, out);
             if std::mem::replace(&mut self.hole, hole) != self.hole {
                 out.note(Event::StoreHasHole(self.hole.clone()));
+            }
+            if std::mem::replace(&mut self.fork, fork) != self.fork {
+                out.note(Event::StoreForked(self.fork.clone()));
             }
         }
     }

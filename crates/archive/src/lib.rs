@@ -94,6 +94,8 @@ pub enum Job {
     /// Likewise, for the receipt of the store's last segment. Also tell that of the latest checkpoint which the disk had
     /// at the start.
     SeekReceipts,
+    /// Likewise, to note in the store that this cluster's disks end before a start that it knows of.
+    NoteFork(Box<Lineage>),
     /// Start this work on the archive's own copy of the history. It must not wait either, and no other is under way.
     Tend(Box<Tend>),
     /// Tell what has become of that.
@@ -124,6 +126,8 @@ pub enum Done {
         on_disk: Option<Receipt>,
         in_store: StoreSearch,
     },
+    /// Once that has been tried: what an operator must know, if the live line is another course's.
+    ForkNoted(Option<Option<String>>),
     /// The answer to both [`Job::Tend`] and [`Job::TrackTending`]. Nothing, while the work is under way.
     Tending(Option<Tended>),
     Outbox(OutboxDone),
@@ -146,6 +150,8 @@ pub enum Shipping {
         /// What its segments are named for. Idle ones have no file.
         segments: Vec<Tick>,
         hole: Option<String>,
+        /// What an operator must know of the store's branches.
+        fork: Option<String>,
     },
     Failed,
     /// The store is not this cluster's, or does not hold its history so far. It says which.
@@ -275,6 +281,7 @@ impl Part for Archive {
             }
             Message::AskOpened(ask) => self.answer_roll_call(from, ask, out),
             Message::AskReceipts(_) => self.show_receipts(now, from, out),
+            Message::NoteFork(note) => self.receipts.note_fork(note.ours, out),
             Message::KeepMark(request) => {
                 self.mark.keep(request, out);
                 self.show_receipts(now, from, out)
@@ -307,6 +314,7 @@ impl Part for Archive {
                 self.store = found.map_or(StoreSurvey::Unknown, StoreSurvey::HasHistory)
             }
             Done::ReceiptsSought { on_disk, in_store } => self.receipts.sought(on_disk, in_store),
+            Done::ForkNoted(fork) => self.receipts.fork_noted(fork, out),
             Done::Shipping(shipping) => {
                 if let (Shipping::Arrived { .. }, Some(copies)) = (&shipping, &mut self.copies) {
                     copies.has_grown(now);

@@ -38,7 +38,6 @@ pub enum OutboxJob {
 pub struct Completion {
     /// What the log says that the last of them must have.
     pub link: Link,
-    pub takes_over: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -132,7 +131,7 @@ impl Outboxes {
             && offer.files[*gathered] == file
             && asked_at.take().is_some()
         {
-            let completion = Completion { link: *link, takes_over: offer.takes_over };
+            let completion = Completion { link: *link };
             let completes = (*gathered + 1 == offer.files.len()).then_some(completion);
             out.begin(Job::Outbox(OutboxJob::Gather { file, bytes, is_first: *gathered == 0, completes }));
         }

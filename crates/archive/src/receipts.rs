@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
+use quayside_cluster::protocol::lineage::Lineage;
 use quayside_cluster::protocol::message::{ArchivedReceipts, Receipt};
-use quayside_cluster::{Address, Outbox};
+use quayside_cluster::{Address, Event, Outbox};
 use quayside_wire::Time;
 
 use super::{Job, StoreSearch};
@@ -20,6 +21,8 @@ pub(super) struct KeptReceipts {
     job_is_out: bool,
     /// It is silent until then, unless it knows.
     answers_from: Option<Time>,
+    is_noting: bool,
+    fork: Option<String>,
 }
 
 impl KeptReceipts {
@@ -33,6 +36,24 @@ impl KeptReceipts {
         if self.found.is_some() && (search != StoreSearch::UnderWay || now >= answers_from) {
             self.answers_from = Some(now);
             out.send(asker, ArchivedReceipts { on_disk, in_store, ..rest });
+        }
+    }
+
+    pub fn note_fork(&mut self, ours: Box<Lineage>, out: &mut Outbox<Job>) {
+        if !std::mem::replace(&mut self.is_noting, true) {
+            out.begin(Job::NoteFork(ours));
+        }
+    }
+
+    /// If there is none, an operator may have made this cluster's branch the live one. So the store is read again.
+    pub fn fork_noted(&mut self, noted: Option<Option<String>>, out: &mut Outbox<Job>) {
+        self.is_noting = false;
+        let Some(fork) = noted else { return };
+        if let (None, Some((_, search))) = (&fork, &mut self.found) {
+            *search = StoreSearch::Failed;
+        }
+        if std::mem::replace(&mut self.fork, fork) != self.fork {
+            out.note(Event::StoreForked(self.fork.clone()));
         }
     }
 

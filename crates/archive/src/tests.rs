@@ -21,7 +21,7 @@ use quayside_cluster::protocol::message::{HistoryFiles, OutboxFile};
 
 const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 3 };
 fn arrived() -> Shipping {
-    Shipping::Arrived { head: Head::default(), segments: Vec::new(), hole: None }
+    Shipping::Arrived { head: Head::default(), segments: Vec::new(), hole: None, fork: None }
 }
 const DIRECTOR: Address = Address::Director(DirectorId(0));
 const NODE: Address = Address::Sim(NodeId(0));
@@ -245,8 +245,8 @@ impl Rig {
             Job::Outbox(OutboxJob::Gather { file, is_first, completes, .. }) => {
                 machine.gathered.retain(|_| !is_first);
                 machine.gathered.push(file);
-                if let Some(Completion { takes_over, .. }) = completes {
-                    machine.outbox = OfferOutbox { files: std::mem::take(&mut machine.gathered), takes_over };
+                if completes.is_some() {
+                    machine.outbox = OfferOutbox { files: std::mem::take(&mut machine.gathered) };
                 }
                 Done::Outbox(OutboxDone::Gathered(true))
             }
@@ -273,6 +273,7 @@ impl Rig {
             }
             Job::SeekHistory => Done::HistorySought(Some(!self.store.is_empty())),
             Job::SaveMark(mark) => Done::MarkSaved(Some(mark)),
+            Job::NoteFork(_) => Done::ForkNoted(None),
             Job::SeekReceipts => unreachable!("nobody asks"),
             Job::Tend(tend) => {
                 let copy = machine.copy.as_mut().unwrap();
@@ -284,6 +285,7 @@ impl Rig {
                 let missing = segments(Tick(1).through(through)).filter(|&it| !copy.has(it)).last();
                 let unbroken = Some(Unbroken { after: missing.map_or(Tick::OPENING, |it| it.tick), through });
                 Done::Tending(Some(Tended {
+                    fork: None,
                     catalogue: copy.clone().into(),
                     trouble,
                     hole: None,
@@ -306,6 +308,7 @@ impl Rig {
                     tick_logs.chunks(SEGMENT_TICKS as usize).map(|it| it.last().unwrap().tick_events.tick);
                 copy.extend(ends.clone().map(segment));
                 Done::Shipping(Shipping::Arrived {
+                    fork: None,
                     head: Head::default(),
                     segments: ends.collect(),
                     hole: None,
@@ -707,7 +710,7 @@ impl Rig {
 
 fn outbox() -> OfferOutbox {
     let opening = FileId { tick: OPENS, kind: FileKind::Opening };
-    OfferOutbox { files: segments(Tick(1).through(OPENS)).chain([opening]).collect(), takes_over: true }
+    OfferOutbox { files: segments(Tick(1).through(OPENS)).chain([opening]).collect() }
 }
 
 /// `prune` reaches only the store.

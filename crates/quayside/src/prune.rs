@@ -53,6 +53,7 @@ impl Options {
         }
         let _lock = generation::hold_off_upgrades(&place)?;
         let history = History::open(&place)?;
+        history.check_has_no_rival().map_err(|error| misuse!("cannot prune {place}: {error}"))?;
         let (kept, now) = (self.kept_by_its_cluster(), wall_time());
         let leap = kept.map(|kept| generation::clocks_leapt_by(&history, kept, now)).transpose()?;
         let before = history.cutoff(now, self.older_than + leap.unwrap_or_default())?;
@@ -63,6 +64,11 @@ impl Options {
             println!(
                 "Some history is kept, though its dates are old enough. The cluster has been stopped since, and clocks \
                  that were put right meanwhile would look the same. If they were right, add --trust-clocks."
+            );
+        }
+        if let Some(branch) = pruned.held_by {
+            println!(
+                "Some history is kept, as branch {branch} goes on from it and has been added to within that age."
             );
         }
         let (files, megabytes) = (pruned.files, pruned.bytes as f64 / 1e6);

@@ -121,6 +121,7 @@ impl Disk {
                 self.mark = synced.or(self.mark);
                 Done::MarkSaved(synced)
             }
+            Job::NoteFork(_) => Done::ForkNoted(None),
             Job::SeekReceipts => {
                 let found = StoreSearch::Found(store.uploads.last().and_then(|upload| upload.receipt));
                 Done::ReceiptsSought {
@@ -131,7 +132,12 @@ impl Disk {
             Job::Track => Done::Shipping(match on_the_way.take().filter(|_| !store.away) {
                 Some(upload) => {
                     store.uploads.push(upload);
-                    Shipping::Arrived { head: Default::default(), segments: Vec::new(), hole: None }
+                    Shipping::Arrived {
+                        head: Default::default(),
+                        segments: Vec::new(),
+                        hole: None,
+                        fork: None,
+                    }
                 }
                 None => Shipping::Failed,
             }),

@@ -76,6 +76,8 @@ pub enum Event {
     StoreIsAway(bool),
     /// An archive has found that the object store has lost older history; or no longer finds that.
     StoreHasHole(Option<String>),
+    /// An archive says that more than one course of this world has gone on in the store, and an operator must choose; or no longer.
+    StoreForked(Option<String>),
     /// A part's disk is full or failing, or takes writes again.
     DiskRefuses(bool),
     /// A director finds sim nodes on fewer than three machines, so that archives step the venue too; or on enough again.

@@ -374,6 +374,14 @@ impl Consensus {
         }
     }
 
+    /// Whether it has told the operator that no replica of its group has an entry that a store knows of.
+    pub fn is_stopped_by_a_store(&self) -> bool {
+        self.complaint.is_some()
+            && matches!(self.contradicted_by, Some(Holder::Store(_)))
+            && self.is_suspect()
+            && self.raft.recovery().falls_short_of_mark()
+    }
+
     fn why_stopped(&self) -> String {
         let recovery = self.raft.recovery();
         let stopped =

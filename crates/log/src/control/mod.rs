@@ -302,6 +302,10 @@ impl Control {
             self.start.id.0 = self.start.id.0.wrapping_add(1);
         }
         self.receipts.wake(now, self.settings.layout, self.awaits_its_opening(), log, out);
+        // A copy that knows itself for one casts no doubt on the original's history.
+        if log.is_stopped_by_a_store() && self.settings.copy_of.is_none() {
+            self.receipts.tell_of_fork(now, self.settings.layout, &self.state, out);
+        }
     }
 
     /// Answers the question on which a gate's lease rests.

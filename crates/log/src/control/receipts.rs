@@ -11,7 +11,7 @@ use std::fmt;
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::Group;
-use quayside_cluster::protocol::message::{ArchivedReceipts, AskReceipts, LogEnd, Receipt};
+use quayside_cluster::protocol::message::{ArchivedReceipts, AskReceipts, LogEnd, NoteFork, Receipt};
 use quayside_cluster::{Address, Layout, Outbox};
 use quayside_wire::Time;
 use sha2::{Digest, Sha256};
@@ -67,8 +67,8 @@ impl fmt::Display for Holder {
             ),
             Holder::Store(archive) => (
                 format!("the store of {archive}"),
-                "this is a backup that is only being tried out, or a copy of this world has written to that store: give \
-                 this cluster a `store` of its own",
+                "this is a backup that is only being tried out, which needs a `store` of its own; or a trial has gone on in that \
+                 store, in which case `quayside status` says which branch to claim",
             ),
         };
         write!(
@@ -94,6 +94,7 @@ pub struct Receipts {
     is_under_way: bool,
     asked_at: Time,
     pass_on_at: Time,
+    tell_of_fork_at: Time,
 }
 
 impl Receipts {
@@ -175,6 +176,15 @@ impl Receipts {
         if let Some(((_, receipt), leader)) = self.pulled.zip(leader) {
             self.pass_on_at = now + PASS_ON_EVERY;
             out.send(Address::Log(Group::Control, leader), receipt);
+        }
+    }
+
+    /// For a group that a store's receipt has stopped. If that is from after a start that the log lacks, it may be a trial's.
+    pub fn tell_of_fork(&mut self, now: Time, layout: Layout, state: &ControlState, out: &mut Outbox<Job>) {
+        let ours = state.lineage();
+        if now >= self.tell_of_fork_at && self.archived.values().any(|it| !ours.has(it.start)) {
+            self.tell_of_fork_at = now + ASK_EVERY;
+            layout.archives().for_each(|archive| out.send(archive, NoteFork { ours: Box::new(ours) }));
         }
     }
 

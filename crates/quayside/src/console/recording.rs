@@ -11,6 +11,7 @@ use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_rehearsal::manifest::RunFolder;
 use quayside_rehearsal::replay::{self, Projector, ReplayError};
+use quayside_server::archive::BranchId;
 use quayside_server::{misuse, recorder};
 use quayside_world::{Digest, Tick, Venue};
 use rayon::prelude::*;
@@ -42,16 +43,16 @@ struct Index {
 }
 
 impl Recording {
-    pub fn open(place: &Path) -> anyhow::Result<Recording> {
-        let mut recording = Recording::read(place).map_err(|error| misuse!("{error}"))?;
+    pub fn open(place: &Path, branch: Option<BranchId>) -> anyhow::Result<Recording> {
+        let mut recording = Recording::read(place, branch).map_err(|error| misuse!("{error}"))?;
         for (part, record) in recorder::read_all(&RunFolder::new(place).events()).unwrap_or_default() {
             record.iter().for_each(|it| recording.index.chronicle.hear(part, it.venue_time, &it.event));
         }
         Ok(recording)
     }
 
-    fn read(place: &Path) -> Result<Recording, ReplayError> {
-        let (history, mut index) = (replay::open(place)?, Index::default());
+    fn read(place: &Path, branch: Option<BranchId>) -> Result<Recording, ReplayError> {
+        let (history, mut index) = (replay::open(place, branch)?, Index::default());
         let tick_events_of = |&(last, _): &(Tick, u64)| -> Result<Vec<Arc<TickEvents>>, ReplayError> {
             Ok(history.segment(last)?.entries.into_iter().map(|entry| entry.tick_events).collect())
         };

@@ -59,6 +59,7 @@ impl Diagnosis<'_> {
         problems.extend(store);
         problems.extend(self.copies_behind());
         problems.extend(self.copies_in_doubt());
+        problems.extend(self.forks());
         problems.extend(self.hole());
         problems
     }
@@ -155,12 +156,27 @@ impl Diagnosis<'_> {
         })
     }
 
-    fn hole(&self) -> Option<String> {
-        let hole = self.running(|_| true).find_map(|(_, status)| status.store_hole.as_ref())?;
-        let claim = match StorePlace::of(self.config).map(|store| Sharing::of(self.config, &store)) {
+    fn forks(&self) -> impl Iterator<Item = String> {
+        let forks = self.running(|_| true).filter_map(|(part, it)| Some((it.store_fork.as_ref()?, part)));
+        by_words(forks).map(|(fork, parts)| match fork.contains("quayside claim") {
+            true => format!("at {parts}, {fork}"),
+            false => format!(
+                "at {parts}, {fork}. Nothing is lost. If this cluster is the real one, run {}",
+                self.claim_command()
+            ),
+        })
+    }
+
+    fn claim_command(&self) -> &'static str {
+        match StorePlace::of(self.config).map(|store| Sharing::of(self.config, &store)) {
             Ok(Sharing::Scattered) => "`quayside claim --config FILE --data DIR` on each archive's machine",
             _ => "`quayside claim`",
-        };
+        }
+    }
+
+    fn hole(&self) -> Option<String> {
+        let hole = self.running(|_| true).find_map(|(_, status)| status.store_hole.as_ref())?;
+        let claim = self.claim_command();
         Some(format!("{hole}, and `replay` would stop there; put it back, or accept that with {claim}"))
     }
 

@@ -88,13 +88,19 @@ fn try_out_and_then_go_on(is_shared: bool) {
     wait_until("it has segments to store", || {
         operator.cluster_state().is_ok_and(|it| it.kept.tick.0 > opens_after + 120)
     });
-    wait_until("it has tried", || asks_for_a_claim() || !new_segments().is_empty());
+    wait_until("it has stored them", || archived(&config).0 > opens_after && asks_for_a_claim());
     drop(trial);
     assert!(new_segments().is_empty(), "the trial has taken the store");
 
     let _real = start(top, &config, "real");
     ban(top, 3);
     wait_until("status asks for a claim", asks_for_a_claim);
+    let has_a_backup = || {
+        let branches = History::in_folder(&top.join(store)).unwrap().tree().unwrap().branches;
+        let calls = |branch| quayside(top, &format!("replay {store} --calls --branch {branch}")).stdout;
+        branches.iter().any(|it| String::from_utf8_lossy(&calls(it.line.tip())).contains("ban player 3"))
+    };
+    wait_until("it is stored before any claim", has_a_backup);
     if is_shared {
         wait_until("it is claimed", || quayside(top, "claim --config show/cluster.toml").status.success());
     }
@@ -102,7 +108,7 @@ fn try_out_and_then_go_on(is_shared: bool) {
         let line = format!("claim --config {} --data real-{}", file_of(top, machine).display(), machine.0);
         wait_until("it is claimed", || quayside(top, &line).status.success());
     }
-    wait_until("what waited is stored", || archived(&config).0 > opens_after && has_ban(3));
+    wait_until("it is in the live history", || archived(&config).0 > opens_after && has_ban(3));
     assert_eq!([1, 2].map(has_ban), [true, false]);
     wait_until("history replays", || quayside(top, &format!("replay {store}")).status.success());
 }

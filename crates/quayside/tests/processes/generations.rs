@@ -94,7 +94,7 @@ fn replayed(place: &Path, body: BodyId, end: Tick) -> Body {
         found = step.world.body(body).copied().filter(|_| step.world.tick() < end).or(found)
     };
     assert_eq!(
-        replay::replay(&replay::open(place).unwrap(), Default::default(), note).unwrap().mismatches,
+        replay::replay(&replay::open(place, None).unwrap(), Default::default(), note).unwrap().mismatches,
         0
     );
     found.unwrap()

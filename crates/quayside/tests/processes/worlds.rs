@@ -110,18 +110,18 @@ fn wait_for_more_history(config: &Config) {
 }
 
 /// What `status` says once it fails because of the store.
-fn refusal_of_the_store(config: &Config) -> String {
+fn complaint_of(config: &Config, words: &str) -> String {
     let mut said = String::new();
-    wait_until("the store is refused", || {
+    wait_until(words, || {
         let status = quayside(config.path.parent().unwrap(), "status --config cluster.toml");
         said = String::from_utf8_lossy(&status.stdout).into_owned();
-        status.status.code() == Some(1) && said.contains("will not write to the store")
+        status.status.code() == Some(1) && said.contains(words)
     });
     said
 }
 
 #[test]
-fn a_backup_that_is_tried_out_leaves_productions_store_alone_until_an_operator_gives_it_that() {
+fn a_backup_that_is_tried_out_leaves_productions_history_alone_until_an_operator_gives_it_that() {
     let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
     let [live, trial, moved, store] = ["live", "trial", "moved", "store"].map(|name| top.path().join(name));
     let size = Size::for_this_computer(2, 100);
@@ -145,20 +145,74 @@ fn a_backup_that_is_tried_out_leaves_productions_store_alone_until_an_operator_g
     copy(&live, &trial);
     let (before, up) = (contents(&store), Up::start(&trial, 2));
     let (said, theirs) = (
-        refusal_of_the_store(&up.config),
+        complaint_of(&up.config, "the live branch is root"),
         Operator::new(up.config.clone()).unwrap().cluster_state().unwrap(),
     );
     assert!([ours, theirs.lineage].iter().all(|it| said.contains(&it.cluster.to_string())), "{said}");
+    wait_for_more_history(&up.config);
     up.stop(Signal::INT);
-    assert!(contents(&store) == before);
+    let mut after = contents(&store);
+    after.retain(|path, _| {
+        !path.starts_with(store.join("branches")) && !path.starts_with(store.join("reserve"))
+    });
+    assert!(after.iter().eq(before.iter().filter(|it| !it.0.starts_with(store.join("reserve")))));
 
     fs::rename(&live, &moved).unwrap();
     let up = Up::start(&moved, 2);
-    refusal_of_the_store(&up.config);
+    complaint_of(&up.config, "the live branch is root");
     assert!(quayside(&moved, "claim --config show/cluster.toml").status.success());
     wait_for_more_history(&up.config);
     up.stop(Signal::INT);
     assert!(quayside(top.path(), "replay store").status.success());
+}
+
+#[test]
+fn a_trial_from_snapshots_is_no_part_of_the_real_history_and_the_real_cluster_goes_on_once_it_is_named() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (folder, parts) = (top.path(), top.path().join("show/parts"));
+    let store_a_ban = |up: &Up, player: u64| {
+        let mut said = None;
+        wait_until("a ban is confirmed", || {
+            said = operate(&up.config, &format!("ban {player}")).ok();
+            said.is_some()
+        });
+        let tick = Tick(said.unwrap().split(' ').nth(1).unwrap().parse().unwrap());
+        wait_until("it is in history", || archived(&up.config) > tick);
+    };
+    let bans_in = |options: &str| {
+        let calls = quayside(folder, &format!("replay show --calls{options}")).stdout;
+        [1, 2, 3].map(|player| String::from_utf8_lossy(&calls).contains(&format!("ban player {player}")))
+    };
+    let up = Up::start(folder, 2);
+    store_a_ban(&up, 1);
+    up.stop(Signal::INT);
+    copy(&parts, &folder.join("snapshot"));
+    let up = Up::start(folder, 2);
+    store_a_ban(&up, 2);
+    let config = up.config.clone();
+    up.stop(Signal::INT);
+    // As with a machine's snapshot, each folder stays what it is.
+    contents(&parts).keys().for_each(|file| fs::remove_file(file).unwrap());
+    copy(&folder.join("snapshot/."), &parts);
+
+    let up = Up::begin(folder, 2, config.clone());
+    let said = complaint_of(&config, "claim --config FILE --branch ");
+    let refused = quayside(folder, "restore --store show/history --data new");
+    assert!(
+        refused.status.code() == Some(2) && String::from_utf8_lossy(&refused.stderr).contains("--branch")
+    );
+    assert_eq!(bans_in(""), [false; 3]);
+
+    let branch = &said.split("claim --config FILE --branch ").nth(1).unwrap()[..16];
+    assert!(
+        quayside(folder, &format!("claim --config show/cluster.toml --branch {branch}")).status.success()
+    );
+    store_a_ban(&up, 3);
+    up.stop(Signal::INT);
+    assert_eq!([bans_in(""), bans_in(" --branch root")], [[true, false, true], [true, true, false]]);
+    for line in ["replay show", "restore --store show/history --data trial --branch root"] {
+        assert!(quayside(folder, line).status.success(), "{line}");
+    }
 }
 
 /// Bug 22.
@@ -203,7 +257,7 @@ fn a_show_outlives_the_loss_of_every_checkpoint_and_a_store_that_vanishes_or_is_
     let (store, away) = (config.beside("history"), config.beside("away"));
     wait_for_more_history(&config);
     fs::rename(&store, &away).unwrap();
-    assert!(refusal_of_the_store(&config).contains("hole") && !store.exists());
+    assert!(complaint_of(&config, "will not write to the store").contains("hole") && !store.exists());
     fs::rename(&away, &store).unwrap();
     wait_for_more_history(&config);
 

@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use quayside_rules::{Acted, WholeShow};
 use quayside_server::Config;
-use quayside_server::archive::{Entry, History, HistoryError, StorePlace, Stretch};
+use quayside_server::archive::{BranchId, Entry, History, HistoryError, StorePlace, Stretch};
 use quayside_server::launcher::Home;
 use quayside_world::{
     BodyId, Digest, Events, Piece, RULES_VERSION, Solver, TICKS_PER_SECOND, Tick, Touch, World,
@@ -94,15 +94,18 @@ pub struct Step<'a> {
 
 /// The history of a rehearsal or a cluster, given its folder: the `store` of its cluster.toml. Also takes the history's
 /// own folder, or an `s3://` address.
-pub fn open(place: &Path) -> Result<History, ReplayError> {
-    Ok(History::open(&locate(place)?)?)
+pub fn open(place: &Path, branch: Option<BranchId>) -> Result<History, ReplayError> {
+    let history = History::open(&locate(place)?)?;
+    history.choose(branch)?;
+    Ok(history)
 }
 
 pub fn locate(place: &Path) -> Result<StorePlace, ReplayError> {
     let store = StorePlace::parse(&place.to_string_lossy(), Path::new("")).map_err(HistoryError::from)?;
     let StorePlace::Folder(_) = store else { return Ok(store) };
-    let holds_history =
-        |folder: &PathBuf| ["segments", "openings", "checkpoints"].iter().any(|it| folder.join(it).is_dir());
+    let holds_history = |folder: &PathBuf| {
+        ["segments", "openings", "checkpoints", "branches"].iter().any(|it| folder.join(it).is_dir())
+    };
     let file = Home(place.into()).config();
     let folders = match file.exists() {
         // Its `history` may be a copy that was left behind when it got another store.

@@ -133,7 +133,8 @@ mod tests {
             };
             answer.send((to, outcome)).unwrap();
         };
-        let stored = Stored { world: Default::default(), generation: 1, through: Tick(900) };
+        let stored =
+            Stored { world: Default::default(), generation: 1, through: Tick(900), ..Stored::default() };
         let ask = AskFeed { id: 1, after: after.map(Into::into), most: 1, stored };
         let reply = FeedRelay::new(archives, send, || None).ask(&ask, &answers);
         (reply.status, String::from_utf8(reply.body.to_vec()).unwrap())

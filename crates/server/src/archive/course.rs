@@ -1,15 +1,19 @@
 //! Whether what a cluster has to add goes on from what a store holds. Archives and `upgrade` ask the same.
 
 use quayside_cluster::protocol::history::{Head, Link};
+use quayside_history::Point;
 use quayside_world::Tick;
 
 use super::stored::{Kind, StoredFile, Unpacked};
-use super::{History, HistoryError};
+use super::{History, HistoryError, unless_lost};
 
 impl History {
     /// Looks for the file that the log says history has reached. One that this archive wrote need not be read.
-    pub(super) async fn find(&self, head: Head, is_own: bool) -> Result<Option<Kind>, HistoryError> {
-        let (tick, link) = (head.stored(), head.link);
+    pub(super) async fn find(
+        &self,
+        Point { tick, link }: Point,
+        is_own: bool,
+    ) -> Result<Option<Kind>, HistoryError> {
         if is_own {
             return Ok(self.exists(&Kind::Segment.name(tick)).await?.then_some(Kind::Segment));
         }
@@ -35,9 +39,9 @@ impl History {
 
     /// The tick at which the store's history begins, if that is after `head`: no reader looks before it. A prune
     /// may have cut within an upload that the log never heard of, and then `files` lead to the cut. Otherwise it fails.
-    pub(super) fn cut_within(&self, head: Head, files: &[StoredFile]) -> Result<Option<Tick>, HistoryError> {
+    pub(super) fn cut_within(&self, head: Tick, files: &[StoredFile]) -> Result<Option<Tick>, HistoryError> {
         let openings = self.ticks(Kind::Opening)?;
-        let Some(&(cut, _)) = openings.last().filter(|&&(tick, _)| tick > head.stored()) else {
+        let Some(&(cut, _)) = openings.last().filter(|&&(tick, _)| tick > head) else {
             return Ok(None);
         };
         let opening = self.read(Kind::Opening, cut, Unpacked::opening)?;
@@ -54,33 +58,35 @@ impl History {
         let is_on_its_way = files.iter().any(|file| file.name == Kind::Opening.name(head.stored()));
         // The first format has no links.
         if !is_on_its_way && head.link != Link::default() {
-            match self.wait(self.find(head, false)) {
+            match self.wait(self.find(head.into(), false)) {
                 Ok(_) | Err(HistoryError::Damaged(..)) => {}
                 Err(error) => return Err(error),
             }
         }
-        self.cut_within(head, files)?;
+        self.cut_within(head.stored(), files)?;
         self.wait(self.lacking(files)).map(drop)
     }
 
-    /// Before `files` are added, which hold all that is to be stored from `head` through the tick `last`. Fails if the
-    /// store has a segment that they leave out as idle, or has left out one of theirs.
+    /// For `upgrade`, whose `files` hold all that is to be stored from `head` through the tick `last`.
     pub fn check_course(&self, head: Head, files: &[StoredFile], last: Tick) -> Result<(), HistoryError> {
-        let ours = Vec::from_iter(files.iter().filter_map(|file| Kind::Segment.tick_of(&file.name)));
-        let Some(&newest) = ours.iter().max() else { return Ok(()) };
+        let ticks = Vec::from_iter(files.iter().filter_map(|file| Kind::Segment.tick_of(&file.name)));
+        self.in_the_way_of(head.stored(), &ticks, last)?
+            .map_or(Ok(()), |tick| Err(another_course(Kind::Segment, tick)))
+    }
+
+    /// A stored segment that `ours` leave out as idle, between `head` and `last`, or one that has left out one of ours.
+    pub(super) fn in_the_way_of(
+        &self,
+        head: Tick,
+        ours: &[Tick],
+        last: Tick,
+    ) -> Result<Option<Tick>, HistoryError> {
+        let Some(&newest) = ours.iter().max() else { return Ok(None) };
         let mut stored = self.segments()?.into_iter().map(|(tick, _)| tick);
-        let Some(tick) = stored.find(|tick| *tick > head.stored() && !ours.contains(tick)) else {
-            return Ok(());
-        };
+        let Some(tick) = stored.find(|tick| *tick > head && !ours.contains(tick)) else { return Ok(None) };
         // One that is further on may be from another of this cluster's archives.
-        let leaves_ours_out = || match self.read(Kind::Segment, tick, |file| Ok(file.segment()?.1)) {
-            Err(error) if error.is_in_the_history() => Ok(false),
-            idle => idle.map(|idle| idle.is_some_and(|idle| idle.after < newest)),
-        };
-        if tick <= last || leaves_ours_out()? {
-            return Err(another_course(Kind::Segment, tick));
-        }
-        Ok(())
+        let idle = || unless_lost(self.read(Kind::Segment, tick, |file| Ok(file.segment()?.1)));
+        Ok((tick <= last || idle()?.flatten().is_some_and(|idle| idle.after < newest)).then_some(tick))
     }
 }
 

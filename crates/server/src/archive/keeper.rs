@@ -3,6 +3,7 @@
 use quayside_archive::{Shipping, Tend, Tended, Upload};
 use quayside_cluster::protocol::catalogue::FileKind;
 use quayside_cluster::protocol::lineage::Lineage;
+use quayside_history::Line;
 use quayside_world::Tick;
 
 use super::doubles::Doubler;
@@ -21,6 +22,8 @@ pub(super) struct StoreKeeper {
     reached: Option<History>,
     uptime_notes: UptimeNotes,
     own_copy: OwnCopy,
+    /// The line that that knows.
+    listed: Option<Line>,
     doubler: Doubler,
 }
 
@@ -34,6 +37,7 @@ impl StoreKeeper {
             reached: None,
             uptime_notes,
             own_copy,
+            listed: None,
             doubler: Doubler::default(),
         }
     }
@@ -72,35 +76,40 @@ impl StoreKeeper {
         let history = self.open(self.uploader.may_begin(upload))?;
         self.uploader.deliver(&self.outbox, &history, &upload.lineage)?;
         let head = self.uploader.ship(&history, upload)?;
-        self.note_uptime(&history, (upload.tick_logs[0].tick_events.tick, upload.last()));
+        if self.uploader.is_live() {
+            self.note_uptime(&history, (upload.tick_logs[0].tick_events.tick, upload.last()));
+        }
         if let Err(error) = history.keep_reserve(self.uploader.last_shipped_bytes()) {
             tracing::debug!(%error, "cannot keep room for `prune`");
         }
         self.uploader.last_segments().for_each(|(tick, bytes)| self.doubler.note(tick, bytes));
         // History that is catching up needs all of a thin link.
-        if self.uploader.last_segments().count() <= 1 {
-            self.doubler.write_some(&history);
+        if let Some(line) = self.uploader.own_line().filter(|_| self.uploader.last_segments().count() <= 1) {
+            self.doubler.write_some(&history.along(line));
         }
         let files = self.uploader.last_shipped().to_vec();
         let segments = files.iter().filter(|it| it.kind == FileKind::Segment).map(|it| it.tick).collect();
-        let hole = if self.uploader.keeps_a_copy() {
+        let (hole, fork) = if self.uploader.keeps_a_copy() {
+            self.follow_the_uploader();
             self.own_copy.note(files);
-            None
+            (None, None)
         } else {
-            self.uploader.survey(&history)
+            (self.uploader.survey(&history), self.uploader.fork())
         };
         self.reached = Some(history);
-        Ok(Shipping::Arrived { head, segments, hole })
+        Ok(Shipping::Arrived { head, segments, hole, fork })
     }
 
     fn try_to_tend(&mut self, tend: &Tend) -> Result<Tended, HistoryError> {
         self.uploader.check_has_own_name(&tend.lineage)?;
-        let history = self.open(true)?;
-        self.uploader.deliver(&self.outbox, &history, &tend.lineage)?;
-        let (claim, has_head) = self.uploader.claim_copy(&history, &tend.lineage, tend.head)?;
+        let whole = self.open(true)?;
+        self.uploader.deliver(&self.outbox, &whole, &tend.lineage)?;
+        let (history, claim, has_head) = self.uploader.open_copy(&whole, &tend.lineage, tend.head)?;
+        self.follow_the_uploader();
         let ended = self.own_copy.end();
         let tended = self.own_copy.tend(&history, &claim, has_head, tend)?;
         if let Some(newest) = tend.received.0.iter().map(|(file, _)| file.tick).max().filter(|&it| it > ended)
+            && self.uploader.is_live()
         {
             self.note_uptime(&history, (ended.next(), newest));
         }
@@ -111,8 +120,15 @@ impl StoreKeeper {
             segments.for_each(|(file, bytes)| self.doubler.note(file.tick, bytes));
             self.doubler.write_some(&history);
         }
-        self.reached = Some(history);
-        Ok(tended)
+        self.reached = Some(whole);
+        Ok(Tended { fork: self.uploader.fork(), ..tended })
+    }
+
+    /// What it knows of one line says nothing of another.
+    fn follow_the_uploader(&mut self) {
+        if self.listed.as_ref() != self.uploader.own_line() {
+            (self.listed, self.own_copy) = (self.uploader.own_line().cloned(), OwnCopy::default());
+        }
     }
 
     fn open(&mut self, may_create: bool) -> Result<History, HistoryError> {

@@ -13,7 +13,7 @@ use super::stored::{compress, damaged, decompress};
 use super::{History, HistoryError, unless_lost};
 use crate::files::Files;
 
-const NAME: &str = "last-stored";
+pub(super) const NAME: &str = "last-stored";
 
 /// One that is lost, old or damaged only says less.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,9 @@
 //! An archive's disk, and its way to the object store.
 
+mod abandoned;
 pub(crate) mod abridged;
+mod branched;
+mod branches;
 pub mod broadcast;
 mod chain;
 mod checkpoints;
@@ -18,10 +21,12 @@ mod keeper;
 mod last_stored;
 mod links;
 mod mark;
+mod outbox;
 mod outbox_exchange;
 mod own_copy;
 mod owned;
 mod place;
+mod places;
 mod read;
 mod reserve;
 mod s3_guard;
@@ -61,7 +66,7 @@ use crate::{Launch, Shell, drive};
 pub use chain::Stretch;
 pub(crate) use chain::replay;
 pub use checkpoints::Checkpoints;
-pub use claim::Claim;
+pub use claim::{Claim, Claimed};
 pub use end::Shortfall;
 pub(crate) use end::Traces;
 pub use folder::FolderStore;
@@ -73,10 +78,12 @@ use keeper::StoreKeeper;
 pub use last_stored::LastStored;
 pub use links::StoredLinks;
 pub(crate) use mark::MarkFile;
+pub use outbox::Outbox;
 use outbox_exchange::OutboxExchange;
 pub use place::StorePlace;
+pub use quayside_history::BranchId;
 pub use stored::{Cut, Damaged, Header, Kind, Opening, StoredFile, Unpacked, records};
-pub use uploader::{Outbox, Sharing, Uploader};
+pub use uploader::{Sharing, Uploader};
 pub use uptimes::Uptime;
 pub(crate) use whereabouts::Whereabouts;
 
@@ -137,6 +144,7 @@ pub struct ArchiveWorker {
     /// As the folder was found.
     receipt_on_disk: Option<Receipt>,
     seeking_receipt: Option<JoinHandle<StoreSearch>>,
+    noting_fork: Option<JoinHandle<Option<Option<String>>>>,
 }
 
 impl ArchiveWorker {
@@ -184,6 +192,7 @@ impl ArchiveWorker {
             seeking: None,
             receipt_on_disk,
             seeking_receipt: None,
+            noting_fork: None,
         })
     }
 
@@ -249,6 +258,26 @@ impl ArchiveWorker {
         StoreSearch::UnderWay
     }
 
+    fn note_fork(&mut self, ours: Lineage) -> Option<Option<String>> {
+        let noted = self
+            .noting_fork
+            .take_if(|thread| thread.is_finished())
+            .and_then(|done| done.join().ok().flatten());
+        let reach = self.reach.clone();
+        let note = move || {
+            let noted = reach(false).and_then(|history| history.note_fork(&ours));
+            noted
+                .inspect_err(
+                    |error| tracing::warn!(%error, "cannot note in the store that history has forked"),
+                )
+                .ok()
+        };
+        if self.noting_fork.is_none() {
+            self.noting_fork = thread::Builder::new().name("seeker".into()).spawn(note).ok();
+        }
+        noted
+    }
+
     /// A generation's first checkpoint is computed again. The file of it is only the word of the machine that opened it.
     fn load(&self, tick: Tick) -> Done {
         match Derivation::read(self.checkpoints.folder(), tick)
@@ -268,8 +297,7 @@ impl ArchiveWorker {
             return done.join().ok().flatten();
         }
         let (reach, tick) = (self.reach.clone(), checkpoint.tick);
-        let replay = move || {
-            let history = reach(false)?;
+        let replay_in = move |history: History| {
             let stretch = history.last_stretch()?;
             if stretch.opening.as_ref().is_some_and(|it| it.tick == tick && it.pruned.is_none()) {
                 let derivation = Derivation::of_opening(&history, &stretch)?;
@@ -282,7 +310,17 @@ impl ArchiveWorker {
                 replayer.world().digest() == checkpoint.digest,
                 "the store's tick {tick} is not this cluster's"
             );
-            anyhow::Ok(Done::Loaded(tick, Some(FullCheckpoint { checkpoint, lots: replayer.lots() })))
+            anyhow::Ok(Done::Loaded(
+                tick,
+                Some(FullCheckpoint { checkpoint: checkpoint.clone(), lots: replayer.lots() }),
+            ))
+        };
+        // The digest tells this cluster's line from the others.
+        let replay = move || {
+            let history = reach(false)?;
+            let mut tries = history.tree()?.lines().into_iter().map(|line| replay_in(history.along(&line)));
+            let live = tries.next().expect("one line is live");
+            live.or_else(|error| tries.find(Result::is_ok).unwrap_or(Err(error)))
         };
         let rebuild = move || {
             let rebuilt = replay().inspect_err(|error| {
@@ -337,6 +375,7 @@ impl Worker<Archive> for ArchiveWorker {
             Job::SeekReceipts => {
                 Done::ReceiptsSought { on_disk: self.receipt_on_disk, in_store: self.seek_stored_receipt() }
             }
+            Job::NoteFork(ours) => Done::ForkNoted(self.note_fork(*ours)),
             Job::Track => Done::Shipping(self.shippings.try_recv().unwrap_or(Shipping::UnderWay)),
         }
     }

@@ -7,8 +7,8 @@ use quayside_archive::Completion;
 use quayside_cluster::protocol::catalogue::FileId;
 use quayside_cluster::protocol::message::{OfferOutbox, OutboxFile};
 
+use super::outbox::OUTBOX;
 use super::own_copy::id_of;
-use super::uploader::{OUTBOX, TAKES_OVER};
 use super::{Kind, Outbox, Unpacked};
 use crate::files::Files;
 
@@ -32,7 +32,7 @@ impl OutboxExchange {
 
     pub fn contents(&self) -> io::Result<OfferOutbox> {
         let files = Outbox::of(&self.folder).files()?.iter().filter_map(|file| id_of(&file.name)).collect();
-        Ok(OfferOutbox { files, takes_over: self.folder.join(OUTBOX).join(TAKES_OVER).try_exists()? })
+        Ok(OfferOutbox { files })
     }
 
     pub fn read(&self, file: FileId) -> io::Result<OutboxFile> {
@@ -66,9 +66,8 @@ impl OutboxExchange {
             disk.create_dir(&gathered)?;
         }
         disk.replace(&gathered.join(name_of(file)), bytes)?;
-        let Some(Completion { takes_over, .. }) = completes else { return Ok(()) };
-        if takes_over {
-            disk.replace(&gathered.join(TAKES_OVER), &[])?;
+        if completes.is_none() {
+            return Ok(());
         }
         disk.rename(&gathered, &self.folder.join(OUTBOX))?;
         tracing::info!("fetched the end of the last generation's history, which the store may lack");

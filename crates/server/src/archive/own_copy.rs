@@ -106,7 +106,14 @@ impl OwnCopy {
         let last_loss = self.scrubber.flawed_files().filter(is_a_loss).map(|it| it.tick).max();
         let unbroken =
             self.unbroken.map(|it| Unbroken { after: it.after.max(last_loss.unwrap_or_default()), ..it });
-        Ok(Tended { catalogue: self.catalogue.clone(), trouble: self.trouble.clone(), hole, read, unbroken })
+        Ok(Tended {
+            catalogue: self.catalogue.clone(),
+            trouble: self.trouble.clone(),
+            hole,
+            fork: None,
+            read,
+            unbroken,
+        })
     }
 
     /// Only a survey can tell whether a gap is of idle ticks.

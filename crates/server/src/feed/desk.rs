@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::message::{AskFeed, FeedOutcome, FeedPage};
+use quayside_history::Line;
 use quayside_world::Tick;
 
 use super::lister::{Lister, Reach};
@@ -47,6 +48,8 @@ pub(super) struct Clerk {
     reach: Reach,
     feed: Feed,
     reached: Option<History>,
+    /// If the store has branches.
+    line: Option<Line>,
 }
 
 impl Clerk {
@@ -61,14 +64,29 @@ impl Clerk {
     ) -> Clerk {
         let reach: Reach = Arc::new(move || open().map(History::passing_over_withheld_files));
         let lister = Lister::apart(reach.clone());
-        Clerk { is_a_copy, reach, feed: Feed { lister, ..Feed::default() }, reached: None }
+        Clerk { is_a_copy, reach, feed: Feed { lister, ..Feed::default() }, reached: None, line: None }
+    }
+
+    /// A cluster's feed is of its own branch, live or not. What is known of one line says nothing of another.
+    fn follow_course(&mut self, history: &History, ask: &AskFeed) -> Result<(), HistoryError> {
+        let Some(line) = history.follow_course(ask.stored)?.filter(|it| Some(it) != self.line.as_ref())
+        else {
+            return Ok(());
+        };
+        let (reach, own) = (self.reach.clone(), self.line.insert(line).clone());
+        let lister = Lister::apart(Arc::new(move || reach().inspect(|it| it.follow_line(own.clone()))));
+        self.feed = Feed { lister, ..Feed::default() };
+        Ok(())
     }
 
     /// After a failure the store is opened anew, as a share may have been mounted meanwhile.
     pub fn serve(&mut self, ask: &AskFeed) -> FeedOutcome {
         match self.reached.take().map_or_else(&*self.reach, Ok) {
             Ok(history) => {
-                let outcome = answer(&mut self.feed, &history, self.is_a_copy, ask);
+                let outcome = match self.follow_course(&history, ask) {
+                    Ok(()) => answer(&mut self.feed, &history, self.is_a_copy, ask),
+                    Err(error) => FeedOutcome::Failed(error.to_string()),
+                };
                 self.reached = Some(history).filter(|_| !matches!(outcome, FeedOutcome::Failed(_)));
                 outcome
             }

@@ -110,7 +110,7 @@ impl Feed {
         (after, most): (Option<Cursor>, usize),
         until: Option<Instant>,
     ) -> Result<Page, FeedError> {
-        if let Some(Stored { world, generation, through }) = stored {
+        if let Some(Stored { world, generation, through, .. }) = stored {
             if after.is_some_and(|it| it.world != world) {
                 return Err(FeedError::Foreign);
             } else if through == Tick::OPENING {

@@ -195,7 +195,8 @@ fn a_store_that_is_a_generation_behind_its_cluster_is_looked_at_again() {
     let all = read(&history, None, 1000).0;
     let (file, aside) = (folder.path().join(Kind::Segment.name(LAST)), folder.path().join("aside"));
     std::fs::rename(&file, &aside).unwrap();
-    let stored = Some(Stored { world: cursor(&all[0]).world, generation: 2, through: LAST });
+    let stored =
+        Some(Stored { world: cursor(&all[0]).world, generation: 2, through: LAST, ..Stored::default() });
     let mut feed = Feed::default();
     let next = feed.page(&history, stored, (None, 1000), None).unwrap().next;
     std::fs::rename(&aside, &file).unwrap();
@@ -248,7 +249,7 @@ fn a_cursor_of_any_generation_that_a_restore_has_lost_is_sent_back_to_where_hist
 #[test]
 fn a_pruned_copy_gives_a_new_reader_no_page_but_says_where_it_begins() {
     let (_folder, history, _) = show(None);
-    let stored = Stored { world: Default::default(), generation: 1, through: LAST };
+    let stored = Stored { world: Default::default(), generation: 1, through: LAST, ..Stored::default() };
     let ask = AskFeed { id: 1, after: None, most: 1, stored };
     let outcome = |is_a_copy| desk::answer(&mut Feed::default(), &history, is_a_copy, &ask);
     assert!(matches!(outcome(true), FeedOutcome::Page(_)));
@@ -267,7 +268,7 @@ fn forbid_listing(folder: &TempDir) -> impl FnOnce() + use<> {
 #[test]
 fn a_new_reader_and_one_who_is_due_a_gap_are_placed_without_another_listing() {
     let (folder, history, _) = show(None);
-    let stored = Stored { world: Default::default(), generation: 1, through: LAST };
+    let stored = Stored { world: Default::default(), generation: 1, through: LAST, ..Stored::default() };
     let (mut feed, early) = (Feed::default(), Cursor::new(stored.world, 1, Tick(30)));
     feed.page(&history, Some(stored), (Some(early), 1), None).unwrap();
     let first = feed.page(&history, Some(stored), (None, 1), None).unwrap().next;
@@ -371,7 +372,7 @@ fn the_feed_goes_on_once_a_share_that_was_late_is_mounted() {
     let ((share, ..), bare) = (show(None), tempfile::tempdir_in("/dev/shm").unwrap());
     let link = bare.path().join("link");
     std::os::unix::fs::symlink(bare.path(), &link).unwrap();
-    let stored = Stored { world: Default::default(), generation: 1, through: LAST };
+    let stored = Stored { world: Default::default(), generation: 1, through: LAST, ..Stored::default() };
     let ask = AskFeed { id: 1, after: None, most: 1, stored };
     let mut clerk = desk::Clerk::new(false, crate::archive::StorePlace::Folder(link.clone()));
     assert!(matches!(until_told(|| clerk.serve(&ask)), FeedOutcome::Failed(_)));
@@ -403,7 +404,7 @@ fn every_reader_is_answered_while_the_store_is_being_listed() {
         History::open(&crate::archive::StorePlace::Folder(store.clone()))
     }));
     let mut feed = Feed { lister, ..Feed::default() };
-    let stored = Stored { world: Default::default(), generation: 1, through: LAST };
+    let stored = Stored { world: Default::default(), generation: 1, through: LAST, ..Stored::default() };
     let at = |tick| Cursor::new(stored.world, 1, Tick(tick)).to_string();
     let mut ask = |after: Option<u64>| {
         desk::answer(&mut feed, &history, false, &AskFeed { id: 1, after: after.map(at), most: 1, stored })
@@ -489,7 +490,7 @@ fn a_gap_ends_where_no_damaged_file_is_needed_to_name_a_player() {
 fn told_by_a_bucket_that_answers(to: &'static str, status: u16, after: Tick) -> FeedOutcome {
     let (bucket, ..) = show_in_a_bucket();
     bucket.answers(to, status);
-    let stored = Stored { world: Default::default(), generation: 1, through: LAST };
+    let stored = Stored { world: Default::default(), generation: 1, through: LAST, ..Stored::default() };
     let ask =
         AskFeed { id: 1, after: Some(Cursor::new(stored.world, 1, after).to_string()), most: 1, stored };
     let mut clerk = desk::Clerk::reaching(false, move || Ok(bucket.open("show")));

@@ -1,5 +1,5 @@
 //! Where a new generation's folders are to run. Their stamps say so, so that a copy which is tried out elsewhere takes a
-//! name of its own, and is refused the store. Where no place is known that holds for the real cluster too, until its `claim`.
+//! name of its own, and a branch of the store. Where no place is known the real cluster does too, until its `claim`.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -51,7 +51,7 @@ impl Destination<'_> {
         };
         Ok(Some(format!(
             "Once these folders have been carried elsewhere, nothing tells them from a trial's copies. So when the real \
-             cluster has started there, run {command}. Until then history waits in the live log, and has no backup."
+             cluster has started there, run {command}. Until then its history is stored in a branch of its own, and `status` exits 1."
         )))
     }
 }

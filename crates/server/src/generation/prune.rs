@@ -13,7 +13,9 @@ use super::answers;
 use super::dates::{first_unproven, first_young};
 use super::origin::origin;
 use super::register::Register;
-use crate::archive::{Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch, Uptime, unless_lost};
+use crate::archive::{
+    BranchId, Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch, Uptime, unless_lost,
+};
 
 pub struct Pruned {
     pub begins_after: Tick,
@@ -21,6 +23,8 @@ pub struct Pruned {
     pub bytes: u64,
     /// More would have gone, by the clocks alone.
     pub is_in_doubt: bool,
+    /// More would have gone, but this branch goes on from there, and is too young.
+    pub held_by: Option<BranchId>,
 }
 
 /// Keeps every tick that started after `before`, by the venue's clock or by the store's dates, and the checkpoint that they follow.
@@ -30,7 +34,21 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
     let unproven = now.map(|now| first_unproven(history, before, now)).transpose()?.flatten();
     let is_in_doubt = unproven.is_some_and(|unproven| young.is_none_or(|young| unproven < young));
     let young = if is_in_doubt { unproven } else { young };
-    Ok(Pruned { is_in_doubt, ..prune_before(history, before, young, false)? })
+    let sidelines = history.sidelines(before)?;
+    let in_use = sidelines
+        .iter()
+        .filter(|it| it.is_young)
+        .filter_map(|it| Some((it.parts_after?.next(), it.branch())));
+    let held_by = in_use.min().filter(|&(tick, _)| young.is_none_or(|young| tick < young));
+    let mut pruned = prune_before(history, before, held_by.map(|it| it.0).or(young), false)?;
+    let cut = pruned.begins_after;
+    for sideline in
+        sidelines.into_iter().filter(|it| !it.is_young && it.parts_after.unwrap_or_default() < cut)
+    {
+        let sizes = history.forget(sideline)?;
+        (pruned.files, pruned.bytes) = (pruned.files + sizes.len(), pruned.bytes + sizes.iter().sum::<u64>());
+    }
+    Ok(Pruned { is_in_doubt, held_by: held_by.map(|it| it.1), ..pruned })
 }
 
 /// If an earlier cut `has_made_room`, a failure must leave that room.
@@ -101,8 +119,13 @@ fn prune_before(
     if has_a_cut && left.first().is_some_and(|first| first.start.0 == begins_after) {
         made_room.extend(answers::finish_setting_aside(history, &left)?);
     }
-    let mut pruned =
-        Pruned { begins_after, files: made_room.len(), bytes: made_room.iter().sum(), is_in_doubt: false };
+    let mut pruned = Pruned {
+        begins_after,
+        files: made_room.len(),
+        bytes: made_room.iter().sum(),
+        is_in_doubt: false,
+        held_by: None,
+    };
     for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening, Kind::Inputs] {
         let is_old = |&(tick, _): &(Tick, u64)| {
             has_a_cut && (tick < begins_after || (tick == begins_after && kind == Kind::Segment))
@@ -115,6 +138,7 @@ fn prune_before(
         pruned.files += sizes.len();
         pruned.bytes += sizes.iter().sum::<u64>();
     }
+    history.forget_manifests_before(begins_after)?;
     history.forget_uptimes_through(begins_after)?;
     history.forget_doubles_through(begins_after)?;
     Ok(pruned)

@@ -131,7 +131,7 @@ impl Successor {
                 return self.write(group, &generation.genesis.write_after(&self.ahead, self.new, group, now));
             }
             let [folder, _] = self.new_folders(Address::Archive(ArchiveId(0)));
-            Outbox::of(&folder).fill_to_take_over(&files, &stored)?;
+            Outbox::of(&folder).fill_on(&files, &stored)?;
             generation.stock_archive(&files, &folder)
         };
         let teams = teams(self.new).into_iter().filter(|team| team[0].has_disk());

@@ -208,6 +208,11 @@ fn own_gauges(status: &Status) -> [Reading; 21] {
             status.store_hole.is_some().into(),
         ),
         (
+            "store_fork",
+            "1 if this archive's branch of the store is not the live one, or another may be the real history",
+            status.store_fork.is_some().into(),
+        ),
+        (
             "broadcast_trouble",
             "1 if this archive cannot add to the broadcast",
             status.broadcast_trouble.is_some().into(),

@@ -93,6 +93,9 @@ pub struct Status {
     pub store_is_away: bool,
     /// For the archive on duty, or one that keeps its own copy: what older history the store has lost.
     pub store_hole: Option<String>,
+    /// Likewise: that this cluster's branch of the store is not the live one, or that another may be the real history.
+    #[serde(default)]
+    pub store_fork: Option<String>,
     /// For an archive that keeps its own copy of the history: how many files of other copies it lacks, and why it cannot take them.
     pub copy_lacks: u64,
     pub copy_trouble: Option<String>,
@@ -183,6 +186,7 @@ impl Vitals {
             Event::StoreRefused(ref why) => self.status.store_refused.clone_from(why),
             Event::StoreIsAway(is_away) => self.status.store_is_away = is_away,
             Event::BroadcastFails(ref why) => self.status.broadcast_trouble.clone_from(why),
+            Event::StoreForked(ref fork) => self.status.store_fork.clone_from(fork),
             Event::StoreHasHole(ref hole) => self.status.store_hole.clone_from(hole),
             Event::CopyLacks { files, ref why } => {
                 (self.status.copy_lacks, self.status.copy_trouble) = (files, why.clone())

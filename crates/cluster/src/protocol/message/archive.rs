@@ -11,8 +11,9 @@ use crate::protocol::address::MachineId;
 use crate::protocol::catalogue::{Catalogue, FileId};
 use crate::protocol::control::ClusterState;
 use crate::protocol::finality::{Checkpoint, LotHashes};
+use crate::protocol::history::Link;
 use crate::protocol::ids::LotId;
-use crate::protocol::lineage::WorldId;
+use crate::protocol::lineage::{ClusterId, Lineage, WorldId};
 use crate::protocol::packed::Packed;
 
 /// One lot's bodies at a checkpoint's tick. A lane sends it to every archive unasked. It is also the answer
@@ -101,8 +102,6 @@ pub struct HistoryFiles(pub Vec<(FileId, Bytes)>);
 pub struct OfferOutbox {
     /// The opening comes last.
     pub files: Vec<FileId>,
-    /// Whether it may go to a shared store that an earlier generation has claimed.
-    pub takes_over: bool,
 }
 
 /// An archive whose folder has no outbox, to one that has offered its own. The answer is an [`OutboxFile`].
@@ -133,17 +132,33 @@ pub struct AskFeed {
     pub stored: Stored,
 }
 
+/// A control replica to every archive, again and again while its group has stopped because the store knows of a start that
+/// its log lacks: note there that history has forked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NoteFork {
+    pub ours: Box<Lineage>,
+}
+
 /// How far the log knows history to be safely stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stored {
     pub world: WorldId,
     pub generation: u32,
     pub through: Tick,
+    /// These tell its line of the store from any other.
+    pub cluster: ClusterId,
+    pub link: Link,
 }
 
 impl Stored {
     pub fn of(ClusterState { lineage, head, .. }: &ClusterState) -> Stored {
-        Stored { world: lineage.world, generation: lineage.generation, through: head.stored() }
+        Stored {
+            world: lineage.world,
+            generation: lineage.generation,
+            through: head.stored(),
+            cluster: lineage.cluster,
+            link: head.link,
+        }
     }
 }
 

@@ -19,6 +19,7 @@ use quayside_archive::broadcast::{Breaks, REEL_TICKS, Take};
 use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::airing::Channel;
 use quayside_cluster::protocol::control::ClusterState;
+use quayside_cluster::protocol::message::Stored;
 use quayside_wire::TICK;
 use quayside_world::Tick;
 
@@ -215,6 +216,7 @@ impl Studio {
             stoppage.holes = 0;
         }
         let history = History::open(&self.history)?;
+        history.follow_course(Stored::of(&self.desk.cluster_state()))?;
         let skipped = if may_skip { stoppage.ticks_to_skip() } else { 0 };
         let past_holes = (index.through + skipped).min(self.desk.cluster_state().archived);
         let start = Index { through: past_holes.max(index.through), ..index.clone() };
@@ -273,6 +275,7 @@ impl Studio {
                     shoot.step(&Entry { tick_events, inputs: Vec::new() })?;
                 }
                 None => {
+                    history.follow_course(Stored::of(&cluster_state))?;
                     let stretch = history.last_stretch()?;
                     ensure!(
                         stretch.start.0 < tick && tick <= stretch.last,

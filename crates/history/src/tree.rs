@@ -1,0 +1,138 @@
+//! A store's branches, and which of them is live.
+
+use quayside_cluster::protocol::lineage::{ClusterId, Lineage, WorldId};
+use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
+
+use crate::{BranchId, Line};
+
+/// Which line is live, and which cluster may add to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pointer {
+    pub world: WorldId,
+    pub generation: u32,
+    pub cluster: ClusterId,
+    #[serde(default)]
+    pub line: Line,
+    /// The branches that there were when an operator last chose. They raise no question any more.
+    #[serde(default)]
+    pub settled: Vec<BranchId>,
+    /// The generation that was chosen then.
+    #[serde(default)]
+    pub chosen_in: u32,
+}
+
+impl Pointer {
+    /// Passes the live line to a cluster that goes on from its end. No operator is asked, so it settles nothing.
+    pub fn passed_on(earlier: Option<&Pointer>, to: &Lineage) -> Pointer {
+        let (line, settled, chosen_in) =
+            earlier.map(|it| (it.line.clone(), it.settled.clone(), it.chosen_in)).unwrap_or_default();
+        Pointer { world: to.world, generation: to.generation, cluster: to.cluster, line, settled, chosen_in }
+    }
+
+    pub fn is_of(&self, lineage: &Lineage) -> bool {
+        (self.world, self.generation, self.cluster) == (lineage.world, lineage.generation, lineage.cluster)
+    }
+
+    /// Whether that cluster adds to the live line without an operator's word: it is this one, or has been made to follow it.
+    pub fn admits(&self, ours: &Lineage) -> bool {
+        self.is_of(ours)
+            || (self.world == ours.world && self.generation < ours.generation && !ours.may_be_a_trial())
+    }
+}
+
+/// It is written once, before any file of the branch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch {
+    /// Its tip is this branch, and the rest are its parents.
+    pub line: Line,
+    /// The last tick that its course had stored before.
+    pub after: Tick,
+    pub generation: u32,
+    pub cluster: ClusterId,
+    pub standing: Standing,
+}
+
+impl Branch {
+    /// One whose record has rotted. Nothing is known against it.
+    pub fn unreadable(id: BranchId) -> Branch {
+        let (after, generation, cluster) = Default::default();
+        Branch { line: Line::of_only(id), after, generation, cluster, standing: Standing::Rival }
+    }
+}
+
+/// What the cluster that opened a branch knew of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It is as likely to be the real one as the course on the live line.
+    Rival,
+    /// It runs from copied or moved folders. It can be the real one only if the original has not gone on.
+    Copy,
+    /// An operator has chosen another, or it leaves a line that was not live anyway.
+    Aside,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Tree {
+    pub pointer: Option<Pointer>,
+    /// All but the root.
+    pub branches: Vec<Branch>,
+}
+
+impl Tree {
+    pub fn live(&self) -> Line {
+        self.pointer.as_ref().map(|it| it.line.clone()).unwrap_or_default()
+    }
+
+    pub fn branch(&self, id: BranchId) -> Option<&Branch> {
+        self.branches.iter().find(|it| it.line.tip() == id)
+    }
+
+    /// One for each branch: the live one, and then the latest forks first.
+    pub fn lines(&self) -> Vec<Line> {
+        let (live, mut branches) = (self.live(), Vec::from_iter(&self.branches));
+        branches.sort_by_key(|it| (std::cmp::Reverse(it.after), it.line.tip()));
+        let others = branches.into_iter().map(|it| it.line.clone()).chain([Line::default()]);
+        [live.clone()].into_iter().chain(others.filter(|it| it.tip() != live.tip())).collect()
+    }
+
+    pub fn line_to(&self, tip: BranchId) -> Option<Line> {
+        self.lines().into_iter().find(|it| it.tip() == tip)
+    }
+
+    /// The branches of which no operator has said whether they are the real history.
+    pub fn unsettled(&self) -> impl Iterator<Item = &Branch> {
+        let settled = self.pointer.as_ref().map_or(&[][..], |it| &it.settled);
+        self.branches.iter().filter(|it| it.standing != Standing::Aside && !settled.contains(&it.line.tip()))
+    }
+
+    /// Those of them that may be, if the live line ends at `end`. While there is one, no reader may take the live line for it.
+    pub fn in_question(&self, end: Tick) -> impl Iterator<Item = &Branch> {
+        self.unsettled().filter(move |it| it.standing == Standing::Rival || it.after >= end)
+    }
+
+    /// The pointer, once an operator has said that this line is the real history, and is that cluster's.
+    pub fn chosen(&self, line: Line, world: WorldId, (generation, cluster): (u32, ClusterId)) -> Pointer {
+        let settled = self.branches.iter().map(|it| it.line.tip()).collect();
+        Pointer { world, generation, cluster, line, settled, chosen_in: generation }
+    }
+
+    /// Of a branch that `ours` opens from `parent`, or from none.
+    pub(crate) fn standing_of(&self, ours: &Lineage, parent: Option<&Line>, after: Tick) -> Standing {
+        let is_off_the_live_line =
+            parent.is_some_and(|it| it.holder_of(after) != self.live().holder_of(after));
+        match &self.pointer {
+            _ if is_off_the_live_line => Standing::Aside,
+            Some(pointer) if pointer.is_of(ours) => Standing::Rival,
+            Some(pointer) if ours.generation < pointer.chosen_in => Standing::Aside,
+            _ if ours.may_be_a_trial() => Standing::Copy,
+            Some(pointer)
+                if ours.generation == pointer.chosen_in && ours.generation == pointer.generation =>
+            {
+                Standing::Aside
+            }
+            _ => Standing::Rival,
+        }
+    }
+}

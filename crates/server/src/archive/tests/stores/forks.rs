@@ -1,0 +1,349 @@
+//! Two courses of one world, and one store.
+
+use quayside_history::{Line, Standing};
+
+use super::*;
+
+const SHARED: Sharing = Sharing::Shared;
+
+fn live_line(history: &History) -> History {
+    history.along(&history.tree().unwrap().live())
+}
+
+fn standings(history: &History) -> Vec<Standing> {
+    history.tree().unwrap().branches.iter().map(|it| it.standing).collect()
+}
+
+impl Writer {
+    /// Its line is whole, and ends with its last file.
+    fn assert_is_stored(&self, history: &History) {
+        let own = history.along(self.uploader.own_line().unwrap());
+        let stretch = own.last_stretch().unwrap();
+        let last = own.follow(&stretch, stretch.start.0).map(Result::unwrap).last().unwrap();
+        assert_eq!((stretch.last, last.1), (self.reached.0, self.reached.1.link));
+    }
+
+    fn assert_is_live(&self, history: &History) {
+        self.assert_is_stored(history);
+        assert_eq!(Some(&history.tree().unwrap().live()), self.uploader.own_line());
+        live_line(history).choose(None).unwrap();
+    }
+
+    /// In a folder of this name, with the cluster's file in `home`.
+    fn on_disk(self, home: &Path, parts: &str) -> Writer {
+        let config = Config::new(home.join("cluster.toml"), Size::for_this_computer(2, 100).layout());
+        let archive = Address::Archive(ArchiveId(0));
+        let folder = home.join(parts).join(archive.to_string());
+        fs::create_dir_all(&folder).unwrap();
+        Writer { uploader: self.uploader.on_disk(&config, archive, &folder), ..self }
+    }
+
+    /// The next generation, which has its opening in an outbox.
+    fn with_outbox(&self, first: StartId, disk: &Path) -> (Writer, Outbox) {
+        let (lineage, (last, head)) = (Lineage::of_generation(self.lineage.world, 2, first), self.reached);
+        let (tick, earlier) = (last + 300, Header::new(&self.lineage, "test"));
+        let opening = Opening { tick, after: (last, head.link), earlier, ..Opening::default() };
+        let (file, link) = StoredFile::opening(&Header::new(&lineage, "test"), &opening);
+        Outbox::of(disk).fill(&[file]).unwrap();
+        (
+            Writer { lineage, reached: (tick, Head::at(tick, link)), ..self.restarted(SHARED) },
+            Outbox::of(disk),
+        )
+    }
+}
+
+fn stored_for(segments: usize) -> (tempfile::TempDir, History, Writer) {
+    let ((folder, history), mut live) = (folder_store(), Writer::new(1));
+    live.ship(&history, segments).unwrap();
+    (folder, history, live)
+}
+
+#[test]
+fn a_trial_that_passes_for_the_original_is_read_by_nobody_once_the_original_has_gone_on_too() {
+    let (_folder, history, mut real) = stored_for(2);
+    let mut trial = real.snapshot(SHARED);
+    trial.ship(&history, 3).unwrap();
+    real.ship(&history, 1).unwrap();
+    let said = history.choose(None).unwrap_err().to_string();
+    assert!(
+        said.contains("root") && said.contains(&real.uploader.own_line().unwrap().tip().to_string()),
+        "{said}"
+    );
+    trial.ship(&history, 1).unwrap();
+    assert!(real.uploader.fork().is_some() && trial.uploader.fork().is_some());
+
+    assert_eq!(real.claim(&history).unwrap().set_aside, Some(BranchId::ROOT));
+    trial.ship(&history, 2).unwrap();
+    real.ship(&history, 2).unwrap();
+    trial.assert_is_stored(&history);
+    real.assert_is_live(&history);
+    assert!(real.uploader.fork().is_none() && trial.uploader.fork().is_some());
+}
+
+#[test]
+fn a_claim_of_the_wrong_cluster_is_undone_by_naming_the_other_branch() {
+    let (_folder, history, mut real) = stored_for(2);
+    let mut trial = real.copied(SHARED);
+    real.ship(&history, 2).unwrap();
+    trial.ship(&history, 3).unwrap();
+    let other = trial.claim(&history).unwrap().set_aside.unwrap();
+    history.make_live(other).unwrap();
+    real.ship(&history, 1).unwrap();
+    real.assert_is_live(&history);
+}
+
+#[test]
+fn a_place_that_another_course_has_reserved_is_left_to_it_though_its_file_has_yet_to_land() {
+    let (folder, history, mut real) = stored_for(2);
+    let mut twin = real.snapshot(SHARED);
+    real.ship(&history, 1).unwrap();
+    fs::rename(segment_in(&folder, 180), folder.path().join("on its way")).unwrap();
+    twin.ship(&history, 1).unwrap();
+    assert!(!segment_in(&folder, 180).exists());
+    twin.assert_is_stored(&history);
+}
+
+#[test]
+fn a_known_copy_stores_at_once_and_is_in_question_only_until_its_original_goes_on() {
+    let (_folder, history, mut real) = stored_for(2);
+    let (mut copy, before) = (real.copied(SHARED), everything(&history));
+    copy.ship(&history, 2).unwrap();
+    copy.assert_is_stored(&history);
+    assert_eq!((everything(&history), standings(&history)), (before, vec![Standing::Copy]));
+    assert!(copy.uploader.fork().is_some_and(|it| it.contains("copy")) && history.choose(None).is_err());
+
+    real.ship(&history, 1).unwrap();
+    real.assert_is_live(&history);
+    assert_eq!(real.uploader.fork(), None);
+}
+
+#[test]
+fn a_moved_cluster_gets_its_store_though_its_last_upload_was_never_logged_and_it_has_started_often() {
+    let (_folder, history, mut before) = stored_for(3);
+    let mut moved = Writer { seed: before.seed, ..before.copied(SHARED) };
+    (100..140).for_each(|id| moved.lineage.add(Start::new(id, None)));
+    before.ship(&history, 2).unwrap();
+    moved.ship(&history, 3).unwrap();
+    assert!(history.choose(None).is_err(), "a restore would pass over what it has stored");
+    assert_eq!(moved.claim(&history).unwrap().set_aside, None);
+    moved.ship(&history, 1).unwrap();
+    moved.assert_is_live(&history);
+}
+
+#[test]
+fn a_stopped_cluster_whose_store_knows_of_a_later_start_opens_a_branch_and_goes_on_once_that_is_live() {
+    let (_folder, history, mut real) = stored_for(2);
+    assert_eq!(history.note_fork(&real.lineage).unwrap(), None);
+    real.snapshot(SHARED).ship(&history, 3).unwrap();
+    let said = history.note_fork(&real.lineage).unwrap().unwrap();
+    let own = history.tree().unwrap().branches.pop().unwrap();
+    assert!(own.after == Tick(120) && said.contains(&format!("--branch {}", own.line.tip())), "{said}");
+    assert!(history.choose(None).is_err());
+
+    history.make_live(own.line.tip()).unwrap();
+    assert_eq!(live_line(&history).last_receipt().unwrap().unwrap().starts, real.lineage.starts);
+    real.ship(&history, 1).unwrap();
+    real.assert_is_live(&history);
+}
+
+#[test]
+fn a_copy_goes_on_in_the_store_beside_its_file_only_if_that_was_copied_with_it() {
+    for (parts, has_moved, is_live) in
+        [("backup", true, false), ("parts", false, false), ("parts", true, true)]
+    {
+        let top = tempfile::tempdir().unwrap();
+        let [home, moved] = ["show", if has_moved { "moved" } else { "show" }].map(|it| top.path().join(it));
+        let history = History::in_folder(&home.join("history")).unwrap();
+        let mut real = Writer::new(1).restarted(Sharing::Private).on_disk(&home, "parts");
+        real.ship(&history, 1).unwrap();
+        fs::rename(&home, &moved).unwrap();
+        fs::remove_dir_all(moved.join("parts")).unwrap();
+
+        let history = History::in_folder(&moved.join("history")).unwrap();
+        let mut copy = real.copied(Sharing::Private).on_disk(&moved, parts);
+        copy.ship(&history, 1).unwrap();
+        copy.assert_is_stored(&history);
+        assert_eq!(read_through(&history).unwrap(), Tick(if is_live { 120 } else { 60 }));
+        assert_eq!(history.claim().unwrap().unwrap().is_of(&copy.lineage), is_live);
+        history.hand_copy_to(&copy.lineage).unwrap().unwrap();
+        copy.ship(&history, 1).unwrap();
+        copy.assert_is_live(&history);
+        assert!(history.hand_copy_to(&lineage(2)).is_err());
+    }
+}
+
+#[test]
+fn a_spares_empty_copy_takes_the_history_of_a_cluster_that_was_once_moved() {
+    let ((_folder, history, real), (_spare, empty), disk) =
+        (stored_for(2), folder_store(), tempfile::tempdir().unwrap());
+    let mut moved = real.copied(Sharing::Scattered).on_disk(disk.path(), "var");
+    moved.ship(&history, 1).unwrap();
+    let mut spare = moved.restarted(Sharing::Scattered).on_disk(disk.path(), "spare");
+    spare.ship(&empty, 1).unwrap();
+    assert_eq!((empty.segments().unwrap()[0].0, spare.uploader.fork()), (Tick(240), None));
+}
+
+#[test]
+fn an_archive_offers_no_file_that_a_trial_has_left_in_its_own_copy() {
+    let (_folder, history, mut real) = stored_for(2);
+    let mut trial = real.snapshot(Sharing::Scattered);
+    trial.lineage.add(Start::new(79, None));
+    trial.ship(&history, 3).unwrap();
+    real.lineage.add(Start::new(5, None));
+    for head in [real.reached.1, Head::at(Tick(900), Link([1; 16]))] {
+        let (own, ..) =
+            Uploader::new(Sharing::Scattered, "test").open_copy(&history, &real.lineage, head).unwrap();
+        assert_eq!(own.end().unwrap(), Tick(120));
+    }
+    assert_eq!(standings(&history), [Standing::Rival]);
+}
+
+#[test]
+fn a_generation_adds_nothing_to_a_line_in_which_the_next_has_been_opened() {
+    for (has_restarted, is_taken_over) in [(true, false), (false, false), (false, true)] {
+        let ((_folder, history, mut old), disk) = (stored_for(3), tempfile::tempdir().unwrap());
+        let (heir, outbox) = old.with_outbox(StartId(2), disk.path());
+        outbox.deliver(&history).unwrap();
+        if is_taken_over {
+            history.add_claim(&heir.lineage, old.reached.0).unwrap();
+        }
+        if has_restarted {
+            old = old.restarted(SHARED);
+        }
+        let before = everything(&history);
+        old.ship(&history, 1).unwrap();
+        old.assert_is_stored(&history);
+        assert_eq!((everything(&history), history.choose(None).is_ok()), (before, is_taken_over));
+    }
+}
+
+#[test]
+fn an_outbox_joins_the_live_line_only_if_it_is_no_trials_and_follows_that_lines_end() {
+    for (first, has_gone_on, standing) in [
+        (StartId(2), false, None),
+        (StartId(2), true, Some(Standing::Rival)),
+        (StartId::of_a_trial(2), false, Some(Standing::Copy)),
+    ] {
+        let ((_folder, history, mut old), disk) = (stored_for(2), tempfile::tempdir().unwrap());
+        let (mut heir, outbox) = old.with_outbox(first, disk.path());
+        if has_gone_on {
+            old.ship(&history, 1).unwrap();
+        }
+        heir.uploader.deliver(&outbox, &history, &heir.lineage).unwrap();
+        heir.ship(&history, 1).unwrap();
+        heir.assert_is_stored(&history);
+        assert_eq!(standings(&history).pop(), standing);
+        assert_eq!(history.ticks(Kind::Opening).unwrap().len(), usize::from(standing.is_none()));
+    }
+}
+
+#[test]
+fn an_outbox_goes_to_no_store_of_another_world_whether_or_not_that_is_claimed() {
+    for is_claimed in [true, false] {
+        let ((folder, history), disk) = (folder_store(), tempfile::tempdir().unwrap());
+        Writer::new(2).ship(&history, 2).unwrap();
+        if !is_claimed {
+            fs::remove_dir_all(folder.path().join("claims")).unwrap();
+        }
+        let (heir, outbox) = stored_for(2).2.with_outbox(StartId(2), disk.path());
+        assert!(heir.uploader.deliver(&outbox, &history, &heir.lineage).is_err());
+        assert!(history.ticks(Kind::Opening).unwrap().is_empty() && standings(&history).is_empty());
+    }
+}
+
+#[test]
+fn upgrade_delivers_no_outbox_to_a_store_that_has_gone_past_its_opening() {
+    let ((_folder, history, mut old), disk) = (stored_for(1), tempfile::tempdir().unwrap());
+    let (_, outbox) = old.with_outbox(StartId(2), disk.path());
+    outbox.check_follows(&history).unwrap();
+    old.ship(&history, 6).unwrap();
+    assert!(outbox.check_follows(&history).is_err());
+}
+
+/// The store has the opening, as an `upgrade` that is killed just then leaves it, or a restore's copy of the history.
+#[test]
+fn a_copy_that_runs_first_does_not_take_a_store_that_its_generation_has_yet_to_claim() {
+    for has_a_claim in [true, false] {
+        let (folder, history, old) = stored_for(5);
+        let mut real = old.next_generation(&history);
+        if !has_a_claim {
+            fs::remove_dir_all(folder.path().join("claims")).unwrap();
+        }
+        real.copied(SHARED).ship(&history, 1).unwrap();
+        real.ship(&history, 1).unwrap();
+        real.assert_is_live(&history);
+    }
+}
+
+/// It is tried out on an empty store until it has outrun production, and is then handed production's.
+#[test]
+fn a_claim_joins_a_trial_to_no_history_that_it_is_not_shown_or_said_to_have_had() {
+    for (copy, has_restarted, on_trust) in [
+        (Writer::copied as fn(&Writer, Sharing) -> Writer, false, false),
+        (Writer::copied, true, true),
+        (Writer::snapshot, false, false),
+        (Writer::snapshot, true, true),
+    ] {
+        let ((_folder, history, mut real), (_other, empty)) = (stored_for(2), folder_store());
+        let mut trial = copy(&real, SHARED);
+        if has_restarted {
+            real.lineage.add(Start::new(5, None));
+        }
+        real.ship(&history, 2).unwrap();
+        trial.claim(&empty).unwrap();
+        trial.ship(&empty, 4).unwrap();
+
+        let claim = if on_trust { Writer::claim_on_trust } else { Writer::claim };
+        claim(&trial, &history).unwrap();
+        trial.ship(&history, 1).unwrap();
+        real.ship(&history, 1).unwrap();
+        real.assert_is_stored(&history);
+        let has = |tick| live_line(&history).segment(Tick(tick)).is_ok();
+        assert_eq!([180, 240, 300, 420].map(has), [false, false, false, true], "two courses are joined");
+    }
+}
+
+#[test]
+fn a_store_that_has_lost_its_end_stays_a_clusters_past_if_an_archive_remembers_its_last_file_or_the_operator_says_so()
+ {
+    for (is_moved, is_remembered) in [(false, true), (false, false), (true, false)] {
+        let ((folder, history), disk) = (folder_store(), tempfile::tempdir().unwrap());
+        let mut real = Writer::new(1).on_disk(disk.path(), "var");
+        real.ship(&history, 4).unwrap();
+        fs::remove_file(segment_in(&folder, 240)).unwrap();
+        let real = if is_moved { real.copied(SHARED) } else { real };
+        let links = StoredLinks::of(&disk.path().join(if is_remembered { "var/archive-0" } else { "lost" }));
+        let claimed =
+            history.hand_to(&real.lineage, real.reached.1.into(), |tick, link| links.at(tick) == Some(link));
+        assert_eq!(claimed.unwrap().lacks_its_past, !is_remembered);
+        assert!(!real.claim_on_trust(&history).unwrap().lacks_its_past);
+        assert_eq!(live_line(&history).segments().unwrap().len(), 3);
+    }
+}
+
+#[test]
+fn an_upload_that_has_long_been_overtaken_opens_no_branch() {
+    let (folder, history, mut real) = stored_for(2);
+    let mut paused = real.restarted(SHARED);
+    real.ship(&history, 4).unwrap();
+    (1..=5).for_each(|nth| fs::remove_file(segment_in(&folder, 60 * nth)).unwrap());
+    real.claim(&history).unwrap();
+    assert!(paused.ship(&history, 1).is_err());
+    assert_eq!(standings(&history), []);
+}
+
+#[test]
+fn a_rotten_claim_or_record_of_a_branch_makes_no_reader_take_the_wrong_line_and_stops_no_other_cluster() {
+    let (folder, history, mut real) = stored_for(2);
+    real.snapshot(SHARED).ship(&history, 1).unwrap();
+    real.ship(&history, 2).unwrap();
+    let (own, claim) = (real.claim(&history).unwrap().branch, history.claim().unwrap().unwrap().file());
+    fs::write(folder.path().join(format!("branches/{own}.json")), "rot").unwrap();
+    real.ship(&history, 1).unwrap();
+    real.assert_is_live(&history);
+
+    fs::write(folder.path().join(claim.name), "rot").unwrap();
+    let reader = History::in_folder(folder.path()).unwrap();
+    assert!(reader.choose(None).is_err() && reader.segments().is_err());
+    assert_ne!(real.claim(&history).map(|_| history.line().unwrap()).unwrap(), Line::default());
+}

@@ -16,6 +16,4 @@ Both ticks follow from the generations' spans, which a prune keeps, so nothing n
 
 **Cost.** A restored world's cursors are 26 characters longer.
 
-**Still open.** A cursor names only its last restore. A reader who has followed two in a row that this history lacks is told of the gap, but `next` is where this history forked, which is too late if their first restore went further back.
-Two restores of one backup that [open at the same tick](bug-m1-ticks-shown-twice.md) are not told apart.
-`so_does_a_reader_of_two_restores_in_a_row` and `so_does_a_reader_of_a_restore_that_opened_at_the_same_tick` are expected to fail.
+**Later.** A cursor named only its last restore, and that only by its ticks. [Branches of history](../branches-of-history.md#cursors) tells how both were mended.

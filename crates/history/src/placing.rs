@@ -83,20 +83,19 @@ impl Writer<'_> {
 
     /// Only reads.
     pub fn find<S: Store>(&self, store: &mut S, head: Point, last: Option<&Line>) -> Result<Start, S::Error> {
-        let (mut lacking, mut failure) = (None, None);
+        let mut lacking = None;
         for line in self.lines(last) {
             // One that it has opened for want of that very file.
             let begins_here = self.tree.branch(line.tip()).is_some_and(|it| it.after == head.tick);
-            match store.holds(&line, head) {
-                Err(error) => _ = failure.get_or_insert(error),
-                Ok(Holding::That) => return Ok(Start::Found(line)),
-                Ok(Holding::Nothing) if self.may_add_to(&line) && (lacking.is_none() || begins_here) => {
+            match store.holds(&line, head)? {
+                Holding::That => return Ok(Start::Found(line)),
+                Holding::Nothing if self.may_add_to(&line) && (lacking.is_none() || begins_here) => {
                     lacking = Some(line)
                 }
                 _ => {}
             }
         }
-        failure.map_or(Ok(lacking.map_or(Start::Nowhere, Start::Lacking)), Err)
+        Ok(lacking.map_or(Start::Nowhere, Start::Lacking))
     }
 
     /// The line in which the files `next`, which follow `head`, now have their places. With no files, one to which it may add.

@@ -11,7 +11,7 @@ use quayside_world::Tick;
 
 use crate::{Branch, BranchId, Holding, Line, Point, Pointer, Standing, Start, Store, Tree, Writer};
 
-const SEEDS: u64 = 3000;
+const SEEDS: u64 = 10_000;
 const STEPS: usize = 70;
 const MOST_CLUSTERS: usize = 5;
 
@@ -33,6 +33,10 @@ enum Fault {
     Broken(String),
 }
 
+fn name_of(lineage: &Lineage) -> String {
+    format!("{} of generation {}, start {}", lineage.cluster, lineage.generation, lineage.last_start())
+}
+
 fn require(holds: bool, promise: &str) -> Result<(), Fault> {
     if holds { Ok(()) } else { Err(Fault::Broken(promise.into())) }
 }
@@ -46,6 +50,8 @@ struct Cluster {
     logged: usize,
     /// Each of its two archives may be further, or may have been overtaken.
     shipped: [usize; 2],
+    /// It is the cluster that an operator last chose, or has been made from that since, and is not marked as a copy.
+    is_an_heir: bool,
 }
 
 struct World {
@@ -59,17 +65,21 @@ struct World {
     clusters: Vec<Cluster>,
     /// The course that an operator last chose, as far as it went then.
     chosen: Vec<Point>,
+    chosen_cluster: Lineage,
     /// The stored courses that have gone on from that one since, and that no copy's mark is on.
     heirs: Vec<Vec<Point>>,
     /// Whether requests may fail, and whether others may come between them.
     is_rough: bool,
     is_interrupted: bool,
+    /// What has happened, to be shown if a promise is broken.
+    story: Vec<String>,
 }
 
 impl World {
     fn new(seed: u64, bug: Option<Bug>) -> World {
         let lineage = Lineage::of_generation(WorldId(1), 1, StartId(1));
-        let first = Cluster { lineage, course: vec![Point::default()], logged: 0, shipped: [0; 2] };
+        let first =
+            Cluster { lineage, course: vec![Point::default()], logged: 0, shipped: [0; 2], is_an_heir: true };
         World {
             random: fastrand::Rng::with_seed(seed),
             bug,
@@ -78,10 +88,12 @@ impl World {
             manifests: BTreeMap::new(),
             lost: BTreeSet::new(),
             chosen: first.course.clone(),
+            chosen_cluster: lineage,
             clusters: vec![first],
             heirs: Vec::new(),
             is_rough: true,
             is_interrupted: false,
+            story: Vec::new(),
         }
     }
 
@@ -152,7 +164,7 @@ impl World {
     }
 
     fn ship(&mut self, nth: usize) -> Result<(), Fault> {
-        let (archive, Cluster { lineage, course, logged, shipped }) =
+        let (archive, Cluster { lineage, course, logged, shipped, is_an_heir }) =
             (self.random.usize(..2), self.clusters[nth].clone());
         let from = if self.is_rough && self.random.u8(..5) == 0 {
             shipped[archive]
@@ -167,6 +179,13 @@ impl World {
         }
         let (is_a_copy, live_before) = (self.is_a_copy(&lineage), self.tree.live());
         let line = self.place(&lineage, course[from], &next)?;
+        self.story.push(format!(
+            "{} writes after {} through {} in {}",
+            name_of(&lineage),
+            course[from].tick,
+            course[through].tick,
+            line.tip()
+        ));
         self.random.shuffle(&mut next);
         for Point { tick, link } in next {
             self.request()?;
@@ -182,9 +201,16 @@ impl World {
         let is_lost = |it: &Point| self.lost.contains(&(line.holder_of(it.tick), it.tick));
         let own = stored.iter().filter(|it| it.tick <= course[through].tick);
         require(own.clone().all(|it| course.contains(it)), "a line holds one course")?;
-        let is_whole = course[..=through].iter().all(|it| is_lost(it) || stored.contains(it));
+        // It may have gone on from its last file in the branch of another, who died with half of an upload stored.
+        let is_anothers_half = |it: &Point| {
+            let holder = line.holder_of(it.tick);
+            it.tick < course[from].tick
+                && self.manifests.iter().any(|(at, next)| at.0 == holder && next == it)
+        };
+        let is_whole =
+            course[..=through].iter().all(|it| is_lost(it) || stored.contains(it) || is_anothers_half(it));
         require(is_whole || !line.has(BranchId::ROOT), "a line holds all that its course has stored")?;
-        if !is_a_copy && course.starts_with(&self.chosen) && lineage.generation >= self.pointer().chosen_in {
+        if is_an_heir {
             self.heirs.push(course[..=through].to_vec());
         }
         let cluster = &mut self.clusters[nth];
@@ -202,9 +228,11 @@ impl World {
 
     /// Whether it knows that it is not the one that has the store.
     fn is_a_copy(&self, lineage: &Lineage) -> bool {
-        let pointer = self.pointer();
-        let has_lost_it = (lineage.generation, pointer.generation) == (pointer.chosen_in, pointer.chosen_in);
-        !pointer.is_of(lineage) && (lineage.may_be_a_trial() || has_lost_it)
+        let chosen = &self.chosen_cluster;
+        let is_passed_over = lineage.generation <= chosen.generation && lineage.cluster != chosen.cluster;
+        !self.pointer().is_of(lineage)
+            && lineage.cluster != chosen.cluster
+            && (lineage.may_be_a_trial() || is_passed_over)
     }
 
     fn add(&mut self, cluster: Cluster) {
@@ -230,6 +258,7 @@ impl World {
             course,
             logged,
             shipped: [logged; 2],
+            is_an_heir: false,
         }
     }
 
@@ -251,6 +280,9 @@ impl World {
         let line = writer.go_on(self, start, head, &[])?;
         self.tree.pointer =
             Some(self.tree.chosen(line, lineage.world, (lineage.generation, lineage.cluster)));
+        self.story.push(format!("{} is claimed at {}", name_of(&lineage), head.tick));
+        self.chosen_cluster = lineage;
+        self.clusters.iter_mut().enumerate().for_each(|(other, it)| it.is_an_heir = other == nth);
         (self.chosen, self.heirs, self.is_rough) = (course, Vec::new(), true);
         require(
             self.read_live().is_some_and(|it| it.contains(&head)),
@@ -272,7 +304,7 @@ impl World {
 
     fn step(&mut self) -> Result<(), Fault> {
         let nth = self.any_cluster();
-        let Cluster { mut lineage, course, logged, .. } = self.clusters[nth].clone();
+        let Cluster { mut lineage, course, logged, is_an_heir, .. } = self.clusters[nth].clone();
         match self.random.u8(..24) {
             0..8 => {
                 let next = self.next_point(course[course.len() - 1]);
@@ -281,14 +313,21 @@ impl World {
             8..17 => self.ship(nth)?,
             // A copy that is known for one, or a snapshot of whole machines.
             17 | 18 => {
-                lineage.add(Boot::new(self.random.u64(..), self.random.bool().then_some(lineage.cluster)));
-                self.add(Cluster { lineage, course, logged, shipped: [logged; 2] });
+                let is_known = self.random.bool();
+                lineage.add(Boot::new(self.random.u64(..), is_known.then_some(lineage.cluster)));
+                self.add(Cluster {
+                    lineage,
+                    course,
+                    logged,
+                    shipped: [logged; 2],
+                    is_an_heir: is_an_heir && !is_known,
+                });
             }
             // An upgrade or a switch, or an upgrade of copied folders.
             19 => {
                 let is_a_trial = self.is_a_copy(&lineage) || self.random.u8(..4) == 0;
                 let heir = self.successor(lineage.generation, course, logged, is_a_trial);
-                if is_a_trial { self.add(heir) } else { self.clusters[nth] = heir }
+                if is_a_trial { self.add(heir) } else { self.clusters[nth] = Cluster { is_an_heir, ..heir } }
             }
             // A restore, which is a trial until it is claimed.
             20 => {
@@ -396,6 +435,12 @@ impl Store for World {
                 !(has_one_course && self.tree.branches.is_empty()),
                 "a world that has never been copied has no branch",
             )?;
+            self.story.push(format!(
+                "{} is opened after {}: {:?}",
+                branch.line.tip(),
+                branch.after,
+                branch.standing
+            ));
             self.tree.branches.push(branch.clone());
         }
         Ok(self.tree.branch(branch.line.tip()).expect("it is there now").clone())
@@ -403,7 +448,14 @@ impl Store for World {
 }
 
 fn first_failure(bug: Option<Bug>) -> Option<(u64, String)> {
-    (0..SEEDS).find_map(|seed| Some((seed, World::new(seed, bug).run().err()?)))
+    (0..SEEDS).find_map(|seed| {
+        let mut world = World::new(seed, bug);
+        let why = world.run().err()?;
+        if bug.is_none() {
+            println!("{}", world.story.join("\n"));
+        }
+        Some((seed, why))
+    })
 }
 
 #[test]

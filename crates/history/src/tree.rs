@@ -17,17 +17,17 @@ pub struct Pointer {
     /// The branches that there were when an operator last chose. They raise no question any more.
     #[serde(default)]
     pub settled: Vec<BranchId>,
-    /// The generation that was chosen then.
+    /// The generation and the cluster that were chosen then.
     #[serde(default)]
-    pub chosen_in: u32,
+    pub chosen: (u32, ClusterId),
 }
 
 impl Pointer {
     /// Passes the live line to a cluster that goes on from its end. No operator is asked, so it settles nothing.
     pub fn passed_on(earlier: Option<&Pointer>, to: &Lineage) -> Pointer {
-        let (line, settled, chosen_in) =
-            earlier.map(|it| (it.line.clone(), it.settled.clone(), it.chosen_in)).unwrap_or_default();
-        Pointer { world: to.world, generation: to.generation, cluster: to.cluster, line, settled, chosen_in }
+        let (line, settled, chosen) =
+            earlier.map(|it| (it.line.clone(), it.settled.clone(), it.chosen)).unwrap_or_default();
+        Pointer { world: to.world, generation: to.generation, cluster: to.cluster, line, settled, chosen }
     }
 
     pub fn is_of(&self, lineage: &Lineage) -> bool {
@@ -115,24 +115,26 @@ impl Tree {
     /// The pointer, once an operator has said that this line is the real history, and is that cluster's.
     pub fn chosen(&self, line: Line, world: WorldId, (generation, cluster): (u32, ClusterId)) -> Pointer {
         let settled = self.branches.iter().map(|it| it.line.tip()).collect();
-        Pointer { world, generation, cluster, line, settled, chosen_in: generation }
+        Pointer { world, generation, cluster, line, settled, chosen: (generation, cluster) }
     }
 
     /// Of a branch that `ours` opens from `parent`, or from none.
     pub(crate) fn standing_of(&self, ours: &Lineage, parent: Option<&Line>, after: Tick) -> Standing {
-        let is_off_the_live_line =
-            parent.is_some_and(|it| it.holder_of(after) != self.live().holder_of(after));
-        match &self.pointer {
-            _ if is_off_the_live_line => Standing::Aside,
-            Some(pointer) if pointer.is_of(ours) => Standing::Rival,
-            Some(pointer) if ours.generation < pointer.chosen_in => Standing::Aside,
-            _ if ours.may_be_a_trial() => Standing::Copy,
-            Some(pointer)
-                if ours.generation == pointer.chosen_in && ours.generation == pointer.generation =>
-            {
-                Standing::Aside
-            }
-            _ => Standing::Rival,
+        // A known copy may have stored the same ticks as its original, so to go on from those says nothing.
+        let is_off_the_live_line = parent.map(|it| it.holder_of(after)).is_some_and(|holder| {
+            holder != self.live().holder_of(after)
+                && self.branch(holder).is_none_or(|it| it.standing != Standing::Copy)
+        });
+        let chosen = self.pointer.as_ref().map(|it| it.chosen).unwrap_or_default();
+        let has_had_it = chosen == (ours.generation, ours.cluster)
+            || self.pointer.as_ref().is_some_and(|it| it.is_of(ours));
+        match () {
+            () if is_off_the_live_line => Standing::Aside,
+            () if has_had_it => Standing::Rival,
+            () if ours.generation < chosen.0 => Standing::Aside,
+            () if ours.may_be_a_trial() => Standing::Copy,
+            () if ours.generation == chosen.0 => Standing::Aside,
+            () => Standing::Rival,
         }
     }
 }

@@ -12,7 +12,7 @@ use quayside_cluster::protocol::assignment::Assignment;
 use quayside_cluster::protocol::calls::{CallRecord, TokenHash};
 use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_cluster::protocol::history::{Head, IdleSpan, Link, SEGMENT_TICKS};
-use quayside_cluster::protocol::lineage::{Lineage, WorldId};
+use quayside_cluster::protocol::lineage::{ClusterId, Lineage, WorldId};
 use quayside_cluster::protocol::message::Receipt;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_formats::pin::Catalogue;
@@ -172,6 +172,9 @@ pub struct Opening {
     pub is_off_air: bool,
     #[serde(default)]
     pub memos: quayside_log::Memos,
+    /// The name of the cluster for which this generation was opened. A cut has those of all that it stands for.
+    #[serde(default)]
+    pub names: BTreeMap<u32, ClusterId>,
 }
 
 /// What the events of a generation's own first tick would have said.

@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
-use quayside_cluster::protocol::lineage::WorldId;
-use quayside_world::Tick;
+use quayside_cluster::protocol::lineage::{ClusterId, WorldId};
+use quayside_world::{Tick, fnv1a};
 use serde::{Serialize, Serializer};
 
 use crate::archive::{Header, Stretch};
@@ -29,6 +29,53 @@ pub(super) struct Restore {
     pub from: Tick,
     /// That of its opening.
     pub to: Tick,
+    /// A tag of the cluster that it made, as two restores may open at one tick. It is 0 if an earlier release made it.
+    name: u32,
+    /// The [`Restore::tag`] of the restore before it, or 0 if there was none, or if it has no name.
+    pub earlier: u32,
+}
+
+/// A named restore is packed into 25 characters, so that no cursor is longer than one of an earlier release.
+const TICK_BITS: u32 = 40;
+const TAG_BITS: u32 = 24;
+const PACKED_DIGITS: u32 = 25;
+const RADIX: u32 = 36;
+
+fn tag_of(words: &[u64]) -> u32 {
+    (fnv1a(&Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes()))) >> (32 - TAG_BITS)).max(1)
+}
+
+impl Restore {
+    /// It stands for all restores up to this one.
+    pub fn tag(self) -> u32 {
+        tag_of(&[self.from.0, self.to.0, self.name.into(), self.earlier.into()])
+    }
+
+    fn unpack(text: &str) -> Option<Restore> {
+        let mut rest = u128::from_str_radix(text, RADIX).ok()?;
+        let [earlier, name, to, from] = [TAG_BITS, TAG_BITS, TICK_BITS, TICK_BITS].map(|bits| {
+            let field = rest % (1 << bits);
+            rest >>= bits;
+            field as u64
+        });
+        Some(Restore { from: Tick(from), to: Tick(to), name: name as u32, earlier: earlier as u32 })
+    }
+}
+
+impl fmt::Display for Restore {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let &Restore { from, to, name, earlier } = self;
+        if name == 0 {
+            return write!(f, "{:012x}-{:012x}", from.0, to.0);
+        }
+        let fields = [(to.0, TICK_BITS), (name.into(), TAG_BITS), (earlier.into(), TAG_BITS)];
+        let packed =
+            fields.iter().fold(u128::from(from.0), |all, &(field, bits)| all << bits | u128::from(field));
+        let digit = |place| {
+            char::from_digit((packed / u128::from(RADIX).pow(place) % u128::from(RADIX)) as u32, RADIX)
+        };
+        f.write_str(&String::from_iter((0..PACKED_DIGITS).rev().filter_map(digit)))
+    }
 }
 
 /// The first and last cursor of each generation, oldest first: those that have been pruned, and then one for each stretch.
@@ -40,7 +87,8 @@ pub(super) fn spans(stretches: &[Stretch]) -> Vec<[Cursor; 2]> {
     let before = opening.map(|it| it.after.0).or(all.peek().map(|it| it.1)).unwrap_or_default();
     let mut end = Cursor::after(&stretches[0].header, before);
     Vec::from_iter(all.map(|(generation, start, last)| {
-        let first = end.crossing_to(generation, start);
+        let name = stretches.iter().find_map(|it| it.opening.as_ref()?.names.get(&generation).copied());
+        let first = end.crossing_to((generation, name), start);
         end = first.at(last);
         [first, end]
     }))
@@ -68,9 +116,11 @@ impl Cursor {
     }
 
     /// From the end of one generation to the opening of the next. Only a restore skips so many ticks.
-    pub(super) fn crossing_to(self, generation: u32, opening: Tick) -> Cursor {
+    pub(super) fn crossing_to(self, (generation, name): (u32, Option<ClusterId>), opening: Tick) -> Cursor {
+        let earlier = self.restore.filter(|_| name.is_some()).map_or(0, Restore::tag);
         let restore =
-            (opening.since(self.tick) >= SKIPPED_TICKS).then_some(Restore { from: self.tick, to: opening });
+            Restore { from: self.tick, to: opening, name: name.map_or(0, |it| tag_of(&[it.0])), earlier };
+        let restore = (opening.since(self.tick) >= SKIPPED_TICKS).then_some(restore);
         Cursor { generation, restore: restore.or(self.restore), ..self.at(opening) }
     }
 
@@ -104,7 +154,7 @@ impl Eq for Cursor {}
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}-{:08x}-{:012x}-{:08x}", self.world, self.generation, self.tick.0, self.seen)?;
-        self.restore.map_or(Ok(()), |Restore { from, to }| write!(f, "-{:012x}-{:012x}", from.0, to.0))
+        self.restore.map_or(Ok(()), |restore| write!(f, "-{restore}"))
     }
 }
 
@@ -126,7 +176,11 @@ impl FromStr for Cursor {
         let [world, generation, tick, seen, from, to] =
             [(); 6].map(|()| numbers.next().flatten().unwrap_or(0));
         let [tick, from, to] = [tick, from, to].map(|it| Tick(it % (1 << 48)));
-        let restore = (from < to && to <= tick).then_some(Restore { from, to });
+        let named =
+            text.split('-').nth(4).filter(|it| it.len() == PACKED_DIGITS as usize).and_then(Restore::unpack);
+        let restore = named
+            .or(Some(Restore { from, to, name: 0, earlier: 0 }))
+            .filter(|it| it.from < it.to && it.to <= tick);
         let cursor =
             Cursor { world: WorldId(world), generation: generation as u32, tick, seen: seen as u32, restore };
         // One that has been cut short must not pass for an earlier one.

@@ -35,13 +35,29 @@ pub struct Event {
 #[derive(Debug, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Fact {
-    Joined { name: Arc<str>, role: PlayerRole },
+    Joined {
+        name: Arc<str>,
+        role: PlayerRole,
+    },
     Left,
-    Call { call: Box<Record> },
-    LeftZone { zone: Arc<str> },
-    EnteredZone { zone: Arc<str> },
-    Generation { generation: u32, account: String },
-    Show { event: u32 },
+    Call {
+        call: Box<Record>,
+    },
+    LeftZone {
+        zone: Arc<str>,
+    },
+    EnteredZone {
+        zone: Arc<str>,
+    },
+    Generation {
+        generation: u32,
+        /// The name of the cluster that it was opened for. Earlier releases did not record that.
+        cluster: Option<String>,
+        account: String,
+    },
+    Show {
+        event: u32,
+    },
 }
 
 #[derive(Debug, Serialize)]
@@ -172,10 +188,12 @@ impl Chronicler {
 
     /// Goes on into the next generation, whose first state is `replayer`'s.
     pub fn cross(&mut self, next: &Stretch, replayer: Replayer) -> Vec<Event> {
-        (self.began, self.replayer) =
-            (self.cursor().crossing_to(next.header.generation, next.start.0), replayer);
+        let generation = next.header.generation;
+        let name = next.opening.as_ref().and_then(|it| it.names.get(&generation).copied());
+        (self.began, self.replayer) = (self.cursor().crossing_to((generation, name), next.start.0), replayer);
         let account = next.opening.as_ref().map(|it| it.account.clone()).unwrap_or_default();
-        let mut facts = vec![(Fact::Generation { generation: next.header.generation, account }, None)];
+        let mut facts =
+            vec![(Fact::Generation { generation, cluster: name.map(|it| it.to_string()), account }, None)];
         let gone = Vec::from_iter(self.players.keys().copied().filter(|&it| self.world().body(it).is_none()));
         self.part_with(gone, &mut facts);
         self.look_at_zones(&mut facts);

@@ -198,7 +198,7 @@ impl Ledger {
 fn stretch_of(stretches: &[Stretch], after: Cursor) -> Result<usize, FeedError> {
     let all = spans(stretches);
     // What is undone is told first, as the reader must act on that too.
-    check_is_of_this_course(&all, after)?;
+    check_is_of_this_course(&all, all[all.len() - stretches.len()][0], after)?;
     if after >= all[0][0] {
         span_of(&all, after)?;
     }
@@ -207,7 +207,8 @@ fn stretch_of(stretches: &[Stretch], after: Cursor) -> Result<usize, FeedError> 
 
 /// Fails if the cursor follows a restore that this history has not been through. Its generation and tick say nothing then:
 /// the reader has only what came before that restore in common with this history, and perhaps not all of that.
-fn check_is_of_this_course(spans: &[[Cursor; 2]], after: Cursor) -> Result<(), FeedError> {
+/// `kept` is where history now begins.
+fn check_is_of_this_course(spans: &[[Cursor; 2]], kept: Cursor, after: Cursor) -> Result<(), FeedError> {
     let (start, end) = (spans[0][0], spans[spans.len() - 1][1]);
     let has_left = |it: &Restore| end.restore.is_some_and(|ours| ours.to > it.to);
     // It may lie before all that is known here, or its opening may be on its way to this store.
@@ -217,11 +218,21 @@ fn check_is_of_this_course(spans: &[[Cursor; 2]], after: Cursor) -> Result<(), F
             && (after.generation <= end.generation || has_left(it))
     };
     let is_ours = spans.iter().any(|[first, _]| first.restore == after.restore);
-    let Some(Restore { from, .. }) = after.restore.filter(|it| would_show(it) && !is_ours) else {
+    let Some(Restore { from, earlier, .. }) = after.restore.filter(|it| would_show(it) && !is_ours) else {
         return Ok(());
     };
     let shared = spans.iter().rfind(|[first, _]| first.tick <= from);
     let next = shared.map_or(start, |[_, last]| last.at(from.min(last.tick)));
+    // A cursor has room for the tick of its last restore only.
+    if earlier != 0 && !spans.iter().any(|[first, _]| first.restore.map(Restore::tag) == Some(earlier)) {
+        let next = next.min(kept);
+        let why = format!(
+            "this cursor follows several restores that this history does not, so any event that you have read may be undone; \
+             read again from tick {}",
+            next.tick
+        );
+        return Err(FeedError::Gap { why, next });
+    }
     let why = format!(
         "this cursor follows another restore than this history does, so the events that you have read since tick {} are undone",
         next.tick

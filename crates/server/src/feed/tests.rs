@@ -4,6 +4,7 @@ use quayside_archive::Replayer;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head, SEGMENT_TICKS};
 use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::lineage::ClusterId;
 use quayside_cluster::protocol::message::{AskFeed, FeedOutcome};
 use quayside_cluster::protocol::tick_events::{Join, TickEvents};
 use quayside_log::Residents;
@@ -536,8 +537,17 @@ fn open_generation(history: &History, tick: Tick, account: &str) {
     let state = crate::generation::first_state(&ended, tick, quayside_world::RULES_VERSION, |_| true);
     let header = Header { generation: before.header.generation + 1, ..before.header.clone() };
     let (after, earlier) = ((before.last, link), before.header);
-    let opening =
-        crate::archive::Opening { tick, after, earlier, account: account.into(), ..Default::default() };
+    // An empty account stands for an opening of an earlier release, which has no name.
+    let name = ClusterId(quayside_world::fnv1a(account.as_bytes()).into());
+    let names = BTreeMap::from_iter((!account.is_empty()).then_some((header.generation, name)));
+    let opening = crate::archive::Opening {
+        tick,
+        after,
+        earlier,
+        account: account.into(),
+        names,
+        ..Default::default()
+    };
     let files = [StoredFile::checkpoint(&header, &state, &[]), StoredFile::opening(&header, &opening).0];
     history.put(&files).unwrap();
 }
@@ -588,17 +598,15 @@ fn is_put_right(first: &History, second: &History) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the events between the backups' ends are missing")]
-fn so_does_a_reader_of_two_restores_in_a_row() {
+fn a_reader_of_two_restores_in_a_row_who_does_as_told_by_another_ends_with_that_ones_events() {
     let [(_one, first, _), (_other, second, _)] = [restored(300, 150_000_000), restored(600, 400_000_000)];
     assert!(is_put_right(&first, &second));
-    open_generation(&first, Tick(300_000_000), "");
+    open_generation(&first, Tick(300_000_000), "again");
     assert!(is_put_right(&first, &second), "the events between the backups' ends are missing");
 }
 
 #[test]
-#[should_panic(expected = "the other restore's events are kept")]
-fn so_does_a_reader_of_a_restore_that_opened_at_the_same_tick() {
+fn a_reader_of_a_restore_is_put_right_by_another_that_opened_at_the_same_tick() {
     let [(_one, first), (_other, second)] = ["one restore", "another"].map(|account| {
         let (folder, history, _) = show_through(Tick(300), None);
         open_generation(&history, Tick(150_000_000), account);
@@ -606,4 +614,18 @@ fn so_does_a_reader_of_a_restore_that_opened_at_the_same_tick() {
     });
     assert!(is_put_right(&first, &first));
     assert!(is_put_right(&first, &second), "the other restore's events are kept");
+}
+
+#[test]
+fn a_reader_goes_back_only_to_the_last_restore_if_both_histories_have_had_the_one_before() {
+    let [(_one, first), (_other, second)] = ["one restore", "another"].map(|account| {
+        let (folder, history, _) = show_through(Tick(300), None);
+        open_generation(&history, Tick(150_000_000), "the first");
+        open_generation(&history, Tick(300_000_000), account);
+        (folder, history)
+    });
+    let last = read(&first, None, 1000).0.pop().unwrap();
+    assert!(last["cursor"].as_str().unwrap().len() <= 73 && is_put_right(&first, &second));
+    let told = read(&second, Some(cursor(&last)), 1000).1;
+    assert!(matches!(told, Some(FeedError::Gap { next, .. }) if next.tick == Tick(150_000_000)), "{told:?}");
 }

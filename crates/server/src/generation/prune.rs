@@ -262,6 +262,12 @@ fn opening_at(
         is_off_air: residents.is_off_air,
         memos: residents.memos,
         programme: residents.programme,
+        names: stretches
+            .iter()
+            .filter(|it| it.start.0 < tick)
+            .flat_map(|it| &it.opening)
+            .flat_map(|it| it.names.clone())
+            .collect(),
         pruned: Some(Cut {
             schedule: schedule.expect("the cut was dated by it"),
             assignment,

@@ -132,6 +132,10 @@ impl World {
         [vec![Point::default()], points].concat()
     }
 
+    fn is_reserved(&self, line: &Line, point: &Point) -> bool {
+        self.manifests.iter().any(|(at, next)| at.0 == line.holder_of(point.tick) && next == point)
+    }
+
     /// As `restore`, `replay` and `prune` do when no branch is named.
     fn read_live(&self) -> Option<Vec<Point>> {
         let points = self.read(&self.tree.live());
@@ -202,11 +206,7 @@ impl World {
         let own = stored.iter().filter(|it| it.tick <= course[through].tick);
         require(own.clone().all(|it| course.contains(it)), "a line holds one course")?;
         // It may have gone on from its last file in the branch of another, who died with half of an upload stored.
-        let is_anothers_half = |it: &Point| {
-            let holder = line.holder_of(it.tick);
-            it.tick < course[from].tick
-                && self.manifests.iter().any(|(at, next)| at.0 == holder && next == it)
-        };
+        let is_anothers_half = |it: &Point| it.tick < course[from].tick && self.is_reserved(&line, it);
         let is_whole =
             course[..=through].iter().all(|it| is_lost(it) || stored.contains(it) || is_anothers_half(it));
         require(is_whole || !line.has(BranchId::ROOT), "a line holds all that its course has stored")?;
@@ -298,7 +298,9 @@ impl World {
         let cut = points[self.random.usize(1..points.len() - 1)].tick;
         self.lost
             .extend(points.iter().filter(|it| it.tick < cut).map(|it| (live.holder_of(it.tick), it.tick)));
-        let is_kept = |course: &Vec<Point>| course.iter().all(|it| it.tick >= cut || points.contains(it));
+        let is_kept = |course: &Vec<Point>| {
+            course.iter().all(|it| it.tick >= cut || points.contains(it) || self.is_reserved(&live, it))
+        };
         require(self.heirs.iter().all(is_kept), "no prune cuts past a fork that is in question")
     }
 

@@ -1,0 +1,82 @@
+# Branches of history
+
+## The problem
+
+A store had one set of file names, so only one cluster could write to it, and the archives had to decide which. They guessed from inodes, paths and bits of a name.
+Each wrong guess cost something, and each patch moved the cost elsewhere:
+
+| Guess | Showed as | How often |
+|---|---|---|
+| A trial in the real folders' place, or from snapshots, is the original | Its ban was in the real history. The real cluster then stored nothing, or stopped | 5 runs of 5 |
+| A spare of a restored cluster is a trial | It stored nothing. Two repairs left one copy of history | 3 of 3 |
+| A restored cluster is a trial until it is claimed | It had no backup | Always, on several machines |
+
+## What cannot be known
+
+A trial from snapshots has the same bytes, paths and inodes as a restart of the original, and so does whatever that does. No rule can treat the two differently.
+The same holds the other way: the original, started after the trial, looks just like a cluster whose disks have been rolled back. So the store can only keep both, and ask.
+Until the second one starts there is nothing to ask about, and the trial's history is live. That is a limit, and stays one.
+
+## Options
+
+These were weighed by reading and counting. Only the last was built.
+
+| Option | For | Against |
+|---|---|---|
+| Refuse more | No new files | It is what we had. Each refusal leaves some real cluster without a backup |
+| A prefix for each start of a cluster | No test of whether a place is free | Every change of control leader can be a start, and a listing costs a request for each. An upload that the log never heard of looks like a fork after every crash, so contents must be compared anyway. Archives that know different starts put one segment in two places |
+| A prefix at a fork, found by comparing files | Ordinary stores keep their layout | Two running clusters can both find a place free. If one of them leaves ticks out as idle, they do not even meet at a name |
+| The same, with a manifest for each upload | One small file more | Archives cut their uploads differently, so two manifests can cover one tick |
+| **The same, with a manifest for each segment** | No race is left | 95,040 files a day in a busy venue, against 51,840, and one more write before each upload |
+
+## What was built
+
+- A course goes on in the branch that holds its last file. Before it writes a segment it creates a *manifest*, named for the hash of the file before, with the segment's name and hash.
+  Because of that name, an upload's manifests can all be written at once: one that follows a place which was lost is never looked at.
+- If the place is another's, or the cluster is a known copy, it opens a branch. The name is a hash of the parent, the cluster and the tick, so its archives agree without talking.
+- A claim holds the whole live line, so a rotten record of a branch cannot mislead a reader. `archive/branched.rs` shows one line as if it were the store, and no reader of history changed.
+- A branch records its *standing*. A rival makes readers refuse until an operator chooses. A known copy does so only while its original has not gone on, as it may be the original, moved.
+- The test of inodes stays, as a hint. A wrong guess now costs a question, and no history.
+
+Loans, the mark that let an outbox take a store over, and the rules for who may take an empty copy are gone.
+
+**The original still stops after a trial from snapshots.** To let it run was simpler, but a cluster with rolled-back disks would then let banned players in.
+So its control replicas tell the archives, which open an empty branch where the receipts part. It goes on within seconds of `claim --branch`.
+
+## The search
+
+`crates/history/src/search.rs` runs the product's decisions against a model of the store, in which another archive may act between any two requests. A seed has 70 steps: ticks, idle ticks, uploads, copies,
+snapshots, upgrades, restores, claims, prunes, rotten records, crashes and failed requests. The tests run 10,000 seeds, and 500,000 were run once.
+
+| Planted bug | Found at seed |
+|---|---|
+| No place is reserved | 6 |
+| Copies are let into the live line | 0 |
+| A failed read is taken for another course | 0 |
+| Readers do not ask | 1 |
+| An upgrade settles a fork | 44 |
+| `prune` cuts past an open fork | 3 |
+
+It also found two bugs of ours:
+
+- **Seed 66.** We passed over a failed read, and looked in the next line. A trial had stored the same ticks, so the real cluster went on from the trial's branch, and no reader asked. A failed read is now an error, and a copy's branch gives no standing.
+- **Seed 202.** A moved cluster keeps a copy's name after it is claimed. When a snapshot of it was upgraded first, the real one was filed as a copy. The claim now remembers which cluster the operator chose.
+
+At seed 16,185 a cluster went on from its last file in another's branch, where a crash had left half an upload. Its line then has a hole, which `status` reports, and the files are in its earlier branch. We left that, and the search allows just that.
+
+**A wrong guess.** At first an archive opened a branch whenever the store lacked its last file and went on past it. But an archive that was paused during a prune sees just that. It is refused as before, and branches only on a file or a manifest that differs.
+
+## Cursors
+
+A cursor named its last restore by two ticks. An opening now records the name of its cluster, and a cursor carries 24 bits of that, and 24 that stand for the restores before.
+If those are not this history's either, the reader is sent back to where history begins. To name every restore would have been exact, but the manual promises 73 characters.
+
+We did not put the branch in the cursor. `restore` copies a line into the root of a new store, and a spare keeps in its root what the other copies have in a branch, so one event would have had several cursors.
+
+## Steps that remain
+
+1. One `claim` for all copies. With a copy on each machine it is still run on each, as the word is not in the log.
+2. Put the hash of a segment in its cursors, so that the feed can tell a reader whom a claim has left behind.
+3. Read the manifests. `restore` finds the end from `last-stored`, and a prune's cut is still an opening. Manifests list neither checkpoints nor cuts.
+4. Delete `archive/whereabouts.rs`, `archive/links.rs` and the paths in `generation/destination.rs`. Nothing is lost without them, but each spares an operator a question: after moving a whole folder, after a store is rolled back, and after an upgrade of gathered folders.
+5. Bring the server's side of the model's store into the search. Its outboxes, `claim` and `prune` have tests by example only.

@@ -192,7 +192,7 @@ fn register_machine(registry: &mut Registry, machine: &Machine) {
 /// A gauge's name, help and value.
 type Reading = (&'static str, &'static str, i64);
 
-fn own_gauges(status: &Status) -> [Reading; 21] {
+fn own_gauges(status: &Status) -> [Reading; 22] {
     let tick = status.tick.unwrap_or_default().0 as i64;
     [
         ("healthy", "1 if its loop turns", status.healthy.into()),

@@ -52,6 +52,26 @@ command, so `restore` can run it again to history's last tick. The playhead is n
 A new generation skips ticks, by up to a day's worth. Left at their ticks, a song would be over and the cues to come would be lost. So the show is moved on by the ticks that were skipped, which is what a plain
 restart does to it by restarting the schedule.
 
+## Once, across a restore
+
+A set list's cue has a *place*, which is the same when a restored world gives it again under a new number. Sessions used that to tell it as moved. But a restore ends every session, so on real processes the memory went
+with it: a game that joined again was told 10 to 21 cues a second time. Our tests had kept one session alive throughout. And after 40 s of outage two jumps never came, as the client took some seconds to find a gate and was then served as a latecomer.
+
+| Option | Verdict |
+|---|---|
+| The session joins again by itself | Programs rely on `ShownOut`: their inputs are in doubt, and their body may be another |
+| A lasting id on each cue, and each game keeps a set | Every game would write the same code, with the same bound on its size |
+| The hello lists what the player has had | A new protocol, and thousands of entries in a packet |
+| **The next client is made from the last** | The protocol stays. The record has each cue's number, place and two hashes, so one from another world hides next to nothing |
+
+The gate needs to know only that the player is no latecomer, and the log knows that: the session is the first to take a restored body. Spectators have no body, so they miss the moments that pass before they are back.
+
+## One set list at a time
+
+A second stage's list ended the first stage's song and lights, and said nothing. Letting both play would need names for lists in pause, skip, stop, the console and history. So a second one is refused.
+We thought of refusing only a list that shares no topic with the first, so that scripts which replace a list would go on working. But two stages may share `announcement`.
+`PUT` was documented to replace, so it still does. `operate` and the console, where a person makes the mistake, use a new `POST`.
+
 ## Performers from a partner
 
 While a gate was down, only 75% of players saw a performer in the worst second of `touring.toml`: they had final ticks from their partners, and nothing else. A partner has the same provisional view as any gate,

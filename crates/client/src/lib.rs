@@ -19,4 +19,6 @@ pub use crowd::{ClipDecoder, Drawing, Figure, Run, Sample, Showing, Track, Whole
 pub use quayside_transport as transport;
 pub use quayside_wire as wire;
 pub use quayside_world as world;
-pub use session::{Acted, CannotAct, ConnectionAction, CrowdWish, Event, Platform, QueuePlace, Session};
+pub use session::{
+    Acted, CannotAct, ConnectionAction, CrowdWish, CuesHad, Event, Platform, QueuePlace, Session,
+};

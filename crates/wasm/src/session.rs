@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quayside_client::{ConnectionAction, CrowdWish, Event, Platform, QueuePlace, Session};
+use quayside_client::{ConnectionAction, CrowdWish, CuesHad, Event, Platform, QueuePlace, Session};
 use quayside_wire::{CueDraft, PlayerId, Seat, SessionId};
 use quayside_world::{BodyId, Intent, Place, Tick};
 
@@ -196,6 +196,10 @@ exports! {
     }
     fn session_give_cue(it, draft: CueDraft) {
         it.session.give_cue(draft).map_or_else(|refusal| refusal.to_js(), |key| key.to_js())
+    }
+    fn session_cues_had(it) { Js::array(&it.session.cues_had().to_bytes()) }
+    fn session_recall_cues(it, bytes: Js) {
+        CuesHad::from_bytes(&bytes.to_bytes()).map(|had| it.session.recall_cues(had)).is_ok()
     }
     fn session_ask_exact(it, tick: Tick, body: BodyId) { it.exact.push_back((tick, body)) }
     fn session_ask_who(it, body: BodyId) { it.session.ask_who(body) }

@@ -29,6 +29,8 @@ const GIVE_UP_AFTER_MS = 10_000;
 
 /** A client that meets more than so many people forgets those it met first. */
 const MOST_PEOPLE = 20_000;
+/** More than a gate has at once. Whoever first listens after so many is a latecomer. */
+const MOST_UNTOLD_CUES = 512;
 
 export interface Options {
   /**
@@ -47,6 +49,8 @@ export interface Options {
   // to settle. Turn it on wherever a person can be shown their place. See journal/a-fair-queue.md.
   /** Whether to wait in the queue where there is no room, and not be turned away. `queued` updates tell the place. */
   queue?: boolean;
+  /** What {@link Client.cuesHad} gave of this player's last client. Those cues come as `cueMoved`, and not as new. */
+  cuesHad?: Uint8Array;
   /** Makes connections, in place of WebTransport with its fallback. */
   dial?: Dial;
 }
@@ -96,6 +100,11 @@ export class Client {
   /** Cues come with the first packets, before anyone listens. These are about to be told all that matter, in order. */
   readonly #awaitCues = new Set<(update: Update) => void>();
   #hasToldCues = false;
+  /** With `cuesHad`, the updates of cues until anyone is told them. The player is no latecomer, so moments count too. */
+  #untoldCues: UpdateOf<"cue" | "cueMoved">[] | undefined;
+  /** The cues that an earlier client may have told, and that no subscriber must take for new. */
+  readonly #oldCues = new WeakSet<Cue>();
+  readonly #followsAnother: boolean;
   /** The last to be told. It comes only once, unless it changes. */
   #venue: UpdateOf<"venue"> | undefined;
   /** The last that `next` has given. */
@@ -121,6 +130,13 @@ export class Client {
       call("session_new", this.#ticket, id, wishes),
     ));
     this.setBudget(options.budgetKbit ?? 300);
+    const { cuesHad } = options;
+    this.#followsAnother = cuesHad !== undefined;
+    if (cuesHad !== undefined) {
+      if (!ArrayBuffer.isView(cuesHad) || !session.call("session_recall_cues", cuesHad))
+        throw new TypeError("`cuesHad` must be the bytes that `client.cuesHad()` gave.");
+      this.#untoldCues = [];
+    }
     this.#board = new Switchboard(options.dial ?? dial, {
       opened: (role) => {
         this.#chancesOfABody += 1;
@@ -335,6 +351,11 @@ export class Client {
     [tick, body] = [rounded("A tick", tick, 53, Math.floor), whole("A body", body, 32)];
     this.#session.call("session_ask_exact", tick, body);
     return this.next("exact", (it) => it.tick === tick && it.body === body);
+  }
+
+  /** The cues that the player has had, for the options of their next client. It may be called after this one has ended. */
+  cuesHad(): Uint8Array {
+    return this.#session.call("session_cues_had");
   }
 
   /** The cue on a topic that holds in a tick from now on, if any does. */
@@ -554,6 +575,8 @@ export class Client {
     }
     if (event.kind === "cue") this.#programme.add(event.cue, this.#passedTick);
     if (event.kind === "cueMoved") this.#programme.move(event.cue, this.#passedTick);
+    if (event.kind === "cueMoved" && this.#followsAnother) this.#oldCues.add(event.cue);
+    if (event.kind === "cue" || event.kind === "cueMoved") this.#keepUntold(event);
     if (event.kind === "cue" || event.kind === "cueMoved")
       return this.#publish(
         event,
@@ -603,10 +626,17 @@ export class Client {
     void Promise.resolve().then(() => {
       if (!this.#awaitCues.delete(listener)) return;
       this.#hasToldCues = true;
-      for (const cue of this.#programme.current(this.#passedTick))
-        if (this.#subscribers.has(listener) && !this.#closedBy)
-          this.#publish({ kind: "cue", cue }, [listener]);
+      const current = this.#programme.current(this.#passedTick);
+      const updates: Update[] =
+        this.#untoldCues ?? current.map((cue) => ({ kind: this.#oldCues.has(cue) ? "cueMoved" : "cue", cue }));
+      this.#untoldCues = undefined;
+      for (const update of updates)
+        if (this.#subscribers.has(listener) && !this.#closedBy) this.#publish(update, [listener]);
     });
+  }
+
+  #keepUntold(update: UpdateOf<"cue" | "cueMoved">): void {
+    if (this.#untoldCues && this.#untoldCues.push(update) > MOST_UNTOLD_CUES) this.#untoldCues = undefined;
   }
 
   /** A subscriber that throws is reported, and costs the others nothing. */

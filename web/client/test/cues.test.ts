@@ -79,9 +79,9 @@ test("a song holds though the ending that it replaced, for the same tick, is for
 });
 
 /** A client whose gates show no tick, as when the venue waits, and a way to send it a cue so many ticks ahead of its clock. */
-async function whileTheVenueWaits() {
+async function whileTheVenueWaits(cuesHad?: Uint8Array) {
   const gates = new Gates(20);
-  const client = await joined(gates);
+  const client = await joined(Object.assign(gates, cuesHad && { cuesHad }));
   let number = 0;
   const give = async (topic: string, ahead: number, lasts: number) => {
     const cue = message(160, [
@@ -121,4 +121,24 @@ test("a tick has passed once it is final, or further back than prediction goes",
   const shown = { section: "Others" as const, tick: 100, views: [] };
   const final = { section: "Final" as const, tick: 90, views: [], digest: 0n };
   expect([[], [shown], [shown, final]].map(passedTick)).toEqual([0, 82, 90]);
+});
+
+test("a client that is given the last one's cues tells them as moved, also to those who subscribe late", async () => {
+  const first = await whileTheVenueWaits();
+  await first.give("song", -10, UNTIL_REPLACED);
+  first.client.close();
+
+  const { client, give } = await whileTheVenueWaits(first.client.cuesHad());
+  await give("song", -10, UNTIL_REPLACED);
+  await give("jump", 60, 0);
+  const told: string[] = [];
+  for (const _ of ["lights", "sound"]) client.subscribe((it) => "cue" in it && told.push(`${it.kind} ${it.cue.topic}`));
+  await pass(100);
+  expect(told).toEqual(["cueMoved song", "cue jump", "cueMoved song", "cue jump"]);
+  expect(client.holding("song")?.number).toBe(1);
+});
+
+test("what is no record of cues is refused", () => {
+  for (const cuesHad of [new Uint8Array(5), "bytes" as never])
+    expect(() => new Client(ADMISSION, { cuesHad })).toThrow(/cuesHad/);
 });

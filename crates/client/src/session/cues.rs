@@ -7,7 +7,7 @@ use std::time::Duration;
 use quayside_wire::{Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, ListPlace, Seat, Up};
 use quayside_world::{BodyId, Tick};
 
-use super::{Event, NEVER};
+use super::{CuesHad, Event, NEVER};
 
 /// The reply to cues waits this long to share a packet. A gate repeats them after 200 ms.
 const REPLY_WITHIN: Duration = Duration::from_millis(40);
@@ -34,8 +34,8 @@ pub struct Cues {
     lately: Vec<(CueNumber, Tick)>,
     /// The numbers that were passed over, as their cues had ended before the player came. A gate may not know that later.
     gaps: VecDeque<Range<u64>>,
-    /// The last of a set list's cues, each with the number that it was first told under.
-    placed: VecDeque<(ListPlace, CueNumber)>,
+    /// Also those of earlier sessions, if the player has brought them.
+    pub had: CuesHad,
     reply_due: Option<Duration>,
     /// What a partner was last told of `heard`.
     told_partner: CueNumber,
@@ -97,14 +97,10 @@ impl Cues {
         if self.gaps.iter().any(|gap| gap.contains(&cue.number.0)) {
             return None;
         }
-        let first = self.placed.iter().find(|&&(had, _)| had == place).map(|&(_, number)| number);
+        let first = self.had.recall_or_note(&cue, place);
         let is_new = first.is_none() && cue.number > self.told;
         self.pass_over(CueNumber(cue.number.0 - 1));
         self.told = self.told.max(cue.number);
-        if is_new && place != ListPlace::NONE {
-            self.placed.drain(..self.placed.len().saturating_sub(ListPlace::IN_A_LIST - 1));
-            self.placed.push_back((place, cue.number));
-        }
         let cue = Cue { number: first.unwrap_or(cue.number), ..cue };
         let timed = (cue.number, cue.says.tick);
         (is_new || !self.lately.contains(&timed)).then(|| {
@@ -230,5 +226,23 @@ mod tests {
         let lost = [new(cue(1, 100)), new(cue(2, 110))];
         let restored = [new(cue(300_001, 400)), moved(cue(2, 410)), new(cue(300_003, 440))];
         assert_eq!(told, [&lost[..], &restored, &[moved(cue(2, 710))]].concat());
+    }
+
+    #[test]
+    fn a_session_that_is_given_the_last_ones_cues_tells_none_of_them_as_new() {
+        let session = |had, through, page: &[(Cue, u64)]| {
+            let (mut cues, mut told) = (Cues { had, ..Cues::default() }, Vec::new());
+            let (page, places) = page.iter().map(|(cue, place)| (cue.clone(), ListPlace(*place))).unzip();
+            let page = CueDown::Cues { after: CueNumber(0), through: CueNumber(through), cues: page, places };
+            cues.hear(Duration::ZERO, page, &mut |event| told.push(event));
+            (cues.had, told)
+        };
+        let [new, moved] = [Event::Cue, Event::CueMoved];
+        let (had, _) = session(CuesHad::default(), 2, &[(cue(1, 100), 0), (cue(2, 110), 7)]);
+        let restored = [(cue(1, 400), 0), (cue(300_001, 410), 7), (cue(300_002, 440), 8)];
+        let (had, told) = session(had, 300_002, &restored);
+        assert_eq!(told, [moved(cue(1, 400)), moved(cue(2, 410)), new(cue(300_002, 440))]);
+        let (_, told) = session(had, 300_002, &restored);
+        assert_eq!(told, [moved(cue(1, 400)), moved(cue(2, 410)), moved(cue(300_002, 440))]);
     }
 }

@@ -113,17 +113,25 @@ fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart_an
     });
     assert_eq!(&*song.says.data, r#"{"bpm":128}"#);
 
-    with_up(folder.path(), async |up| {
+    let earlier = with_up(folder.path(), async |up| {
         let (mut latecomer, _) = join(up, "--player 4").await;
         while next_cue(&mut latecomer).await != song {}
         let who = latecomer.who(singer).await.unwrap().unwrap().profile;
         assert_eq!((who.role, &*who.name, &*who.look), (PlayerRole::Performer, "Nina", "hat"));
         wait_until("the set list is in history", || archived(&up.config) > song.says.tick);
+        latecomer
     });
 
     succeed(folder.path(), "restore --store show/history --data again/show");
     succeed(&folder.path().join("again"), "upgrade --data show --anew");
     with_up(&folder.path().join("again"), async |up| {
+        let (ticket, trust) = (said(run(up, "ticket", "--player 4")), gate::trust(&up.config).unwrap());
+        let gates = Vec::from_iter(up.config.gates().map(|(_, address)| address));
+        let mut back = earlier.rejoin(&gates, &trust, ticket.trim()).await.unwrap().enter().await.unwrap();
+        let first =
+            next(&mut back, |it| matches!(it, Update::Cue(_) | Update::CueMoved(_)).then_some(it)).await;
+        assert!(matches!(&first, Update::CueMoved(cue) if cue.number == song.number), "{first:?}");
+
         let (mut latecomer, _) = join(up, "--player 4").await;
         let again = next_cue(&mut latecomer).await;
         assert_eq!(CueDraft { tick: song.says.tick, ..again.says }, song.says);

@@ -149,6 +149,11 @@ A broadcast of format 1 goes on in that format. Its page was copied beside it, a
 | A bucket that takes one write a second for a name: the index went back 11 times in a minute | Each archive's client sent a refused index again up to a second later, unseen | Each try is one request, and the index is read before the next |
 | Three folders served in turn: no clip for 28 s of 60 | One index listed a clip that another folder got 0.3 s later, and a cache kept the 404 | The page asks again with the time in a query, and keeps its decoder |
 
+## Pruning
+
+Pruned history lived on in a broadcast. We did not make `prune` delete clips by itself: the manual had promised that it never does, and a broadcast may be the only recording that is kept of a show.
+With `--broadcast` it writes the cut into the index, and then deletes. Archives and `replay` take the later of two cuts whenever they merge indexes, so neither lists a pruned clip again.
+
 ## Not done
 
 Finality has not been timed with and without a broadcast: `broadcast = true` in a scenario is for that. The simulator does not run the writer. Its logic has tests of its own, and real processes are killed under it, seven times in a test and three of those all at once.

@@ -2,8 +2,10 @@ use std::path::{Component, Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::Context;
 use quayside_cluster::protocol::address::Group;
 use quayside_rehearsal::replay;
+use quayside_server::archive::broadcast::Outlet;
 use quayside_server::archive::{History, StorePlace, Uptime};
 use quayside_server::launcher::Home;
 use quayside_server::membership::Stamp;
@@ -30,6 +32,11 @@ pub struct Options {
     /// archive's machine has not booted since
     #[arg(long)]
     trust_clocks: bool,
+    // Gains one retention period for history and for what was published of it. Off, because a broadcast may be meant as the
+    // lasting recording of a show whose history is dropped. Turn it on if it is not. See journal/a-broadcast-of-files.md.
+    /// Also delete this broadcast's clips of the ticks that history no longer has: a folder or s3://bucket/prefix
+    #[arg(long, value_name = "PLACE")]
+    broadcast: Option<String>,
 }
 
 fn age(text: &str) -> Result<Duration, String> {
@@ -38,6 +45,14 @@ fn age(text: &str) -> Result<Duration, String> {
     };
     let seconds = [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400)].into_iter().find_map(read);
     seconds.map(Duration::from_secs).ok_or_else(|| "write a whole number and then s, m, h or d".into())
+}
+
+fn broadcast_in(place: &str) -> anyhow::Result<Outlet> {
+    let place = StorePlace::parse(place, Path::new(""))?;
+    let is_absent = matches!(&place, StorePlace::Folder(folder) if !folder.is_dir());
+    let outlet = (!is_absent).then(|| Outlet::open(&place)).transpose()?;
+    let index = outlet.as_ref().map(Outlet::index).transpose()?.flatten();
+    index.and(outlet).with_context(|| misuse!("{place} holds no broadcast"))
 }
 
 impl Options {
@@ -54,6 +69,7 @@ impl Options {
         let _lock = generation::hold_off_upgrades(&place)?;
         let history = History::open(&place)?;
         history.check_has_no_rival().map_err(|error| misuse!("cannot prune {place}: {error}"))?;
+        let outlet = self.broadcast.as_deref().map(broadcast_in).transpose()?;
         let (kept, now) = (self.kept_by_its_cluster(), wall_time());
         let leap = kept.map(|kept| generation::clocks_leapt_by(&history, kept, now)).transpose()?;
         let before = history.cutoff(now, self.older_than + leap.unwrap_or_default())?;
@@ -76,7 +92,20 @@ impl Options {
             "Deleted {files} files, of {megabytes:.1} MB. History begins after tick {}.",
             pruned.begins_after
         );
+        if let Some(outlet) = outlet {
+            let clips = outlet.prune(history.last_stretch()?.header.world, pruned.begins_after);
+            println!("Deleted {} clips of the broadcast.", clips.context("cannot prune the broadcast")?);
+        } else if let Some(place) = self.own_broadcast().filter(|_| pruned.files > 0) {
+            println!(
+                "The broadcast keeps its clips of those ticks. To delete them too, add --broadcast {place}"
+            );
+        }
         Ok(ExitCode::SUCCESS)
+    }
+
+    fn own_broadcast(&self) -> Option<StorePlace> {
+        let config = Config::load(&Home(self.dir.clone()).config()).ok()?;
+        config.broadcast.as_ref()?.place(&config).ok()
     }
 
     /// Whether the store is a symbolic link in the folder of the very cluster that has claimed it. A copy has the link too.

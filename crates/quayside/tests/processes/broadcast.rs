@@ -160,6 +160,9 @@ fn a_broadcast_goes_on_through_an_upgrade_and_replay_puts_back_a_lost_clip() {
     succeed(folder, "replay restored/show --broadcast show/live");
     let restored = History::in_folder(&folder.join("restored/show/history")).unwrap().last_stretch().unwrap();
     assert!(index_in(&live).unwrap().through <= restored.start.0);
+
+    succeed(folder, "prune restored/show --older-than 0s --trust-clocks --broadcast show/live");
+    assert!(!has_a_clip(&live, index.shows[0].through));
 }
 
 #[test]

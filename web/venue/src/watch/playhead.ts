@@ -57,6 +57,8 @@ export class Playhead {
     if (this.isLive && (!known || this.show !== latest || latest.through - this.tick > LIVE.most))
       this.#jump(latest.through - LIVE.least, latest);
     else if (!known) this.#jump(latest.after, latest);
+    // Its clips have been pruned.
+    else if (this.tick < this.range[0]) this.#jump(this.tick, this.show);
   }
 
   seek(tick: number): void {

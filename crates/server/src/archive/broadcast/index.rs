@@ -31,6 +31,9 @@ pub struct Index {
     /// In order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub folders: Vec<Folder>,
+    /// The clips up to this tick have been deleted for good.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pruned: Option<Tick>,
 }
 
 /// Where the clips after a tick are, up to the next such.
@@ -53,8 +56,8 @@ impl Index {
     /// It begins with the first reel that has no tick up to `after`.
     pub fn new(world: WorldId, topics: BTreeSet<String>, after: Tick) -> Index {
         let (world, after) = (world.to_string(), Tick(after.0.next_multiple_of(REEL_TICKS)));
-        let (shows, folders) = Default::default();
-        Index { format: FORMAT, world, writer: None, topics, after, through: after, shows, folders }
+        let (shows, folders, pruned) = Default::default();
+        Index { format: FORMAT, world, writer: None, topics, after, through: after, shows, folders, pruned }
     }
 
     /// The name of a clip that it lists.
@@ -93,7 +96,16 @@ impl Index {
 
     /// Whether the clip that ends with `last` is of a time when the broadcast was on.
     pub fn covers(&self, last: Tick) -> bool {
-        last > self.after || self.lists(last)
+        (last > self.after || self.lists(last)) && Some(last) > self.pruned
+    }
+
+    /// Without the clips up to a tick, which ends a reel. It keeps their folders, so that a prune that was killed finds them.
+    pub fn pruned_through(mut self, tick: Option<Tick>) -> Index {
+        self.pruned = self.pruned.max(tick);
+        let cut = self.pruned.unwrap_or_default();
+        self.shows.retain(|show| show.through > cut);
+        self.shows.iter_mut().for_each(|show| show.after = show.after.max(cut));
+        self
     }
 
     pub fn lists(&self, last: Tick) -> bool {
@@ -104,7 +116,8 @@ impl Index {
     /// elsewhere, as on a share that is mounted again. Then the clips that this one lists may not be there.
     pub fn merged_with(self, there: Index) -> anyhow::Result<Index> {
         ensure!(there.after == self.after, "it has another index than the one that was written there");
-        Ok(if there.through >= self.through { there } else { self })
+        let pruned = self.pruned.max(there.pruned);
+        Ok(if there.through >= self.through { there } else { self }.pruned_through(pruned))
     }
 
     /// Lists the other's clips too.
@@ -122,7 +135,7 @@ impl Index {
         self.folders.extend_from_slice(&other.folders);
         self.folders.sort_by_key(|folder| folder.after);
         self.folders.dedup_by(|next, folder| next.name == folder.name);
-        self
+        self.pruned_through(other.pruned)
     }
 
     /// Whether its clips are those that `ours` would list.

@@ -318,6 +318,7 @@ impl Studio {
             // A share may have come or gone meanwhile.
             let there = self.adopt(outlet.index()?.context("its index has gone")?, &index)?;
             batch.iter().for_each(|take| index.add(take));
+            index = index.pruned_through(there.pruned);
             if index.through > there.through {
                 ensure!(outlet.bears_out(&index, &there)?, REPLACED);
                 outlet.put_index(&index)?;

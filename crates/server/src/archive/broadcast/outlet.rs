@@ -6,8 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use object_store::{Attribute, Attributes, PutMode, PutOptions};
-use quayside_archive::broadcast::Take;
+use quayside_archive::broadcast::{REEL_TICKS, Take};
+use quayside_cluster::protocol::lineage::WorldId;
 use quayside_wire::broadcast::{Clip, VenuePlan};
+use quayside_world::Tick;
 
 use super::Index;
 use crate::archive::s3_guard::SentOnce;
@@ -101,6 +103,32 @@ impl Outlet {
         Ok(())
     }
 
+    /// Deletes the clips up to `cut`, where `world`'s history now begins. Gives how many there were.
+    pub fn prune(&self, world: WorldId, cut: Tick) -> anyhow::Result<usize> {
+        let (cut, mut tries) = (cut - cut.0 % REEL_TICKS, 0..INDEX_TRIES);
+        let index = loop {
+            let index = self.index()?.with_context(|| misuse!("it holds no broadcast"))?;
+            index.check_against(&Index::new(world, index.topics.clone(), cut))?;
+            if index.pruned >= Some(cut) {
+                break index;
+            }
+            tries
+                .next()
+                .context("its archives keep putting the old index back; are they of an earlier release?")?;
+            self.put_index(&index.pruned_through(Some(cut)))?;
+            // An archive may have read the index just before that, and be about to write its own.
+            thread::sleep(INDEX_REST * INDEX_TRIES);
+        };
+        let (named, mut deleted) = (index.folders.iter().map(|it| format!("clips/{}", it.name)), 0);
+        for folder in named.chain(["clips".into()]) {
+            let clips = self.store.wait(self.store.list(&folder, ".bin"))?.into_iter();
+            let names = Vec::from_iter(clips.filter(|it| it.0 <= cut.0).map(|it| it.1.location.to_string()));
+            deleted += names.len();
+            self.store.delete(names)?;
+        }
+        Ok(deleted)
+    }
+
     /// For the page's files, which may change.
     pub fn replace(&self, name: &str, content_type: &'static str, bytes: &[u8]) -> anyhow::Result<()> {
         let options = options(PutMode::Overwrite, content_type, FOR_A_MOMENT);
@@ -152,7 +180,7 @@ mod tests {
     #[test]
     fn an_index_that_a_bucket_has_put_off_is_sent_again_unless_it_has_been_overtaken() {
         let index = |through| Index {
-            through: quayside_world::Tick(through),
+            through: Tick(through),
             ..Index::new(Default::default(), Default::default(), Default::default())
         };
         for (there, stays) in [(30, 60), (90, 90)] {

@@ -180,3 +180,20 @@ fn replay_adds_nothing_to_the_broadcast_of_another_copy_of_its_world() {
     assert!(made.unwrap_err().to_string().contains("another copy"));
     assert_eq!(rig.outlet().index().unwrap(), Some(theirs));
 }
+
+#[test]
+fn pruned_clips_are_deleted_and_neither_an_archive_nor_replay_lists_them_again() {
+    let rig = Rig::new();
+    let history = History::open(&rig.studio.history).unwrap();
+    let remake =
+        || super::super::remake(&history, &mut rig.outlet(), BTreeSet::new(), Tick(0), Breaks::LeftOut);
+    let (ours, world) = (remake().unwrap().0, history.last_stretch().unwrap().header.world);
+    let is_there = |last| rig.place.path().join("live").join(ours.clip_name(Tick(last))).exists();
+    let another = quayside_cluster::protocol::lineage::WorldId(world.0 + 1);
+    assert!(rig.outlet().prune(another, Tick(600)).is_err() && is_there(30));
+
+    assert_eq!([(); 2].map(|()| rig.outlet().prune(world, Tick(600)).unwrap()), [20, 0]);
+    remake().unwrap();
+    rig.publish(&ours, 1500).unwrap();
+    assert_eq!((rig.shows(), [600, 630].map(is_there)), (vec![(600, 1500)], [false, true]));
+}

@@ -628,7 +628,8 @@ export class Client {
       this.#hasToldCues = true;
       const current = this.#programme.current(this.#passedTick);
       const updates: Update[] =
-        this.#untoldCues ?? current.map((cue) => ({ kind: this.#oldCues.has(cue) ? "cueMoved" : "cue", cue }));
+        this.#untoldCues ??
+        current.map((cue) => ({ kind: this.#oldCues.has(cue) ? "cueMoved" : "cue", cue }));
       this.#untoldCues = undefined;
       for (const update of updates)
         if (this.#subscribers.has(listener) && !this.#closedBy) this.#publish(update, [listener]);

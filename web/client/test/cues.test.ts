@@ -132,7 +132,8 @@ test("a client that is given the last one's cues tells them as moved, also to th
   await give("song", -10, UNTIL_REPLACED);
   await give("jump", 60, 0);
   const told: string[] = [];
-  for (const _ of ["lights", "sound"]) client.subscribe((it) => "cue" in it && told.push(`${it.kind} ${it.cue.topic}`));
+  for (const _ of ["lights", "sound"])
+    client.subscribe((it) => "cue" in it && told.push(`${it.kind} ${it.cue.topic}`));
   await pass(100);
   expect(told).toEqual(["cueMoved song", "cue jump", "cueMoved song", "cue jump"]);
   expect(client.holding("song")?.number).toBe(1);

@@ -160,9 +160,6 @@ fn a_broadcast_goes_on_through_an_upgrade_and_replay_puts_back_a_lost_clip() {
     succeed(folder, "replay restored/show --broadcast show/live");
     let restored = History::in_folder(&folder.join("restored/show/history")).unwrap().last_stretch().unwrap();
     assert!(index_in(&live).unwrap().through <= restored.start.0);
-
-    succeed(folder, "prune restored/show --older-than 0s --trust-clocks --broadcast show/live");
-    assert!(!has_a_clip(&live, index.shows[0].through));
 }
 
 #[test]
@@ -231,4 +228,18 @@ fn a_released_worlds_history_makes_an_aftermovie() {
     let played =
         Vec::from_iter(clips(&index_in(&movie).unwrap(), &movie).iter().map(|file| screen.play(file)));
     assert!(played.iter().flat_map(|clip| &clip.showings).any(|showing| !showing.fine.is_empty()));
+}
+
+#[test]
+fn prune_deletes_a_broadcasts_old_clips_only_when_it_is_told_to() {
+    let folder = crate::released::unpacked();
+    let (folder, movie) = (folder.path(), folder.path().join("movie"));
+    succeed(folder, "replay show --broadcast movie");
+    let first = index_in(&movie).unwrap().shows[0].after + Clip::TICKS;
+    for (option, stays) in [("", true), (" --broadcast movie", false)] {
+        succeed(folder, &format!("prune show --older-than 0s --trust-clocks{option}"));
+        let index = index_in(&movie).unwrap();
+        assert_eq!([has_a_clip(&movie, first), index.lists(first)], [stays; 2]);
+        assert!(!clips(&index, &movie).is_empty());
+    }
 }

@@ -136,10 +136,12 @@ def replay_agrees(record):
 
 
 def players_keep_their_bodies(record):
-    latest, owners, since = {}, {}, {}
+    latest, owners, since, numbers, holders = {}, {}, {}, {}, {}
     for heard, player, welcome in record.welcomes:
         body, before = welcome.body, latest.get(player, welcome.body)
-        if welcome.player != player or owners.setdefault(body, player) != player:
+        if numbers.setdefault(player, welcome.player) != welcome.player or holders.setdefault(welcome.player, player) != player:
+            yield f"player {player} was given another's number: {welcome}"
+        if owners.setdefault(body, player) != player:
             yield f"player {player} was given another's body: {welcome}"
         if body != before and record.leaves.get(before, heard) >= heard:
             yield f"player {player} lost body {before} unasked: {welcome}"

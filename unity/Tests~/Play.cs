@@ -55,12 +55,12 @@ static class Play
         Console.WriteLine($"renew {client.Renew(gates, args[2], certificates)}");
         client.Who(body, request: 7);
         var person = Await(EventKind.Person);
-        Console.WriteLine($"person {person.Request} {person.Number} {person.GetName()} {person.GetText()}");
-        client.NumberOf($"{person.Number + 1}", request: 8);
+        Console.WriteLine($"person {person.Request} {person.GetName()} {person.GetText()}");
+        client.NumberOf("9006", request: 8);
         Event friend;
         do friend = Await(EventKind.Accepted); while (friend.Request != 8);
         client.Follow(new[] { friend.Number });
-        Console.WriteLine($"friend {Await(EventKind.Friend).Number}");
+        Console.WriteLine($"friend {Await(EventKind.Friend).Number == person.Number}");
         Console.WriteLine($"a cue with a NUL: {client.GiveCue("solo", "cut\0short")}");
         Console.WriteLine($"half a pair: {client.GiveCue("solo", "\ud83c")}, too fast: {client.Act(new Intent { Pace = 5 })}");
         client.GiveCue("solo", "é", lasts: 30);

@@ -56,14 +56,15 @@ test("a performer's cue reaches a fan, who can look them up and follow them, but
   const number = await singer.cue({ topic: "solo", data: "é".repeat(200) });
   expect((await heard).cue).toMatchObject({ number, by: singer.body, data: "é".repeat(200) });
 
+  const player = await singer.numberOf("8");
   expect(await fan.who(singer.body!)).toEqual({
-    player: 8n,
+    player,
     role: "performer",
     name: "Zoë <b>",
     look: "hat",
   });
-  fan.follow([8]);
-  expect((await fan.next("following")).friends).toEqual([{ player: 8n, body: singer.body }]);
+  fan.follow([player]);
+  expect((await fan.next("following")).friends).toEqual([{ player, body: singer.body }]);
   await Promise.all([singer.leave(), fan.leave()]);
 });
 

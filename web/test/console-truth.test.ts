@@ -23,7 +23,8 @@ async function fan(number: number, wishes: object) {
   const client = new Client(await demo.admit(number, wishes));
   onTestFinished(() => client.leave().catch(() => client.close()));
   const { body } = await client.next("connected");
-  return { client, player: String((await client.who(body))!.player) };
+  const [{ player }] = (await demo.ask(`v1/players?body=${body}`)) as [{ player: string }];
+  return { client, player };
 }
 
 const setList = (items: number, cues = "") =>

@@ -27,7 +27,7 @@ async function enter(ticket: string): Promise<Client> {
 }
 
 test("friends are followed by id or by number, also before they come, and the latest call holds", async () => {
-  const [seven, bond] = [await enter(ticketFor("7")), await enter(ticketFor("007"))];
+  const [seven, bond] = [await enter(ticketFor("7", "--may-find", "007", "--may-find", "zoë@example.com")), await enter(ticketFor("007", "--may-find-all"))];
   seven.follow(["007", "zoë@example.com", "7"]);
   const { friends } = await seven.next("following");
   expect(friends.map((it) => it.body)).toEqual([bond.body, 0, seven.body]);
@@ -47,7 +47,7 @@ test("friends are followed by id or by number, also before they come, and the la
 });
 
 test("text is an id and a bigint is a number, whoever of the two is inside", async () => {
-  const fan = await enter(ticketFor("9"));
+  const fan = await enter(ticketFor("9", "--may-find-all"));
   const hers = await fan.numberOf("ada");
   const [lookalike, his] = [await enter(ticketFor(String(hers))), await fan.numberOf(String(hers))];
   const friends = (herBody: number) => [
@@ -58,7 +58,7 @@ test("text is an id and a bigint is a number, whoever of the two is inside", asy
   expect((await fan.next("following", (it) => it.friends[0]!.body !== 0)).friends).toEqual(friends(0));
 
   const hasCome = fan.next("following");
-  const [ada, latecomer] = [await enter(ticketFor("ada")), await enter(ticketFor("10"))];
+  const [ada, latecomer] = [await enter(ticketFor("ada")), await enter(ticketFor("10", "--may-find-all"))];
   expect((await hasCome).friends).toEqual(friends(ada.body!));
   latecomer.follow([String(hers), hers]);
   const told = await latecomer.next("following", (it) => it.friends[1]!.body !== 0);

@@ -120,8 +120,8 @@ test.concurrent("in C#, a performer plays among the whole crowd, and frames allo
   const said = await run("unity", `LC_ALL=C.UTF-8 exec mono Play.exe "$@"`, ...words, String(BOTS));
   expect(said.trim().split("\n")).toEqual([
     "renew Ok",
-    "person 7 9006 Zoë hat",
-    "friend 9007",
+    "person 7 Zoë hat",
+    "friend True",
     "a cue with a NUL: BadArgument",
     "half a pair: BadArgument, too fast: BadArgument",
     "cue solo é 30",

@@ -44,7 +44,7 @@ async function comeInAgain(page: Page, label: string, value: string) {
   await press(page, "Come in again");
 }
 
-const bodiesOf = (player: string) => demo.ask(`v1/players?player=${player}`);
+const bodiesOf = (player: string) => demo.ask(`v1/players?number=${player}`);
 const metres = (one: { x: number; y: number }, other: typeof one) =>
   Math.hypot(one.x - other.x, one.y - other.y);
 
@@ -98,7 +98,8 @@ test("no body is left standing by Back after a new name, nor by becoming a spect
 test("a ban holds in that browser, with a new look and in a new tab", async () => {
   const page = await visit("name=Eve");
   const { player } = await whoIs(page);
-  await demo.operate("ban", player);
+  const [{ player: id }] = (await bodiesOf(player)) as [{ player: string }];
+  await demo.operate("ban", id);
   await page.getByText("banned you").waitFor();
   await comeInAgain(page, "Your look", "moustache");
   await page.waitForURL(/moustache/);

@@ -216,7 +216,12 @@ impl Frontend {
             Up::AskExact { tick, body } => lookups.exact.ask(now, (tick, body), context, player, outgoing),
             Up::Who(_) if !context.may_serve() => {}
             Up::Who(question) => {
-                lookups.people.hear_player(now, question, egress.snapshots(), player, outgoing)
+                let (connection, seat) = (player.outlet.connection, player.seat);
+                let pass = connections.entry(connection, seat).and_then(|entry| entry.pass.clone());
+                let pass = pass.expect("a seat that is in has shown a ticket");
+                let Connections { players, outgoing, .. } = connections;
+                let player = &mut players.get(own).expect("a seat's player is in");
+                lookups.people.hear_player(now, question, &pass, egress.snapshots(), player, outgoing)
             }
             Up::AskVenue { name } => {
                 context
@@ -268,7 +273,7 @@ impl Frontend {
                 self.sessions.partners.peers = peers;
             }
             Update::Sanctions(news) => self.sessions.impose(&news, &self.context, &mut self.connections),
-            Update::TicketKeys(keys) => self.sessions.rotate_to(&keys, &self.context, &mut self.connections),
+            Update::TicketKeys(keys) => self.sessions.rotate_to(&keys, &mut self.connections),
             Update::BanLease(until) => {
                 self.context.ban_lease = until;
                 self.sessions.settle_doubts(now, &self.context, &mut self.connections);

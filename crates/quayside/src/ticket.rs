@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, keys, misuse};
-use quayside_wire::{Area, BadTicket, LoginId, MAX_TICKET_BYTES, PlayerId, Profile, Ticket};
+use quayside_wire::{Area, BadTicket, LoginId, MAX_TICKET_BYTES, MayFind, PlayerId, Profile, Ticket};
 use quayside_world::{PlayerRole, Venue};
 
 use crate::admission::WayIn;
@@ -44,6 +44,14 @@ pub struct Options {
     /// That friend's number, as other players see it, in place of their id
     #[arg(long, value_name = "N", conflicts_with = "beside")]
     beside_number: Option<u64>,
+    /// The id of a player whom this one may look for by id, as with `numberOf`. Repeat it for each
+    #[arg(long, value_name = "ID", allow_hyphen_values = true)]
+    may_find: Vec<LoginId>,
+    // Gains following by id with no list of friends. Off, because the holder can then find whoever's id they guess. Turn it
+    // on for staff, or where ids are public names. See journal/finding-a-fan-by-id.md.
+    /// This player may look for anyone by id
+    #[arg(long, conflicts_with = "may_find")]
+    may_find_all: bool,
     /// In the queue, a higher one goes before all lower ones: 0 to 255
     #[arg(long, value_name = "N", default_value_t = 0)]
     priority: u8,
@@ -77,6 +85,7 @@ impl Options {
             beside: self.beside_number.map(PlayerId),
             beside_login: self.beside,
             priority: self.priority,
+            may_find: if self.may_find_all { MayFind::Everyone } else { MayFind::Listed(self.may_find) },
             ..Ticket::new(PlayerId(0), area, expires)
         };
         ticket.profile.reward = self.reward.unwrap_or(0);

@@ -49,8 +49,8 @@ pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION,
 pub use profile::{BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, Profile};
 pub use queue::{HANG_UP_FROM, Standing, Stub};
 pub use ticket::{
-    Area, BadKey, BadTicket, MAX_TICKET_BYTES, MAX_TICKET_KEYS, NOT_BEFORE_LEEWAY, Ticket, TicketChecker,
-    TicketIssuer, TicketKey,
+    Area, BadKey, BadTicket, MAX_TICKET_BYTES, MAX_TICKET_KEYS, MayFind, NOT_BEFORE_LEEWAY, Ticket,
+    TicketChecker, TicketIssuer, TicketKey,
 };
 pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, KEPT_TICKS, MAX_LEAD_TICKS, Schedule, TICK, Time};
 pub use up::{MAX_INPUTS, PartnerState, Purpose, Roles, Stamped, Up};

@@ -1,8 +1,9 @@
 //! Players' ids, as a login service writes them, and the numbers that the venue knows them by.
 //!
-//! An id that is a decimal number of 64 bits is its own number. Any other gets one from a keyed hash, in a range that is
-//! kept for those. So a fan who learns a number cannot work out the id behind it, nor find another id that has it.
-//! See `journal/any-id-for-a-player.md`.
+//! Inside the cluster, an id that is a decimal number of 64 bits is its own number. Any other gets one from a keyed hash,
+//! in a range that is kept for those. Outside it, every player has a *public number* in that range. So a fan can work out
+//! neither the id behind a number, nor the number of an id.
+//! See `journal/any-id-for-a-player.md` and `journal/finding-a-fan-by-id.md`.
 
 use std::fmt;
 use std::ops::Range;
@@ -57,6 +58,10 @@ impl fmt::Display for LoginId {
 }
 
 impl PlayerId {
+    /// A gate's answer to one who asks for the number of an id that their ticket does not let them find. It is nobody's
+    /// public number.
+    pub const WITHHELD: PlayerId = PlayerId(0);
+
     /// Records keep a `login` beside a number only where the number does not spell it.
     pub fn id(self, login: Option<&LoginId>) -> LoginId {
         login.cloned().unwrap_or_else(|| LoginId(self.0.to_string().into()))
@@ -83,10 +88,36 @@ impl Numbering {
 
     /// An id that spells a number in the range is hashed too. Otherwise whoever chose it would be that number's player.
     pub fn number_of(&self, id: &LoginId) -> PlayerId {
-        id.as_number().filter(|it| it.0.wrapping_sub(self.first) >= self.count).unwrap_or_else(|| {
-            let place = u128::from_le_bytes(hash(&self.key, id.0.as_bytes())) % u128::from(self.count.max(1));
-            PlayerId(self.first.wrapping_add(place as u64))
-        })
+        id.as_number().filter(|&it| !self.is_public(it)).unwrap_or_else(|| self.hashed(id.as_str()))
+    }
+
+    /// What other players, the API and the feed know this player by.
+    pub fn public_number(&self, player: PlayerId) -> PlayerId {
+        if self.is_public(player) { player } else { self.hashed(&player.0.to_string()) }
+    }
+
+    /// The same in a world that may have no numbering. Only the history of an old release has players and lacks one.
+    pub fn publish(numbering: Option<Numbering>, player: PlayerId) -> PlayerId {
+        numbering.map_or(player, |it| it.public_number(player))
+    }
+
+    /// The public number of the player whom a client means by `number`. One outside the range spells an id, and it means
+    /// that id's player only for a client that `may_find` them. Otherwise it is returned as it is, and is nobody's.
+    pub fn resolve(&self, number: PlayerId, may_find: impl FnOnce(&LoginId) -> bool) -> PlayerId {
+        if !self.is_public(number) && may_find(&number.id(None)) {
+            self.public_number(number)
+        } else {
+            number
+        }
+    }
+
+    fn is_public(&self, number: PlayerId) -> bool {
+        number.0.wrapping_sub(self.first) < self.count
+    }
+
+    fn hashed(&self, id: &str) -> PlayerId {
+        let place = u128::from_le_bytes(hash(&self.key, id.as_bytes())) % u128::from(self.count.max(1));
+        PlayerId(self.first.wrapping_add(place as u64))
     }
 
     /// For a shuffle that no outsider can undo. No id is hashed alike, as UTF-8 has no byte 255.
@@ -137,6 +168,16 @@ mod tests {
     }
 
     #[test]
+    fn no_public_number_can_be_told_from_an_id_without_the_worlds_secret() {
+        for id in ["0", "7", "76561198000000001", "18446744073709551615", "ada@example.com"] {
+            let [here, there] = [b"a", b"b"]
+                .map(|secret| Numbering::new(secret, []))
+                .map(|it| it.public_number(PlayerId(number(it, id))).0);
+            assert!(here != there && HASHED_NUMBERS.contains(&here), "{id}");
+        }
+    }
+
+    #[test]
     fn an_id_is_shown_as_it_is_unless_some_of_it_cannot_be_seen() {
         let shown = |id: &str| id.parse::<LoginId>().unwrap().to_string();
         for id in ["o'brien@example.com", r"CORP\nick", r#"say "hi""#, "<b>a/b</b>", "น้ำ🎸"] {
@@ -153,6 +194,8 @@ mod tests {
     fn an_id_keeps_its_number_for_good_and_has_another_in_each_world() {
         let numbering = Numbering { key: [1; 16], ..Numbering::new(b"", []) };
         assert_eq!(number(numbering, "ada@example.com"), 17_352_517_615_021_039_277);
+        let hers = PlayerId(number(numbering, "ada@example.com"));
+        assert_eq!(numbering.public_number(hers), hers);
         let [here, there] = [b"a", b"b"].map(|secret| number(Numbering::new(secret, []), "ada@example.com"));
         assert_ne!(here, there);
     }

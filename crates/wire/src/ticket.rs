@@ -3,9 +3,11 @@
 //! A ticket is a JSON Web Token signed with Ed25519 (`"alg": "EdDSA"` or `"Ed25519"`), so that an operator's login service
 //! can issue one with any JWT library, and a gate holds nothing with which to forge one. Its claims are
 //! `sub`, the player's id; `exp`; and optionally `area`, a zone's name or a rectangle
-//! `[x0, y0, x1, y1]` in metres; `role`, `name` and `look`; `beside`, a friend's id, or `beside_number`; `priority`; `nbf`; and `aud`.
+//! `[x0, y0, x1, y1]` in metres; `role`, `name` and `look`; `beside`, a friend's id, or `beside_number`; `may_find`;
+//! `priority`; `nbf`; and `aud`.
 
 mod key_file;
+mod may_find;
 mod token;
 
 use std::ops::RangeInclusive;
@@ -22,6 +24,7 @@ use quayside_world::{Bounds, PlayerRole, metres};
 use serde::{Deserialize, Serialize};
 
 pub use self::key_file::BadKey;
+pub use self::may_find::MayFind;
 use self::token::{A_DATE, AN_ID, Members, Token};
 use crate::{BadProfile, LoginId, Numbering, PlayerId, Profile, Time};
 
@@ -41,7 +44,7 @@ pub struct Ticket {
     /// Tickets keep this in whole seconds, rounded down. It bounds coming in, and a performer's staying.
     pub expires: Time,
     pub profile: Profile,
-    /// A friend to arrive next to, as far as the area allows.
+    /// The public number of a friend to arrive next to, as far as the area allows.
     pub beside: Option<PlayerId>,
     /// That friend's id, if the ticket names them by it and not by their number.
     pub beside_login: Option<LoginId>,
@@ -51,6 +54,7 @@ pub struct Ticket {
     pub restyle: bool,
     /// In the queue, a higher one goes before all lower ones.
     pub priority: u8,
+    pub may_find: MayFind,
 }
 
 impl Ticket {
@@ -83,6 +87,7 @@ impl Ticket {
             beside_anywhere: false,
             restyle: false,
             priority: 0,
+            may_find: MayFind::default(),
         }
     }
 }
@@ -112,6 +117,10 @@ pub enum BadTicket {
     NoNumbering,
     #[error("the ticket was not signed with this venue's key; ask this venue's login service for one")]
     Forged,
+    #[error(
+        "the venue no longer accepts the key that signed this ticket; ask the login service for a new one"
+    )]
+    KeyDropped,
     #[error("the ticket's `alg` is not EdDSA or Ed25519; have the login service sign with its Ed25519 key")]
     OtherAlgorithm,
     #[error("the ticket's header has a `{0}` that gates do not know; have the login service leave it out")]
@@ -238,6 +247,10 @@ impl TicketChecker {
         self.keys != had
     }
 
+    pub fn accepts(&self, key: TicketKey) -> bool {
+        self.keys.iter().any(|ours| *ours.as_bytes() == key.0)
+    }
+
     /// Reads what `openssl pkey -pubout` writes.
     pub fn from_pem(pem: &str) -> Result<TicketChecker, BadKey> {
         key_file::read(pem, "public", |der| VerifyingKey::from_public_key_der(der).ok())
@@ -267,9 +280,18 @@ impl TicketChecker {
         self.check_within(token, now..=now)
     }
 
+    /// Also returns the key that has signed it.
+    pub fn check_with_signer(&self, token: &str, now: Time) -> Result<(Ticket, TicketKey), BadTicket> {
+        let (claims, signer) = Token::split(token)?.verify(&self.keys)?;
+        Ok((self.read(&claims, now..=now)?, TicketKey(signer.to_bytes())))
+    }
+
     /// It need only be good at some moment of `span`.
     pub fn check_within(&self, token: &str, span: RangeInclusive<Time>) -> Result<Ticket, BadTicket> {
-        let claims = Token::split(token)?.verify(&self.keys)?;
+        self.read(&Token::split(token)?.verify(&self.keys)?.0, span)
+    }
+
+    fn read(&self, claims: &Members, span: RangeInclusive<Time>) -> Result<Ticket, BadTicket> {
         let id = claims.id("sub")?.ok_or(BadTicket::Missing { name: "sub", should_be: AN_ID })?;
         let expires = claims.date("exp")?.ok_or(BadTicket::Missing { name: "exp", should_be: A_DATE })?;
         if self.has_passed(expires, *span.start()) {
@@ -288,8 +310,13 @@ impl TicketChecker {
         }
         let identify = |id| Numbering::identify(self.numbering, id).ok_or(BadTicket::NoNumbering);
         let (player, login) = identify(id)?;
-        let (beside, beside_login) = claims.id("beside")?.map(identify).transpose()?.unzip();
-        let beside_number = claims.number("beside_number")?;
+        let (beside_login, may_find) = (claims.id("beside")?, claims.may_find("may_find")?);
+        let beside = beside_login.clone().map(identify).transpose()?;
+        let beside = beside.map(|(friend, _)| Numbering::publish(self.numbering, friend));
+        // A login service passes this on from a link, which any fan can write.
+        let beside_number = claims
+            .number("beside_number")?
+            .map(|number| self.numbering.map_or(number, |it| it.resolve(number, |id| may_find.allows(id))));
         if beside.and(beside_number).is_some() {
             return Err(BadTicket::Wrong {
                 name: "beside_number",
@@ -300,12 +327,13 @@ impl TicketChecker {
             player,
             area: claims.get::<AreaClaim>("area", "a zone's name, or [x0, y0, x1, y1] in metres")?.into(),
             expires,
-            profile: Profile { login, ..profile_in(&claims)? },
+            profile: Profile { login, ..profile_in(claims)? },
             beside: beside.or(beside_number),
-            beside_login: beside_login.flatten(),
+            beside_login,
             beside_anywhere: claims.flag("beside_anywhere")? == Some(true),
             restyle: claims.flag("restyle")? == Some(true),
             priority: claims.get("priority", "a whole number from 0 to 255")?.unwrap_or(0),
+            may_find,
         })
     }
 }
@@ -357,6 +385,8 @@ struct WhoClaims {
     restyle: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     priority: Option<u8>,
+    #[serde(skip_serializing_if = "MayFind::is_nobody")]
+    may_find: MayFind,
 }
 
 impl WhoClaims {
@@ -368,6 +398,7 @@ impl WhoClaims {
             beside_anywhere,
             restyle,
             priority,
+            may_find,
             ..
         }: &Ticket,
     ) -> WhoClaims {
@@ -382,6 +413,7 @@ impl WhoClaims {
             beside_anywhere: beside_anywhere.then_some(true),
             restyle: restyle.then_some(true),
             priority: (*priority > 0).then_some(*priority),
+            may_find: may_find.clone(),
         }
     }
 }

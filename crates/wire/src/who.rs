@@ -28,7 +28,8 @@ pub enum WhoUp {
     Ask(Vec<BodyId>),
     /// These friends, in place of any before. The reply is `Following`.
     Follow(Vec<PlayerId>),
-    /// Which number this id has, whether or not its player has ever come. The reply is `Number`.
+    /// Which number this id has, whether or not its player has ever come. The reply is `Number`, with
+    /// [`PlayerId::WITHHELD`] unless the asker's ticket lets them find that player.
     AskNumber(LoginId),
 }
 

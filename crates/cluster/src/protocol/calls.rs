@@ -400,7 +400,7 @@ pub enum Search {
     Name(String),
     Player(PlayerId),
     Body(BodyId),
-    /// Everyone, in the order of their numbers.
+    /// Everyone, in the order of their public numbers.
     From(PlayerId),
 }
 

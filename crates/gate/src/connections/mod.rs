@@ -2,13 +2,14 @@
 
 mod meters;
 mod pairing;
+mod pass;
 mod seat;
 
 use std::collections::BTreeSet;
 
 use quayside_cluster::protocol::message::Admitted;
 use quayside_wire::{
-    Answer, Down, IDLE_AFTER, MAX_ANSWERS, PlayerId, Pong, Purpose, Reason, Seat, Stamped, Time,
+    Answer, BadTicket, Down, IDLE_AFTER, MAX_ANSWERS, PlayerId, Pong, Purpose, Reason, Seat, Stamped, Time,
 };
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
@@ -16,6 +17,7 @@ use rustc_hash::FxHashMap;
 use self::meters::{ConnectionMeter, Holders, Showing, Verdict};
 pub use self::meters::{MOST_CONNECTIONS_OF_A_PLAYER, Riders};
 pub use self::pairing::Pairing;
+pub use self::pass::Pass;
 pub use self::seat::{Ending, SeatEntry, SeatState};
 use super::context::Context;
 use super::outgoing::{ConnectionId, Outgoing, Outlet, SeatAttempt};
@@ -234,7 +236,8 @@ impl Connections {
         if !context.may_serve() {
             self.unwelcomed.insert(body);
         } else if let (Some(mut player), Some(config)) = (self.players.get(body), &context.config) {
-            let welcome = player.welcome(config.terms, config.cluster_state.lineage.cluster.0);
+            let welcome =
+                player.welcome(config.terms, config.cluster_state.lineage.cluster.0, context.numbering());
             player.send(context.now, welcome, &mut self.outgoing);
         }
     }
@@ -413,6 +416,22 @@ impl Connections {
         self.players.iter_mut().for_each(|mut player| player.silent += 1);
         let idle = "this seat has sent nothing for 30 seconds; send a ping every second or two";
         self.close_players(Reason::Idle, idle, |player| player.silent > IDLE_SECONDS);
+    }
+
+    /// Ends the seats that are in, or stand by, on a ticket that is no longer good.
+    pub fn revoke(&mut self, why: BadTicket, is_revoked: impl Fn(&Pass) -> bool) {
+        let mut revoked = Vec::new();
+        for (&connection, open) in &self.by_id {
+            let seats = open.seats.iter().filter(|(_, it)| {
+                matches!(it.state, SeatState::In(_) | SeatState::StandingBy)
+                    && it.pass.as_deref().is_none_or(&is_revoked)
+            });
+            revoked.extend(seats.map(|(&seat, _)| (connection, seat)));
+        }
+        let why = why.to_string();
+        for (connection, seat) in revoked {
+            self.close_seat(connection, seat, Reason::BadTicket, &why);
+        }
     }
 
     pub fn close_players(&mut self, reason: Reason, why: &str, which: impl Fn(&Player) -> bool) {

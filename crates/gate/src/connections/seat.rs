@@ -1,10 +1,13 @@
 //! One seat of a connection: who waits for it, who has it, or how it ended.
 
+use std::sync::Arc;
+
 use quayside_cluster::protocol::ids::Epoch;
 use quayside_wire::{Close, Down, PlayerId, Reason, Time, TurnedAway, Watch};
 use quayside_world::BodyId;
 
 use super::pairing::Pairing;
+use super::pass::Pass;
 use crate::players::Caller;
 
 #[derive(Debug, Default)]
@@ -21,8 +24,8 @@ pub struct SeatEntry {
     pub caller: Option<Caller>,
     /// The same, if they are willing to wait in the queue.
     pub waiter: Option<PlayerId>,
-    /// If that ticket is a performer's: whose it is, and when the latest of theirs that it has shown expires.
-    pub performer: Option<(PlayerId, Time)>,
+    /// A seat that is in, or stands by, always has one.
+    pub pass: Option<Arc<Pass>>,
     /// One that came with the hello. It holds from the first frame.
     pub watch: Option<Box<Watch>>,
     /// While a newcomer finds their partner, at both gates.

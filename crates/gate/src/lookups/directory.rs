@@ -11,6 +11,7 @@ use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
 use crate::Out;
+use crate::connections::Pass;
 use crate::outgoing::Outgoing;
 use crate::players::{Player, Players};
 use crate::view::Snapshots;
@@ -24,6 +25,15 @@ const BODY_BELIEVED_FOR: Duration = Duration::from_secs(1);
 const MOST_PEOPLE: usize = 1 << 17;
 const MOST_QUEUED: usize = 1024;
 
+/// What a player has asked that may take the control group.
+#[derive(Debug)]
+enum Question {
+    Who(Vec<BodyId>),
+    /// Each friend as the player has named them, and by their public number.
+    Follow(Vec<(PlayerId, PlayerId)>),
+}
+
+/// It knows players only by their public numbers.
 #[derive(Debug, Default)]
 pub struct Directory {
     pub numbering: Option<Numbering>,
@@ -31,9 +41,9 @@ pub struct Directory {
     /// Each with when it was heard.
     bodies: FxHashMap<PlayerId, (Option<BodyId>, Time)>,
     /// Questions that need the control group, in turn, each with its asker.
-    queued: VecDeque<(BodyId, WhoUp)>,
+    queued: VecDeque<(BodyId, Question)>,
     /// Those that have been put to it, each with when it is given up.
-    asked: Vec<(BodyId, WhoUp, Time)>,
+    asked: Vec<(BodyId, Question, Time)>,
     /// Friends whom joiners want to arrive beside.
     sought: BTreeSet<PlayerId>,
     replica: ReplicaId,
@@ -46,6 +56,7 @@ impl Directory {
         &mut self,
         now: Time,
         question: WhoUp,
+        pass: &Pass,
         crowd: &Snapshots,
         player: &mut Player,
         outgoing: &mut Outgoing,
@@ -53,9 +64,26 @@ impl Directory {
         if !player.meter.questions.take(now) {
             return;
         }
-        if let WhoUp::Ask(bodies) = &question {
-            bodies.iter().for_each(|&body| self.forget_if_unseen(body, crowd));
-        }
+        let question = match question {
+            WhoUp::Ask(bodies) => {
+                bodies.iter().for_each(|&body| self.forget_if_unseen(body, crowd));
+                Question::Who(bodies)
+            }
+            WhoUp::Follow(friends) => {
+                let resolve = |friend| {
+                    self.numbering.map_or(friend, |it| it.resolve(friend, |id| pass.may_find(id, it)))
+                };
+                Question::Follow(friends.into_iter().map(|friend| (friend, resolve(friend))).collect())
+            }
+            WhoUp::AskNumber(id) => {
+                let Some(numbering) = self.numbering else { return };
+                let number = match pass.may_find(&id, numbering) {
+                    true => numbering.public_number(numbering.number_of(&id)),
+                    false => PlayerId::WITHHELD,
+                };
+                return player.reply(now, Down::Who(WhoDown::Number(id, number)), outgoing);
+            }
+        };
         if let Some(rest) = self.serve(now, question, player, outgoing)
             && self.queued.len() < MOST_QUEUED
         {
@@ -107,32 +135,28 @@ impl Directory {
     fn serve(
         &self,
         now: Time,
-        question: WhoUp,
+        question: Question,
         player: &mut Player,
         outgoing: &mut Outgoing,
-    ) -> Option<WhoUp> {
+    ) -> Option<Question> {
         match question {
-            WhoUp::Ask(mut bodies) => {
+            Question::Who(mut bodies) => {
                 let known = bodies.extract_if(.., |body| self.people.contains_key(body));
                 let people = Vec::from_iter(known.map(|body| (body, self.people[&body].clone())));
                 if !people.is_empty() {
                     player.reply(now, Down::Who(WhoDown::People(people)), outgoing);
                 }
-                (!bodies.is_empty()).then_some(WhoUp::Ask(bodies))
+                (!bodies.is_empty()).then_some(Question::Who(bodies))
             }
-            WhoUp::AskNumber(id) => {
-                let number = self.numbering?.number_of(&id);
-                player.reply(now, Down::Who(WhoDown::Number(id, number)), outgoing);
-                None
-            }
-            WhoUp::Follow(friends) => {
+            Question::Follow(friends) => {
                 let body_of =
                     |friend| player.friends.body_in_view(friend).map(Some).or(self.body_of(now, friend));
-                let following =
-                    Option::<Vec<_>>::from_iter(friends.iter().map(|&it| Some((it, body_of(it)?))));
-                let Some(following) = following else { return Some(WhoUp::Follow(friends)) };
-                player.friends.follow(&following);
-                player.reply(now, Down::Who(WhoDown::Following(following)), outgoing);
+                let found =
+                    Option::<Vec<_>>::from_iter(friends.iter().map(|&(_, it)| Some((it, body_of(it)?))));
+                let Some(found) = found else { return Some(Question::Follow(friends)) };
+                player.friends.follow(&found);
+                let following = friends.iter().zip(found).map(|(&(named, _), (_, body))| (named, body));
+                player.reply(now, Down::Who(WhoDown::Following(following.collect())), outgoing);
                 None
             }
         }
@@ -150,9 +174,8 @@ impl Directory {
             && let Some((asker, question)) = self.queued.pop_front()
         {
             match &question {
-                WhoUp::Ask(asked) => bodies.extend(asked),
-                WhoUp::Follow(friends) => players.extend(friends),
-                WhoUp::AskNumber(_) => {}
+                Question::Who(asked) => bodies.extend(asked),
+                Question::Follow(friends) => players.extend(friends.iter().map(|&(_, public)| public)),
             }
             self.asked.push((asker, question, now + REPLY_WITHIN));
         }

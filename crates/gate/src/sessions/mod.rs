@@ -16,7 +16,6 @@ mod standby;
 mod untold;
 mod waiter;
 
-use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use quayside_wire::{
@@ -57,8 +56,6 @@ pub struct Sessions {
     pub spectators: SpectatorSeats,
     pub untold: Untold,
     bans: BanList,
-    /// Who has made this their gate while it had no lease, and so has yet to be welcomed: when, and with which ticket.
-    unproven: BTreeMap<BodyId, (SeatAttempt, Time, String)>,
     standbys: Standbys,
     referrals: Referrals,
     drain: Option<Drain>,
@@ -75,7 +72,6 @@ impl Sessions {
             spectators: SpectatorSeats::new(gate, thread),
             untold: Untold::default(),
             bans: BanList::default(),
-            unproven: BTreeMap::new(),
             standbys: Standbys::default(),
             referrals: Referrals::default(),
             drain: None,
@@ -94,7 +90,9 @@ impl Sessions {
         connections: &mut Connections,
     ) {
         let SeatAttempt { outlet: Outlet { connection, .. }, seat, attempt } = caller;
-        self.pending.prolong(context.now, (connection, seat), ticket, connections);
+        if connections.entry(connection, seat).is_some_and(|entry| attempt <= entry.attempt) {
+            self.pending.renew(context.now, (connection, seat), ticket, connections);
+        }
         if let Some(entry) = connections.entry(connection, seat).filter(|entry| attempt <= entry.attempt) {
             match entry.state {
                 SeatState::Waiting | SeatState::StandingBy => {
@@ -126,17 +124,10 @@ impl Sessions {
         }
     }
 
-    /// Whoever has yet to be told what the old keys made of their ticket is judged by these.
-    pub fn rotate_to(&mut self, keys: &[TicketKey], context: &Context, connections: &mut Connections) {
+    /// Every seat is judged by these keys. The session of one that ends stands in the log, and a new ticket resumes it.
+    pub fn rotate_to(&mut self, keys: &[TicketKey], connections: &mut Connections) {
         self.pending.rotate_to(keys);
-        for (&body, (SeatAttempt { outlet, seat, attempt }, shown, ticket)) in &self.unproven {
-            let entry = connections.entry(outlet.connection, *seat).filter(|it| it.attempt == *attempt);
-            if entry.is_some_and(|it| matches!(it.state, SeatState::In(seated) if seated == body))
-                && let Err(bad) = self.pending.tickets.check(ticket, *shown)
-            {
-                connections.expel(context.now, outlet.connection, *seat, Reason::BadTicket, &bad.to_string());
-            }
-        }
+        connections.revoke(BadTicket::KeyDropped, |pass| !self.pending.tickets.accepts(pass.signer));
     }
 
     pub fn stand_by(
@@ -148,7 +139,7 @@ impl Sessions {
         context: &Context,
         connections: &mut Connections,
     ) {
-        self.pending.prolong(context.now, (outlet.connection, seat), ticket, connections);
+        self.pending.renew(context.now, (outlet.connection, seat), ticket, connections);
         match connections.entry(outlet.connection, seat) {
             None => {
                 self.knock(now, SeatAttempt { outlet, seat, attempt: 0 }, None, ticket, context, connections)
@@ -221,9 +212,6 @@ impl Sessions {
 
     /// The lease has been renewed, so the tickets that waited for that can be judged.
     pub fn settle_doubts(&mut self, now: Time, context: &Context, connections: &mut Connections) {
-        if context.may_serve() {
-            self.unproven.clear();
-        }
         for arrival in self.pending.doubts.settle(context, connections) {
             self.admit(now, arrival, context, connections);
         }
@@ -385,8 +373,8 @@ impl Sessions {
     fn close_lapsed_performers(&self, now: Time, connections: &mut Connections) {
         let performers = connections.players.iter_mut().filter(|it| it.role == PlayerRole::Performer);
         for SeatAttempt { outlet, seat, .. } in Vec::from_iter(performers.map(|it| it.caller())) {
-            let shown = connections.entry(outlet.connection, seat).and_then(|it| it.performer);
-            if shown.is_none_or(|(_, expires)| self.pending.tickets.has_passed(expires, now)) {
+            let shown = connections.entry(outlet.connection, seat).and_then(|it| it.pass.as_deref());
+            if shown.is_none_or(|it| self.pending.tickets.has_passed(it.expires, now)) {
                 connections.close_seat(
                     outlet.connection,
                     seat,
@@ -433,15 +421,15 @@ impl Sessions {
         let allows = |role| {
             role == PlayerRole::Performer || (role == PlayerRole::Fan && player.role != PlayerRole::Performer)
         };
-        match self.pending.check_at_once(context.now, ticket) {
-            Some(Ok(it)) if it.player == player.session.player && allows(it.profile.role) => {}
+        let pass = match self.pending.check_at_once(context.now, ticket) {
+            Some(Ok(it)) if it.player == player.session.player && allows(it.role) => it,
             // They keep only what they would have kept by saying nothing.
             Some(Err(_)) if hello.can_renew => {
                 player.send(context.now, Down::Renew { attempt }, &mut connections.outgoing);
                 return true;
             }
             _ => return false,
-        }
+        };
         // It goes on where the former gate says that it has got to, which is not believed of ticks that are yet to be final.
         // The last of those may still be on their way when the player hangs up on that gate, so they are sent again.
         // Under a low budget they may not even have left: the player was waiting for a frame of several.
@@ -465,10 +453,8 @@ impl Sessions {
         player.attempt = attempt;
         let body = player.body;
         players.promote(body);
-        if !context.may_serve() {
-            self.unproven.insert(body, (caller, context.now, ticket.into()));
-        }
-        connections.entry(outlet.connection, seat).expect("the player sits there").attempt = attempt;
+        let entry = connections.entry(outlet.connection, seat).expect("the player sits there");
+        (entry.attempt, entry.pass) = (attempt, Some(pass.into()));
         self.welcome(body, false, context, connections);
         true
     }

@@ -26,7 +26,7 @@ use super::requests::SESSION_REQUEST_EVERY;
 use super::standby::{DRAINING, say_ready};
 use super::waiter::Waiter;
 use crate::Out;
-use crate::connections::{Connections, MOST_CONNECTIONS_OF_A_PLAYER};
+use crate::connections::{Connections, MOST_CONNECTIONS_OF_A_PLAYER, Pass};
 use crate::context::Context;
 use crate::lookups::Directory;
 use crate::outgoing::{ConnectionId, SeatAttempt};
@@ -206,27 +206,26 @@ impl PendingSessions {
     }
 
     /// Beyond the allowance it is not checked, and they go the way of any other hello.
-    pub fn check_at_once(&mut self, now: Time, token: &str) -> Option<Result<Ticket, BadTicket>> {
-        self.checks_at_once.take(now).then(|| self.tickets.check(token, now))
+    pub fn check_at_once(&mut self, now: Time, token: &str) -> Option<Result<Pass, BadTicket>> {
+        let check = || self.tickets.check_with_signer(token, now).map(|(it, key)| Pass::new(token, &it, key));
+        self.checks_at_once.take(now).then(check)
     }
 
-    /// A seat has shown a ticket again. If it is a performer's seat, a later ticket for that role makes it last longer.
-    pub fn prolong(
+    /// A seat has shown a ticket again. If it is a new one, and good, the seat goes by that from now on.
+    pub fn renew(
         &mut self,
         now: Time,
         (connection, seat): (ConnectionId, Seat),
         token: &str,
         connections: &mut Connections,
     ) {
-        if let Some((player, expires)) = connections.entry(connection, seat).and_then(|it| it.performer)
-            && Ticket::expiry_of(token) > Some(expires)
+        let held = connections.entry(connection, seat).and_then(|it| it.pass.as_deref());
+        if let Some(player) = held.filter(|it| !it.has_seen(token)).map(|it| it.player)
             && connections.holders.show_again(now, player, connection)
-            && self.checks_at_once.take(now)
-            && let Ok(ticket) = self.tickets.check(token, now)
-            && (ticket.player, ticket.profile.role) == (player, PlayerRole::Performer)
-            && let Some(entry) = connections.entry(connection, seat)
+            && let Some(Ok(new)) = self.check_at_once(now, token)
+            && let Some(pass) = connections.entry(connection, seat).and_then(|it| it.pass.as_mut())
         {
-            entry.performer = Some((player, ticket.expires));
+            Arc::make_mut(pass).renew(new);
         }
     }
 
@@ -268,8 +267,8 @@ impl PendingSessions {
                 continue;
             };
             self.checks.spend(now, 1);
-            let why = match self.tickets.check(&token, now) {
-                Ok(ticket) => {
+            let why = match self.tickets.check_with_signer(&token, now) {
+                Ok((ticket, signer)) => {
                     if let Err(reason) = connections.credit(now, ticket.player, caller.outlet.connection) {
                         let why = "this ticket is shown far too often";
                         connections.expel(context.now, caller.outlet.connection, caller.seat, reason, why);
@@ -278,10 +277,8 @@ impl PendingSessions {
                     if ticket.profile.role != PlayerRole::Spectator {
                         connections.identify(caller, ticket.player, hello.map(|it| it.purpose));
                     }
-                    if ticket.profile.role == PlayerRole::Performer
-                        && let Some(entry) = connections.entry(caller.outlet.connection, caller.seat)
-                    {
-                        entry.performer = Some((ticket.player, ticket.expires));
+                    if let Some(entry) = connections.entry(caller.outlet.connection, caller.seat) {
+                        entry.pass = Some(Pass::new(&token, &ticket, signer).into());
                     }
                     let is_theirs =
                         |stub: &Stub| context.numbering().is_some_and(|it| stub.is_of(it, ticket.player));

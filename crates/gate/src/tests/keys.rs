@@ -2,15 +2,16 @@
 
 use quayside_cluster::protocol::address::{GateId, Group};
 use quayside_cluster::protocol::event::Event;
-use quayside_cluster::protocol::message::GateHeartbeat;
+use quayside_cluster::protocol::ids::SessionKey;
+use quayside_cluster::protocol::message::{GateHeartbeat, SessionReply};
 use quayside_cluster::{Address, Message};
 use quayside_wire::{
-    Area, Down, Numbering, PlayerId, Purpose, Reason, Seat, SessionId, Ticket, TicketIssuer, TicketKey, Time,
-    Up, VERSION,
+    Area, Down, Numbering, PlayerId, Purpose, Reason, Seat, SessionId, Standing, Ticket, TicketIssuer,
+    TicketKey, Time, Up, VERSION,
 };
 use quayside_world::{InputNumber, PlayerRole};
 
-use super::rig::{Rig, hello, moved_on, ms, ticket_as};
+use super::rig::{Rig, SPECTATOR, hello, moved_on, ms, ticket_as};
 use super::small_venue;
 use crate::{Carrier, ConnectionId};
 
@@ -38,6 +39,76 @@ fn cut_off_and_rotate(rig: &mut Rig) {
     let key = TicketKey::from_pem(&TicketIssuer::from_secret([NEW; 32]).checker().to_pem()).unwrap();
     rig.cluster_state.admission.ticket_keys = vec![key];
     rig.cluster_state.version += 1;
+}
+
+fn signed(player: u32, role: PlayerRole, key: u8) -> String {
+    let mut ticket = Ticket::new(PlayerId(player.into()), Area::Anywhere, Time::NEVER);
+    ticket.profile.role = role;
+    TicketIssuer::from_secret([key; 32]).issue(&ticket)
+}
+
+fn accept(rig: &mut Rig, keys: &[u8]) {
+    let public = |&key| TicketIssuer::from_secret([key; 32]).checker().key_in_file();
+    rig.cluster_state.admission.ticket_keys = keys.iter().map(public).collect();
+    rig.cluster_state.version += 1;
+    rig.run(ms(300));
+}
+
+#[test]
+fn a_dropped_key_ends_every_seat_whose_last_ticket_it_has_signed_and_no_other() {
+    use PlayerRole::{Fan, Performer, Spectator};
+    let seats = [
+        (2, Fan, Some(Purpose::Join)),
+        (2, Fan, Some(Purpose::Partner { gate: 1 })),
+        (2, Fan, None),
+        (2, Performer, Some(Purpose::Join)),
+        (SPECTATOR, Spectator, Some(Purpose::Join)),
+    ];
+    // The key of the first ticket, and the player and key of one that is shown later.
+    let tickets = |own| {
+        [(OLD, None, true), (NEW, None, false), (OLD, Some((own, NEW)), false), (OLD, Some((3, NEW)), true)]
+    };
+    for seat @ (player, role, purpose) in seats {
+        for case @ (first, later, is_ended) in tickets(player) {
+            let mut rig = small_venue();
+            rig.crowd.performers = if role == Performer { 2 } else { 0 };
+            accept(&mut rig, &[OLD, NEW]);
+            let ticket = &signed(player, role, first);
+            let hello =
+                |purpose| Up::Hello { version: VERSION, attempt: 1, session: SessionId(0), purpose, ticket };
+            rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+            rig.say(2, Seat(0), purpose.map_or(Up::StandBy { ticket }, hello));
+            rig.run(ms(500));
+            if let Some((player, key)) = later {
+                rig.say(2, Seat(0), Up::StandBy { ticket: &signed(player, role, key) });
+            }
+            assert!(is_let_in(&rig, 2)[0] && rig.closes.is_empty(), "{seat:?}");
+            accept(&mut rig, &[NEW]);
+            let ended = Vec::from_iter(is_ended.then_some((ConnectionId(2), Reason::BadTicket)));
+            assert_eq!(rig.closes, ended, "{seat:?}, {case:?}");
+        }
+    }
+}
+
+#[test]
+fn a_dropped_key_ends_the_wait_of_one_who_is_in_the_queue() {
+    let mut rig = small_venue();
+    rig.lose = Box::new(|_, message| matches!(message, Message::SessionReply(_)));
+    let (session, ticket) = (SessionId(0), &signed(2, PlayerRole::Fan, OLD));
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+    rig.say(2, Seat(0), Up::Hello { version: VERSION, attempt: 1, session, purpose: Purpose::Queue, ticket });
+    rig.run(ms(100));
+    let standing = Standing { place: 9, wait_s: 0, again_ms: 3000 };
+    let standings = vec![(SessionKey { player: PlayerId(2), id: session }, standing)];
+    rig.lose = Box::new(|_, _| false);
+    rig.tell(
+        Address::Log(Group::Control, rig.leader),
+        SessionReply { standings, ..Default::default() }.into(),
+    );
+    rig.run(ms(100));
+    assert!(rig.heard(2).any(|(_, it)| matches!(it, Down::Queued { .. })) && rig.closes.is_empty());
+    accept(&mut rig, &[NEW]);
+    assert_eq!(rig.closes, [(ConnectionId(2), Reason::BadTicket)]);
 }
 
 /// The lease comes back before the cluster state does.
@@ -130,8 +201,11 @@ fn a_partner_becomes_the_players_gate_only_for_a_ticket_that_is_still_good() {
         rig.run(ms(300));
         assert!(is_let_in(&rig, 2)[0]);
         if rotates {
-            cut_off_and_rotate(&mut rig);
-            rig.lose = Box::new(|_, _| false);
+            // The seat outlasts the old key, as it has shown the new.
+            accept(&mut rig, &[OLD, NEW]);
+            rig.say(2, Seat(0), Up::StandBy { ticket: &issue(NEW, Time::NEVER) });
+            accept(&mut rig, &[NEW]);
+            assert!(rig.closes.is_empty());
         }
         rig.run(ms(1000));
         rig.packets.clear();
@@ -303,8 +377,9 @@ fn an_id_that_comes_before_the_worlds_numbering_is_not_refused_and_gets_in_after
 /// P4, S7. Their own gate falls silent, so this one covers for it.
 #[test]
 fn a_partner_goes_on_covering_one_who_has_to_renew_their_ticket_and_welcomes_only_the_new_one() {
-    let [old, new] = [OLD, NEW].map(|key| {
-        TicketIssuer::from_secret([key; 32]).issue(&Ticket::new(PlayerId(2), Area::Anywhere, Time::NEVER))
+    let mut rig = small_venue();
+    let [old, new] = [rig.now + ms(1100), Time::NEVER].map(|expires| {
+        TicketIssuer::from_secret([OLD; 32]).issue(&Ticket::new(PlayerId(2), Area::Anywhere, expires))
     });
     let hello = |attempt, purpose, ticket| Up::Hello {
         version: VERSION,
@@ -313,13 +388,10 @@ fn a_partner_goes_on_covering_one_who_has_to_renew_their_ticket_and_welcomes_onl
         purpose,
         ticket,
     };
-    let (mut rig, promote) = (small_venue(), Purpose::Promote { last_input: InputNumber(0) });
+    let promote = Purpose::Promote { last_input: InputNumber(0) };
     rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
     rig.say(2, Seat(0), hello(1, Purpose::Partner { gate: 1 }, &old));
-    rig.run(ms(300));
-    cut_off_and_rotate(&mut rig);
-    rig.lose = Box::new(|_, _| false);
-    rig.run(ms(1000));
+    rig.run(ms(1300));
     rig.packets.clear();
     let last = GateHeartbeat { heard: rig.tick() - 12, sent: rig.tick() - 12, ..GateHeartbeat::default() };
     rig.tell(Address::Gate(GateId(1)), last.into());

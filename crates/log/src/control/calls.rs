@@ -220,7 +220,7 @@ impl ControlState {
         self.revise(|cluster_state| cluster_state.admission.sanctions = count);
     }
 
-    fn staying_body_of(&self, player: PlayerId) -> Option<BodyId> {
+    pub(super) fn staying_body_of(&self, player: PlayerId) -> Option<BodyId> {
         self.bodies.get(&player).copied().filter(|body| !self.leaving.contains(body))
     }
 
@@ -231,9 +231,7 @@ impl ControlState {
             }
             Query::Me | Query::MakerOf(_) => Reply::Me(caller.into()),
             Query::Find(search) => Reply::Players(self.find(search)),
-            Query::Bans { from } => Reply::Calls(
-                self.bans.banned.range(from..).take(MOST_CALLS).map(|(_, it)| it.clone()).collect(),
-            ),
+            Query::Bans { from } => Reply::Calls(self.bans_from(*from)),
             Query::Calls => Reply::Calls(self.staff.latest().take(MOST_CALLS).cloned().collect()),
             Query::AllCalls => Reply::Calls(self.staff.latest().take(CALLS_REMEMBERED).cloned().collect()),
             Query::TicketKeys => Reply::TicketKeys(self.open_cluster_state().admission.ticket_keys.clone()),
@@ -245,6 +243,14 @@ impl ControlState {
             Query::Queue => Reply::Queue(Default::default()),
             Query::Stewards => Reply::Stewards(self.staff.stewards.keys().cloned().collect()),
         }
+    }
+
+    /// A page of the bans, in the order of their players' public numbers.
+    fn bans_from(&self, first: PlayerId) -> Vec<CallRecord> {
+        let numbered = self.bans.banned.iter().map(|(&player, call)| (self.public_number(player), call));
+        let mut later = Vec::from_iter(numbered.filter(|&(number, _)| number >= first));
+        later.sort_unstable_by_key(|&(number, _)| number);
+        later.into_iter().take(MOST_CALLS).map(|(_, call)| call.clone()).collect()
     }
 
     fn find(&self, search: &Search) -> Vec<Found> {
@@ -259,13 +265,16 @@ impl ControlState {
         };
         let bodies = match search {
             Search::Body(body) => vec![*body],
-            Search::Player(player) => Vec::from_iter(self.bodies.get(player).copied()),
+            // A steward may know them by their public number, or by their id.
+            Search::Player(player) => {
+                Vec::from_iter(self.bodies.get(self.by_public_number.get(player).unwrap_or(player)).copied())
+            }
             Search::Name(name) => self.named_like(name),
             Search::From(from) => {
                 return self
-                    .bodies
+                    .by_public_number
                     .range(from..)
-                    .map(|it| *it.1)
+                    .map(|(_, player)| self.bodies[player])
                     .filter_map(found)
                     .take(MOST_LISTED)
                     .collect();

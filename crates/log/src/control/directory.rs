@@ -1,4 +1,4 @@
-//! Who is who, as any control replica tells a gate.
+//! Who is who, as any control replica tells a gate. Both name players by their public numbers.
 
 use std::time::Duration;
 
@@ -18,13 +18,13 @@ pub fn is_current(state: &ControlState, now: Time) -> bool {
 /// Whose a body is never changes, but who is in is told only from a state that `is_current`.
 pub fn look_up(state: &ControlState, ask: AskPeople, is_current: bool) -> People {
     let person = |body: BodyId| {
-        let player = state.members.get(&body)?.session.player;
+        let player = state.public_number(state.members.get(&body)?.session.player);
         let profile = state.profiles.get(&body).cloned().unwrap_or_default();
         Some(Person { player, profile: Profile { login: None, reward: 0, ..profile } })
     };
     // This replica may be behind, and must not say that a newcomer is nobody.
     let joined = ask.bodies.into_iter().filter(|&body| body <= state.last_body);
-    let body_of = |player| state.bodies.get(&player).copied().filter(|body| !state.leaving.contains(body));
+    let body_of = |number| state.staying_body_of(*state.by_public_number.get(&number)?);
     People {
         people: joined.map(|body| (body, person(body))).collect(),
         bodies: ask

@@ -18,7 +18,7 @@ use quayside_cluster::protocol::message::{Admitted, SessionEnd};
 use quayside_cluster::protocol::show::Module;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::timeouts::JOIN_BELIEVED_FOR;
-use quayside_wire::{CueRefusal, NO_BODY, PlayerId, Profile, SessionId, Time, Turnaway};
+use quayside_wire::{CueRefusal, NO_BODY, Numbering, PlayerId, Profile, SessionId, Time, Turnaway};
 use quayside_world::{
     BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Place, PlayerRole, TICKS_PER_SECOND, Tick,
 };
@@ -190,6 +190,9 @@ pub struct ControlState {
     /// Each player's one body, until it has gone.
     #[serde(skip)]
     pub bodies: BTreeMap<PlayerId, BodyId>,
+    /// The same players, by their public numbers.
+    #[serde(skip)]
+    pub by_public_number: BTreeMap<PlayerId, PlayerId>,
     /// Still members, until their shards have closed them and their last input has been applied.
     pub leaving: BTreeSet<BodyId>,
     pub last_body: BodyId,
@@ -232,8 +235,18 @@ impl ControlState {
     pub fn restore(summary: &[u8]) -> ControlState {
         let mut state: ControlState = decode(summary);
         state.bodies = state.members.iter().map(|(&body, member)| (member.session.player, body)).collect();
+        state.index_public_numbers();
         state.waitlist.index();
         state
+    }
+
+    pub fn public_number(&self, player: PlayerId) -> PlayerId {
+        Numbering::publish(self.cluster_state.as_ref().and_then(|it| it.admission.numbering), player)
+    }
+
+    pub(super) fn index_public_numbers(&mut self) {
+        self.by_public_number =
+            self.bodies.keys().map(|&player| (self.public_number(player), player)).collect();
     }
 
     /// None unless the session has begun, and has not ended.
@@ -406,6 +419,7 @@ impl ControlState {
         }
         if tick_events.numbering.is_some() {
             self.revise(|cluster_state| cluster_state.admission.numbering = tick_events.numbering);
+            self.index_public_numbers();
         }
         for handoff in &tick_events.handoffs {
             for body in &handoff.bodies {
@@ -424,6 +438,7 @@ impl ControlState {
                 None,
                 "a player has one body at a time"
             );
+            self.by_public_number.insert(self.public_number(session.player), session.player);
             self.waitlist.set(session.player, None);
             self.past.charge_for(tick_events.tick, session.player, join.body);
         }
@@ -433,6 +448,7 @@ impl ControlState {
             let member = self.members.remove(body).expect("only members leave");
             self.bodies.remove(&member.session.player);
             self.memos.note_leaving(*body, member.session.player, self.profiles.remove(body).as_ref());
+            self.by_public_number.remove(&self.public_number(member.session.player));
         }
         self.memos.follow(tick_events, self.last_body);
         self.places_held.retain(|player, ticks| match self.bodies.get(player) {

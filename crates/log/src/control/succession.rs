@@ -203,6 +203,7 @@ impl ControlState {
             restored_through: _,
             // These follow from the rest, or from the bodies.
             bodies: _,
+            by_public_number: _,
             ground: _,
             member_hashes: _,
             // These only guide the next ticks.
@@ -297,6 +298,7 @@ impl ControlState {
             memos: _,
             // These follow from the rest, or from the checkpoint.
             bodies: _,
+            by_public_number: _,
             ground: _,
             member_hashes: _,
             // Its calls are in the last tick of the history before.
@@ -352,6 +354,7 @@ impl ControlState {
             members,
             profiles,
             bodies: players.iter().map(|(&body, &player)| (player, body)).collect(),
+            by_public_number: players.values().map(|&it| (Numbering::publish(numbering, it), it)).collect(),
             leaving: Default::default(),
             last_body,
             past,

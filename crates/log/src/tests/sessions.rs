@@ -14,8 +14,8 @@ use quayside_cluster::protocol::message::{
 use quayside_cluster::timeouts::RENEW_BAN_LEASE_EVERY;
 use quayside_cluster::{Address, Message};
 use quayside_wire::{
-    Answer, Area, CueDraft, NO_BODY, PlayerId, Profile, Refusal, SessionId, Ticket, TicketIssuer, TicketKey,
-    Time, Turnaway,
+    Answer, Area, CueDraft, NO_BODY, Numbering, PlayerId, Profile, Refusal, SessionId, Ticket, TicketIssuer,
+    TicketKey, Time, Turnaway,
 };
 use quayside_world::{BodyId, InputNumber, PlayerRole, Tick};
 
@@ -427,14 +427,15 @@ fn a_replica_that_is_cut_off_from_its_group_tells_no_gate_that_a_friend_is_not_i
     });
     let Player::In(friend) = rig.knock(1) else { panic!("the friend was not let in") };
     rig.run_for(seconds(1));
-    let ask = AskPeople { bodies: Vec::new(), players: vec![PlayerId(1)] };
+    let number = Numbering::new(&[7; 16], []).public_number(PlayerId(1));
+    let ask = AskPeople { bodies: Vec::new(), players: vec![number] };
     rig.arrive([leader, follower].map(|to| (Address::Gate(GateId(7)), to, ask.clone().into())).into());
     rig.run_for(ms(100));
     let told = rig.take_held().into_iter().flat_map(|(.., message)| match message {
         Message::People(people) => people.bodies,
         _ => Vec::new(),
     });
-    assert_eq!(Vec::from_iter(told), [(PlayerId(1), Some(friend.body))]);
+    assert_eq!(Vec::from_iter(told), [(number, Some(friend.body))]);
 }
 
 #[test]

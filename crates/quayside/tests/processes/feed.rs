@@ -57,9 +57,14 @@ fn a_reader_ends_with_the_replays_events_through_kills_an_upgrade_and_a_restore(
     let up = Up::start(folder, 2);
     let api = ApiClient::as_operator(&up.config).unwrap();
     let stayers = run(async { [up.join_as(9).await.unwrap(), up.join_as(5).await.unwrap()] });
-    let listed =
-        |query| api.call::<Vec<Player>>("GET", query, "").unwrap_or_default().into_iter().map(|it| it.player);
-    wait_until("both are listed", || listed("players").eq(["5", "9"]) && listed("players?from=6").eq(["9"]));
+    let listed = |query: &str| api.call::<Vec<Player>>("GET", query, "").unwrap_or_default();
+    wait_until("both are listed", || listed("players").len() == 2);
+    let [first, second] = <[Player; 2]>::try_from(listed("players")).unwrap();
+    assert!(
+        matches!([&*first.player, &*second.player], ["5", "9"] | ["9", "5"]) && first.number < second.number
+    );
+    let rest = listed(&format!("players?from={}", first.number.parse::<u64>().unwrap() + 1));
+    assert_eq!(Vec::from_iter(rest.into_iter().map(|it| it.player)), [second.player]);
     wait_until("9 is banned", || api.call::<Value>("PUT", "bans/9", "").is_ok());
     reader.read_until(&up, that("9", "left"));
     wait_until("5 is moved", || api.call::<Value>("POST", "players/5/move", r#"{"to": "pit"}"#).is_ok());

@@ -49,7 +49,7 @@ fn each_id_is_a_player_of_its_own_whom_friends_follow_and_only_stewards_can_name
     let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
     let (up, longest) = (Up::start(top.path(), 2), "語".repeat(85));
     run(async {
-        let (mut ada, her_body) = join(&up, ADA, &["--name", "Ada"]).await.unwrap();
+        let (mut ada, her_body) = join(&up, ADA, &["--name", "Ada", "--may-find-all"]).await.unwrap();
         let hers = ada.number_of(ADA).await.unwrap();
         let (mut bodies, mut numbers) = (BTreeSet::from([her_body]), BTreeSet::from([hers]));
         let uuid = "123e4567-e89b-42d3-a456-426614174000";
@@ -67,7 +67,7 @@ fn each_id_is_a_player_of_its_own_whom_friends_follow_and_only_stewards_can_name
             let shown = if id.contains('\n') { format!("{id:?}") } else { id.to_owned() };
             assert!(said.contains(&format!("player {shown}")) && !said.contains("no body"), "{said}");
         }
-        assert!(numbers.contains(&PlayerId(7)) && command(&up, "operate", &["find", "ada"]).contains(ADA));
+        assert!(!numbers.contains(&PlayerId(7)) && command(&up, "operate", &["find", "ada"]).contains(ADA));
 
         let moved = command(&up, "operate", &["move", ADA, "5", "150"]);
         let moved = Tick(moved.split(' ').nth(1).unwrap().parse().unwrap());
@@ -80,6 +80,39 @@ fn each_id_is_a_player_of_its_own_whom_friends_follow_and_only_stewards_can_name
 
         let refusal = up.join_with(&"x".repeat(100_000)).await.err().unwrap();
         assert!(refusal.to_string().contains("longer than 900 bytes"), "{refusal}");
+    });
+    up.stop(Signal::INT);
+}
+
+/// Whom the gate says that these are.
+async fn bodies_of(client: &mut Client, friends: &[PlayerId]) -> Vec<Option<BodyId>> {
+    client.follow(friends).unwrap();
+    loop {
+        if let Update::Following(all) = client.next().await.unwrap() {
+            return all.into_iter().map(|(_, body)| body).collect();
+        }
+    }
+}
+
+#[test]
+fn a_fan_who_guesses_an_id_does_not_find_its_player_unless_their_ticket_lets_them() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 2);
+    run(async {
+        for (nth, id) in [ADA, "7"].into_iter().enumerate() {
+            let (hers, body) = join(&up, id, &[]).await.unwrap();
+            let number = hers.number_of(id).await.unwrap();
+            let guess = ["--may-find", "somebody else"];
+            let (mut eve, _) = join(&up, &format!("eve {nth}"), &guess).await.unwrap();
+            assert_eq!(eve.number_of(id).await, Ok(PlayerId::WITHHELD), "{id}");
+            assert_eq!(eve.who(body).await.unwrap().unwrap().player, number);
+            assert_eq!(bodies_of(&mut eve, &[PlayerId(7), number]).await, [None, Some(body)], "{id}");
+
+            let (mut friend, _) = join(&up, &format!("friend {nth}"), &["--may-find", id]).await.unwrap();
+            assert_eq!(friend.number_of(id).await, Ok(number));
+            let by_id = Some(body).filter(|_| id == "7");
+            assert_eq!(bodies_of(&mut friend, &[PlayerId(7), number]).await, [by_id, Some(body)], "{id}");
+        }
     });
     up.stop(Signal::INT);
 }

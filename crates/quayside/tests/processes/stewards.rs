@@ -156,24 +156,32 @@ fn a_steward_who_is_dismissed_just_after_an_unban_is_not_told_that_it_was_refuse
 }
 
 #[test]
-fn ticket_keys_are_rotated_while_players_play() {
+fn ticket_keys_are_rotated_while_players_play_and_a_dropped_key_ends_its_sessions() {
     with_venue(async |up| {
         let (old, new) = (keys::ticket_issuer(&up.config).unwrap(), TicketIssuer::from_secret([9; 32]));
         fs::write(up.config.beside("new.pub"), new.checker().to_pem()).unwrap();
         let is_refused = async |issuer, player| {
             join(up, issuer, player, "").await.err().is_some_and(|it| reason(it) == Some(Reason::BadTicket))
         };
-        let seated = join(up, &old, 1, "").await.unwrap();
+        let mut stale = join(up, &old, 1, "").await.unwrap();
         assert!(is_refused(&new, 2).await);
 
         operate(&up.config, "ticket-keys keys/tickets.pub new.pub").unwrap();
         while is_refused(&new, 2).await {}
         assert!(!is_refused(&old, 3).await);
+        let seated = join(up, &new, 6, "").await.unwrap();
+        act(&stale).await;
 
         operate(&up.config, "ticket-keys new.pub").unwrap();
         while !is_refused(&old, 4).await {}
         assert!(!is_refused(&new, 5).await);
         act(&seated).await;
+        let ending = loop {
+            if let Err(ending) = stale.next().await {
+                break ending;
+            }
+        };
+        assert_eq!(reason(ending), Some(Reason::BadTicket));
     });
 }
 

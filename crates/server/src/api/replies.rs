@@ -4,6 +4,7 @@
 use quayside_cluster::protocol::calls::{self, CallError, CallRecord, Found, Obstacle};
 use quayside_cluster::protocol::lineage::ClusterId;
 use quayside_cluster::protocol::set_list::BadSetList;
+use quayside_wire::Numbering;
 use serde::{Deserialize, Serialize};
 
 use super::cues::Programme;
@@ -104,6 +105,14 @@ pub struct CurrentVenue {
     pub toml: String,
 }
 
+impl Record {
+    /// With the public number of the player whom it names.
+    pub(crate) fn numbered(call: &CallRecord, numbering: Option<Numbering>) -> Record {
+        let number = call.action.player().zip(numbering).map(|(player, it)| it.public_number(player));
+        Record { number: number.map(|it| it.0.to_string()), ..call.into() }
+    }
+}
+
 impl From<&CallRecord> for Record {
     fn from(call: &CallRecord) -> Record {
         Record {
@@ -111,7 +120,7 @@ impl From<&CallRecord> for Record {
             by: call.by.clone(),
             action: call.words(),
             player: call.action.player().map(|player| player.id(call.login.as_ref()).as_str().into()),
-            number: call.action.player().map(|player| player.0.to_string()),
+            number: None,
             body: call.body.map(|body| body.0),
             name: call.name.clone(),
             cue: call.cue.map(|(number, tick)| GivenCue { number: number.0, tick: tick.0 }),
@@ -120,23 +129,26 @@ impl From<&CallRecord> for Record {
     }
 }
 
-pub(super) fn write(reply: calls::Reply, cluster: Option<ClusterId>) -> Reply {
+pub(super) fn write(reply: calls::Reply, cluster: Option<ClusterId>, numbering: Option<Numbering>) -> Reply {
+    let record = |call: &CallRecord| Record::numbered(call, numbering);
     let cluster = cluster.map(|it| it.to_string());
     let player = |Found { player, login, body, name, since }| Player {
         player: player.id(login.as_ref()).as_str().into(),
-        number: player.0.to_string(),
+        number: Numbering::publish(numbering, player).0.to_string(),
         body: body.0,
         name,
         since: since.0,
         cluster: cluster.clone(),
     };
     match reply {
-        calls::Reply::Done(call) => Reply::json(&Record::from(&call)),
+        calls::Reply::Done(call) => Reply::json(&record(&call)),
         calls::Reply::Me(name) | calls::Reply::Maker(name) => {
             Reply::json(&Me { operator: name == calls::OPERATOR, name, cluster })
         }
+        // Lists are paged by their players' public numbers.
+        calls::Reply::Players(_) | calls::Reply::Calls(_) if numbering.is_none() => just_started(),
         calls::Reply::Players(found) => Reply::json(&Vec::from_iter(found.into_iter().map(player))),
-        calls::Reply::Calls(calls) => Reply::json(&Vec::from_iter(calls.iter().map(Record::from))),
+        calls::Reply::Calls(calls) => Reply::json(&Vec::from_iter(calls.iter().map(record))),
         calls::Reply::Cues(tick, sheet) => Reply::json(&Programme::of(tick, &sheet)),
         calls::Reply::Venue(venue) => Reply::json(&CurrentVenue {
             version: calls::venue_version(&venue).to_string(),
@@ -151,6 +163,10 @@ pub(super) fn write(reply: calls::Reply, cluster: Option<ClusterId>) -> Reply {
         calls::Reply::Rules(..) => Reply::json(&()),
         calls::Reply::Stewards(names) => Reply::json(&names),
     }
+}
+
+pub(super) fn just_started() -> Reply {
+    Reply::text(503, "this director has only just started; try again")
 }
 
 pub(super) fn refusal(error: CallError) -> Reply {

@@ -105,8 +105,7 @@ pub fn read(
     percent_decode_str(&request.query).decode_utf8().map_err(|_| bad("its query must be in UTF-8"))?;
     let mut player = |segment: &str| {
         let known = Numbering::identify(numbering, player_id(segment, request)?);
-        let (player, id) =
-            known.ok_or_else(|| Reply::text(503, "this director has only just started; try again"))?;
+        let (player, id) = known.ok_or_else(super::replies::just_started)?;
         *login = id;
         Ok::<_, Reply>(player)
     };

@@ -9,7 +9,7 @@ use quayside_cluster::protocol::calls::Action;
 use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, SEGMENT_TICKS};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_log::Residents;
-use quayside_wire::{PlayerId, Profile, Schedule};
+use quayside_wire::{Numbering, PlayerId, Profile, Schedule};
 use quayside_world::{BodyId, PlayerRole, TICKS_PER_SECOND, Tick, World};
 use serde::Serialize;
 
@@ -76,6 +76,7 @@ pub(super) struct Chronicler {
     began: Cursor,
     replayer: Replayer,
     players: BTreeMap<BodyId, (PlayerId, Profile)>,
+    numbering: Option<Numbering>,
     schedule: Option<Schedule>,
     /// Who was in each when they were last looked at, by id.
     zones: Zones,
@@ -89,8 +90,11 @@ impl Chronicler {
         let rules = stretch.rules()?;
         let replayer = Replayer::new(&history.state(stretch, tick)?).under(rules);
         let (began, zones) = (Cursor::within(stretches, tick), zones_of(replayer.world()));
-        let mut chronicler = Chronicler { began, replayer, players: BTreeMap::new(), schedule: None, zones };
         let register = if tick == Tick::OPENING { None } else { register_at(history, tick)? };
+        let numbering = register.as_ref().and_then(|(residents, _)| residents.numbering);
+        let numbering = numbering.or(stretch.opening.as_ref().and_then(|it| it.numbering));
+        let players = BTreeMap::new();
+        let mut chronicler = Chronicler { began, replayer, players, numbering, schedule: None, zones };
         let has_registers = register.is_some();
         let mut damage = Damage { first: None, reads: if has_registers { 1 } else { READS_UNTIL_LOST } };
         chronicler.learn(register.filter(|_| tick.0.is_multiple_of(HISTORY_CHECKPOINT_EVERY)));
@@ -133,6 +137,7 @@ impl Chronicler {
                 let segment = damage.pass_over(|| history.segment(tick))?;
                 for Entry { tick_events, .. } in segment.iter().flat_map(|it| it.entries.iter().rev()) {
                     self.schedule = self.schedule.or(tick_events.schedule);
+                    self.numbering = self.numbering.or(tick_events.numbering);
                     self.meet_joiners(tick_events);
                 }
             }
@@ -168,6 +173,7 @@ impl Chronicler {
     pub fn step(&mut self, Entry { tick_events, inputs }: &Entry) -> Result<Vec<Event>, HistoryError> {
         self.replayer.step(tick_events, inputs)?;
         self.schedule = tick_events.schedule.or(self.schedule);
+        self.numbering = self.numbering.or(tick_events.numbering);
         self.meet_joiners(tick_events);
         let mut facts = Facts::new();
         for join in &tick_events.joins {
@@ -175,7 +181,8 @@ impl Chronicler {
             facts.push((Fact::Joined { name, role: join.role }, self.who(join.body)));
         }
         let calls = tick_events.calls.iter().filter(|call| !matches!(call.action, Action::KeyInFile(_)));
-        facts.extend(calls.map(|call| (Fact::Call { call: Box::new(call.into()) }, None)));
+        let record = |call| Record::numbered(call, self.numbering);
+        facts.extend(calls.map(|call| (Fact::Call { call: Box::new(record(call)) }, None)));
         self.part_with(tick_events.leaves.iter().map(|&(body, _)| body), &mut facts);
         // Those who are jostled on a zone's edge would otherwise cross it many times a second.
         if tick_events.tick.0.is_multiple_of(TICKS_PER_SECOND) {
@@ -219,7 +226,10 @@ impl Chronicler {
 
     fn who(&self, body: BodyId) -> Option<Who> {
         let ids = |(player, it): &(PlayerId, Profile)| {
-            (player.id(it.login.as_ref()).as_str().into(), player.0.to_string())
+            (
+                player.id(it.login.as_ref()).as_str().into(),
+                Numbering::publish(self.numbering, *player).0.to_string(),
+            )
         };
         let (player, number) = self.players.get(&body).map(ids).unzip();
         Some(Who { body: body.0, player, number })

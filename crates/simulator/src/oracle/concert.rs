@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quayside_client::Event as Told;
 use quayside_cluster::protocol::tick_events::TickEvents;
-use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict, PlayerId};
+use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict, Person, PlayerId};
 use quayside_world::{BodyId, PlayerRole, Tick};
 
 use super::switches::{before, unbroken};
@@ -24,7 +24,9 @@ pub struct Concert {
     listeners: BTreeMap<usize, Listener>,
     /// By the client's index and the key.
     given: BTreeMap<(usize, u64), Given>,
-    /// That a body is a player's.
+    /// That a body is that of the player with this public number and profile.
+    people: Vec<(BodyId, Person)>,
+    /// That a body is a friend's, who was named by their id.
     claims: Vec<(BodyId, PlayerId)>,
 }
 
@@ -88,8 +90,7 @@ impl Concert {
                 promise!(2, given.verdict.replace(*verdict).is_none(), "{:?} was judged twice", given.draft);
             }
             Told::Person { body, person: Some(person) } => {
-                promise!(5, person.profile == profile(person.player), "{body:?} was said to be {person:?}");
-                self.claims.push((*body, person.player));
+                self.people.push((*body, person.clone()));
             }
             Told::Following(friends) => {
                 self.claims.extend(friends.iter().filter_map(|&(player, body)| Some((body?, player))));
@@ -194,7 +195,16 @@ impl Concert {
         for (body, player) in &self.claims {
             promise!(5, players.get(body) == Some(&player), "{body:?} was said to be {player:?}'s");
         }
-        (summary.cues, summary.people_told) = (logged.len() as u64, self.claims.len() as u64);
+        let numbering = tick_events.values().find_map(|it| it.numbering);
+        for (body, person) in &self.people {
+            let truth = players.get(body).zip(numbering).map(|(&&player, numbering)| Person {
+                player: numbering.public_number(player),
+                profile: profile(player),
+            });
+            promise!(5, truth.as_ref() == Some(person), "{body:?} was said to be {person:?}");
+        }
+        summary.cues = logged.len() as u64;
+        summary.people_told = (self.claims.len() + self.people.len()) as u64;
         Ok(())
     }
 }

@@ -115,7 +115,7 @@ fn an_id_is_any_text_or_whole_number_and_means_the_same_player_in_beside() {
     let player = |id: &str| {
         let claims = format!(r#"{{"sub": {id} , "beside": {id}, "exp": 1900000000}}"#);
         let ticket = read(r#"{"alg": "EdDSA"}"#, &claims).unwrap();
-        assert_eq!(ticket.beside, Some(ticket.player));
+        assert_eq!(ticket.beside, Some(Numbering::new(b"secret", []).public_number(ticket.player)));
         ticket.player
     };
     assert_eq!([player("7"), player("\"7\"")], [PlayerId(7); 2]);
@@ -132,6 +132,24 @@ fn an_id_that_looks_like_a_hashed_number_means_the_same_player_in_beside() {
     let claims = r#"{"sub": "17300000000000000005", "beside": "17300000000000000005", "exp": 1900000000}"#;
     let ticket = read(r#"{"alg": "EdDSA"}"#, claims).unwrap();
     assert_eq!(ticket.beside, Some(ticket.player), "it was taken for a number");
+}
+
+#[test]
+fn a_beside_number_that_spells_an_id_finds_its_player_only_for_one_who_may_find_them() {
+    let with = |more: &str| {
+        let claims = format!(r#"{{"sub": "1", "exp": 1900000000, "beside_number": 7, "may_find": {more}}}"#);
+        read(r#"{"alg": "EdDSA"}"#, &claims)
+    };
+    let hers = Numbering::new(b"secret", []).public_number(PlayerId(7));
+    for allowed in ["true", "[7]", r#"["ada", "7"]"#, "[ 110169484474386276334 , 7 ]"] {
+        assert_eq!(with(allowed).unwrap().beside, Some(hers), "{allowed}");
+    }
+    for other in ["null", "false", "[]", r#"["007", 8]"#] {
+        assert_ne!(with(other).unwrap().beside, Some(hers), "{other}");
+    }
+    for flawed in ["7", r#""7""#, r#"[""]"#, "[null]", "[1.5]", "[[7]]", "{}"] {
+        assert!(matches!(with(flawed), Err(BadTicket::Wrong { name: "may_find", .. })), "{flawed}");
+    }
 }
 
 #[test]

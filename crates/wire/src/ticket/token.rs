@@ -8,7 +8,7 @@ use ed25519_dalek::{Signature, Verifier, VerifyingKey};
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
-use super::{BadTicket, MAX_TICKET_BYTES};
+use super::{BadTicket, MAX_TICKET_BYTES, MayFind};
 use crate::{LoginId, PlayerId, Time};
 
 pub const AN_ID: &str = "a player's id: text of 1 to 255 bytes, or a whole number written in full";
@@ -41,15 +41,14 @@ impl<'a> Token<'a> {
         Members::decode(self.claims)
     }
 
-    /// Its claims, if one of the keys has signed it.
-    pub fn verify(&self, keys: &[VerifyingKey]) -> Result<Members, BadTicket> {
+    /// Its claims, and which of the keys has signed it.
+    pub fn verify<'k>(&self, keys: &'k [VerifyingKey]) -> Result<(Members, &'k VerifyingKey), BadTicket> {
         check_header(&Members::decode(self.header)?)?;
         let signature = BASE64.decode(self.signature).map_err(|_| BadTicket::Malformed)?;
         let signature = Signature::from_slice(&signature).map_err(|_| BadTicket::Forged)?;
-        if !keys.iter().any(|key| key.verify(self.signed.as_bytes(), &signature).is_ok()) {
-            return Err(BadTicket::Forged);
-        }
-        self.unverified_claims()
+        let signer = keys.iter().find(|key| key.verify(self.signed.as_bytes(), &signature).is_ok());
+        let signer = signer.ok_or(BadTicket::Forged)?;
+        Ok((self.unverified_claims()?, signer))
     }
 }
 
@@ -104,14 +103,18 @@ impl Members {
         Ok(self.get::<f64>(name, A_DATE)?.map(|seconds| Time((seconds * 1e6) as u64)))
     }
 
-    /// A JSON number is read as its digits, since two long ones may round to the same float.
     pub fn id(&self, name: &'static str) -> Result<Option<LoginId>, BadTicket> {
-        let is_whole = |json: &&str| json.trim_start_matches('-').bytes().all(|it| it.is_ascii_digit());
-        let text = match self.json(name).filter(is_whole) {
-            Some(digits) => Some(digits.to_owned()),
-            None => self.get(name, AN_ID)?,
-        };
-        text.map(|it| it.parse()).transpose().map_err(|_| BadTicket::Wrong { name, should_be: AN_ID })
+        self.json(name).map(|json| id_in(json).ok_or(BadTicket::Wrong { name, should_be: AN_ID })).transpose()
+    }
+
+    pub fn may_find(&self, name: &'static str) -> Result<MayFind, BadTicket> {
+        let should_be = "a list of players' ids, or true for everyone";
+        if let Ok(flag) = self.flag(name) {
+            return Ok(if flag == Some(true) { MayFind::Everyone } else { MayFind::default() });
+        }
+        let listed: Vec<Box<RawValue>> = self.get(name, should_be)?.unwrap_or_default();
+        let ids = Option::from_iter(listed.iter().map(|id| id_in(id.get())));
+        ids.map(MayFind::Listed).ok_or(BadTicket::Wrong { name, should_be })
     }
 
     /// As a JSON number, or as text, since JavaScript would round a large one.
@@ -119,4 +122,11 @@ impl Members {
         let wrong = BadTicket::Wrong { name, should_be: "a player's number of 64 bits, in decimal digits" };
         self.id(name).map_err(|_| wrong)?.map(|digits| digits.as_number().ok_or(wrong)).transpose()
     }
+}
+
+/// A JSON number is read as its digits, since two long ones may round to the same float.
+fn id_in(json: &str) -> Option<LoginId> {
+    let is_whole = json.trim_start_matches('-').bytes().all(|it| it.is_ascii_digit());
+    let text = if is_whole { json.to_owned() } else { serde_json::from_str(json).ok()? };
+    text.parse().ok()
 }

@@ -192,6 +192,8 @@ impl Player {
         if self.attendance.last_body.replace(welcome.body) == Some(welcome.body) {
             return;
         }
+        // The record goes by ids, as the log does. A welcome has the player's public number.
+        let welcome = &Welcome { player: self.attendance.player, ..*welcome };
         if let Some(old) =
             self.witness.as_ref().filter(|it| it.input_tracker.honest && self.attendance.leaving.is_some())
         {

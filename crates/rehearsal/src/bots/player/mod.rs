@@ -106,7 +106,9 @@ impl Player {
         let crowd = &performance.scenario.crowds[role.crowd];
         let area = crowd.spawn_zone.clone().map_or(Area::Rect(crowd.spawn), Area::Zone);
         let crowd = &performance.scenario.crowds[role.crowd];
+        let friends = role.friends(&performance.scenario);
         let ticket = Ticket {
+            may_find: quayside_wire::MayFind::Listed(friends.iter().map(|it| it.id(None)).collect()),
             priority: crowd.priority,
             profile: role.profile(&performance.scenario),
             ..Ticket::new(role.player, area, expires)
@@ -118,7 +120,6 @@ impl Player {
         if crowd.queues {
             session.wait_in_queue();
         }
-        let friends = role.friends(&performance.scenario);
         if !friends.is_empty() {
             session.follow(&friends);
         }

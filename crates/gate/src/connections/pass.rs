@@ -1,0 +1,58 @@
+//! What a seat keeps of the last good ticket that it has shown.
+
+use std::hash::BuildHasher;
+
+use quayside_wire::{LoginId, MayFind, Numbering, PlayerId, Ticket, TicketKey, Time};
+use quayside_world::PlayerRole;
+use rustc_hash::FxBuildHasher;
+
+#[derive(Clone, Debug)]
+pub struct Pass {
+    pub player: PlayerId,
+    pub role: PlayerRole,
+    pub expires: Time,
+    /// The seat ends when the venue drops this key.
+    pub signer: TicketKey,
+    beside: Option<LoginId>,
+    may_find: MayFind,
+    /// Of the last ticket that was checked for this seat, which so need not be checked again.
+    checked: u64,
+}
+
+impl Pass {
+    pub fn new(token: &str, ticket: &Ticket, signer: TicketKey) -> Pass {
+        Pass {
+            player: ticket.player,
+            role: ticket.profile.role,
+            expires: ticket.expires,
+            signer,
+            beside: ticket.beside_login.clone(),
+            may_find: ticket.may_find.clone(),
+            checked: fingerprint(token),
+        }
+    }
+
+    pub fn has_seen(&self, token: &str) -> bool {
+        self.checked == fingerprint(token)
+    }
+
+    /// Takes a good ticket in place of this one, if it is for the same player and role. One that ends sooner is taken for
+    /// an older one that has been delayed, unless another key has signed it.
+    pub fn renew(&mut self, new: Pass) {
+        self.checked = new.checked;
+        let is_newer = new.expires >= self.expires || new.signer != self.signer;
+        if is_newer && (new.player, new.role) == (self.player, self.role) {
+            *self = new;
+        }
+    }
+
+    /// Whether its holder may look for the player with this id. They know their own, and that of the friend whom they came to.
+    pub fn may_find(&self, id: &LoginId, numbering: Numbering) -> bool {
+        self.may_find.allows(id) || self.beside.as_ref() == Some(id) || numbering.number_of(id) == self.player
+    }
+}
+
+/// Whoever makes two tickets collide only has the second ignored.
+fn fingerprint(token: &str) -> u64 {
+    FxBuildHasher.hash_one(Ticket::clip(token))
+}

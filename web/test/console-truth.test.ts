@@ -262,6 +262,30 @@ test("Undo puts a fan back on a deck, and leaves alone one who was under it", as
   await eventually(() => Promise.all(fans.map(heightOf))).toEqual(["3.6", "0.0"]);
 });
 
+test("doors that are opened to a queue are said to be open", async () => {
+  await demo.operate("close-doors");
+  onTestFinished(() => demo.operate("open-doors"));
+  const waiting = new Client(await demo.admit(23), { queue: true });
+  onTestFinished(() => waiting.leave());
+  const [page] = await Promise.all([openConsole(), waiting.next("queued")]);
+  await press(page, "Open the doors");
+  await page.locator("#toast").getByText("The doors are open.").waitFor();
+});
+
+test("on a phone a refusal is on the screen, and a long name leaves room for its ban", async () => {
+  const { player } = await fan(24, { name: "W".repeat(48) });
+  await demo.operate("ban", player);
+  const page = await openConsole();
+  await page.setViewportSize({ width: 390, height: 720 });
+  await page.getByText("Banned", { exact: true }).click();
+  const words = await page.locator("#bans-list li", { hasText: "WWW" }).locator("span").boundingBox();
+  expect(words!.width).toBeGreaterThan(80);
+  await page.route("**/v1/queue", (route) => route.fulfill({ status: 400, body: "no" }));
+  await press(page, "Set the rate");
+  const { y, height } = (await page.getByText("Not done: no").boundingBox())!;
+  expect([y >= 0, y + height <= 720]).toEqual([true, true]);
+});
+
 test("doors that an overload keeps shut are not said to be open", async () => {
   const page = await openConsole();
   await page.route("**/console/board*", async (route) => {

@@ -27,7 +27,10 @@ async function enter(ticket: string): Promise<Client> {
 }
 
 test("friends are followed by id or by number, also before they come, and the latest call holds", async () => {
-  const [seven, bond] = [await enter(ticketFor("7", "--may-find", "007", "--may-find", "zoë@example.com")), await enter(ticketFor("007", "--may-find-all"))];
+  const [seven, bond] = [
+    await enter(ticketFor("7", "--may-find", "007", "--may-find", "zoë@example.com")),
+    await enter(ticketFor("007", "--may-find-all")),
+  ];
   seven.follow(["007", "zoë@example.com", "7"]);
   const { friends } = await seven.next("following");
   expect(friends.map((it) => it.body)).toEqual([bond.body, 0, seven.body]);

@@ -44,6 +44,9 @@ async function comeInAgain(page: Page, label: string, value: string) {
   await press(page, "Come in again");
 }
 
+const becomeAnother = (page: Page, label: string, value: string) =>
+  Promise.all([page.waitForEvent("load"), comeInAgain(page, label, value)]);
+
 const bodiesOf = (player: string) => demo.ask(`v1/players?number=${player}`);
 const metres = (one: { x: number; y: number }, other: typeof one) =>
   Math.hypot(one.x - other.x, one.y - other.y);
@@ -52,8 +55,7 @@ test("a first visit asks for a name, once, and typing it moves nobody", async ()
   const page = await visit("");
   const before = await whoIs(page);
   await page.getByLabel("What is your name?").pressSequentially("Wes Adams");
-  await press(page, "Use it");
-  await page.waitForURL(/name=/);
+  await Promise.all([page.waitForEvent("load"), press(page, "Use it")]);
   const after = await whoIs(page);
   expect([after.name, after.player, metres(before, after) < 4]).toEqual(["Wes Adams", before.player, true]);
 
@@ -75,20 +77,21 @@ test("neither a name that is too long nor closed doors put a fan out", async () 
   expect(await whoIs(page)).toMatchObject({ body });
 
   await page.getByLabel("Come in as").selectOption("fan");
-  await comeInAgain(page, "Your name", "Anna");
-  await page.waitForURL(/Anna/);
+  await becomeAnother(page, "Your name", "Anna");
   expect(await whoIs(page)).toMatchObject({ player, name: "Anna" });
 });
 
-test("no body is left standing by Back after a new name, nor by becoming a spectator", async () => {
+test("a new name is in neither the address nor the history, and no body is left standing by becoming a spectator", async () => {
   const page = await visit("name=Old");
   const { player } = await whoIs(page);
-  await comeInAgain(page, "Your name", "New");
-  await page.waitForURL(/New/);
-  await whoIs(page);
+  await becomeAnother(page, "Your name", "New");
+  const { body } = await whoIs(page);
+  expect(new URL(page.url()).search).toBe("?quality=0");
   await page.goBack();
-  expect(await whoIs(page)).toMatchObject({ player, name: "Old" });
-  expect(await demo.ask("v1/players?name=New")).toEqual([]);
+  expect(page.url()).toBe("about:blank");
+  await page.goForward();
+  expect(await whoIs(page)).toMatchObject({ player, body, name: "New" });
+  expect(await demo.ask("v1/players?name=Old")).toEqual([]);
 
   await comeInAgain(page, "Come in as", "spectator");
   await page.locator('[data-role="spectator"][data-state="playing"]').waitFor({ state: "attached" });
@@ -101,8 +104,7 @@ test("a ban holds in that browser, with a new look and in a new tab", async () =
   const [{ player: id }] = (await bodiesOf(player)) as [{ player: string }];
   await demo.operate("ban", id);
   await page.getByText("banned you").waitFor();
-  await comeInAgain(page, "Your look", "moustache");
-  await page.waitForURL(/moustache/);
+  await becomeAnother(page, "Your look", "moustache");
   await page.getByText("banned you").waitFor();
   await (await visit("name=Evelyn", page.context())).getByText("banned you").waitFor();
   await eventually(() => demo.ask("v1/players?name=Eve")).toEqual([]);
@@ -112,8 +114,7 @@ test("an invitation outlasts a new name, its marker a reload, and without its se
   const ann = await visit("name=Fay&area=20,140,21,141");
   await eventually(() => ann.inputValue("#invitation")).toContain("?beside=");
   const invitation = new URL(await ann.inputValue("#invitation")).search.slice(1);
-  await comeInAgain(ann, "Your name", "Faye");
-  await ann.waitForURL(/Faye/);
+  await becomeAnother(ann, "Your name", "Faye");
   const sender = await whoIs(ann);
   expect(metres(sender, { x: 20, y: 140 })).toBeLessThan(5);
 
@@ -131,6 +132,36 @@ test("an invitation outlasts a new name, its marker a reload, and without its se
   await late.getByText("Your friend is not in the venue").waitFor();
   const { x, y } = await whoIs(late);
   expect([70 < x && x < 130, 10 < y && y < 70]).toEqual([true, true]);
+});
+
+test("an invitation outlasts a name that is given in the queue", async () => {
+  const sender = await whoIs(await visit("name=Hob&area=20,120,21,121"));
+  await demo.operate("close-doors");
+  onTestFinished(() => demo.operate("open-doors"));
+  const friend = await visit(`beside=${sender.player}`);
+  await friend.getByText("Number 1 in the queue").waitFor();
+  await becomeAnother(friend, "Your name", "Ivy");
+  await demo.operate("open-doors");
+  const arrived = await whoIs(friend);
+  expect([arrived.name, metres(sender, arrived) < 4]).toEqual(["Ivy", true]);
+});
+
+test.for([
+  [844, 390],
+  [390, 720],
+] as const)("at %i by %i neither the stick nor the name's form lies on the vote", async ([width, height]) => {
+  const page = await visit("", await newBrowser({ hasTouch: true, isMobile: true }));
+  await page.setViewportSize({ width, height });
+  await page.locator("#welcome").waitFor();
+  const overlapping = await page.evaluate(() => {
+    document.getElementById("vote")!.hidden = false;
+    const vote = document.getElementById("vote")!.getBoundingClientRect();
+    const others = [...document.querySelectorAll("#stick, #welcome, footer button, #corner button")];
+    const overlaps = ({ left, top, right, bottom }: DOMRect) =>
+      left < vote.right && right > vote.left && top < vote.bottom && bottom > vote.top;
+    return others.filter((it) => overlaps(it.getBoundingClientRect())).map((it) => it.id || it.textContent);
+  });
+  expect(overlapping).toEqual([]);
 });
 
 test("Surf on open ground gives the reason, and the fan stays where they are", async () => {

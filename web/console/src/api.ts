@@ -55,11 +55,12 @@ export async function fetchOverview(query: string): Promise<Overview> {
 }
 
 /** As crates/quayside/src/console/live/elevations.rs writes them. */
-export async function fetchElevations(): Promise<{
+export async function fetchElevations(fellFrom?: number): Promise<{
   tick: number;
   bodies: [body: number, topOfItsBlock: number][];
+  fallen: number[];
 }> {
-  return (await request("console/elevations")).json();
+  return (await request(`console/elevations?from=${fellFrom ?? ""}`)).json();
 }
 
 /** A player's id may be any text, even `..`, so it goes in the query and a `-` in the path stands for it. */

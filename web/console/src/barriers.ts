@@ -2,9 +2,10 @@ import { UNITS_PER_METRE } from "quayside-client";
 import { act, ask, call, fetchBoard, naming, type Player } from "./api";
 import type { FloorPlan, Picked, Rebuild, Rect } from "./board";
 import type { Point } from "./camera";
-import { byId, count, isConfirmed, toast, write } from "./dom";
-import { onFloor } from "./riders";
+import { byId, count, isConfirmed, onceAtATime, toast, write } from "./dom";
+import { fallenFrom, onFloor } from "./riders";
 
+const IN_THE_LOG = "The change is in the log.";
 const THINNEST_METRES = 0.3;
 /** A move lands within this of its point. */
 const MOVE_STRAYS_METRES = 0.5;
@@ -35,7 +36,7 @@ interface Undoing {
 
 interface Occupants {
   /** Those who stand on the block. */
-  riders: Bystander[];
+  riders: number[];
   /** How many are within its outline, if their heights could not be had. */
   doubtful: number;
 }
@@ -60,14 +61,15 @@ export class Barriers {
     private readonly changed: () => void,
     private readonly bodiesIn: (rect: Rect) => Bystander[],
     private readonly tickShown: () => number,
+    private readonly venueSize: () => Point,
   ) {
     byId("draw").onclick = () => this.mayDropDraft() && this.arm(!this.drawing);
-    byId("undo").onclick = () => this.mayDropDraft() && this.undo();
+    onceAtATime("undo", () => this.mayDropDraft() && this.undo());
     byId("draft-cancel").onclick = () => this.propose(undefined);
     byId("draft-remove").onclick = () => this.remove(this.draft!.of!);
     byId("draft-apply").onclick = () => {
       const { rect, of } = this.draft!;
-      return of ? this.move(of, rect) : this.apply({ add: { rect } });
+      return of ? this.move(of, rect) : this.add(rect);
     };
   }
 
@@ -141,8 +143,20 @@ export class Barriers {
     if (this.draft !== draft) return;
     const topsAt = (place: Point): number[] =>
       others.filter((it) => covers(it.rect, place, 0)).map((it) => it.height);
-    const riders = all.filter(({ body, place }) => isOnIt?.(body, topsAt(place)));
+    const riders = all.filter(({ body, place }) => isOnIt?.(body, topsAt(place))).map((it) => it.body);
     return { riders, doubtful: isOnIt ? 0 : all.length };
+  }
+
+  private async add(rect: Rect) {
+    const [[west, south, east, north], [width, depth]] = [rect, this.venueSize()];
+    const [covered, share] = [
+      this.bodiesIn(rect).length,
+      ((east - west) * (north - south)) / (width * depth),
+    ];
+    const warning = `It covers ${Math.ceil(100 * share)}% of the venue. ${people(covered)} there, and will be eased out.`;
+    const isDrastic = covered > 0 || share > 1 / 2;
+    if (isDrastic && !(await isConfirmed("Build this barrier?", warning, "Build it"))) return;
+    await this.apply({ add: { rect } });
   }
 
   private async move(of: Block, movedTo: Rect) {
@@ -166,7 +180,7 @@ export class Barriers {
   /** The draft goes first, so that a second click cannot remove a second block. */
   private apply(rebuild: Rebuild) {
     this.propose(undefined);
-    return call({ rebuild }, "The change is in the log.");
+    return call({ rebuild }, IN_THE_LOG);
   }
 
   private remember(undoing: Undoing) {
@@ -177,17 +191,19 @@ export class Barriers {
   private async undo() {
     const last = this.undoings.pop()!;
     byId("undo").hidden = true;
+    this.propose(undefined);
     const { of, movedTo, occupants } = last;
     const [{ block, was: rect }, { height, underside }] = [of.picked, of];
     const number = movedTo ? await numberNow(of, movedTo) : block;
-    const stood = new Map(occupants.riders.map((it) => [it.body, it.place]));
-    const stayedOn = ({ body, place }: Bystander): boolean =>
-      movedTo !== undefined && [stood.get(body)!, place].every((it) => covers(movedTo, it, 0));
-    const fallen = this.bodiesIn(rect).filter((it) => stood.has(it.body) && !stayedOn(it));
+    const riders = new Set(occupants.riders);
+    if (riders.size > 0) toast(`Asking who has fallen from ${of.name}…`);
+    // They may since have climbed, or been moved, to another floor within its outline.
+    const below = riders.size > 0 ? await fallenFrom(height, this.tickShown()) : riders;
+    const fallen = this.bodiesIn(rect).filter(({ body }) => riders.has(body) && below?.has(body));
     const rebuild: Rebuild = movedTo
       ? { move: { block: number ?? block, was: movedTo, rect } }
       : { restore: { block, rect, height, underside } };
-    if (await this.apply(rebuild)) await putBackOnTop(of, fallen, occupants.doubtful);
+    if (await call({ rebuild }, IN_THE_LOG)) await putBackOnTop(of, fallen, occupants.doubtful > 0 || !below);
     // One whose block is gone would fail for good, and keep all earlier ones out of reach.
     else if (number !== undefined) this.undoings.push(last);
     this.offerUndo();
@@ -202,10 +218,12 @@ export class Barriers {
 const isUnapplied = (draft: Draft | undefined): boolean =>
   draft !== undefined && `${draft.rect}` !== `${draft.of?.picked.was}`;
 
+const people = (many: number): string => `${count(many)} ${many === 1 ? "person stands" : "people stand"}`;
+
 function warningOf({ riders, doubtful }: Occupants): string {
   const most = riders.length + doubtful;
   if (most === 0) return "";
-  const words = `${count(most)} ${most === 1 ? "person stands" : "people stand"} on it, and may fall.`;
+  const words = `${people(most)} on it, and may fall.`;
   return doubtful ? `No archive says who is on which floor. At most ${words}` : words;
 }
 
@@ -222,7 +240,11 @@ async function numberNow({ picked, height, underside }: Block, rect: Rect): Prom
 }
 
 /** A block that comes back eases out by the side whoever is in its place, which would put the band in the pit. */
-async function putBackOnTop({ picked, height }: Block, fallen: Bystander[], doubtful: number): Promise<void> {
+async function putBackOnTop(
+  { picked, height }: Block,
+  fallen: Bystander[],
+  isInDoubt: boolean,
+): Promise<void> {
   let areAllBack = true;
   for (const { body, place } of fallen) {
     const found = await ask<Player[]>(`players?body=${body}`).catch(() => undefined);
@@ -238,7 +260,7 @@ async function putBackOnTop({ picked, height }: Block, fallen: Bystander[], doub
     if (!found) break;
   }
   if (!areAllBack) toast("The block is back, but not all who fell from it. Find them, and use Move.");
-  if (doubtful)
+  if (isInDoubt)
     toast("The block is back. It was not known who stood on it, so any who fell are still below.");
 }
 

@@ -1,4 +1,4 @@
-// Who stands on a block. The map adds the floors together, so that takes a checkpoint.
+// Who stands on a block, and who has fallen from one. The map adds the floors together, so that takes a checkpoint.
 import { UNITS_PER_METRE } from "quayside-client";
 import { fetchElevations } from "./api";
 
@@ -25,10 +25,19 @@ export async function onFloor(
   };
 }
 
-async function elevationsFrom(tick: number): Promise<Elevations | undefined> {
+/**
+ * The bodies that are, in `tick` or just after, on the floor to which one falls from this height.
+ * None if no archive can tell.
+ */
+export async function fallenFrom(height: number, tick: number): Promise<Set<number> | undefined> {
+  const known = await elevationsFrom(tick, height);
+  return known && new Set(known.fallen);
+}
+
+async function elevationsFrom(tick: number, fellFrom?: number): Promise<Elevations | undefined> {
   const late = pause(PATIENCE_MS).then(() => "late" as const);
   for (;;) {
-    const known = await Promise.race([late, fetchElevations().catch(() => undefined)]);
+    const known = await Promise.race([late, fetchElevations(fellFrom).catch(() => undefined)]);
     if (known === "late") return;
     if (known && known.tick >= tick) return known;
     await pause(ASK_EVERY_MS);

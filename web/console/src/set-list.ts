@@ -1,7 +1,7 @@
 import { TOPICS, WORDED_TOPICS, wordsOf } from "../../venue/src/play/topics";
 import { act, ask } from "./api";
 import { TICKS_PER_SECOND } from "./board";
-import { byId, checkLength, clock, make, onceAtATime, toast, write } from "./dom";
+import { byId, checkLength, clock, isConfirmed, make, onceAtATime, toast, write } from "./dom";
 
 // The shapes of crates/server/src/api/openapi.yaml.
 interface Programme {
@@ -58,8 +58,11 @@ export class SetList {
       return this.tell("POST", `set-list/${path}`, {}, `The set list ${does} in two seconds.`);
     });
     onceAtATime("set-skip", () => this.skip());
-    byId("set-stop").onclick = () =>
-      this.tell("DELETE", "set-list", {}, "The set list stops in two seconds.");
+    onceAtATime("set-stop", async () => {
+      const consequence = "It cannot be resumed, only run again from its first item.";
+      if (await isConfirmed("Stop the set list?", consequence, "Stop it"))
+        await this.tell("DELETE", "set-list", {}, "The set list stops in two seconds.");
+    });
     byId("cue-topic").oninput = () => checkLength(byId("cue-topic"));
     byId("cue").onsubmit = (event) => {
       event.preventDefault();

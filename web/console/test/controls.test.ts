@@ -51,7 +51,7 @@ function openConsole(): { screen: Screen; board: Board } {
     past: { first: 0, stages: [], rollback: [], handoffs: [], verdicts: [], news: [] },
   };
   api.fetchBoard.mockResolvedValue(board);
-  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [[1, 2]] });
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [[1, 2]], fallen: [1, 2] });
   api.ask.mockImplementation(async (path: string) => [{ player: path, body: 1, name: "", since: 0 }]);
   const [screen, crowd] = [
     new Screen(board),
@@ -100,7 +100,7 @@ test.each([
   ["on a balcony over the stage", 8, [1, 4.5], []],
 ])("Undo puts back only those who were on the block: one who is %s", async (_, y, body, moves) => {
   openConsole();
-  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [body] });
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [body], fallen: [1, 2] });
   await point(8, y);
   await press("draft-remove");
   await press("undo");
@@ -110,7 +110,7 @@ test.each([
 test("one who is on a riser does not stand on the stage", async () => {
   const { venue } = openConsole().board;
   Object.assign(venue, { blocks: [STAGE, [4, 4, 6, 6]], heights: [2, 2.4], undersides: [0, 0] });
-  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [[1, 2.4]] });
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [[1, 2.4]], fallen: [1] });
   await point(9, 9);
   await press("draft-remove");
   await press("undo");
@@ -118,20 +118,74 @@ test("one who is on a riser does not stand on the stage", async () => {
 });
 
 test.each([
-  [1, []],
-  [10, [[5, 5, 2]]],
-])("Undo of a move by %i m leaves alone one who has stayed on the block", async (metres, moves) => {
+  ["is where they fell", [1], [[5, 5, 2]]],
+  ["has stayed on the block, or gone to another floor", [], []],
+])("Undo of a move puts back only a rider who is below it: one who %s", async (_, fallen, moves) => {
   openConsole();
   await point(8, 8);
-  await point(8, 8, metres);
+  await point(8, 8, 10);
   await press("draft-apply");
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [], fallen });
   await press("undo");
+  expect(api.fetchElevations).toHaveBeenLastCalledWith(2);
   expect([api.call.mock.calls.length, api.act.mock.calls.map((it) => it[2].to)]).toEqual([2, moves]);
+});
+
+test("Undo moves nobody, and says so, if no archive tells who is still below", async () => {
+  openConsole();
+  await point(8, 8);
+  await press("draft-remove");
+  api.fetchElevations.mockRejectedValue(new Error("no archive answers"));
+  await press("undo");
+  await vi.advanceTimersByTimeAsync(3000);
+  expect([api.call.mock.calls.length, api.act.mock.calls.length]).toEqual([2, 0]);
+  expect(element("toast").textContent).toContain("still below");
+});
+
+test("a slow double click on Undo takes back one change", async () => {
+  openConsole();
+  for (const y of [8, 25]) {
+    await point(8, y);
+    await press("draft-remove");
+  }
+  await press("undo");
+  await vi.advanceTimersByTimeAsync(600);
+  await press("undo");
+  expect(api.call).toHaveBeenCalledTimes(3);
+});
+
+test.each([
+  ["covers nobody", 20, ""],
+  ["covers somebody", 4, "Build this barrier?"],
+])("a new barrier is asked about only if it is drastic: one that %s", async (_, x, question) => {
+  openConsole();
+  await press("draw");
+  await point(x, 4.9, 2);
+  await press("draft-apply");
+  expect([element("question-title").textContent, api.call.mock.calls.length]).toEqual([question, 1]);
+});
+
+test("a chosen player who leaves is said to have, and is shown with their new body once they are back", async () => {
+  const { screen } = openConsole();
+  const show = async (...bodies: number[]) => {
+    const crowd = readOverview(Uint32Array.of(900, 0, 2, ...Array(11).fill(0)).buffer);
+    crowd.ids.set(bodies);
+    screen.showCrowd(crowd);
+    await vi.advanceTimersByTimeAsync(5000);
+    return element("player-facts").textContent;
+  };
+  api.ask.mockResolvedValue([{ player: "ada", body: 1, name: "", since: 0 }]);
+  await point(5, 5);
+  api.ask.mockClear().mockResolvedValue([]);
+  expect([await show(2, 3), await show(2, 3)]).toEqual(Array(2).fill("#ada · body 1 has left"));
+  expect(api.ask).toHaveBeenCalledTimes(1);
+  api.ask.mockResolvedValue([{ player: "ada", body: 4, name: "", since: 600 }]);
+  expect(await show(2, 4)).toBe("#ada · body 4 · in since 00:20");
 });
 
 test("a move that is refused does not keep Undo from putting the others back", async () => {
   openConsole().board.venue.blocks[1] = [0, 0, 10, 30];
-  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [1, 2].map((body) => [body, 2]) });
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [1, 2].map((body) => [body, 2]), fallen: [1, 2] });
   api.act.mockResolvedValueOnce(false);
   await point(8, 8);
   await press("draft-remove");
@@ -245,7 +299,7 @@ async function openSetList(position_s: number): Promise<void> {
   await new SetList().refresh();
 }
 
-test.each(["set-skip", "set-pause", "doors"])(
+test.each(["set-skip", "set-pause", "set-stop", "doors"])(
   "%s acts once for two quick presses, and again later",
   async (id) => {
     openConsole();
@@ -259,6 +313,12 @@ test.each(["set-skip", "set-pause", "doors"])(
     expect(calls).toEqual([1, 1, 2]);
   },
 );
+
+test("Stop asks first", async () => {
+  await openSetList(10);
+  await press("set-stop");
+  expect(element("question-title").textContent).toBe("Stop the set list?");
+});
 
 test("Skip does not drop an item that fans have yet to hear", async () => {
   await openSetList(-1.4);

@@ -35,3 +35,10 @@ test("a login service that asks for no token is sent none", async () => {
   await ask();
   expect(sent).toEqual([undefined]);
 });
+
+test("a proxy's page of an error is not shown as words", async () => {
+  const { ask } = open(undefined, "", []);
+  const page = { status: 502, headers: { "Content-Type": "text/html" } };
+  vi.stubGlobal("fetch", async () => new Response("<h1>Bad Gateway</h1>", page));
+  await expect(ask()).rejects.toThrow(/^The ticket service has failed, with status 502.$/);
+});

@@ -10,6 +10,7 @@ const CONNECTED: News = {
   gate: "a:1",
   transport: "WebSocket",
 };
+const QUEUED: News = { kind: "queued", place: 12_000, waitMs: 1_490_000 };
 const LATE: News = { kind: "answer", number: 1, answer: "Late" };
 
 test.each<[string, News[], number]>([
@@ -27,9 +28,14 @@ test.each<[string, News[], number]>([
   ["The venue is full", [{ kind: "turnedAway", reason: "Full", retryMs: 5_000 }], 0],
   [
     "Number 12,000 in the queue You should be in after about 25 minutes.",
-    [{ kind: "queued", place: 12_000, waitMs: 1_490_000 }, { kind: "reconnecting" }],
+    [QUEUED, { kind: "reconnecting" }, QUEUED],
     60_000,
   ],
+  ["Number 12,000 in the queue", [QUEUED, { kind: "reconnecting" }], 1_000],
+  ["Reconnecting No gate answers", [QUEUED, { kind: "reconnecting" }], 10_000],
+  ["or its doors are closed", [{ kind: "queued", place: 1, waitMs: undefined }], 0],
+  ["your place is kept for 90 s", [CONNECTED, { kind: "reconnecting" }], 80_000],
+  ["you may have to join again", [CONNECTED, { kind: "reconnecting" }], 125_000],
   ["You have stopped trying", [{ kind: "noTicket" }, { kind: "gaveUp" }, { kind: "noTicket" }], 0],
   ["Sign in again", [{ kind: "ended", reason: "BadTicket", why: "" }], 0],
 ])("the player is told: %s", (words, story, laterMs) => {

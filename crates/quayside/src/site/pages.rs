@@ -52,6 +52,8 @@ impl Pages {
 impl Route for Pages {
     fn answer(&self, request: &Request) -> Option<Reply> {
         let (path, name) = (&request.path, file_name(&request.path));
+        let query = if request.query.is_empty() { String::new() } else { format!("?{}", request.query) };
+        let redirect = |to: &str| Reply::redirect(&format!("{to}{query}"));
         match self.read(&name) {
             Some(content) => {
                 let mut reply = Reply::content(content_type(&name), content);
@@ -60,8 +62,8 @@ impl Route for Pages {
                 Some(reply)
             }
             None if !self.are_built() => Some(Reply::text(503, Pages::NOT_BUILT)),
-            None if path == "/" => Some(Reply::redirect(self.front)),
-            None => self.read(&format!("{name}/index.html")).map(|_| Reply::redirect(&format!("/{name}/"))),
+            None if path == "/" => Some(redirect(self.front)),
+            None => self.read(&format!("{name}/index.html")).map(|_| redirect(&format!("/{name}/"))),
         }
     }
 }
@@ -100,5 +102,10 @@ mod tests {
         fs::write(folder.path().join("secret"), "").unwrap();
         let statuses = ["/", "/venue", "/venue/", "/../secret"].map(|path| get(&pages, path));
         assert_eq!(statuses, [Some(302), Some(302), Some(200), None]);
+        for path in ["/", "/venue"] {
+            let request = Request { path: path.into(), query: "role=spectator".into(), ..Request::default() };
+            let headers = pages.answer(&request).unwrap().headers;
+            assert!(headers.iter().any(|(_, it)| it == "/venue/?role=spectator"), "{headers:?}");
+        }
     }
 }

@@ -40,6 +40,7 @@ impl From<Vec<Obstacle>> for Doors {
         let words = match obstacles[..] {
             [] => "The doors are open.".into(),
             [Obstacle::Closed] => "The doors are closed.".into(),
+            [Obstacle::Queue] => "The doors are open. Those in the queue get in first.".into(),
             [Obstacle::OverloadedGate] => format!("Some newcomers do not get in: {reasons}."),
             _ => format!("Newcomers do not get in: {reasons}."),
         };

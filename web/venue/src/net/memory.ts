@@ -18,6 +18,9 @@ export function recall<Key extends keyof Kept>(key: Key): Kept[Key] | undefined 
   }
 }
 
+/** Whether the next page will recall it too. */
+export const outlastsThePage = (key: keyof Kept): boolean => !(key in forThisPage);
+
 export function keep<Key extends keyof Kept>(key: Key, value: Kept[Key]): Kept[Key] {
   try {
     localStorage.setItem(`quayside-${key}`, JSON.stringify(value));

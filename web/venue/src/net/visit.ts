@@ -50,18 +50,33 @@ function askForToken(why: string): void {
   sessionStorage.setItem(TOKEN, encodeURI(token.trim()));
 }
 
+const TICKET_WITHIN_MS = 10_000;
+
+/** A proxy before the service answers with a page of its own, which is no sentence to show. */
+async function complaintIn(response: Response): Promise<string> {
+  const isPage = response.headers.get("Content-Type")?.includes("html");
+  return (
+    (!isPage && (await response.text())) || `The ticket service has failed, with status ${response.status}.`
+  );
+}
+
 /** Asks the server of this page. It may add the address of the page that plays the broadcast. */
 export async function askForAdmission(visit: Visit): Promise<Admission & { broadcast?: string }> {
   const number = recall("number") ?? keep("number", crypto.getRandomValues(new Uint32Array(1))[0]!);
   const ask = (headers = {}) =>
-    fetch("/api/admission", { method: "POST", headers, body: JSON.stringify({ number, ...visit }) });
+    fetch("/api/admission", {
+      method: "POST",
+      headers,
+      body: JSON.stringify({ number, ...visit }),
+      signal: AbortSignal.timeout(TICKET_WITHIN_MS),
+    }).catch(() => Promise.reject(new Error("The ticket service does not answer. Try again.")));
   const askWithToken = () => ask({ Authorization: `Bearer ${sessionStorage.getItem(TOKEN) ?? ""}` });
   let response = await ask();
   if (response.status === 401) response = await askWithToken();
   while (response.status === 401) {
-    askForToken(await response.text());
+    askForToken(await complaintIn(response));
     response = await askWithToken();
   }
-  if (!response.ok) throw new (response.status === 400 ? Refusal : Error)(await response.text());
+  if (!response.ok) throw new (response.status === 400 ? Refusal : Error)(await complaintIn(response));
   return response.json();
 }

@@ -1,6 +1,6 @@
 import { changeInto } from "../net/change.js";
 import type { Link } from "../net/link.js";
-import { keep, recall } from "../net/memory.js";
+import { keep, outlastsThePage, recall } from "../net/memory.js";
 import { askForAdmission, type Visit, visitIn } from "../net/visit.js";
 import type { World } from "../play/world.js";
 import { element } from "./status.js";
@@ -33,27 +33,33 @@ export class DressingRoom {
     if (form.ariaBusy) return;
     const [query, outcome] = [new URLSearchParams(location.search), form.querySelector("output")!];
     new FormData(form).forEach((value, field) => query.set(field, String(value).trim()));
-    for (const place of ["area", "beside"]) query.delete(place);
+    const isInside = ["playing", "reconnecting"].includes(document.body.dataset.state!);
+    // One who has yet to come in still lands where their link says.
+    if (isInside || visitIn(query).role !== this.visit.role)
+      for (const place of ["area", "beside"]) query.delete(place);
     const wanted = visitIn(query);
     [form.ariaBusy, outcome.value] = ["true", "Asking the venue…"];
     try {
-      await this.#prepare(wanted);
+      await this.#prepare(wanted, isInside);
       keep("profile", { name: wanted.name, look: wanted.look });
-      location.assign(`?${query}`);
+      // Back, and a friend who is sent the address, must not bring a name with them.
+      if (outlastsThePage("profile")) for (const field of ["name", "look"]) query.delete(field);
+      if (wanted.role === "fan") query.delete("role");
+      history.replaceState(null, "", `?${query}`);
+      location.reload();
     } catch (error) {
+      delete document.body.dataset.changing;
       [form.ariaBusy, outcome.value] = [null, `You stay as you were. ${(error as Error).message}`];
     }
   }
 
   /** Fails if the next page would not get in. A fan keeps their spot. */
-  async #prepare(wanted: Visit): Promise<unknown> {
-    const isInside = ["playing", "reconnecting"].includes(document.body.dataset.state!);
-    if (!isInside) return askForAdmission(wanted);
-    const staysFan = wanted.role === "fan" && this.visit.role === "fan";
-    return changeInto(
-      { ...wanted, beside: staysFan ? this.world.player : undefined },
-      this.link,
-      !this.world.isSpectator,
-    );
+  async #prepare(wanted: Visit, isInside: boolean): Promise<void> {
+    const keepsSpot = isInside && wanted.role === "fan" && this.visit.role === "fan";
+    const admission = await askForAdmission(keepsSpot ? { ...wanted, beside: this.world.player } : wanted);
+    if (!isInside) return;
+    // This page's session is about to be replaced, which is no news to the visitor.
+    document.body.dataset.changing = "";
+    await changeInto(admission, wanted.role, this.link, !this.world.isSpectator);
   }
 }

@@ -1,11 +1,20 @@
 import { TICKS_PER_SECOND } from "quayside-client";
 import type { Link } from "../net/link.js";
+import type { GamesState } from "../play/games.js";
 import type { World } from "../play/world.js";
 
 const TEAMS = ["Pink", "Blue"];
 const RESULTS_STAY_TICKS = 8 * TICKS_PER_SECOND;
 
 const element = (id: string): HTMLElement => document.getElementById(id)!;
+
+export function resultOf({
+  scores: [pink, blue],
+  isGlowing,
+}: Pick<GamesState, "scores" | "isGlowing">): string {
+  if (pink === blue) return "The match is a draw.";
+  return `${TEAMS[Number(blue! > pink!)]} has won${isGlowing ? ", and its players glow gold" : ""}.`;
+}
 
 /** Says which of the demo's games is on, shows the match's score, and takes a vote on the encore. */
 export class Scoreboard {
@@ -33,7 +42,7 @@ export class Scoreboard {
     const lines = [];
     if (state && now < this.#matchOn + RESULTS_STAY_TICKS) {
       lines.push(TEAMS.map((team, nth) => `${team} ${state.scores[nth]!.toLocaleString()}`).join(" : "));
-      if (!state.isMatchOn) lines.push("The match is over. Its winners glow gold.");
+      if (!state.isMatchOn) lines.push(resultOf(state));
       else if (me) lines.push(`You are ${TEAMS[me.body % 2]}. Jump in the green ring!`);
     }
     if (state?.isDrop) lines.push("Low gravity. Jump!");

@@ -4,8 +4,10 @@ import type { News } from "../net/link.js";
 const SHORTEST_REMARK_MS = 4_000;
 const MS_PER_LETTER = 80;
 const HINT_AFTER_MS = 8_000;
-const STILL_TRYING =
-  "No gate answers. Check your network. This page keeps trying, and your place is kept for 90 s.";
+const BODY_KEPT_MS = 90_000;
+const STILL_TRYING = "No gate answers. Check your network. This page keeps trying";
+const PLACE_KEPT = `${STILL_TRYING}, and your place is kept for 90 s.`;
+const PLACE_IN_DOUBT = `${STILL_TRYING}, but you may have to join again.`;
 const VENUE_AT_FAULT = "The venue can be reached, but cannot let you in just now. This page keeps trying.";
 const LEAVING = "Waiting for the venue to confirm that you have left. You may close this page.";
 const UNCONFIRMED =
@@ -34,6 +36,8 @@ export class Status {
   #transport: Transport | undefined;
   #setback = "";
   #place = 0;
+  /** When one who is in the queue lost their gate, unless they have been told their place since. */
+  #outOfTouchSince = Infinity;
   #reachedGateAt = -Infinity;
   #isLeaving = false;
   #remark = { sentence: "", until: -Infinity };
@@ -53,6 +57,7 @@ export class Status {
         this.#transport = news.transport;
         return enter("playing");
       case "reconnecting":
+        this.#outOfTouchSince = Math.min(this.#outOfTouchSince, now);
         return this.#state === "playing" ? enter("reconnecting") : undefined;
       case "reachedGate":
         return void (this.#reachedGateAt = now);
@@ -68,7 +73,7 @@ export class Status {
       case "turnedAway":
         return enter("joining", `${ADVICE[news.reason]} This page keeps trying.`);
       case "queued":
-        this.#place = news.place;
+        [this.#place, this.#outOfTouchSince] = [news.place, Infinity];
         return enter(
           "queued",
           `${describeWait(news.waitMs)} Keep this page open. A reload keeps your place.`,
@@ -87,11 +92,14 @@ export class Status {
   }
 
   words(now: number, roundTripMs = 0): Words {
-    const [state, isLong] = [this.#state, now > this.#since + HINT_AFTER_MS];
+    const state = this.#state;
+    const isLong = now > (state === "queued" ? this.#outOfTouchSince : this.#since) + HINT_AFTER_MS;
     const hint = isLong ? "No gate answers. Check your network, and that the show is on, then reload." : "";
     if (this.#isLeaving && state !== "out") return { state, line: "Leaving", notice: LEAVING };
     const blame = isLong && now < this.#reachedGateAt + HINT_AFTER_MS ? VENUE_AT_FAULT : "";
     if (state === "joining") return { state, line: "Joining", notice: this.#setback || blame || hint };
+    if (state === "queued" && isLong)
+      return { state, line: "Reconnecting", notice: blame || `${STILL_TRYING}.` };
     if (state === "queued")
       return {
         state,
@@ -100,10 +108,11 @@ export class Status {
       };
     if (state === "out") return { state, line: "Not in the venue", notice: this.#setback };
     if (state === "reconnecting") {
+      const outlook = now < this.#since + BODY_KEPT_MS ? PLACE_KEPT : PLACE_IN_DOUBT;
       return {
         state,
         line: "Reconnecting",
-        notice: isLong ? blame || STILL_TRYING : "Lost the gate. Trying another; your place is kept.",
+        notice: isLong ? blame || outlook : "Lost the gate. Trying another; your place is kept.",
       };
     }
     const delay = Math.max(1, Math.round(roundTripMs / 2));
@@ -115,7 +124,8 @@ export class Status {
 
 /** It is only a guess, and a notice that changed every second would be read out as often. */
 function describeWait(ms: number | undefined): string {
-  if (ms === undefined) return "There is no room just now, and you will be let in when it is your turn.";
+  if (ms === undefined)
+    return "The venue is full, or its doors are closed. You will be let in when it is your turn.";
   if (ms < 60_000) return "You should be in within a minute.";
   const [count, unit] = ms < 90 * 60_000 ? [ms / 60_000, "minute"] : [ms / 3_600_000, "hour"];
   return `You should be in after about ${Math.round(count).toLocaleString("en", { style: "unit", unit, unitDisplay: "long" })}.`;

@@ -45,9 +45,9 @@ impl Crowd {
         self.overview.press(&self.checkpoint_parts);
     }
 
-    pub fn elevations(&mut self, operator: &Operator, venue: &Venue) -> Elevations {
+    pub fn elevations(&mut self, operator: &Operator, venue: &Venue, fell_from: Option<i32>) -> Elevations {
         self.fetch_checkpoint(operator);
-        Elevations::of(&self.checkpoint_parts, venue)
+        Elevations::of(&self.checkpoint_parts, venue, fell_from)
     }
 
     fn fetch_checkpoint(&mut self, operator: &Operator) {

@@ -1,4 +1,4 @@
-//! Which floors bodies are on, which the map does not show. Undo tells by it who stood on a block.
+//! Which floors bodies are on, which the map does not show. Undo tells by it who stood on a block, and who is still where they fell.
 
 use quayside_cluster::protocol::message::CheckpointPart;
 use quayside_world::{Body, BodyId, Ground, PlayerRole, STEP, Tick, Venue, metres};
@@ -11,10 +11,12 @@ pub struct Elevations {
     tick: Tick,
     /// Those whose floor is a block, though they jump or surf, and the metres to its top.
     bodies: Vec<(BodyId, f64)>,
+    /// Those who are on the highest floor below the height that was asked about.
+    fallen: Vec<BodyId>,
 }
 
 impl Elevations {
-    pub fn of(parts: &[CheckpointPart], venue: &Venue) -> Elevations {
+    pub fn of(parts: &[CheckpointPart], venue: &Venue, fell_from: Option<i32>) -> Elevations {
         // Without zones, which would be walls to some.
         let [built, bare] = [venue.blocks.clone(), Vec::new()]
             .map(|blocks| Ground::new(&Venue::hall(venue.size, blocks).on(&venue.terrain)));
@@ -24,9 +26,16 @@ impl Elevations {
             let is_inside = top > body.elevation() + STEP;
             (!is_inside && Some(top) > floor(&bare)).then(|| (body.id, metres(top)))
         };
+        let has_fallen = |body: &&Body| {
+            let floors = built.floors_at(body.place(), PlayerRole::Fan);
+            let landing = floors.take_while(|&floor| Some(floor) < fell_from).last();
+            landing.is_some() && landing == built.floor_under(body.place(), body.elevation(), PlayerRole::Fan)
+        };
+        let bodies = || parts.iter().flat_map(|part| part.bodies.iter());
         Elevations {
             tick: parts.iter().map(|part| part.tick).min().unwrap_or_default(),
-            bodies: parts.iter().flat_map(|part| part.bodies.iter()).filter_map(on_a_block).collect(),
+            bodies: bodies().filter_map(on_a_block).collect(),
+            fallen: bodies().filter(has_fallen).map(|body| body.id).collect(),
         }
     }
 }
@@ -55,6 +64,27 @@ mod tests {
     }
 
     #[test]
+    fn a_body_has_fallen_only_if_it_is_on_the_next_floor_down() {
+        let terrain = Terrain::new(&[slab(40.0, 8.0, 8.125)], 0);
+        let venue = Venue::from_toml("", VENUE).unwrap().on(&terrain.unwrap());
+        for (who, x, z, has_fallen) in [
+            ("on the ground", 45.0, 0.0, true),
+            ("still in the air", 45.0, 3.0, true),
+            ("on an imported balcony above", 45.0, 8.125, false),
+            ("on a deck between", 55.0, 2.25, true),
+            ("under that deck", 55.0, 0.0, false),
+        ] {
+            let body = Body::grown(BodyId(1), Place::from_metres(x, 5.0)).at_elevation(units(z));
+            let part = CheckpointPart { tick: Tick(1), lot: LotId(0), bodies: [body].into_iter().collect() };
+            assert_eq!(
+                Elevations::of(&[part], &venue, Some(units(5.0))).fallen.len() == 1,
+                has_fallen,
+                "{who}"
+            );
+        }
+    }
+
+    #[test]
     fn a_body_is_on_a_block_only_if_that_is_its_floor() {
         let terrain = Terrain::new(&[slab(10.0, 4.0, 4.125), slab(20.0, 0.0, 2.5), slab(30.0, 0.0, 2.0)], 0);
         let venue = Venue::from_toml("", VENUE).unwrap().on(&terrain.unwrap());
@@ -74,7 +104,7 @@ mod tests {
         ] {
             let body = Body::grown(BodyId(1), Place::from_metres(x, 5.0)).at_elevation(units(z));
             let part = CheckpointPart { tick: Tick(1), lot: LotId(0), bodies: [body].into_iter().collect() };
-            assert_eq!(Elevations::of(&[part], &venue).bodies.first().map(|it| it.1), top, "{who}");
+            assert_eq!(Elevations::of(&[part], &venue, None).bodies.first().map(|it| it.1), top, "{who}");
         }
     }
 }

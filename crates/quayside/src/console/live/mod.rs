@@ -95,10 +95,11 @@ impl Live {
         bytes(crowd.overview.encode(false))
     }
 
-    fn elevations(&self) -> anyhow::Result<Reply> {
+    fn elevations(&self, request: &Request) -> anyhow::Result<Reply> {
+        let fell_from = request.parameter("from").and_then(|it| it.parse().ok()).map(quayside_world::units);
         let operator = self.operator();
         let venue = operator.venue()?.0.on(&operator.config.venue.terrain);
-        Ok(Reply::json(&lock(&self.crowd).elevations(&operator, &venue)))
+        Ok(Reply::json(&lock(&self.crowd).elevations(&operator, &venue, fell_from)))
     }
 
     fn call(&self, request: &Request) -> anyhow::Result<Reply> {
@@ -137,7 +138,7 @@ impl Route for Live {
             CALL | ELEVATIONS if !is_operator => {
                 may_look().map(|()| Reply::text(403, "only the operator may do that"))
             }
-            ELEVATIONS => self.elevations(),
+            ELEVATIONS => self.elevations(request),
             CALL if request.is_post() => self.call(request),
             path if path.starts_with(api::PREFIX) => forward(&operator, request),
             _ => return None,

@@ -155,6 +155,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 
 - [Any id for a player](any-id-for-a-player.md): text ids from a login service, and the numbers that others see.
 - [Finding a fan by id](finding-a-fan-by-id.md): a keyed number for every id, and look-ups that the login service must allow.
+- [Turns in an outage, and leaving the queue](turns-in-an-outage.md): a gate that listens before it knows the time, and tells its partners who has come.
 - [Dropping a ticket key](dropping-a-ticket-key.md): each seat remembers who signed its ticket.
 - [One ticket in one place](one-ticket-in-one-place.md): sessions in the log, and a fence between their input numbers.
 - [When an intent ends](when-an-intent-ends.md): players who vanish, and inputs from before an outage.

@@ -58,4 +58,4 @@ On `demo`, with two control replicas paused and every gate killed, eight players
 
 **Cost.** A purpose and a message more in protocol 3, which is in no release. Neither is sent while the log answers in time.
 
-**Left.** The turn is lost if the gate dies before a stub has left it, or the page is reloaded as well. One whose last session ended less than the outage's length before it has no use of a stub, as the log dates that ending by the new schedule.
+**Left.** The turn is lost if the gate dies before a stub has left it, or the page is reloaded as well. [Both have since been mended.](../turns-in-an-outage.md) One whose last session ended less than the outage's length before it has no use of a stub, as the log dates that ending by the new schedule.

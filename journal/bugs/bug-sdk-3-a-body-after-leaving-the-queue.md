@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Left.** A gate tells of a hang-up only when it would next have asked about that player, so room that comes before then still gives a body.
+A `leave` [is now logged](../turns-in-an-outage.md#leaving), and takes any such body out.

@@ -12,7 +12,7 @@ use quayside_wire::Time;
 
 use crate::protocol::address::{GateId, Group};
 use crate::protocol::control::Proposal;
-use crate::protocol::message::{AskEndings, AskPeople, AskTime, Kind, Route};
+use crate::protocol::message::{AskEndings, AskPeople, AskTime, Kind, Route, UntoldHellos};
 use crate::token_bucket::TokenBucket;
 use crate::{Address, Message};
 
@@ -112,6 +112,10 @@ fn is_modest(message: &Message) -> bool {
         Message::AskEndings(ask) => ask.sessions.len() <= AskEndings::MOST,
         Message::Proposal(Proposal::Cue(cue)) => cue.draft.check_size().is_ok(),
         Message::ExactQuery(query) => query.wanted.len() <= MOST_ITEMS,
+        Message::UntoldHellos(UntoldHellos(hellos)) => {
+            hellos.len() <= UntoldHellos::MOST
+                && hellos.iter().all(|it| it.ticket.len() <= quayside_wire::MAX_TICKET_BYTES)
+        }
         Message::GateHeartbeat(heartbeat) => {
             heartbeat.address.as_ref().is_none_or(|address| address.len() <= LONGEST_ADDRESS)
         }

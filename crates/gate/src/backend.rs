@@ -13,7 +13,7 @@ use quayside_cluster::protocol::calls::Sanctions;
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::event::Verdicts;
 use quayside_cluster::protocol::finality::Announcement;
-use quayside_cluster::protocol::message::{Answers, Heard, Load, SessionReply, Subscribe};
+use quayside_cluster::protocol::message::{Answers, Heard, Load, SessionReply, Subscribe, UntoldHellos};
 use quayside_cluster::timeouts::RENEW_ANNOUNCEMENTS_EVERY;
 use quayside_cluster::{Address, Event, Layout, Message, Part};
 use quayside_wire::{TicketKey, Time};
@@ -314,6 +314,14 @@ impl Part for Backend {
             }
             (Address::Gate(gate), Message::GateHeartbeat(heartbeat)) => {
                 self.peers.hear_heartbeat(now, gate, heartbeat)
+            }
+            (_, Message::UntoldHellos(UntoldHellos(hellos))) => {
+                let threads = self.updates.0.len() as u64;
+                for (nth, updates) in (0..).zip(&mut self.updates.0) {
+                    let own = hellos.iter().filter(|it| it.session.player.0 % threads == nth);
+                    updates
+                        .push(Update::Message(from, Arc::new(UntoldHellos(own.cloned().collect()).into())));
+                }
             }
             (_, Message::Sanctions(news)) => {
                 self.updates.extend(self.sanctions.hear(news).map(Update::Sanctions))

@@ -6,11 +6,11 @@ use std::time::Duration;
 use quayside_cluster::protocol::address::{GateId, Group};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::event::Verdicts;
-use quayside_cluster::protocol::message::{Endings, NotLeader, SessionReply};
+use quayside_cluster::protocol::message::{Endings, NotLeader, SessionReply, UntoldHellos};
 use quayside_cluster::timeouts::LAPSE_AFTER;
 use quayside_cluster::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
 use quayside_cluster::{Address, Event, Layout, Message};
-use quayside_wire::{Envelope, FINAL_WITHIN, Pong, Reason, TicketChecker, Time, Up, envelopes};
+use quayside_wire::{Envelope, FINAL_WITHIN, NO_BODY, Pong, Reason, TicketChecker, Time, Up, envelopes};
 use quayside_world::BodyId;
 
 use super::batch::{Batch, Queued};
@@ -67,6 +67,12 @@ impl Frontend {
             silent: 0,
             busy_percent: 0,
         }
+    }
+
+    /// For a shell that takes players before it knows the venue's time, and has counted from zero meanwhile. `origin` is what
+    /// the venue's clock said then.
+    pub fn set_clock(&mut self, origin: Time) {
+        self.sessions.pending.early_hellos.set_clock(origin);
     }
 
     pub fn opened(&mut self, _now: Time, connection: ConnectionId, carrier: Carrier) {
@@ -190,6 +196,10 @@ impl Frontend {
             }
             (Ok(Up::Roles(roles)), None) => {
                 sessions.hear_newcomers_roles(connection, seat, roles, context, connections)
+            }
+            (Ok(Up::Leave { body: NO_BODY }), None) => {
+                connections.entry(connection, seat).into_iter().for_each(|it| it.gives_up = true);
+                connections.repeat_ending(connection, seat);
             }
             (Ok(_), None) => connections.repeat_ending(connection, seat),
             (Ok(message), Some(own)) => self.serve(now, arrived, own, message),
@@ -323,6 +333,10 @@ impl Frontend {
                 connections,
             ),
             (_, Message::SpectatorSeated(seated)) => sessions.spectators.hear(seated, connections),
+            // With a lease, the control group can be reached, and will hear of them first hand.
+            (_, Message::UntoldHellos(UntoldHellos(hellos))) if !context.may_serve() => {
+                hellos.into_iter().for_each(|it| sessions.pending.first_hellos.hear_of(it))
+            }
             (_, Message::WallOffset(offset)) => sessions.pending.tickets.set_wall_offset(offset.micros),
             (_, Message::ControlUpdate(control_update)) => {
                 control_update.leader.into_iter().for_each(|leader| sessions.pending.follow(leader));
@@ -358,6 +372,7 @@ impl Frontend {
 
         let Some(cluster_state) = context.config.as_ref().map(|config| &config.cluster_state) else { return };
         sessions.check_tickets(now, context, connections);
+        sessions.pending.first_hellos.share(context, &sessions.partners.peers, out);
         sessions.pair(now, context, connections);
         sessions.pending.send_session_request(
             now,

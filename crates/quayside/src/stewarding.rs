@@ -170,6 +170,10 @@ fn all_bans(api: &ApiClient) -> anyhow::Result<Vec<Record>> {
         from = page.last().and_then(|last| last.number.as_ref()?.parse::<u64>().ok()?.checked_add(1));
         bans.extend(page);
     }
+    // Pages go by public numbers, whose order means nothing to a reader.
+    bans.sort_by_cached_key(|it| {
+        [&it.player, &it.number].into_iter().flatten().find_map(|it| it.parse::<u64>().ok())
+    });
     Ok(bans)
 }
 

@@ -26,7 +26,9 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
     })?;
     allow_many_sockets();
     let is_held = keep_to(data, me)?;
-    let Some(shell) = Shell::open(launch)? else { return Ok(()) };
+    let shell = Shell::new(launch)?;
+    let door = if let Address::Gate(id) = me { Some(crate::gate::Door::open(&shell, id)?) } else { None };
+    let Some(shell) = Shell::wait_to_open(shell)? else { return Ok(()) };
     if !is_held {
         keep_to(&shell.launch.data, me)?;
     }
@@ -44,7 +46,7 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
             drive(shell, Director::new(layout, id).with_sizing(sizing), Planner::default(), Priority::Spare)
         }
 
-        Address::Gate(id) => crate::gate::run(shell, id),
+        Address::Gate(_) => crate::gate::run(shell, door.expect("a gate has opened its door")),
 
         Address::Archive(id) => crate::archive::run(shell, id),
     }

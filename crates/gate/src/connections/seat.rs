@@ -24,6 +24,8 @@ pub struct SeatEntry {
     pub caller: Option<Caller>,
     /// The same, if they are willing to wait in the queue.
     pub waiter: Option<PlayerId>,
+    /// A `Leave` has come with its hello.
+    pub gives_up: bool,
     /// A seat that is in, or stands by, always has one.
     pub pass: Option<Arc<Pass>>,
     /// One that came with the hello. It holds from the first frame.

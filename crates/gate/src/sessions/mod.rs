@@ -6,6 +6,7 @@ mod ban_lease;
 mod bans;
 mod doubts;
 mod drain;
+mod early_hellos;
 mod fair_queue;
 mod first_hellos;
 mod pending;
@@ -483,7 +484,10 @@ impl Sessions {
         connections: &mut Connections,
     ) {
         let (connection, seat) = (caller.outlet.connection, caller.seat);
-        if !self.pending.has_room_for(connection) || context.config.is_none() {
+        if context.config.is_none() {
+            let hello = hello.filter(|it| it.version == VERSION);
+            return hello.into_iter().for_each(|it| self.pending.early_hellos.note(arrived, it, ticket));
+        } else if !self.pending.has_room_for(connection) {
             return;
         }
         connections.reserve(caller, arrived);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quayside_cluster::protocol::address::{Group, ReplicaId};
 use quayside_cluster::protocol::ids::SessionKey;
-use quayside_cluster::protocol::message::{JoinRequest, SessionRequest};
+use quayside_cluster::protocol::message::{JoinRequest, SessionRequest, WaitRequest};
 use quayside_cluster::token_bucket::TokenBucket;
 use quayside_cluster::{Address, Layout};
 use quayside_wire::{
@@ -20,6 +20,7 @@ use super::allowance::{ASK_AGAIN_AFTER, Allowance};
 use super::arrival::{Arrival, Hello, Shown};
 use super::bans::BanList;
 use super::doubts::Doubts;
+use super::early_hellos::EarlyHellos;
 use super::fair_queue::FairQueue;
 use super::first_hellos::FirstHellos;
 use super::requests::SESSION_REQUEST_EVERY;
@@ -75,6 +76,8 @@ struct Joining {
     /// The friend to arrive beside, and until when they are looked for.
     beside: Option<(PlayerId, Time)>,
     waiter: Option<Waiter>,
+    /// They resume only to leave the queue. The control group wants their ticket for that.
+    gives_up: bool,
     /// When another session of the player's last came. This one may be a tab that has since died, and must not take the body.
     rivalled: Time,
     /// How often a `Ready` has been due.
@@ -83,7 +86,23 @@ struct Joining {
 
 impl Joining {
     fn shows_ticket(&self) -> bool {
-        matches!(self.purpose, Purpose::Join | Purpose::Queue) && (!self.is_awaited || self.waiter.is_some())
+        let joins = matches!(self.purpose, Purpose::Join | Purpose::Queue);
+        self.gives_up || (joins && (!self.is_awaited || self.waiter.is_some()))
+    }
+
+    fn wait_request(&self, greeted: Time, first_hellos: &FirstHellos) -> Option<WaitRequest> {
+        if self.gives_up {
+            let (came, stub) = (greeted, None);
+            return Some(WaitRequest {
+                came,
+                stub,
+                priority: 0,
+                is_ready: false,
+                has_gone: false,
+                gives_up: true,
+            });
+        }
+        self.waiter.map(|it| first_hellos.backdate(self.session.player, it.request(!self.is_awaited)))
     }
 
     fn resumes(&self) -> bool {
@@ -135,6 +154,7 @@ pub struct PendingSessions {
     checks: Checks,
     checks_at_once: ChecksAtOnce,
     pub doubts: Doubts,
+    pub early_hellos: EarlyHellos,
     pub first_hellos: FirstHellos,
     /// A few for each player, or a ticket would be good for any amount of memory (P11). With only one, two tabs whose
     /// gates are each other's partners would keep each other out.
@@ -159,6 +179,7 @@ impl PendingSessions {
             checks: Checks::default(),
             checks_at_once: ChecksAtOnce::default(),
             doubts: Doubts::default(),
+            early_hellos: EarlyHellos::default(),
             first_hellos: FirstHellos::default(),
             joining: BTreeMap::new(),
             resting: BTreeMap::new(),
@@ -185,7 +206,8 @@ impl PendingSessions {
     }
 
     pub fn next_wake(&self) -> Time {
-        let check = if self.unchecked.is_empty() { Time::NEVER } else { self.next_check };
+        let is_all_checked = self.unchecked.is_empty() && self.early_hellos.is_empty();
+        let check = if is_all_checked { Time::NEVER } else { self.next_check };
         check.min(self.next_request())
     }
 
@@ -260,6 +282,10 @@ impl PendingSessions {
         context: &Context,
         connections: &mut Connections,
     ) -> Option<Arrival> {
+        while !self.early_hellos.is_empty() && self.checks.take(now) {
+            let request = self.early_hellos.check_next(now, &self.tickets, context.numbering());
+            request.into_iter().for_each(|it| self.first_hellos.hear_of(it));
+        }
         while !self.unchecked.is_empty() && self.checks.left(now) > 0 {
             let next = self.unchecked.pop(|connection| connections.holders_of(connection));
             let Some((caller, hello, token)) = next.filter(|&(caller, ..)| connections.is_waiting(caller))
@@ -285,6 +311,9 @@ impl PendingSessions {
                     let hello = hello.map(|it| Hello { stub: it.stub.filter(is_theirs), ..it });
                     let arrival = Arrival { caller, hello, ticket, token };
                     self.first_hellos.note(&arrival, connections);
+                    if hello.is_some_and(|it| it.waits && it.stub.is_none()) {
+                        self.first_hellos.give_stub(arrival.ticket.player, caller, context, connections);
+                    }
                     if context.may_serve() {
                         return Some(arrival);
                     }
@@ -314,6 +343,9 @@ impl PendingSessions {
             ticket.beside.filter(|_| purpose == Purpose::Join).map(|it| (it, now + LOOK_FOR_A_FRIEND));
         // A spectator takes no room that the queue waits for.
         let entry = connections.entry(caller.outlet.connection, caller.seat);
+        let gives_up = entry.as_ref().is_some_and(|it| it.gives_up)
+            && matches!(purpose, Purpose::Resume { .. })
+            && ticket.profile.role != PlayerRole::Spectator;
         let waiter =
             entry.filter(|_| hello.waits && ticket.profile.role != PlayerRole::Spectator).map(|entry| {
                 entry.waiter = Some(ticket.player);
@@ -341,6 +373,7 @@ impl PendingSessions {
             is_awaited: false,
             beside,
             waiter,
+            gives_up,
             rivalled: Time::default(),
             readies: 0,
         };
@@ -580,7 +613,7 @@ impl PendingSessions {
                     ticket: joining.ticket.clone(),
                     asked: greeted,
                     beside: friend.and_then(|body| snapshots.place_of(body)),
-                    wait: joining.waiter.map(|it| it.request(!joining.is_awaited)),
+                    wait: joining.wait_request(greeted, &self.first_hellos),
                 });
             } else if joining.is_awaited {
                 request.awaited.push(joining.session);

@@ -42,6 +42,7 @@ impl Waiter {
             priority: self.priority,
             is_ready: self.is_called() && has_partner,
             has_gone: false,
+            gives_up: false,
         }
     }
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
-use quayside_cluster::protocol::message::{NotLeader, SessionRequest};
+use quayside_cluster::protocol::address::{GateId, Group, ReplicaId, ShardId};
+use quayside_cluster::protocol::message::{GateHeartbeat, NotLeader, SessionRequest};
 use quayside_cluster::{Address, Message};
-use quayside_wire::{Down, Numbering, PlayerId, Purpose, Seat, SessionId, Stub, Up, VERSION};
+use quayside_wire::{Down, NO_BODY, Numbering, PlayerId, Purpose, Seat, SessionId, Stub, Time, Up, VERSION};
 use quayside_world::{InputNumber, PlayerRole};
 
 use super::inputs::input;
@@ -174,6 +174,73 @@ fn another_gate_believes_a_stub_only_as_it_was_given_and_of_the_player_who_was_g
     let told =
         [(1000, stub), (1000, backdated), (1001, stub)].map(|it| greet(it.0, Purpose::QueueAgain(it.1)).1);
     assert_eq!(told, [Some(stub.came), None, None]);
+}
+
+impl Rig {
+    fn lose_the_control_group(&mut self) {
+        self.lose = Box::new(|from, _| matches!(from, Address::Log(Group::Control, _)));
+    }
+
+    /// Brings the control group back, and returns the earliest that it is told of when a player came.
+    fn turn_of(&mut self, player: u64) -> Option<Time> {
+        self.lose = Box::new(|_, message| matches!(message, Message::SessionReply(_)));
+        let said = self.said_during(|rig| rig.run(ms(2000)));
+        let joins = said.requests(0).flat_map(|it| &it.joins);
+        joins.filter(|it| it.session.player == PlayerId(player)).filter_map(|it| Some(it.wait?.came)).min()
+    }
+}
+
+#[test]
+fn a_turn_counts_from_a_hello_to_a_gate_that_has_yet_to_hear_the_control_group() {
+    let mut rig = small_venue();
+    rig.lose_the_control_group();
+    rig.restart_gate(2);
+    let came = rig.now;
+    rig.arrive(1001..1002, Some(Purpose::Queue));
+    rig.run(ms(4000));
+    assert_eq!(rig.turn_of(1001), Some(came));
+}
+
+#[test]
+fn a_turn_that_was_taken_in_an_outage_is_known_to_the_gates_partner() {
+    let [mut gate, mut partner] = [(); 2].map(|()| small_venue());
+    partner.restart_gate(2);
+    gate.tell(Address::Gate(GateId(1)), GateHeartbeat::default().into());
+    [&mut gate, &mut partner].into_iter().for_each(Rig::lose_the_control_group);
+    [&mut gate, &mut partner].into_iter().for_each(|rig| rig.run(ms(1500)));
+    let came = gate.now;
+    gate.arrive(1001..1002, Some(Purpose::Queue));
+    gate.run(ms(300));
+    gate.to_gates.drain(..).for_each(|message| partner.tell(Address::Gate(GateId(1)), message));
+    partner.run(ms(4000));
+    assert_eq!(partner.turn_of(1001), Some(came));
+}
+
+#[test]
+fn a_first_hello_gets_a_stub_at_once_though_the_gate_knows_of_no_outage() {
+    let mut rig = silent_venue();
+    rig.cluster_state.admission.numbering = Some(Numbering::new(b"secret", []));
+    rig.cluster_state.version += 1;
+    rig.run(ms(300));
+    let came = rig.now;
+    rig.arrive(1001..1002, Some(Purpose::Queue));
+    rig.run(ms(5));
+    assert!(rig.heard(1001).any(|(_, it)| matches!(it, Down::Stub(stub) if stub.came == came)));
+}
+
+#[test]
+fn a_leave_that_comes_with_a_resume_is_told_to_the_log_with_the_ticket() {
+    let said = silent_venue().said_during(|rig| {
+        let (session, ticket, mut packet) = (SessionId(0), &ticket(1001), Vec::new());
+        Up::Hello { version: VERSION, attempt: 1, session, purpose: RESUME, ticket }
+            .encode(Seat(0), &mut packet);
+        Up::Leave { body: NO_BODY }.encode(Seat(0), &mut packet);
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(1001), Carrier::Datagrams);
+        rig.say_bytes(1001, &packet);
+        rig.run(ms(100));
+    });
+    let request = said.requests(0).flat_map(|it| &it.joins).next().expect("the log was shown no ticket");
+    assert!(request.wait.is_some_and(|it| it.gives_up) && *request.ticket == ticket(1001));
 }
 
 /// The gate would show the performer out, as the ticket that it has checked is a fan's.

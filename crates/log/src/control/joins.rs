@@ -50,6 +50,8 @@ pub struct Joiner {
     /// They are willing to wait in the queue, and this is the latest hello with which they were ready to come in.
     pub waits: bool,
     ready: Time,
+    /// They have left the queue. No hello that was on its way undoes that.
+    pub gives_up: bool,
     /// When its first hello arrived.
     pub came: Time,
     /// Counts up, in the order in which they came.
@@ -75,6 +77,7 @@ impl Joiner {
             connected_otherwise: false,
             waits: true,
             ready: Time(0),
+            gives_up: false,
             came,
             number: 0,
             asked: came,
@@ -117,6 +120,7 @@ impl Joiner {
             return;
         }
         self.gates.insert(*gate);
+        self.gives_up |= request.wait.is_some_and(|it| it.gives_up);
         if request.asked >= self.asked {
             self.connected_otherwise = request.wait.is_some_and(|it| it.priority != self.priority);
         }
@@ -134,7 +138,8 @@ impl Joiner {
             // A gate that still has the fan's ticket would show the performer out.
             Joiner { priority: new.priority, ticket: new.ticket, ..self }
         } else {
-            Joiner { gates: self.gates, ready: self.ready, came: self.came, number: self.number, ..new }
+            let Joiner { gates, ready, gives_up, came, number, .. } = self;
+            Joiner { gates, ready, gives_up, came, number, ..new }
         }
     }
 
@@ -244,6 +249,7 @@ impl JoinQueue {
             connected_otherwise: false,
             waits: wait.is_some(),
             ready: Time(0),
+            gives_up: false,
             came: wait.map_or(asked, |it| it.came.min(asked)),
             number: self.came,
             asked,
@@ -405,6 +411,7 @@ mod tests {
                 priority: 0,
                 is_ready: false,
                 has_gone: false,
+                gives_up: false,
                 stub: None,
             });
             let request = JoinRequest { session, ticket, asked: now, beside: None, wait };
@@ -428,6 +435,7 @@ mod tests {
                     priority: 0,
                     is_ready: false,
                     has_gone,
+                    gives_up: false,
                     stub: None,
                 });
                 let request = JoinRequest { session, ticket, asked: now, beside: None, wait };

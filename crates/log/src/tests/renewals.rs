@@ -20,7 +20,14 @@ fn profile(role: PlayerRole, name: &str) -> Profile {
 fn waiter(player: u64, priority: u8, profile: Profile) -> JoinRequest {
     let session = SessionKey { player: PlayerId(player), id: SessionId(1) };
     let ticket = Ticket { priority, profile, ..Ticket::new(session.player, Area::Anywhere, Time::NEVER) };
-    let wait = Some(WaitRequest { came: Time::NEVER, priority, stub: None, is_ready: true, has_gone: false });
+    let wait = Some(WaitRequest {
+        came: Time::NEVER,
+        priority,
+        stub: None,
+        is_ready: true,
+        has_gone: false,
+        gives_up: false,
+    });
     JoinRequest { session, ticket: issuer().issue(&ticket).into(), asked: Time(0), beside: None, wait }
 }
 
@@ -115,7 +122,14 @@ fn a_gates_word_of_when_a_player_came_moves_nobody_forward_in_a_venue_that_has_b
     let mut rig = Rig::with_second_waiter(&second);
     rig.wait_behind_first(&second, 12);
     for has_gone in [true, false] {
-        let wait = Some(WaitRequest { came: Time(0), priority: 1, stub: None, is_ready: true, has_gone });
+        let wait = Some(WaitRequest {
+            came: Time(0),
+            priority: 1,
+            stub: None,
+            is_ready: true,
+            has_gone,
+            gives_up: false,
+        });
         let place = rig.wait_behind_first(&JoinRequest { wait, ..second.clone() }, 1);
         assert_eq!(place, (!has_gone).then_some(2));
     }

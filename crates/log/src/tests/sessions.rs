@@ -257,7 +257,14 @@ fn one_who_has_hung_up_at_the_head_of_the_queue_is_given_no_body() {
         for _ in 0..10 {
             let (ticket, wait) = (
                 ticket(&issuer(), session.player).into(),
-                Some(WaitRequest { came, stub: None, priority: 0, is_ready: true, has_gone: false }),
+                Some(WaitRequest {
+                    came,
+                    stub: None,
+                    priority: 0,
+                    is_ready: true,
+                    has_gone: false,
+                    gives_up: false,
+                }),
             );
             let joins = vec![JoinRequest { session, ticket, asked: rig.now, beside: None, wait }];
             rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
@@ -271,6 +278,43 @@ fn one_who_has_hung_up_at_the_head_of_the_queue_is_given_no_body() {
         rig.run_for(seconds(2));
         assert_eq!(rig.witness.history.joined.len(), if hangs_up { 1 } else { 2 });
     }
+}
+
+#[test]
+fn one_who_leaves_the_queue_loses_their_turn_and_gets_no_body_from_a_hello_that_was_on_its_way() {
+    let (mut rig, _) = quiet_venue(2);
+    rig.operate(Action::Doors { closed: true });
+    let say = |rig: &mut Rig, hellos: &[(u64, u64, Time, bool)]| {
+        let request = |&(player, id, came, gives_up): &(u64, u64, Time, bool)| JoinRequest {
+            session: SessionKey { player: PlayerId(player), id: SessionId(id) },
+            ticket: ticket(&issuer(), PlayerId(player)).into(),
+            asked: rig.now,
+            beside: None,
+            wait: Some(WaitRequest {
+                came,
+                stub: None,
+                priority: 0,
+                is_ready: !gives_up,
+                has_gone: false,
+                gives_up,
+            }),
+        };
+        let joins = hellos.iter().map(request).collect();
+        rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
+        rig.witness.tell_all(Address::Director(DirectorId(0)), Group::Control, Places(9).into());
+        rig.run_for(ms(100));
+    };
+    let first = (1, 1, rig.now, false);
+    (0..15).for_each(|_| say(&mut rig, &[first]));
+    let second = (2, 1, rig.now, false);
+    (0..15).for_each(|_| say(&mut rig, &[first, second]));
+    (0..3).for_each(|_| say(&mut rig, &[(1, 1, first.2, true), second]));
+    let again = (1, 2, rig.now, false);
+    (0..10).for_each(|_| say(&mut rig, &[first, again, second]));
+    rig.operate(Action::Doors { closed: false });
+    (0..20).for_each(|_| say(&mut rig, &[first, again, second]));
+    assert_eq!(rig.resume(SessionKey { player: PlayerId(2), id: SessionId(1) }), Ok(()));
+    assert_eq!(rig.witness.history.joined.len(), 2);
 }
 
 #[test]

@@ -1,10 +1,15 @@
 //! Real clients in the queue of a venue that holds one.
 
+use std::io::Read;
+use std::net::TcpStream;
+use std::time::Duration;
+
 use quayside_client::{Client, Error, Waiting};
 use quayside_server::launcher::Signal;
 use quayside_server::{Config, gate};
 use quayside_wire::{Reason, Turnaway};
 
+use crate::players::signal_parts;
 use crate::up::Up;
 use crate::{PATIENCE, quayside, take_turn, wait_until};
 
@@ -104,7 +109,7 @@ fn those_who_are_told_to_hang_up_come_back_and_get_in_after_a_reload_and_a_kill_
         drop(line.remove(11));
         line.insert(11, queue(&up.config, "--player 12").await);
         reach(&mut line[11], 12).await;
-        crate::players::signal_parts(&up, "gate-", "KILL");
+        signal_parts(&up, "gate-", "KILL");
         run(&up.config, "operate", "open-doors");
         let visit = async |waiting: Waiting| waiting.enter().await.unwrap().leave().await.unwrap();
         tokio::task::JoinSet::from_iter(line.into_iter().map(visit)).join_all().await;
@@ -113,4 +118,33 @@ fn those_who_are_told_to_hang_up_come_back_and_get_in_after_a_reload_and_a_kill_
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     runtime.block_on(async { tokio::time::timeout(3 * PATIENCE, story).await }).unwrap();
+}
+
+#[test]
+fn a_turn_that_is_taken_at_a_gate_which_starts_in_an_outage_is_kept() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(folder.path(), 2);
+    let story = async {
+        run(&up.config, "operate", "close-doors");
+        let (gates, trust) =
+            (Vec::from_iter(up.config.gates().map(|it| it.1)), gate::trust(&up.config).unwrap());
+        let tickets = [2, 1].map(|player| run(&up.config, "ticket", &format!("--player {player}")));
+        let listens = || TcpStream::connect(gates[0]).is_ok();
+        signal_parts(&up, "control-", "STOP");
+        signal_parts(&up, "gate-0", "STOP");
+        let mut to_the_old_gate = TcpStream::connect(gates[0]).unwrap();
+        signal_parts(&up, "gate-0", "KILL");
+        let _ = to_the_old_gate.read(&mut [0]);
+        wait_until("the gate listens again", listens);
+        let mut first = Client::queue(&gates[..1], &trust, &tickets[0]).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let mut second = Client::queue(&gates[1..], &trust, &tickets[1]).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        signal_parts(&up, "control-", "CONT");
+        reach(&mut second, 2).await;
+        reach(&mut first, 1).await;
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(async { tokio::time::timeout(PATIENCE, story).await }).unwrap();
+    up.stop(Signal::INT);
 }

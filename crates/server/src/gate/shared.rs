@@ -10,7 +10,7 @@ use crate::Shell;
 
 pub struct Shared {
     origin: Instant,
-    /// What the venue's clock said at the origin, by its latest setting.
+    /// What the venue's clock said at the origin, by its latest setting. It is zero until the shell has the time.
     time_at_origin: AtomicU64,
     /// Rehearsed faults.
     mute: AtomicBool,
@@ -18,11 +18,9 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(shell: &Shell) -> Shared {
+    pub fn new() -> Shared {
         let (time_at_origin, mute, deaf) = Default::default();
-        let shared = Shared { origin: Instant::now(), time_at_origin, mute, deaf };
-        shared.follow(shell);
-        shared
+        Shared { origin: Instant::now(), time_at_origin, mute, deaf }
     }
 
     pub fn follow(&self, shell: &Shell) {
@@ -30,6 +28,11 @@ impl Shared {
         self.time_at_origin.store((shell.time_at(moment) - (moment - self.origin)).0, Relaxed);
         self.mute.store(shell.sabotage().mute, Relaxed);
         self.deaf.store(shell.sabotage().deaf, Relaxed);
+    }
+
+    /// None while [`Shared::time_at`] still counts from zero.
+    pub fn time_at_origin(&self) -> Option<Time> {
+        Some(self.time_at_origin.load(Relaxed)).filter(|&it| it > 0).map(Time)
     }
 
     /// The venue's clock. It may slip back by a microsecond when it is steered.

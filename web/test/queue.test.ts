@@ -20,6 +20,22 @@ async function wait(number: number): Promise<Client> {
   return client;
 }
 
+test("a visitor in the queue is told when the venue is out of reach, and their place once it is back", async () => {
+  await demo.operate("close-doors");
+  const { gates } = await demo.admit(0);
+  const page = await openPage(chromium, `${demo.url}/venue/?quality=0&name=Bea`, PHONE);
+  await eventually(() => page.textContent("#line")).toBe("Number 1 in the queue");
+  gates.forEach((gate) => demo.signalGate(gate, "SIGSTOP"));
+  try {
+    await page.getByText("No gate answers").waitFor();
+  } finally {
+    gates.forEach((gate) => demo.signalGate(gate, "SIGCONT"));
+  }
+  await eventually(() => page.textContent("#line")).toBe("Number 1 in the queue");
+  await press(page, "Leave");
+  await eventually(() => demo.ask("v1/queue")).toMatchObject({ waiting: 0 });
+});
+
 test("a visitor sees their place, keeps it over a reload, and gets in when the doors open", async () => {
   await demo.operate("close-doors");
   const first = await wait(1);

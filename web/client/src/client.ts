@@ -415,7 +415,11 @@ export class Client {
     if (known) return known;
     if (!this.#session.call("session_ask_number", id))
       throw new RangeError("256 look-ups are open. Wait for some.");
-    const number = this.next("number", (it) => it.id === id).then((it) => it.player);
+    const number = this.next("number", (it) => it.id === id).then(({ player }) => {
+      // It was withheld, and a renewed ticket may allow it.
+      if (player === 0n) this.#numbers.delete(id);
+      return player;
+    });
     this.#numbers.set(id, number);
     if (this.#numbers.size > MOST_PEOPLE) this.#numbers.delete(this.#numbers.keys().next().value!);
     return number;
@@ -496,7 +500,7 @@ export class Client {
       !session.call("session_is_at_the_door")
     ) {
       this.#asksForBodyUntil = now + GIVE_UP_AFTER_MS;
-      if (!session.call("session_leave_queue", micros())) return this.close();
+      session.call("session_leave_queue", micros());
     }
     const input = session.call("session_act_again", micros());
     this.#transmit();

@@ -87,7 +87,7 @@ export interface SessionCalls {
   session_take_need_for_new_ticket(): boolean;
   session_join(now: number): void;
   session_leave(now: number): void;
-  session_leave_queue(now: number): boolean;
+  session_leave_queue(now: number): void;
   session_expire(now: number): Event[];
 
   session_act(now: number, intent: Intent): Input | undefined;

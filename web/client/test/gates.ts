@@ -124,7 +124,7 @@ export class Gates {
       if (kind === 1) this.hellos.add(`${contents.subarray(6, 14)} ${contents[14]}`);
       if (kind === 2)
         reply(131, [...contents, ...micros, ...unsigned(8, (now + this.turnMs) * 1000), ...TERMS]);
-      if (kind === 4) reply(135, BODY);
+      if (kind === 4 && contents.some(Boolean)) reply(135, BODY);
       if (kind === 6) reply(142, [...unsigned(8, 1), ...TAG, 0, ...VENUE]);
       if (kind === 8) reply(139, []);
       if (isOwnGate) this.#attempts.set(gate, new Reader(attempt).unsigned(4));

@@ -313,8 +313,9 @@ impl Client {
         async { reply.wait().await? }
     }
 
-    /// The number of the player with this id, for [`Client::follow`], whether or not they have ever come. It never
-    /// changes, so keep the answer. Five are answered in a second.
+    /// The number of the player with this id, for [`Client::follow`], whether or not they have ever come. It is
+    /// [`PlayerId::WITHHELD`] unless the ticket's `may_find` allows that id. Any other answer never changes, so keep it. Five
+    /// are answered in a second.
     pub fn number_of(&self, id: &str) -> impl Future<Output = Result<PlayerId, Error>> + use<> {
         self.ask(|shared, asker| {
             let id = id.parse()?;

@@ -1,4 +1,4 @@
-//! When a performer shows a renewed ticket on a seat that they have. A gate ends that seat when the last one that it saw expires.
+//! When a player shows a renewed ticket on a seat that they have. A gate judges that seat by the last one that it saw.
 
 use std::time::Duration;
 

@@ -7,7 +7,7 @@ use quayside_wire::{HANG_UP_FROM, Standing, Stub};
 use super::watch::WORD_WITHIN;
 use super::{ASK_AGAIN_AFTER, Event, Line, Session};
 
-/// The venue may make a body for up to a second after a waiting player's last hello.
+/// How long a plain join that is cancelled is given to be decided. One who gives up a place has the log end their session.
 const MAY_ENTER_FOR: Duration = Duration::from_millis(1_500);
 
 /// Where a player stands in the queue.
@@ -54,19 +54,19 @@ impl Session {
         has_knocked && place.is_none() && matches!(self.line, Line::Greeting { is_open: true, .. })
     }
 
-    /// Stops waiting or joining, for good. Returns whether the venue may be letting the player in just now. The session then hangs up, and
-    /// resumes once that is decided: it either leaves with the body, or is ended as unknown.
-    pub fn leave_queue(&mut self, now: Duration) -> bool {
-        let is_away = now < self.queueing.away_until;
+    /// Stops waiting or joining, for good. The venue may be letting the player in just now, so the session hangs up, and
+    /// resumes: it either leaves with the body, or is ended. A place in the queue is given up.
+    pub fn leave_queue(&mut self, now: Duration) {
+        let is_wanted = self.queueing.is_wanted;
         self.leave(now);
         self.line = Line::None;
         self.queueing = Queueing {
+            is_wanted,
             must_hang_up: true,
-            away_until: now + MAY_ENTER_FOR,
+            away_until: if is_wanted { now } else { now + MAY_ENTER_FOR },
             is_given_up: true,
             ..Queueing::default()
         };
-        !is_away
     }
 
     pub(super) fn on_queued<'a>(
@@ -94,7 +94,8 @@ impl Session {
         }
         let wait = (standing.wait_s > 0).then(|| Duration::from_secs(standing.wait_s.into()));
         let place = QueuePlace { place: standing.place, wait };
-        if place.place > 0 && self.queueing.place.replace(place) != Some(place) {
+        // A new gate's first word is news too, as it says that the venue is in touch again.
+        if place.place > 0 && (self.queueing.place.replace(place) != Some(place) || was_called.is_none()) {
             tell(Event::Queued(place));
         }
     }

@@ -72,6 +72,14 @@ fn places_outlive_a_kill_of_everything_and_go_by_priority_and_a_full_queue_says_
         assert_eq!(run(&up.config, "operate", "queue --any-rate").trim(), "Nobody is in the queue.");
 
         run(&up.config, "operate", "close-doors");
+        let mut leaver = queue(&up.config, "--player 7").await;
+        reach(&mut leaver, 1).await;
+        let mut stayer = queue(&up.config, "--player 8").await;
+        reach(&mut stayer, 2).await;
+        leaver.leave().await.unwrap();
+        let mut again = queue(&up.config, "--player 7").await;
+        assert_eq!(again.next().await.unwrap().place, 2, "one who had left has their turn back");
+
         let ending = queue(&up.config, "--player 2 --valid-s 2").await.enter().await.err();
         assert!(
             matches!(&ending, Some(Error::Ended { reason: Reason::BadTicket, why }) if why.contains("expired")),

@@ -169,9 +169,9 @@ fn a_look_up_of_an_id_that_is_open_at_the_end_is_told_why() {
 }
 
 #[test]
-fn one_who_leaves_the_queue_takes_out_a_body_that_was_made_just_then() {
+fn one_who_leaves_the_queue_gives_up_their_place_and_takes_out_a_body_that_was_made_just_then() {
     for has_a_body in [true, false] {
-        let mut has_said_leave = false;
+        let (mut has_given_up, mut has_said_leave) = (false, false);
         let left = serve(
             async |gates, trust| {
                 let mut waiting = Client::queue(&gates, &trust, "new").await?;
@@ -185,13 +185,17 @@ fn one_who_leaves_the_queue_takes_out_a_body_that_was_made_just_then() {
                 Up::Hello { attempt, .. } if !has_a_body => {
                     vec![Down::Close(Close { attempt, reason: Reason::ShownOut, why: "" })]
                 }
+                Up::Leave { body: quayside_wire::NO_BODY } => {
+                    has_given_up = true;
+                    Vec::new()
+                }
                 message => {
                     has_said_leave |= matches!(message, Up::Leave { .. });
                     take_only_a_new_ticket(message)
                 }
             },
         );
-        assert_eq!((left, has_said_leave), (Ok(()), has_a_body));
+        assert_eq!((left, has_given_up, has_said_leave), (Ok(()), true, has_a_body));
     }
 }
 

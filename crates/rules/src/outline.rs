@@ -119,7 +119,15 @@ impl Outline {
         Unfit::In { flaw: flaw.into(), functions }
     }
 
-    /// The same for a flaw at a byte of the code, which may be in no function.
+    /// Of these, the one that is the most calls away from `body` and `show`.
+    pub fn innermost(&self, functions: Vec<u32>) -> Option<u32> {
+        let callers = self.reach(self.entries());
+        functions
+            .into_iter()
+            .max_by_key(|&it| std::iter::successors(Some(it), |it| *callers.get(it)?).count())
+    }
+
+    /// As [`Outline::blame`], for a flaw at a byte of the code, which may be in no function.
     pub fn blame_at(&self, offset: usize, flaw: Unfit) -> Unfit {
         match self.functions.iter().position(|it| it.code.contains(&offset)) {
             Some(function) => self.blame(function as u32, flaw),

@@ -234,7 +234,7 @@ impl<'a> Parts<'a> {
         for (index, body) in (0..).zip(&self.bodies) {
             add(index, body).map_err(|flaw| self.outline.blame(index, flaw))?;
         }
-        if let Some(function) = find_recursion(&callees) {
+        if let Some(function) = self.outline.innermost(find_recursion(&callees)) {
             return Err(self.outline.blame(function, Unfit::Uses("has a function that calls itself")));
         }
 
@@ -463,17 +463,17 @@ fn check_fence(code: &mut InstructionSink, fence: u32) {
     code.if_(BlockType::Empty).i32_const(0).global_set(fence).unreachable().end();
 }
 
-/// A function that calls itself, perhaps through others. How deep a machine's stack lets calls go differs between machines.
-fn find_recursion(callees: &[Vec<u32>]) -> Option<u32> {
+/// Functions that call each other in a cycle, if any do. How deep a machine's stack lets calls go differs between machines.
+fn find_recursion(callees: &[Vec<u32>]) -> Vec<u32> {
     let mut ends = vec![false; callees.len()];
     let is_next = |ends: &[bool], at: usize| !ends[at] && callees[at].iter().all(|&it| ends[it as usize]);
     while let Some(function) = (0..ends.len()).find(|&at| is_next(&ends, at)) {
         ends[function] = true;
     }
     // Each that is left calls another that is, so a walk as long as their number ends in a cycle.
-    let first = ends.iter().position(|ends| !ends)? as u32;
+    let first = ends.iter().position(|ends| !ends).map(|it| it as u32);
     let next = |&at: &u32| callees[at as usize].iter().copied().find(|&it| !ends[it as usize]);
-    std::iter::successors(Some(first), next).nth(ends.len())
+    std::iter::successors(first, next).skip(ends.len()).take(ends.len()).collect()
 }
 
 fn integer(ty: wasmparser::ValType) -> Result<ValType, Unfit> {

@@ -186,6 +186,7 @@ fn a_refusal_names_the_function_that_is_at_fault_and_its_callers() {
     let chain = "see `inner`, called by `middle`, called by `mine`";
     let flaws = [
         "(call $inner)",
+        "(call $middle)",
         "(drop (f32.const 1))",
         "(drop (memory.grow (i32.const 1)))",
         "(drop (ref.null func))",

@@ -310,14 +310,16 @@ class Stage:
         programme = await self.read("/cues")
         found["cues"] = {cue["topic"]: cue["data"] for cue in sorted(programme["cues"], key=lambda c: c["tick"])}
         found["set_list"] = programme["set_list"]
-        found["names"] = {p["player"]: [p["name"], p["body"]] for p in await self.read("/players?name=Guest")}
+        listed = await self.read("/players?name=Guest")
+        found["names"] = {p["player"]: [p["name"], p["body"]] for p in listed}
+        numbers = {p["player"]: int(p["number"]) for p in listed if "number" in p}  # An old program has none, and shows ids.
         found["inside"] = {str(g.number): [g.name, g.body] for g in self.guests if g.rejoins and g.joined}
         staying = [g for g in self.guests if g.rejoins and g.joined]
         if staying:
             staying[0].people, staying[0].curious = {}, [g.body for g in staying[:8]]
             await until("a player is told who is who", lambda: len(staying[0].people) == len(staying[:8]))
             found["people"] = [staying[0].people[g.body] for g in staying[:8]]
-            found["tickets"] = [[g.role, g.number, g.name, "red coat"] for g in staying[:8]]
+            found["tickets"] = [[g.role, numbers.get(str(g.number), g.number), g.name, "red coat"] for g in staying[:8]]
             staying[0].curious = []
         found["record"] = [[c["tick"], c["by"], c["action"]] for c in await self.read("/calls", quiet=True)]
         self.record["surveys"].append(found)

@@ -163,7 +163,7 @@ fn ticket_keys_are_rotated_while_players_play_and_a_dropped_key_ends_its_session
         let is_refused = async |issuer, player| {
             join(up, issuer, player, "").await.err().is_some_and(|it| reason(it) == Some(Reason::BadTicket))
         };
-        let mut stale = join(up, &old, 1, "").await.unwrap();
+        let stale = join(up, &old, 1, "").await.unwrap();
         assert!(is_refused(&new, 2).await);
 
         operate(&up.config, "ticket-keys keys/tickets.pub new.pub").unwrap();
@@ -176,11 +176,7 @@ fn ticket_keys_are_rotated_while_players_play_and_a_dropped_key_ends_its_session
         while !is_refused(&old, 4).await {}
         assert!(!is_refused(&new, 5).await);
         act(&seated).await;
-        let ending = loop {
-            if let Err(ending) = stale.next().await {
-                break ending;
-            }
-        };
+        let ending = stale.act(Default::default()).await.expect_err("a session has outlived its key");
         assert_eq!(reason(ending), Some(Reason::BadTicket));
     });
 }

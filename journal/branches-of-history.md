@@ -68,15 +68,16 @@ At seed 16,185 a cluster went on from its last file in another's branch, where a
 
 ## Cursors
 
-A cursor named its last restore by two ticks. An opening now records the name of its cluster, and a cursor carries 24 bits of that, and 24 that stand for the restores before.
+A cursor named its last restore by two ticks. An opening now records the name of its cluster, and a cursor carries 16 bits of that, and 14 that stand for the restores before.
 If those are not this history's either, the reader is sent back to where history begins. To name every restore would have been exact, but the manual promises 73 characters.
 
-We did not put the branch in the cursor. `restore` copies a line into the root of a new store, and a spare keeps in its root what the other copies have in a branch, so one event would have had several cursors.
+We did not put the branch's name in the cursor. `restore` copies a line into the root of a new store, and a spare keeps in its root what the other copies have in a branch, so one event would have had several cursors.
+It has 24 bits of its segment's hash instead, which stands for all history so far, wherever that is kept. If they differ, the feed looks for the branch that has them, and so finds the fork.
+A cursor that lies beyond the end of its generation has no segment to be held against. If no branch has it, it looks just like one of the ticks that a restore has lost, and its reader is sent back to that end. That is too late if they had followed a trial with a store of its own.
 
 ## Steps that remain
 
-1. One `claim` for all copies. With a copy on each machine it is still run on each, as the word is not in the log.
-2. Put the hash of a segment in its cursors, so that the feed can tell a reader whom a claim has left behind.
-3. Read the manifests. `restore` finds the end from `last-stored`, and a prune's cut is still an opening. Manifests list neither checkpoints nor cuts.
-4. Delete `archive/whereabouts.rs`, `archive/links.rs` and the paths in `generation/destination.rs`. Nothing is lost without them, but each spares an operator a question: after moving a whole folder, after a store is rolled back, and after an upgrade of gathered folders.
-5. Bring the server's side of the model's store into the search. Its outboxes, `claim` and `prune` have tests by example only.
+1. Let `claim --branch` reach every machine's copy, as `claim` does. The archives of a stopped cluster have no state to go by.
+2. Read the manifests. `restore` finds the end from `last-stored`, and a prune's cut is still an opening. Manifests list neither checkpoints nor cuts.
+3. Delete `archive/whereabouts.rs`, `archive/links.rs` and the paths in `generation/destination.rs`. Nothing is lost without them, but each spares an operator a question: after moving a whole folder, after a store is rolled back, and after an upgrade of gathered folders.
+4. Bring the server's side of the model's store into the search. Its outboxes, `claim` and `prune` have tests by example only.

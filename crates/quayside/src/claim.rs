@@ -53,6 +53,9 @@ impl Options {
             return Ok(ExitCode::SUCCESS);
         }
         let operator = Operator::new(config)?;
+        if Sharing::of(&operator.config, &place) == Sharing::Scattered {
+            return claim_every_copy(&operator);
+        }
         let (mut state, history) = (operator.cluster_state()?, History::create(&place)?);
         once_written(|| {
             state = operator.cluster_state().unwrap_or_else(|_| state.clone());
@@ -78,6 +81,31 @@ impl Options {
             println!("To make it whole from here on, stop the cluster and run `quayside upgrade --anew`.");
         }
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Each archive keeps a copy of the history on its own machine.
+fn claim_every_copy(operator: &Operator) -> anyhow::Result<ExitCode> {
+    let (ours, gives_up) = (operator.cluster_state()?.lineage, Instant::now() + ARCHIVES_WRITE_WITHIN);
+    let mut left = Vec::from_iter(operator.config.layout.archives().map(|archive| (archive, String::new())));
+    loop {
+        left.retain_mut(|(archive, why)| {
+            operator.claim_copy(*archive).map_err(|error| *why = format!("{error:#}")).is_err()
+        });
+        if left.is_empty() {
+            println!("Every archive's copy of the history is now claimed for world {}.", ours.world);
+            println!(
+                "To accept files that all of them have lost, add --data DIR, on each archive's machine."
+            );
+            return Ok(ExitCode::SUCCESS);
+        }
+        let failures =
+            Vec::from_iter(left.iter().map(|(archive, why)| format!("{archive} ({why})"))).join(", ");
+        anyhow::ensure!(
+            Instant::now() < gives_up,
+            "the copy of the history is not claimed at {failures}; run this again when it can be"
+        );
+        std::thread::sleep(Duration::from_millis(200));
     }
 }
 
@@ -116,7 +144,7 @@ fn claim_on_this_machine(config: &Config, home: &Home) -> anyhow::Result<ExitCod
     let history = History::create(&place)?;
     let claimed = once_written(|| {
         ours = lineage().unwrap_or(ours);
-        history.hand_copy_to(&ours)
+        history.hand_copy_to(&ours, true)
     });
     let claimed = claimed.map_err(|error| misuse!("cannot claim {place}: {error}"))?.ok_or_else(not_run)?;
     match claimed.was_its_own {

@@ -108,6 +108,11 @@ impl Operator {
         self.config.layout.archives().any(|archive| ask(archive).ok() == Some(Some(link)))
     }
 
+    /// Has an archive make this cluster's branch the live one in its own copy of the history, which it must list for that.
+    pub fn claim_copy(&self, archive: Address) -> anyhow::Result<()> {
+        self.monitors.call_within(std::time::Duration::from_secs(60), archive, &self.token, "/claim-copy")
+    }
+
     pub fn cluster_state_at(&self, part: Address) -> anyhow::Result<Arc<ClusterState>> {
         self.get::<Option<_>>(part, "/notice")?.context("the venue has not opened yet")
     }

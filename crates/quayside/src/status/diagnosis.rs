@@ -161,8 +161,7 @@ impl Diagnosis<'_> {
         by_words(forks).map(|(fork, parts)| match fork.contains("quayside claim") {
             true => format!("at {parts}, {fork}"),
             false => format!(
-                "at {parts}, {fork}. Nothing is lost. If this cluster is the real one, run {}",
-                self.claim_command()
+                "at {parts}, {fork}. Nothing is lost. If this cluster is the real one, run `quayside claim`"
             ),
         })
     }

@@ -101,13 +101,10 @@ fn try_out_and_then_go_on(is_shared: bool) {
         branches.iter().any(|it| String::from_utf8_lossy(&calls(it.line.tip())).contains("ban player 3"))
     };
     wait_until("it is stored before any claim", has_a_backup);
-    if is_shared {
-        wait_until("it is claimed", || quayside(top, "claim --config show/cluster.toml").status.success());
-    }
-    for machine in config.machines().into_iter().filter(|_| !is_shared) {
-        let line = format!("claim --config {} --data real-{}", file_of(top, machine).display(), machine.0);
-        wait_until("it is claimed", || quayside(top, &line).status.success());
-    }
+    wait_until("it is claimed", || quayside(top, "claim --config show/cluster.toml").status.success());
+    let operator = Operator::new(config.clone()).unwrap();
+    let is_settled = |archive| operator.status(archive).is_ok_and(|it| it.store_fork.is_none());
+    wait_until("no archive asks any more", || config.layout.archives().all(is_settled));
     wait_until("it is in the live history", || archived(&config).0 > opens_after && has_ban(3));
     assert_eq!([1, 2].map(has_ban), [true, false]);
     wait_until("history replays", || quayside(top, &format!("replay {store}")).status.success());
@@ -119,6 +116,7 @@ fn a_trial_on_the_very_machines_leaves_the_store_to_the_cluster_that_claims_it()
 }
 
 #[test]
-fn so_it_does_the_copy_of_history_on_each_machine() {
+fn a_trial_on_the_very_machines_leaves_each_ones_copy_of_history_to_the_cluster_that_claims_them_all_at_once()
+{
     try_out_and_then_go_on(false);
 }

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
+use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{ClusterId, WorldId};
 use quayside_world::{Tick, fnv1a};
 use serde::{Serialize, Serializer};
@@ -21,6 +22,9 @@ pub struct Cursor {
     pub(super) seen: u32,
     /// The last one before it. Each restore from one history numbers its generation alike, and this tells them apart.
     pub(super) restore: Option<Restore>,
+    /// A [`tag_of_link`] of the stored history up to the end of its segment, or 0 if that is not known. Two clusters that have
+    /// gone on from one tick have different ones.
+    pub(super) course: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,46 +39,45 @@ pub(super) struct Restore {
     pub earlier: u32,
 }
 
-/// A named restore is packed into 25 characters, so that no cursor is longer than one of an earlier release.
-const TICK_BITS: u32 = 40;
-const TAG_BITS: u32 = 24;
+/// The widths of a restore's fields and the course, which are packed into 25 characters. So no cursor is longer than one of an
+/// earlier release. An opening is counted in segments.
+const BITS: [u32; 5] = [40, 34, 16, 14, 24];
 const PACKED_DIGITS: u32 = 25;
 const RADIX: u32 = 36;
 
-fn tag_of(words: &[u64]) -> u32 {
-    (fnv1a(&Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes()))) >> (32 - TAG_BITS)).max(1)
+/// It is never 0.
+fn tag_of(bytes: &[u8], bits: u32) -> u32 {
+    (fnv1a(bytes) >> (32 - bits)).max(1)
+}
+
+pub(super) fn tag_of_link(link: Link) -> u32 {
+    tag_of(&link.0, BITS[4])
 }
 
 impl Restore {
     /// It stands for all restores up to this one.
     pub fn tag(self) -> u32 {
-        tag_of(&[self.from.0, self.to.0, self.name.into(), self.earlier.into()])
+        let words = [self.from.0, self.to.0, self.name.into(), self.earlier.into()];
+        tag_of(words.map(u64::to_le_bytes).as_flattened(), BITS[3])
     }
 
-    fn unpack(text: &str) -> Option<Restore> {
-        let mut rest = u128::from_str_radix(text, RADIX).ok()?;
-        let [earlier, name, to, from] = [TAG_BITS, TAG_BITS, TICK_BITS, TICK_BITS].map(|bits| {
-            let field = rest % (1 << bits);
-            rest >>= bits;
-            field as u64
-        });
-        Some(Restore { from: Tick(from), to: Tick(to), name: name as u32, earlier: earlier as u32 })
-    }
-}
-
-impl fmt::Display for Restore {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let &Restore { from, to, name, earlier } = self;
-        if name == 0 {
-            return write!(f, "{:012x}-{:012x}", from.0, to.0);
-        }
-        let fields = [(to.0, TICK_BITS), (name.into(), TAG_BITS), (earlier.into(), TAG_BITS)];
+    fn pack(self, course: u32) -> String {
+        let fields =
+            [self.from.0, self.to.0 / SEGMENT_TICKS, self.name.into(), self.earlier.into(), course.into()];
         let packed =
-            fields.iter().fold(u128::from(from.0), |all, &(field, bits)| all << bits | u128::from(field));
-        let digit = |place| {
-            char::from_digit((packed / u128::from(RADIX).pow(place) % u128::from(RADIX)) as u32, RADIX)
-        };
-        f.write_str(&String::from_iter((0..PACKED_DIGITS).rev().filter_map(digit)))
+            fields.into_iter().zip(BITS).fold(0, |all, (field, bits)| all << bits | u128::from(field));
+        let digit = |place| (packed / u128::from(RADIX).pow(place) % u128::from(RADIX)) as u32;
+        (0..PACKED_DIGITS).rev().filter_map(|place| char::from_digit(digit(place), RADIX)).collect()
+    }
+
+    fn unpack(text: &str) -> Option<(Restore, u32)> {
+        let mut rest = u128::from_str_radix(text, RADIX).ok()?;
+        let [from, to, name, earlier, course] = BITS.map(|bits| {
+            rest = rest.rotate_left(bits);
+            (rest % (1 << bits)) as u64
+        });
+        let (from, to) = (Tick(from), Tick(to * SEGMENT_TICKS));
+        Some((Restore { from, to, name: name as u32, earlier: earlier as u32 }, course as u32))
     }
 }
 
@@ -98,7 +101,7 @@ impl Cursor {
     const WHOLE: u32 = u32::MAX;
 
     pub(super) fn new(world: WorldId, generation: u32, tick: Tick) -> Cursor {
-        Cursor { world, generation, tick, seen: Cursor::WHOLE, restore: None }
+        Cursor { world, generation, tick, seen: Cursor::WHOLE, restore: None, course: 0 }
     }
 
     fn after(header: &Header, tick: Tick) -> Cursor {
@@ -118,10 +121,14 @@ impl Cursor {
     /// From the end of one generation to the opening of the next. Only a restore skips so many ticks.
     pub(super) fn crossing_to(self, (generation, name): (u32, Option<ClusterId>), opening: Tick) -> Cursor {
         let earlier = self.restore.filter(|_| name.is_some()).map_or(0, Restore::tag);
-        let restore =
-            Restore { from: self.tick, to: opening, name: name.map_or(0, |it| tag_of(&[it.0])), earlier };
+        let restore = Restore {
+            from: self.tick,
+            to: opening,
+            name: name.map_or(0, |it| tag_of(&it.0.to_le_bytes(), BITS[2])),
+            earlier,
+        };
         let restore = (opening.since(self.tick) >= SKIPPED_TICKS).then_some(restore);
-        Cursor { generation, restore: restore.or(self.restore), ..self.at(opening) }
+        Cursor { generation, restore: restore.or(self.restore), course: 0, ..self.at(opening) }
     }
 
     pub(super) fn is_within_its_tick(self) -> bool {
@@ -154,7 +161,12 @@ impl Eq for Cursor {}
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}-{:08x}-{:012x}-{:08x}", self.world, self.generation, self.tick.0, self.seen)?;
-        self.restore.map_or(Ok(()), |restore| write!(f, "-{restore}"))
+        match (self.restore, self.course) {
+            (None, 0) => Ok(()),
+            (None, course) => write!(f, "-{course:06x}"),
+            (Some(Restore { from, to, name: 0, .. }), 0) => write!(f, "-{:012x}-{:012x}", from.0, to.0),
+            (Some(restore), course) => write!(f, "-{}", restore.pack(course)),
+        }
     }
 }
 
@@ -175,14 +187,17 @@ impl FromStr for Cursor {
         let mut numbers = text.split('-').map(|it| u64::from_str_radix(it, 16).ok());
         let [world, generation, tick, seen, from, to] =
             [(); 6].map(|()| numbers.next().flatten().unwrap_or(0));
-        let [tick, from, to] = [tick, from, to].map(|it| Tick(it % (1 << 48)));
-        let named =
-            text.split('-').nth(4).filter(|it| it.len() == PACKED_DIGITS as usize).and_then(Restore::unpack);
-        let restore = named
-            .or(Some(Restore { from, to, name: 0, earlier: 0 }))
-            .filter(|it| it.from < it.to && it.to <= tick);
+        let (restore, course) = match text.split('-').nth(4).map(|it| (it, it.len())) {
+            Some((_, 6)) => (None, from as u32),
+            Some((packed, 25)) => {
+                Restore::unpack(packed).map(|(restore, course)| (Some(restore), course)).ok_or(BadCursor)?
+            }
+            _ => (Some(Restore { from: Tick(from), to: Tick(to), name: 0, earlier: 0 }), 0),
+        };
+        let (world, tick) = (WorldId(world), Tick(tick % (1 << 48)));
+        let restore = restore.filter(|it| it.from < it.to && it.to <= tick);
         let cursor =
-            Cursor { world: WorldId(world), generation: generation as u32, tick, seen: seen as u32, restore };
+            Cursor { world, generation: generation as u32, tick, seen: seen as u32, restore, course };
         // One that has been cut short must not pass for an earlier one.
         if cursor.to_string() == text { Ok(cursor) } else { Err(BadCursor) }
     }

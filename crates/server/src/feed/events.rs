@@ -166,6 +166,11 @@ impl Chronicler {
         self.replayer.world()
     }
 
+    /// The ticks that follow are of the stored history that has this tag.
+    pub fn enter(&mut self, course: u32) {
+        self.began.course = course;
+    }
+
     pub fn cursor(&self) -> Cursor {
         self.began.at(self.world().tick())
     }

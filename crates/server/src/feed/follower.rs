@@ -1,20 +1,20 @@
 //! Follows a history from a cursor on. A tick's events are held back until history shows the digest that the cluster announced
 //! for it, so nothing rests on this one machine's arithmetic.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quayside_archive::Replayer;
-use quayside_cluster::protocol::history::HISTORY_CHECKPOINT_EVERY;
+use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, SEGMENT_TICKS};
 use quayside_cluster::protocol::message::Stored;
-use quayside_world::Digest;
+use quayside_world::{Digest, Tick};
 
-use super::cursor::{Restore, spans};
+use super::cursor::{Restore, spans, tag_of_link};
 use super::events::{Chronicler, Event};
 use super::listing::Listing;
 use super::{Cursor, FeedError};
-use crate::archive::{Entry, History, HistoryError, Stretch, unless_lost};
+use crate::archive::{Entry, History, HistoryError, Kind, Stretch, unless_lost};
 
 /// So that a reader who has lost a page, or a second one who is a little behind, costs no replay.
 const MOST_KEPT: usize = 100_000;
@@ -26,6 +26,8 @@ pub(super) struct Follower {
     /// The rest of the segment in hand.
     ahead: std::vec::IntoIter<Entry>,
     ledger: Ledger,
+    /// The tag of each segment that it has read, by what that is named for.
+    courses: BTreeMap<Tick, u32>,
     is_halted: bool,
     /// Where the one before it failed, whose listing was older.
     pub doubts: Option<Cursor>,
@@ -48,7 +50,16 @@ impl Follower {
     pub fn open(history: &History, listing: &Listing, after: Cursor) -> Result<Follower, FeedError> {
         listing.place(Some(after))?;
         let stretches = listing.stretches.clone();
-        let mut nth = stretch_of(&stretches, after)?;
+        let mut nth = match stretch_of(&stretches, after) {
+            // Its reader may have left this history before the place at which that shows.
+            Err(error @ (FeedError::Gap { .. } | FeedError::Ahead)) if after.course != 0 => {
+                let is_earlier =
+                    |fork: &(String, Cursor)| !matches!(error, FeedError::Gap { next, .. } if next <= fork.1);
+                let fork = parting_in_store(history, &stretches, after)?.filter(is_earlier);
+                return Err(fork.map_or(error, |(why, next)| FeedError::Gap { why, next }));
+            }
+            nth => nth?,
+        };
         let mut latest = after.tick - u64::from(after.is_within_its_tick());
         if latest < stretches[nth].start.0 {
             nth -= 1;
@@ -61,6 +72,12 @@ impl Follower {
             .find_map(|tick| unless_lost(Chronicler::at(history, &stretches[..=nth], tick)).transpose());
         let lost = || HistoryError::Hole(format!("a checkpoint before tick {}", latest.next()));
         let chronicler = found.transpose()?.ok_or_else(lost)?;
+        // It does not read the segment that ends with its checkpoint.
+        let (tick, mut courses) = (chronicler.world().tick(), BTreeMap::new());
+        if after.course != 0 && tick == after.tick && first < tick {
+            let link = unless_lost(history.read(Kind::Segment, tick, |file| Ok(file.link())))?;
+            courses.extend(link.map(|link| (tick, tag_of_link(link))));
+        }
         let ledger = Ledger {
             chronicler,
             unchecked: VecDeque::new(),
@@ -69,7 +86,17 @@ impl Follower {
             to: after,
         };
         let (ahead, doubts, spent) = Default::default();
-        Ok(Follower { stretches, nth, ahead, ledger, is_halted: false, doubts, failure: None, spent })
+        Ok(Follower {
+            stretches,
+            nth,
+            ahead,
+            ledger,
+            courses,
+            is_halted: false,
+            doubts,
+            failure: None,
+            spent,
+        })
     }
 
     /// How far it has stepped.
@@ -98,6 +125,26 @@ impl Follower {
             && stretch_of(&self.stretches, after).is_ok()
     }
 
+    /// Whether it has read the cursor's segment, and that is another than its reader's was.
+    pub fn contradicts(&self, after: Cursor) -> bool {
+        after.course != 0 && self.courses.get(&segment_of(after)).is_some_and(|&it| it != after.course)
+    }
+
+    /// For a cursor that it contradicts: sends the reader back to where their course left this one, if the store has that in
+    /// a branch, and otherwise to where history begins.
+    pub fn parting(&self, history: &History, after: Cursor) -> Result<(String, Cursor), HistoryError> {
+        if let Some(parting) = parting_in_store(history, &self.stretches, after)? {
+            return Ok(parting);
+        }
+        let start = Cursor::within(&self.stretches[..1], self.stretches[0].start.0);
+        let why = format!(
+            "this cursor is of a copy of this world that has gone its own way, so any event that you have read may be undone; \
+             read again from tick {}",
+            start.tick
+        );
+        Ok((why, start))
+    }
+
     pub fn events(&self, after: Cursor) -> impl ExactSizeIterator<Item = &Arc<Event>> {
         self.ledger.events(after)
     }
@@ -111,7 +158,7 @@ impl Follower {
         until: Option<Instant>,
     ) -> Result<bool, HistoryError> {
         self.failure.take().map_or(Ok(()), Err)?;
-        let Follower { stretches, nth, ahead, ledger, .. } = self;
+        let Follower { stretches, nth, ahead, ledger, courses, .. } = self;
         let live = stretches.last_mut().expect("a history has a stretch");
         // Later files may be on their way, in any order, or be on this one disk only.
         live.last =
@@ -123,7 +170,10 @@ impl Follower {
             while ledger.events(after).len() < most {
                 if ahead.len() == 0 {
                     let Some(read) = segments.next() else { break };
-                    *ahead = read?.0.entries.into_iter();
+                    let (segment, course) = read.map(|(segment, link)| (segment, tag_of_link(link)))?;
+                    courses.insert(ledger.chronicler.world().tick() + SEGMENT_TICKS, course);
+                    ledger.chronicler.enter(course);
+                    *ahead = segment.entries.into_iter();
                 }
                 ahead.next().map_or(Ok(()), |entry| ledger.step(&entry))?;
                 if until.is_some_and(|until| Instant::now() >= until) {
@@ -148,6 +198,7 @@ impl Follower {
         while events.len() > MOST_KEPT && events[0].cursor <= after {
             *from = events.pop_front().expect("it has many").cursor;
         }
+        self.courses = self.courses.split_off(&from.tick);
     }
 }
 
@@ -192,6 +243,35 @@ impl Ledger {
             self.to = self.to.max(cursor);
         }
     }
+}
+
+/// Where the cursor's course has left this one, if it is in another branch of the store.
+fn parting_in_store(
+    history: &History,
+    stretches: &[Stretch],
+    after: Cursor,
+) -> Result<Option<(String, Cursor)>, HistoryError> {
+    if !history.has_branches()? {
+        return Ok(None);
+    }
+    let ours = history.line()?;
+    for line in history.tree()?.lines() {
+        if let Some(tick) = line.parts_from(&ours).filter(|&tick| tick < after.tick)
+            && let Some(nth) = stretches.iter().rposition(|it| it.start.0 <= tick)
+            && history.along(&line).link_through(segment_of(after))?.map(tag_of_link) == Some(after.course)
+        {
+            let why = format!(
+                "this cursor is of branch {}, so the events that you have read since tick {tick} are undone",
+                line.tip()
+            );
+            return Ok(Some((why, Cursor::within(&stretches[..=nth], tick.min(stretches[nth].last)))));
+        }
+    }
+    Ok(None)
+}
+
+fn segment_of(cursor: Cursor) -> Tick {
+    Tick(cursor.tick.0.next_multiple_of(SEGMENT_TICKS))
 }
 
 /// Which of them the cursor lies in.

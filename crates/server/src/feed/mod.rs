@@ -173,7 +173,10 @@ impl Feed {
     ) -> Result<Page, FeedError> {
         let kept = self.near(after).and_then(|nth| self.followers.remove(nth));
         self.flaws.retain(|flaw| Instant::now() < flaw.until);
-        if let Some(Flaw { why, next, .. }) = self.flaws.iter().find(|it| kept.is_none() && it.after == after)
+        if let Some(Flaw { why, next, .. }) = self
+            .flaws
+            .iter()
+            .find(|it| kept.is_none() && it.after == after && it.after.course == after.course)
         {
             let why = why.clone();
             return Err(match *next {
@@ -216,6 +219,11 @@ impl Feed {
                 Err(error) => return Err(self.flaw(history, after, error, (began, until), follower.spent)),
             }
         };
+        if follower.contradicts(after) {
+            let (why, next) = follower.parting(history, after)?;
+            self.note_flaw(after, (&why, Some(next)), follower.spent + began.elapsed(), (began, until));
+            return Err(FeedError::Gap { why, next });
+        }
         follower.spent += began.elapsed();
         let events = follower.events(after).take(most + 1).cloned().collect();
         let page = Page { events, next: follower.last().max(after), more }.at_most(most);
@@ -262,16 +270,26 @@ impl Feed {
             _ => return error,
         };
         // To find it again would take another listing too.
-        let spent = spent + began.elapsed() + self.lister.took;
+        self.note_flaw(
+            after,
+            (&error.to_string(), next),
+            spent + began.elapsed() + self.lister.took,
+            (began, until),
+        );
+        error
+    }
+
+    /// If it took longer to find than a request may.
+    fn note_flaw(
+        &mut self,
+        after: Cursor,
+        (why, next): (&str, Option<Cursor>),
+        spent: Duration,
+        (began, until): (Instant, Option<Instant>),
+    ) {
         if until.is_some_and(|until| began + spent >= until) {
-            self.flaws.push_back(Flaw {
-                after,
-                why: error.to_string(),
-                next,
-                until: listing::trusted_until(spent),
-            });
+            self.flaws.push_back(Flaw { after, why: why.into(), next, until: listing::trusted_until(spent) });
             self.flaws.drain(..self.flaws.len().saturating_sub(MOST_WAITERS));
         }
-        error
     }
 }

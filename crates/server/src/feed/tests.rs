@@ -185,7 +185,11 @@ fn nothing_is_given_of_a_tick_that_replays_otherwise_than_it_was_announced() {
 fn a_cursor_that_is_cut_short_or_of_another_world_is_refused() {
     let (_folder, history, _) = show(None);
     let text = cursor(&read(&history, None, 1000).0[40]).to_string();
-    assert!((0..text.len()).all(|length| text[..length].parse::<Cursor>().is_err()));
+    // Without all of its last field it is a cursor of an earlier release, for the same place.
+    let (whole, earlier_form) = (text.parse::<Cursor>().ok(), text.rfind('-').unwrap());
+    assert!(
+        (0..text.len()).all(|length| text[..length].parse().ok() == whole.filter(|_| length == earlier_form))
+    );
     let foreign = text.replacen('0', "1", 1).parse().ok();
     assert!(matches!(read(&history, foreign, 1).1, Some(FeedError::Foreign)));
 }
@@ -628,4 +632,61 @@ fn a_reader_goes_back_only_to_the_last_restore_if_both_histories_have_had_the_on
     assert!(last["cursor"].as_str().unwrap().len() <= 73 && is_put_right(&first, &second));
     let told = read(&second, Some(cursor(&last)), 1000).1;
     assert!(matches!(told, Some(FeedError::Gap { next, .. }) if next.tick == Tick(150_000_000)), "{told:?}");
+}
+
+/// Another course, in which a tick's digest is logged once more. Its files are in a branch of `history`, or in a store of its own.
+fn trial_after(fork: Tick, history: &History, is_a_branch: bool) -> (TempDir, History) {
+    let (folder, own, _) = show_through(fork, None);
+    let (header, mut head) =
+        (history.last_stretch().unwrap().header, Head::at(fork, own.link_through(fork).unwrap().unwrap()));
+    let line = quayside_history::Line::default().forking(fork, "00000000000000aa".parse().unwrap());
+    let trial = if is_a_branch { history.along(&line) } else { own };
+    for last in (fork + SEGMENT_TICKS).through(Tick(900)).step_by(SEGMENT_TICKS as usize) {
+        let mut segment = history.segment(last).unwrap();
+        let first = Arc::make_mut(&mut segment.entries[0].tick_events);
+        first.announced.extend(first.announced.clone());
+        let file;
+        (file, head) = StoredFile::segment(&header, head, &segment);
+        trial.put(&[file]).unwrap();
+    }
+    let branch = quayside_history::Branch {
+        line: line.clone(),
+        after: fork,
+        ..quayside_history::Branch::unreadable(line.tip())
+    };
+    let record = StoredFile {
+        name: format!("branches/{}.json", line.tip()),
+        bytes: serde_json::to_vec(&branch).unwrap(),
+    };
+    history.put(is_a_branch.then_some(record).as_slice()).unwrap();
+    (folder, trial)
+}
+
+#[test]
+fn a_reader_who_has_followed_a_trial_is_sent_back_to_the_fork_or_to_the_start_if_the_store_lacks_that() {
+    for (is_a_branch, sent_back_to) in [(true, Tick(360)), (false, Tick::OPENING)] {
+        let (_folder, history, _) = show(None);
+        let (_other, trial) = trial_after(Tick(360), &history, is_a_branch);
+        let events = read(&trial, None, 1000).0;
+        for event in events.iter().step_by(7) {
+            let told = read(&history, Some(cursor(event)), 1000).1.map(|told| match told {
+                FeedError::Gap { next, .. } => next.tick,
+                other => panic!("{other}"),
+            });
+            assert_eq!(told, (cursor(event).tick > Tick(360)).then_some(sent_back_to), "{event}");
+        }
+        assert!(is_put_right(&trial, &history));
+    }
+}
+
+#[test]
+fn a_reader_of_a_trial_is_sent_back_to_the_fork_though_the_real_generation_has_ended_before_their_cursor() {
+    let (folder, history, _) = show_through(Tick(900), None);
+    let (_other, trial) = trial_after(Tick(360), &history, true);
+    for last in (660..=900).step_by(SEGMENT_TICKS as usize) {
+        std::fs::remove_file(folder.path().join(Kind::Segment.name(Tick(last)))).unwrap();
+    }
+    std::fs::remove_file(folder.path().join(Kind::Checkpoint.name(Tick(900)))).unwrap();
+    open_generation(&history, Tick(900), "an upgrade");
+    assert!(is_put_right(&trial, &history));
 }

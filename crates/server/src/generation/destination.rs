@@ -43,16 +43,12 @@ impl Destination<'_> {
                 config.parts.keys().any(|&part| !Stamp::paths_in(&old.disk(part)).is_empty())
             }
         };
-        let command = match Sharing::of(config, &StorePlace::of(config)?) {
-            _ if is_known => return Ok(None),
-            Sharing::Shared => "`quayside claim --config FILE` once",
-            Sharing::Private if is_on_one_host(config) => return Ok(None),
-            _ => "`quayside claim --config FILE --data DIR` once on each archive's machine",
-        };
-        Ok(Some(format!(
-            "Once these folders have been carried elsewhere, nothing tells them from a trial's copies. So when the real \
-             cluster has started there, run {command}. Until then its history is stored in a branch of its own, and `status` exits 1."
-        )))
+        let has_its_own =
+            Sharing::of(config, &StorePlace::of(config)?) == Sharing::Private && is_on_one_host(config);
+        let step = "Once these folders have been carried elsewhere, nothing tells them from a trial's copies. So when the real \
+            cluster has started there, run `quayside claim --config FILE` once. Until then its history is stored in a branch of \
+            its own, and `status` exits 1.";
+        Ok((!is_known && !has_its_own).then(|| step.into()))
     }
 }
 

@@ -54,16 +54,26 @@ impl Monitors {
 
     /// `line` is a method and a path. The token is sent as it is.
     pub fn ask(&self, part: Address, token: &str, line: &str) -> anyhow::Result<Vec<u8>> {
-        self.ask_with(part, &format!("Bearer {token}"), line)
+        self.ask_with(PATIENCE, part, &format!("Bearer {token}"), line)
     }
 
     /// Makes an operator's call without sending their token.
     pub fn call(&self, part: Address, operator_token: &str, path: &str) -> anyhow::Result<()> {
+        self.call_within(PATIENCE, part, operator_token, path)
+    }
+
+    pub fn call_within(
+        &self,
+        patience: Duration,
+        part: Address,
+        operator_token: &str,
+        path: &str,
+    ) -> anyhow::Result<()> {
         let challenge = || anyhow::Ok(String::from_utf8(self.ask(part, "", "GET /challenge")?)?);
         let mut current = challenge()?;
         for _ in 0..MOST_RACES {
             let signature = SignedCall { part, challenge: current.trim(), path }.sign(operator_token);
-            match self.ask_with(part, &format!("Signature {signature}"), &format!("POST {path}")) {
+            match self.ask_with(patience, part, &format!("Signature {signature}"), &format!("POST {path}")) {
                 // If the challenge has moved on, another operator's call may have come first.
                 Err(error) if error.is::<Refused>() && error.to_string() == NOT_THE_OPERATOR => {
                     let earlier = std::mem::replace(&mut current, challenge()?);
@@ -75,9 +85,15 @@ impl Monitors {
         bail!("other calls keep coming first; try again")
     }
 
-    fn ask_with(&self, part: Address, authorization: &str, line: &str) -> anyhow::Result<Vec<u8>> {
+    fn ask_with(
+        &self,
+        patience: Duration,
+        part: Address,
+        authorization: &str,
+        line: &str,
+    ) -> anyhow::Result<Vec<u8>> {
         let headers = &format!("Authorization: {authorization}\r\n");
-        let request = Outgoing { line, headers, body: &[], patience: PATIENCE, made: Instant::now() };
+        let request = Outgoing { line, headers, body: &[], patience, made: Instant::now() };
         self.exchange(part, &request, || {}).map(|(_, content)| content)
     }
 

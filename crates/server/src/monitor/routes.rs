@@ -4,6 +4,7 @@
 use std::path::PathBuf;
 use std::sync::Mutex;
 
+use quayside_cluster::Address;
 use quayside_wire::Time;
 use quayside_world::Tick;
 use serde::Serialize;
@@ -11,6 +12,7 @@ use serde::Serialize;
 use super::access::{SignedCall, Verifier};
 use super::{Call, Monitor};
 use crate::api::{self, Api};
+use crate::archive::History;
 use crate::http::{Reply, Request, Route};
 use crate::operator::{Deed, is_not_done};
 use crate::repair::{Airs, Whereabouts};
@@ -66,6 +68,13 @@ impl Route for Routes {
                 self.monitor.release();
                 verdict(true)
             }
+            "/claim-copy" if request.is_post() && matches!(self.monitor.me, Address::Archive(_)) => {
+                match self.claim_copy() {
+                    Ok(true) => verdict(true),
+                    Ok(false) => Reply::text(503, "it has yet to write to its copy of the history"),
+                    Err(error) => Reply::text(409, &format!("{error:#}")),
+                }
+            }
             "/drain" if request.is_post() => self.take_out(request, Deed::Drain),
             "/leave" if request.is_post() => self.take_out(request, Deed::Restart),
             _ => tell(request, &self.monitor),
@@ -87,6 +96,14 @@ impl Routes {
             api,
             challenge: Mutex::new(u128::from(getrandom::u64()?) << 64),
         })
+    }
+
+    /// Makes this cluster's branch the live one in an archive's own copy of the history, if it has one yet.
+    fn claim_copy(&self) -> anyhow::Result<bool> {
+        let Some(state) = self.monitor.with_console_cache(|it| it.cluster_state.clone()) else {
+            return Ok(false);
+        };
+        Ok(History::of(&Config::load(&self.file)?)?.hand_copy_to(&state.lineage, false)?.is_some())
     }
 
     fn is_allowed(&self, request: &Request) -> bool {

@@ -165,10 +165,10 @@ fn a_copy_goes_on_in_the_store_beside_its_file_only_if_that_was_copied_with_it()
         copy.assert_is_stored(&history);
         assert_eq!(read_through(&history).unwrap(), Tick(if is_live { 120 } else { 60 }));
         assert_eq!(history.claim().unwrap().unwrap().is_of(&copy.lineage), is_live);
-        history.hand_copy_to(&copy.lineage).unwrap().unwrap();
+        history.hand_copy_to(&copy.lineage, true).unwrap().unwrap();
         copy.ship(&history, 1).unwrap();
         copy.assert_is_live(&history);
-        assert!(history.hand_copy_to(&lineage(2)).is_err());
+        assert!(history.hand_copy_to(&lineage(2), true).is_err());
     }
 }
 
@@ -346,4 +346,18 @@ fn a_rotten_claim_or_record_of_a_branch_makes_no_reader_take_the_wrong_line_and_
     let reader = History::in_folder(folder.path()).unwrap();
     assert!(reader.choose(None).is_err() && reader.segments().is_err());
     assert_ne!(real.claim(&history).map(|_| history.line().unwrap()).unwrap(), Line::default());
+}
+
+#[test]
+fn an_archive_that_hears_first_from_a_replica_that_is_behind_does_not_take_its_own_files_for_a_trials() {
+    let ((_folder, history, mut real), disk) = (stored_for(2), tempfile::tempdir().unwrap());
+    let behind = real.lineage;
+    real.lineage.add(Start::new(5, None));
+    real.ship(&history, 1).unwrap();
+    let folder = disk.path().join("var/archive-0");
+    fs::create_dir_all(&folder).unwrap();
+    crate::membership::Stamp::new(real.lineage).write(&Files::real(), &folder).unwrap();
+    let mut restarted = real.restarted(Sharing::Scattered).on_disk(disk.path(), "var");
+    restarted.uploader.open_copy(&history, &behind, real.reached.1).unwrap();
+    assert_eq!(standings(&history), []);
 }

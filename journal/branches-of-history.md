@@ -35,7 +35,7 @@ These were weighed by reading and counting. Only the last was built.
   Because of that name, an upload's manifests can all be written at once: one that follows a place which was lost is never looked at.
 - If the place is another's, or the cluster is a known copy, it opens a branch. The name is a hash of the parent, the cluster and the tick, so its archives agree without talking.
 - A claim holds the whole live line, so a rotten record of a branch cannot mislead a reader. `archive/branched.rs` shows one line as if it were the store, and no reader of history changed.
-- A branch records its *standing*. A rival makes readers refuse until an operator chooses. A known copy does so only while its original has not gone on, as it may be the original, moved.
+- A branch records its *standing*. A rival makes readers refuse until an operator chooses. So does a known copy, as it may be the original, moved. Only `replay` reads on once the original has.
 - The test of inodes stays, as a hint. A wrong guess now costs a question, and no history.
 
 Loans, the mark that let an outbox take a store over, and the rules for who may take an empty copy are gone.
@@ -65,6 +65,13 @@ It also found two bugs of ours:
 At seed 16,185 a cluster went on from its last file in another's branch, where a crash had left half an upload. Its line then has a hole, which `status` reports, and the files are in its earlier branch. We left that, and the search allows just that.
 
 **A wrong guess.** At first an archive opened a branch whenever the store lacked its last file and went on past it. But an archive that was paused during a prune sees just that. It is refused as before, and branches only on a file or a manifest that differs.
+
+## What an independent test found
+
+- With `branches/` deleted, readers did not look at the claim, and restored the trial's ticks from the root as whole. They now always do, and a branch's note of its end lies outside its prefix.
+- One flipped bit in a claim could name another line. Claims and the records of branches now have a checksum.
+- A moved cluster's branch was passed over in silence once its old machines had booted and stored one segment. `restore` now asks about every branch that no claim has settled.
+- The audit's `generations-in-a-row` found that a world which was restored into its own folder went to a branch after its next upgrade, as it keeps a trial's name. We had dropped that case with the old rules.
 
 ## Cursors
 

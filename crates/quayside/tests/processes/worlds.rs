@@ -152,9 +152,10 @@ fn a_backup_that_is_tried_out_leaves_productions_history_alone_until_an_operator
     wait_for_more_history(&up.config);
     up.stop(Signal::INT);
     let mut after = contents(&store);
-    after.retain(|path, _| {
-        !path.starts_with(store.join("branches")) && !path.starts_with(store.join("reserve"))
-    });
+    let is_a_branchs = |path: &Path| {
+        path.starts_with(store.join("branches")) || path.to_string_lossy().contains("last-stored-")
+    };
+    after.retain(|path, _| !is_a_branchs(path) && !path.starts_with(store.join("reserve")));
     assert!(after.iter().eq(before.iter().filter(|it| !it.0.starts_with(store.join("reserve")))));
 
     fs::rename(&live, &moved).unwrap();

@@ -50,7 +50,7 @@ impl History {
         view.forget_doubles_through(Tick(u64::MAX))?;
         if !self.line()?.has(line.tip()) {
             self.along(&Line::of_only(line.tip())).forget_manifests_before(Tick(u64::MAX))?;
-            view.delete_if_there(super::last_stored::NAME)?;
+            view.delete_if_there(&super::last_stored::name_for(&line))?;
             self.delete_if_there(&name_of(line.tip()))?;
         }
         Ok(files.into_iter().map(|(_, size)| size).collect())

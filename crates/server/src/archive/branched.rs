@@ -30,7 +30,7 @@ impl Rule {
     fn of(name: &Path) -> Option<Rule> {
         match name.parts().next()?.as_ref() {
             "segments" | "checkpoints" | "openings" | "inputs" => Some(Rule::ByTick),
-            "doubles" | "last-stored" | "manifests" => Some(Rule::Tip),
+            "doubles" | "manifests" => Some(Rule::Tip),
             _ => None,
         }
     }
@@ -79,18 +79,27 @@ impl Branched {
         }
     }
 
-    /// A store that has never had a fork is read without its claims.
+    /// A store that has no branches can be read without its last claim. But if that names a branch, it has lost them.
     async fn live(&self) -> Result<Line> {
+        let error = match self.claimed().await {
+            Ok(line) => return Ok(line),
+            Err(error) => error,
+        };
         let branches = self.whole.list_with_delimiter(Some(&BRANCHES.into())).await?;
         if branches.objects.is_empty() && branches.common_prefixes.is_empty() {
-            return Ok(Line::default());
+            Ok(Line::default())
+        } else {
+            Err(error)
         }
+    }
+
+    async fn claimed(&self) -> Result<Line> {
         let claims = self.whole.list_with_delimiter(Some(&Claim::FOLDER.into())).await?.objects;
         let numbered =
             claims.into_iter().filter_map(|it| Some((Claim::number_in(&it.location)?, it.location)));
         let Some((_, name)) = numbered.max() else { return Ok(Line::default()) };
         let bytes = self.whole.get_opts(&name, GetOptions::default()).await?.bytes().await?;
-        serde_json::from_slice(&bytes).map(|claim: Claim| claim.pointer.line).map_err(|error| {
+        super::sealed::read(&bytes).map(|claim: Claim| claim.pointer.line).map_err(|error| {
             let why = format!(
                 "cannot read {name}, which says which branch is live ({error}); run `quayside claim`"
             );

@@ -7,13 +7,10 @@ use quayside_history::{Branch, BranchId, Line, Point, Standing, Tree, Writer};
 use quayside_world::Tick;
 
 use super::branched::BRANCHES;
-use super::{Claim, History, HistoryError, Kind, StoredFile, unless_lost};
+use super::{Claim, History, HistoryError, Kind, StoredFile, sealed, unless_lost};
 
-pub(super) fn file_of(branch: &Branch) -> StoredFile {
-    StoredFile {
-        name: name_of(branch.line.tip()),
-        bytes: serde_json::to_vec(branch).expect("it is plain data"),
-    }
+pub(crate) fn file_of(branch: &Branch) -> StoredFile {
+    StoredFile { name: name_of(branch.line.tip()), bytes: sealed::write(branch) }
 }
 
 pub(super) fn name_of(branch: BranchId) -> String {
@@ -27,7 +24,7 @@ impl History {
     }
 
     pub fn has_branches(&self) -> Result<bool, HistoryError> {
-        Ok(!self.wait(self.files_in(BRANCHES))?.is_empty())
+        Ok(!self.wait(self.files_in(BRANCHES))?.is_empty() || self.line()? != Line::default())
     }
 
     pub(super) fn tree_under(&self, claim: Option<&Claim>) -> Result<Tree, HistoryError> {
@@ -42,8 +39,7 @@ impl History {
 
     pub(super) async fn branch(&self, id: BranchId) -> Result<Option<Branch>, HistoryError> {
         let name = name_of(id);
-        match self.checked(&name, |bytes| serde_json::from_slice(bytes).map_err(super::stored::damaged)).await
-        {
+        match self.checked(&name, sealed::read).await {
             Err(HistoryError::Hole(_)) => Ok(None),
             Err(HistoryError::Damaged(..)) => Ok(Some(Branch::unreadable(id))),
             read => read.map(Some),
@@ -68,6 +64,12 @@ impl History {
             return Ok(());
         }
         self.check_has_no_question(&tree, self.end()?)
+    }
+
+    /// For `restore`, which cannot be taken back once players have joined. A known copy may be the real cluster, moved, even
+    /// if its original has gone on.
+    pub fn check_is_settled(&self) -> Result<(), HistoryError> {
+        if self.has_branches()? { self.check_has_no_question(&self.tree()?, Tick::OPENING) } else { Ok(()) }
     }
 
     /// For what adds to the live line, or prunes it. That harms no copy that is known for one.

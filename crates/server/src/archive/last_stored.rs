@@ -2,10 +2,12 @@
 //! store that has lost its last files would look like one that ends there. The archive therefore notes its end after each
 //! upload, in the store and on its own disk.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use object_store::PutMode;
 use quayside_cluster::protocol::lineage::{Lineage, WorldId};
+use quayside_history::{BranchId, Line};
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +15,12 @@ use super::stored::{compress, damaged, decompress};
 use super::{History, HistoryError, unless_lost};
 use crate::files::Files;
 
-pub(super) const NAME: &str = "last-stored";
+const NAME: &str = "last-stored";
+
+/// A branch's note lies outside its prefix, so that it outlasts the loss of all that.
+pub(super) fn name_for(line: &Line) -> String {
+    if line.tip() == BranchId::ROOT { NAME.into() } else { format!("{NAME}-{}", line.tip()) }
+}
 
 /// One that is lost, old or damaged only says less.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +31,9 @@ pub(super) struct EndNote {
     /// How many archives keep a copy of their own, or 1 if they share the store.
     #[serde(default)]
     pub copies: usize,
+    /// The name of the archive that wrote it.
+    #[serde(default)]
+    pub archive: Option<String>,
 }
 
 pub struct LastStored {
@@ -38,10 +48,14 @@ impl LastStored {
 
     /// For a segment that is in the store. History is whole without the notes, so a failure holds nothing up.
     pub fn note(&self, history: &History, ours: &Lineage, segment: Tick) {
-        let note = EndNote { world: ours.world, generation: ours.generation, segment, copies: self.copies };
+        let archive = self.path.parent().and_then(Path::file_name).map(|it| it.to_string_lossy().into());
+        let note =
+            EndNote { world: ours.world, generation: ours.generation, segment, copies: self.copies, archive };
         let json = serde_json::to_vec(&note).expect("it is plain data");
-        if let Err(error) = history.wait(history.put_with(NAME, &compress(&json), PutMode::Overwrite.into()))
-        {
+        let put = |line| {
+            history.wait(history.put_with(&name_for(&line), &compress(&json), PutMode::Overwrite.into()))
+        };
+        if let Err(error) = history.line().and_then(put) {
             tracing::debug!(%error, "cannot note in the store where it ends");
         }
         if let Err(error) = std::fs::write(&self.path, json) {
@@ -60,12 +74,28 @@ impl History {
 
     /// Those of every copy, and of the witnesses.
     pub(super) fn end_notes(&self) -> Result<Vec<EndNote>, HistoryError> {
-        let check = |bytes: &[u8]| serde_json::from_slice(&decompress(bytes)?).map_err(damaged);
         let mut notes = self.witnesses.clone();
         for copy in self.copies() {
-            notes.extend(unless_lost(copy.wait(copy.checked::<EndNote>(NAME, check)))?);
+            notes.extend(copy.end_note()?);
         }
         Ok(notes)
+    }
+
+    fn end_note(&self) -> Result<Option<EndNote>, HistoryError> {
+        let check = |bytes: &[u8]| serde_json::from_slice(&decompress(bytes)?).map_err(damaged);
+        unless_lost(self.wait(self.checked(&name_for(&self.line()?), check)))
+    }
+
+    /// How many copies it reads, if those that one archive has written count once.
+    pub fn distinct_copies(&self) -> Result<usize, HistoryError> {
+        let (mut named, mut others) = (BTreeSet::new(), 0);
+        for copy in self.copies() {
+            match copy.end_note()?.filter(|it| it.copies > 1).and_then(|it| it.archive) {
+                Some(archive) => _ = named.insert(archive),
+                None => others += 1,
+            }
+        }
+        Ok(named.len() + others)
     }
 
     /// How many copies of this history its archives kept, as far as they have noted that.

@@ -3,7 +3,7 @@
 mod abandoned;
 pub(crate) mod abridged;
 mod branched;
-mod branches;
+pub(crate) mod branches;
 pub mod broadcast;
 mod chain;
 mod checkpoints;
@@ -32,6 +32,7 @@ mod reserve;
 mod s3_guard;
 mod s3_setup;
 mod scrub;
+mod sealed;
 pub(crate) mod stored;
 #[cfg(test)]
 pub(crate) mod tests;

@@ -654,10 +654,7 @@ fn trial_after(fork: Tick, history: &History, is_a_branch: bool) -> (TempDir, Hi
         after: fork,
         ..quayside_history::Branch::unreadable(line.tip())
     };
-    let record = StoredFile {
-        name: format!("branches/{}.json", line.tip()),
-        bytes: serde_json::to_vec(&branch).unwrap(),
-    };
+    let record = crate::archive::branches::file_of(&branch);
     history.put(is_a_branch.then_some(record).as_slice()).unwrap();
     (folder, trial)
 }

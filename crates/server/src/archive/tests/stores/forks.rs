@@ -361,3 +361,65 @@ fn an_archive_that_hears_first_from_a_replica_that_is_behind_does_not_take_its_o
     restarted.uploader.open_copy(&history, &behind, real.reached.1).unwrap();
     assert_eq!(standings(&history), []);
 }
+
+#[test]
+fn an_upgrade_that_keeps_a_trials_name_goes_on_in_the_store_beside_its_own_folders() {
+    let top = tempfile::tempdir().unwrap();
+    let history = History::in_folder(&top.path().join("history")).unwrap();
+    let mut old = Writer::new(1).restarted(Sharing::Scattered).on_disk(top.path(), "parts");
+    old.ship(&history, 2).unwrap();
+    let (heir, outbox) = old.with_outbox(StartId::of_a_trial(2), top.path());
+    let mut heir = heir.restarted(Sharing::Scattered).on_disk(top.path(), "parts");
+    heir.uploader.deliver(&outbox, &history, &heir.lineage).unwrap();
+    heir.ship(&history, 1).unwrap();
+    heir.assert_is_live(&history);
+}
+
+#[test]
+fn a_store_that_has_lost_its_live_branch_gives_no_other_in_its_place_and_knows_that_it_has_lost_its_end() {
+    let ((folder, history, real), disk) = (stored_for(2), tempfile::tempdir().unwrap());
+    real.snapshot(SHARED).ship(&history, 3).unwrap();
+    let mut real = real.on_disk(disk.path(), "var");
+    real.ship(&history, 2).unwrap();
+    real.claim(&history).unwrap();
+    fs::remove_dir_all(folder.path().join("branches")).unwrap();
+    let reader = History::in_folder(folder.path()).unwrap();
+    assert_eq!(read_through(&reader).unwrap(), Tick(120));
+    assert!(reader.shortfall().unwrap().is_some_and(|it| it.is_a_loss() && it.reached == Tick(240)));
+}
+
+#[test]
+fn no_flipped_bit_in_a_claim_names_another_line() {
+    let (_folder, history, real) = stored_for(2);
+    real.copied(SHARED).claim(&history).unwrap();
+    let sound = history.claim().unwrap().unwrap().file().bytes;
+    for bit in 0..sound.len() * 8 {
+        let mut bytes = sound.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        assert!(sealed::read::<Claim>(&bytes).is_err(), "{}", String::from_utf8_lossy(&bytes));
+    }
+}
+
+#[test]
+fn a_restore_asks_about_a_moved_cluster_though_its_old_machines_have_stored_something_too() {
+    let (_folder, history, mut old) = stored_for(2);
+    let mut moved = old.copied(SHARED);
+    moved.ship(&history, 3).unwrap();
+    old.ship(&history, 1).unwrap();
+    assert!(history.check_is_settled().is_err());
+    moved.claim(&history).unwrap();
+    history.check_is_settled().unwrap();
+}
+
+#[test]
+fn a_backup_of_an_archives_copy_is_not_counted_as_another_archives() {
+    let copy_of = |archive: &str| {
+        let ((folder, history, real), disk) = (stored_for(1), tempfile::tempdir().unwrap());
+        LastStored::of(&disk.path().join(archive), 3).note(&history, &real.lineage, Tick(60));
+        (folder, history)
+    };
+    for (second, count) in [("archive-0", 1), ("archive-1", 2)] {
+        let [(_one, first), (_other, second)] = ["archive-0", second].map(copy_of);
+        assert_eq!(first.with_copies(vec![second]).unwrap().distinct_copies().unwrap(), count);
+    }
+}

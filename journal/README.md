@@ -191,6 +191,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Shows that mix features](shows-that-mix-features.md): what fresh seeds found, all planted bugs in one build, and the model at its widest.
 - [Hunting with the simulator](hunting-with-the-simulator.md): what it found, and what planted bugs showed that it missed.
 - [Tests that fail once](tests-that-fail-once.md): the tests on real clocks, run again and again, and each failure's cause.
+- [One scheduler for the tests](one-scheduler-for-the-tests.md): where CI's time goes, cores for each cluster, and stories that no longer try again.
 - [Checking a run](checking-a-run.md): holding 200 million inputs against a replay.
 - [What a fault excuses](what-a-fault-excuses.md): a skew of 1 ms that excused a whole run, and weather.
 - [What the bots record](what-the-bots-record.md): sums of hashes in place of lists or samples.

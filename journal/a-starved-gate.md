@@ -73,7 +73,7 @@ By reading, a pause or restart of the replica only forgets the quickest, so that
 Let a player's only gate say nothing to the shard from time t. In one run it has died, and the player's last packet came at t. In another its reports are held up, and it hears the player all along.
 P6 wants a lapse in the first, in a tick that starts by t + 2 s, and P4 wants that tick sealed by t + 2.4 s. Until then the shard has had the same messages in both runs. So beyond 2.4 s no rule keeps both halves of P6, and only a second way to the log helps, which is the partner.
 Between 1.2 and 2.4 s the time goes on the gaps between a player's packets and between reports, and on the lapse's margin. Clients make a held intent again every 1.5 s, so the body goes on once inputs get through.
-`nor_do_reports_that_are_held_up_for_seconds_at_a_players_only_gate` is expected to fail.
+`reports_that_are_held_up_for_seconds_at_a_players_only_gate_end_no_intent_early` is expected to fail.
 
 ## On real processes
 

@@ -29,7 +29,7 @@ The packages' tests, with those of C and C#, and `tools/test-s3` were not run.
 | 1: `EADDRINUSE` in `homes.test.ts` | The relay took a UDP port because it was free for TCP. That needs no load. | It takes one that is free for both. |
 | 1: no gate had refused the first ban after the audit's power cut | The audit knocked for as long as faults lasted, with half a second for each handshake. | It goes on until a gate has answered. |
 | 1: 114 of 120 connections were heard | A gate refuses a handshake that has waited for 3 s. A pause of 3.5 s brought that out in 4 runs of 8. | The test dials those again, and fails on any other closing. 4 of 4 pass with the pause. |
-| 1: a zone that was back had no leader after 60 s | The lead goes back after 20 s without a stall, and the second time after 80. | The test was wrong to expect it in 60 s, and now waits up to ten minutes. The deadline moved to virtual time: the simulator's `its_leaders_are_back_within_half_a_minute`, beside the log's own test of 25 and 85 s. |
+| 1: a zone that was back had no leader after 60 s | The lead goes back after 20 s without a stall, and the second time after 80. | The test was wrong to expect it in 60 s, and now waits up to ten minutes. The deadline moved to virtual time: the simulator's `a_zone_that_has_returned_has_its_leaders_back_within_half_a_minute`, beside the log's own test of 25 and 85 s. |
 | 9: not everyone had played on after 60 s | Starved gates were at 150 to 450% and kept the doors shut. Such a test needs two cores. | The stages, below. |
 | 6: time-outs of joins, calls, a form and `upgrade` | All came while syncs took seconds, behind what compilers had written. | The stages, and a `sync` after the builds. |
 | 1: the audit found an input applied that was not accepted | Starved gates took no handshake for 70 s. After 83 s the input's only answer was `TooOldToTell`, which the audit takes for a refusal. | Nothing. It takes an absence of a minute. |

@@ -9,51 +9,51 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 
 | The line | Crate | Test |
 |---|---|---|
-| Two restores use the same tick numbers | `server` | `and_though_its_clock_is_wrong` |
+| Two restores use the same tick numbers | `server` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
 | The feed misplaces a reader of another restore | `server` | `so_does_a_reader_of_two_restores_in_a_row`, `so_does_a_reader_of_a_restore_that_opened_at_the_same_tick` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** A far newcomer's late ticks showed in 1 show of 66. A full house's have shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
 | A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
 | A crowd that takes over a tick to step | `simulator` | `lanes_that_have_no_room_make_no_tick_late` |
-| Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `or_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
+| Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `a_move_looks_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
 | On three cores the doors let in a little too many | | **None.** It takes real cores: `twice-the-load.toml` |
 | The doors close after a fault | `simulator` | `the_doors_stay_open_while_lanes_catch_up_after_a_fault` |
 | The doors stay shut after most sim nodes were lost | `simulator` | `the_doors_open_again_after_a_long_stall_in_which_most_sim_nodes_were_lost` |
-| Catching up is slow on a lossy network | `simulator` | `so_is_one_on_a_lossy_network`, `everyone_plays_again_soon_after_a_long_stall_on_a_lossy_network` |
-| A sudden flood of inputs | `simulator` | `nor_does_one_of_twenty_times` |
-| The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds`, `so_it_does_while_the_venue_waits_for_a_checkpoint` |
+| Catching up is slow on a lossy network | `simulator` | `a_long_stall_on_a_lossy_network_is_caught_up_with_in_two_seconds`, `everyone_plays_again_soon_after_a_long_stall_on_a_lossy_network` |
+| A sudden flood of inputs | `simulator` | `an_overload_of_twenty_times_what_a_shard_can_do_makes_no_tick_late` |
+| The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds`, `the_schedule_holds_while_the_venue_waits_for_a_checkpoint` |
 | Acknowledgements over 50 ms | | `far-side` in `audit/quick.txt`, for bad lines. **None** for a flood or a rush |
 | Each replica is cut from another gate | `log` | `every_gate_is_answered_though_each_replica_is_cut_from_another_of_them` |
-| Slow disks make answers slow | `simulator` | `and_comes_within_the_guards_50_ms` |
-| A leader's stall, with long round trips | `simulator` | `nor_when_one_replica_at_a_time_stalls_and_their_round_trips_take_20_ms` |
-| Far players lose over 0.1% of their inputs | `simulator` | `nor_more_than_it_allows_just_beyond_250_ms_with_40_of_jitter`, `nor_on_a_lower_budget`; `far-side` in `audit/quick.txt` |
-| An input is missing from provisional state while its gate stalls | `simulator` | `so_it_does_though_its_gate_stalls_for_200` |
-| A far player stamps over three ticks ahead | `simulator` | `and_no_further_at_a_gate_that_stalls` |
+| Slow disks make answers slow | `simulator` | `on_slow_disks_an_answer_comes_within_the_guards_50_ms` |
+| A leader's stall, with long round trips | `simulator` | `no_tick_is_late_when_one_replica_at_a_time_stalls_and_their_round_trips_take_20_ms` |
+| Far players lose over 0.1% of their inputs | `simulator` | `a_gate_that_stops_costs_no_more_inputs_than_the_guard_allows_just_beyond_250_ms_with_40_of_jitter`, `a_gate_that_stops_costs_far_players_on_a_lower_budget_no_more_inputs_than_the_guard_allows`; `far-side` in `audit/quick.txt` |
+| An input is missing from provisional state while its gate stalls | `simulator` | `an_input_shows_within_100_ms_though_its_gate_stalls_for_200` |
+| A far player stamps over three ticks ahead | `simulator` | `a_far_player_stamps_at_most_three_ticks_ahead_at_a_gate_that_stalls` |
 | An input takes just over 100 ms to show | | **None.** It was seen once, in `closing-time.toml` |
-| A second gate failure | `simulator` | `nor_does_that_of_a_gate_that_they_have_just_fled_to` |
-| A change of gate with a ticket that is no longer good | `client` | `their_final_ticks_go_on_though_the_login_service_takes_over_three_seconds`. **None** for over 256 at once |
-| An intent can end too soon | `log` | `nor_do_reports_that_are_held_up_for_seconds_at_a_players_only_gate` |
+| A second gate failure | `simulator` | `the_death_of_a_gate_that_players_have_just_fled_to_costs_them_no_final_tick` |
+| A change of gate with a ticket that is no longer good | `client` | `final_ticks_go_on_through_a_partner_though_the_login_service_takes_over_three_seconds`. **None** for over 256 at once |
+| An intent can end too soon | `log` | `reports_that_are_held_up_for_seconds_at_a_players_only_gate_end_no_intent_early` |
 | Far players are slow to return | | Both `test.fails` in `web/client/test/homes.test.ts` |
-| A long queue on a line loses final ticks | `transport` | `nor_one_of_three_that_builds_up_over_eight_seconds`, `nor_one_of_four_seconds`; for inputs, the client's `nor_one_that_adds_six_seconds` |
-| A path that narrows loses final ticks | `gate` | `nor_does_one_that_narrows_to_500_bytes` |
-| A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other`, `long_cues_are_in_time_then_at_100_kbit`, `and_none_of_those_cues_is_ever_late` |
+| A long queue on a line loses final ticks | `transport` | `a_queue_of_three_seconds_that_builds_up_over_eight_costs_no_final_tick`, `a_queue_of_four_seconds_costs_no_final_tick`; for inputs, the client's `a_download_that_adds_six_seconds_costs_no_input` |
+| A path that narrows loses final ticks | `gate` | `a_path_that_narrows_to_500_bytes_loses_no_final_tick` |
+| A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other`, `long_cues_are_in_time_then_at_100_kbit`, `no_long_cue_is_late_at_100_kbit_when_a_gate_dies_pauses_or_drains` |
 | Over four tabs displace each other | `gate` | `five_tabs_that_join_at_once_wait_side_by_side_as_four_do` |
 | A fan who withholds a spectator's ticket | `gate` | `a_fan_who_withholds_a_spectators_ticket_plays_no_longer_than_the_fans_lasts`. No gate alone can pass it: the venue sees only what it sees of a fan whose login service is down, who must stay in: the first case of the gate's `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` |
 | Above 48,000 bodies, some are missing | `wire` | `wherever_a_player_stands_their_district_holds_their_nearest_40_000` |
-| A wild crowd is drawn too far out | `gate` | `and_within_45_cm_however_many_they_are_and_however_sharply_they_turn` |
-| The far crowd after a gate's death, with no partner | `gate` | `and_so_does_each_of_twelve_such_players` |
+| A wild crowd is drawn too far out | `gate` | `those_who_mosh_are_drawn_within_45_cm_however_many_they_are_and_however_sharply_they_turn` |
+| The far crowd after a gate's death, with no partner | `gate` | `each_of_twelve_far_players_with_no_partner_sees_a_full_crowd_two_seconds_after_their_gate_has_died` |
 | A gate whose threads lose half their time; thousands who join a full house | | **None.** Both take a full house: `cargo bench -p quayside-gate --bench whole_crowd` has the second |
 | A gate that misses a tick | `gate` | `one_tick_that_a_gate_never_gets_spoils_no_frame` |
 | A thin line is late at times | `gate` | `on_a_line_of_110_kbit_provisional_state_is_as_fresh_as_its_guard_asks` |
 | Overlap along cuts | | **None.** Some runs of `club.toml` show it. In eight trials of `placement`'s club, cuts were 0 to 0.8 cm worse, and the check allows 1 |
-| Islands are split after several faults | `placement` | `so_they_are_at_once_in_a_crowd_that_is_cut` |
-| A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `so_it_is_in_a_thick_crowd_that_no_node_could_step` |
+| Islands are split after several faults | `placement` | `islands_in_a_crowd_that_is_cut_are_whole_as_soon_as_a_fault_is_over` |
+| A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd_that_no_node_could_step` |
 | A switch costs players more than its stop | `simulator` | `a_switch_costs_players_no_final_tick_once_its_stop_is_over` |
 | The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
 | A repair's new machine displaces running replicas | `-p quayside` | `the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` |
 | A switch's vote can split | `server` | `two_voters_decide_without_a_dead_third_though_one_has_given_up_by_itself` |
-| A ticket's seats, and a stolen gate key | `log` | `nor_is_one_ticket_given_more_than_six_seats_before_the_roll`. **None** for the key |
-| Pruned history stays in `doubles/` | `server` | `nor_does_one_whose_archive_is_killed_before_it_has_looked_for_a_cut` |
+| A ticket's seats, and a stolen gate key | `log` | `one_ticket_is_given_no_more_than_six_seats_before_the_roll`. **None** for the key |
+| Pruned history stays in `doubles/` | `server` | `a_double_whose_archive_is_killed_before_it_has_looked_for_a_cut_keeps_nothing_that_a_prune_has_deleted` |
 
 Some aims and limits have such a test too:
 
@@ -63,7 +63,7 @@ Some aims and limits have such a test too:
 | Old final ticks double a thread's searches | `gate` | `players_who_ask_for_every_old_tick_add_at_most_a_quarter_to_a_threads_searches` |
 | Most disks are rolled back together | `log` | `a_world_whose_disks_all_go_back_together_says_so` |
 | A machine of a copy is put into the original | `server` | `a_folder_of_a_copy_that_ran_without_one_machine_stays_in_doubt` |
-| One machine of three is lost in a power cut | `log` | `after_a_power_cut_the_venue_goes_on_though_one_machine_does_not_boot`, `so_it_does_if_a_replica_restarts_soon_after_another_has_fallen_silent` |
+| One machine of three is lost in a power cut | `log` | `after_a_power_cut_the_venue_goes_on_though_one_machine_does_not_boot`, `the_venue_goes_on_if_a_replica_restarts_soon_after_another_has_fallen_silent` |
 
 ## What the fixes cost
 

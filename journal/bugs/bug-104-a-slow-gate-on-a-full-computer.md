@@ -16,7 +16,7 @@ Relief goes by how busy threads are, and not by what players get. It needs a sec
 It sends them `Move` at once, to a partner that says in its heartbeats that it is steady. That needs no director and no room: it is what would happen if the gate had died.
 Only ticks that come count, so a pause moves nobody. A gate is steady only after a second in time, so nobody moves as the whole venue falls behind or catches up. One that has failed tells the directors that it has no room.
 
-**Tests.** `a_gate_that_is_behind_sends_all_of_its_players_to_steady_partners_within_a_second` and `so_does_one_that_has_too_few_frames_to_make_up_a_delay`, and in the simulator
+**Tests.** `a_gate_that_is_behind_sends_all_of_its_players_to_steady_partners_within_a_second` and `a_gate_that_has_too_few_frames_to_make_up_a_delay_sends_its_players_to_steady_partners`, and in the simulator
 `a_gate_that_stays_behind_is_left_by_its_players_without_a_late_tick`. Without the fix nobody is sent on in any of them. Two more beside the first say when nobody must be.
 
 **The case again.** The show's players and bots, with no fault but the slow gate, at three gates in turn. Release builds, one run each.

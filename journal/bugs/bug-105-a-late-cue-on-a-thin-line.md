@@ -36,7 +36,7 @@ Now a page that is not confirmed within 500 ms counts as lost, and all from ther
 With the change, four or seven long cues a second were all in time at 140 to 300 kbit, and four at 100. Seven at 100 kbit take nearly all of the quarter that cues may have, and after a loss 24 of 70 were up to 0.6 s late.
 The simulator's test first held its shows at 100 kbit to 100, and was eased when one reached 100.2. It now allows 102, and the same shows held to 100 are an expected failure of bug 148.
 
-**Seven a second at 100 kbit.** A page that leaves news behind is now paid for at half of the budget, not a quarter, unless a partner is being billed. The ceiling holds it as before. `nor_do_they_at_100_kbit` was an expected failure, and passes with its body unchanged.
+**Seven a second at 100 kbit.** A page that leaves news behind is now paid for at half of the budget, not a quarter, unless a partner is being billed. The ceiling holds it as before. `long_cues_do_not_keep_a_lost_page_from_being_sent_again_at_100_kbit` was an expected failure, and passes with its body unchanged.
 To hurry only within a second of a cue's tick made none late, but the player stayed six cues behind. The cost is less provisional state on a low budget, while cues catch up. This was not tried on real processes.
 
 **Review of that.** The script that lost one page among seven long cues a second was run again on real processes. All 70 came at least 0.8 s early, at each of 100, 140, 200 and 300 kbit. The test fails without the fix.

@@ -12,4 +12,4 @@ A sound venue has at most 64 that hold or are to come, so it never comes to thos
 **Cost.** A program that is thousands of cues behind misses old moments. In C, a reply can then overtake older news.
 
 **Review.** The backlog knew the present only from scenes, and a spectator with no camera may get none. It then dropped the oldest cues, though they held. It now also tells the time by the cues themselves, as few can be still to come:
-`nor_do_they_for_a_spectator_who_is_sent_no_scenes` failed before.
+`unread_cues_cost_a_spectator_who_is_sent_no_scenes_none_that_holds` failed before.

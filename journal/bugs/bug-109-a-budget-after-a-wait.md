@@ -11,7 +11,7 @@ behind, takes the last second to have been full.
 
 With those two rules one show of twelve still reached 305 of 300: the backlog's own ticks had taken the room that was left for a partner. So they leave it too, if even the newest is over a second old. The most in 24 shows is now 284.
 
-**Tests.** `a_budget_of_200_kbit_holds_as_the_venue_comes_back_from_a_wait` and `so_does_the_full_budget_after_a_wait`.
+**Tests.** `a_budget_of_200_kbit_holds_as_the_venue_comes_back_from_a_wait` and `the_full_budget_holds_as_the_venue_comes_back_from_a_wait`.
 
 **Cost.** 40 kbit less of the farther crowd and of old ticks for those 1.4 s. A player who moves from a sound gate is sent a little less of the whole crowd for a second.
 

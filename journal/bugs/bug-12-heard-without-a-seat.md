@@ -36,7 +36,7 @@ A second review read whether this lets anyone pass the lead round. Reports go to
 
 **Test.** `a_far_players_partner_hears_them_twice_a_second_while_they_hold_a_key`, and the recorded conversations for TypeScript.
 
-**Cost.** Up to two small packets a second from each moving player to their partner. A client of e83258b does not send them, so `and_so_it_does_with_a_client_of_e83258b` is expected to fail. `so_does_a_far_players_though_no_replica_can` is the same show with today's client.
+**Cost.** Up to two small packets a second from each moving player to their partner. A client of e83258b does not send them, so `and_so_it_does_with_a_client_of_e83258b` is expected to fail. `a_far_players_held_key_walks_on_though_no_replica_can_hear_their_gate` is the same show with today's client.
 
 **Review.** On real processes all 15 held keys, from 15 to 280 ms away, walked on through the cut. That was the TypeScript client; the Rust one was only read.
 Another case was found, which is older than this fix. A shard's leader and one follower that are cut off together for 4 s are still a majority, and end the intents of players whom the third replica hears.

@@ -10,7 +10,7 @@ The same holds for a body that has run out of input numbers.
 
 **Test.** `a_player_who_changes_role_keeps_their_place_…`, `a_change_of_role_that_is_turned_away_…` and `a_place_that_is_held_…`.
 
-**Second fix.** A check of the fix found that a player whose old session was their hundredth to end in two minutes was still turned away. A held place now passes that limit too: `so_they_do_if_the_old_session_is_their_hundredth_to_end`.
+**Second fix.** A check of the fix found that a player whose old session was their hundredth to end in two minutes was still turned away. A held place now passes that limit too: `a_player_who_joins_again_in_another_role_can_resume_though_the_old_session_is_their_hundredth_to_end`.
 
 **Cost.** A field in the control group's state. In a full venue a newcomer may wait 30 s for a place that is held in vain.
 

@@ -12,7 +12,7 @@ With the cues, one that died, paused or drained gave 100.3 to 101.1 in four show
 
 **Test.** `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other` is expected to fail.
 
-**Review.** Read only. `so_it_does_when_a_gate_dies_pauses_or_drains_amid_long_cues` now looks at up to 90 shows, beginning with the nine that it had, and holds each to the same 100 kbit. `and_at_a_concert_whose_gate_dies_pauses_slows_or_drains` is unchanged.
+**Review.** Read only. `a_budget_of_100_kbit_holds_when_a_gate_dies_pauses_or_drains_amid_long_cues` now looks at up to 90 shows, beginning with the nine that it had, and holds each to the same 100 kbit. `a_budget_of_100_kbit_holds_at_a_concert_whose_gate_dies_pauses_slows_or_drains` is unchanged.
 
 **From 140 kbit up.** A wider look found 150 and 160 passed too, with 162 and 163. Both gates now send three ticks at a time under 180 kbit, where it was 140, and a partner holds its cues back for 600 ms there too. Without that it was still 143 of 140.
 Those budgets hold: `those_of_140_kbit_and_more_hold_while_sound_gates_cannot_hear_each_other`. Bug 105's test of a partner that becomes the gate needs one that sends cues as it steps in, so its player now has 180 kbit. At 150 and 100 it first waits out the 600 ms.
@@ -31,7 +31,7 @@ The simulator's passing tests at 100 kbit therefore have little margin: a change
 
 **What is left,** each with an expected failure in the simulator's `tests/gates.rs`: a cut at 100 kbit with cues and without, at 120, and its late cues; a drain at 100; and a late cue after a failure.
 
-**Review of those.** Read only, but for bug 105's test, which fails without its fix at each of its three budgets. No passing test's limit was changed. `so_it_does_when_a_gate_dies_pauses_or_drains_amid_long_cues`, which is expected to fail, now looks at up to 270 shows.
+**Review of those.** Read only, but for bug 105's test, which fails without its fix at each of its three budgets. No passing test's limit was changed. `a_budget_of_100_kbit_holds_when_a_gate_dies_pauses_or_drains_amid_long_cues`, which is expected to fail, now looks at up to 270 shows.
 
 **A player who is slow to move** could pass 100 kbit in a drain with no cues at all. That is [mended](../when-bytes-count.md#a-drain-at-100-kbit).
 

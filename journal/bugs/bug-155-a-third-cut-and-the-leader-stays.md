@@ -6,7 +6,7 @@
 
 **Fix.** A leader that has heard every caller for 2 s has shown that the last change helped, so its cut is a new one. It may hand over to such a replica, if there is no other, just after a seal.
 
-**Test.** `so_does_each_leader_in_turn_however_often_one_link_is_cut`.
+**Test.** `each_leader_that_cannot_hear_a_gate_hands_over_in_turn_however_often_one_link_is_cut`.
 
 **Cost.** A gate that lies, and pauses for 2 s each time, looks just the same. So a stolen key can move the lead every 3 s, where it could three times a minute. A cut that follows the lead with no such pause is still borne for up to a minute.
 

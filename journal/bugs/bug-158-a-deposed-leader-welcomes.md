@@ -19,4 +19,4 @@ So were 24 before the fix, so that run shows only that nothing is broken. The bu
 
 **Review,** of the second fix. It was read, and nothing found. On real processes a resume took 30 ms, as before: with no fault, with a follower paused, with the leader dead, and while the venue waited. With the whole shard and a control replica dead it took 0.5 s, which by reading is [bug 22](bug-22-most-disks-are-old.md)'s hold. The bug itself was not staged.
 
-A case with a dead control replica had been dropped from a test for that hold. It is back, with the hold's own limits: 51 ms if one of the shard's replicas runs, and 501 ms if none does, where it was 1 ms (`nor_does_it_while_a_control_replica_is_dead_too`).
+A case with a dead control replica had been dropped from a test for that hold. It is back, with the hold's own limits: 51 ms if one of the shard's replicas runs, and 501 ms if none does, where it was 1 ms (`a_resume_waits_for_no_entry_while_the_venue_waits_and_a_control_replica_is_dead_too`).

@@ -12,7 +12,7 @@ Of 60 such shows 4 had late ticks, up to 3 s.
 **Cost.** Scenes go to a dead gate for 2.5 s longer.
 
 **The rest, traced.** Four shows of 160 still had ticks up to 716 ms old. In the one that was traced the gate could hear no partner, and so told its players that it had none to offer. They hung up on one that was sound, and had nobody when the scenes stopped 2 s later.
-Both clients now keep a partner until another is named, and then until that one is ready, as in [bug 76](bug-76-newcomers.md). All four shows pass, and `nor_does_one_that_has_lost_every_node_of_a_lot` is no longer expected to fail.
+Both clients now keep a partner until another is named, and then until that one is ready, as in [bug 76](bug-76-newcomers.md). All four shows pass, and `a_gate_that_has_lost_every_node_of_a_lot_costs_no_final_tick` is no longer expected to fail.
 A gate with no other partner goes on billing a dead one until the player gives it up, for 1 to 2 s more.
 
 **Review of the longer sending.** The frayed gate was not tried on real processes. A gate that is paused now wakes to more scenes, so one was paused 26 times for 2 to 6 s, with up to about 200 players. It had the newest final tick within 1.1 s in all but one.

@@ -13,6 +13,6 @@
 **Review.** On real processes the first case passed, and takeovers took at most 0.2 s with the link cut either way. A link that is only slow was not mended: in a busy venue late findings keep coming straight back, so no follower is asked to pass anything on.
 With 1.5 s each way and 25 takeovers a second, most waited 3 s.
 
-**A slow link.** A review delayed that link by 1.5 s in a busy venue, and takeovers waited 3 s: late findings kept coming, and each counted as an answer. The 40 ms now count for each body (`so_does_a_takeover_while_that_link_brings_only_old_findings`).
+**A slow link.** A review delayed that link by 1.5 s in a busy venue, and takeovers waited 3 s: late findings kept coming, and each counted as an answer. The 40 ms now count for each body (`a_takeover_goes_through_while_the_link_between_two_leaders_brings_only_old_findings`).
 
 **Review** of that, on real processes. With 1.5 s or 3 s each way, or the link cut, none of 275 takeovers in each run took over 0.1 s. Nothing was found.

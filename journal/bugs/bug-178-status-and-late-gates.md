@@ -27,6 +27,6 @@ One gap was found, twice in two runs. With 200 ms each way between gates and sim
 **Review** of that, on real processes. With 200 and 600 ms each way `status` exited 1, five times of five. With no delay it exited 0, except once the busy computer had made ticks late at the director too.
 
 **The alert.** While a gate's scenes keep coming late, by the rule of `status`, it counts one late tick a second in `quayside_late_ticks_total`. So `QuaysideTicksLate` fires as it stands. A tick that is not final yet is not counted, and the histogram of lags is as it was.
-`and_tells_prometheus_so` was the expected failure, and passes unchanged. On real processes, with 200 ms each way, each gate counted 13 or 14 in 14 s, and none before that. Prometheus itself was not run.
+`a_gate_whose_scenes_keep_coming_late_tells_prometheus_so` was the expected failure, and passes unchanged. On real processes, with 200 ms each way, each gate counted 13 or 14 in 14 s, and none before that. Prometheus itself was not run.
 
 **Review** of that, on real processes. With no delay no gate counted a late tick. With 200 and 600 ms each way every gate did, and `status` exited 1. The alert's rule was only read: it needs the histogram to grow too, which it still does.

@@ -20,13 +20,13 @@ With the gap mended, that case passes. After a venue-wide wait spectators change
 **Until they have moved,** such a gate still said `NotFinalYet` of final ticks, to players too. It now says `TryAgain` if a partner has heard of that tick, and of three more than it has itself: `a_gate_that_hears_of_no_final_ticks_does_not_deny_those_that_its_partners_have_heard_of`.
 
 **A gate that hears nobody.** A check of the clients found that one which is cut from its partners too, or wakes from a pause, still denied ticks that its partners had sent. It now says `TryAgain` of a tick whose window has closed,
-unless it has heard a partner since then, and in the last 75 ms. It does not say so of every overdue tick: that would hide a late venue from the audit. `nor_does_one_that_hears_no_partner_deny_a_tick_that_may_be_final` failed without the fix.
+unless it has heard a partner since then, and in the last 75 ms. It does not say so of every overdue tick: that would hide a late venue from the audit. `a_gate_that_hears_no_partner_does_not_deny_a_tick_that_may_be_final` failed without the fix.
 On real processes the check's cut and pauses then drew 14 and 8 `TryAgain`, and no `NotFinalYet`. The cost is that a question in the few milliseconds between a window's close and its tick's announcement may get `TryAgain`.
 
 **Review of that.** On real processes the check's cut and pauses drew no `NotFinalYet`. Nor did two cuts and ten pauses while players asked for every tick as it came. The test fails without the fix.
 But a gate that was cut from everything except the other gates still denied the first two ticks that it had missed, in three runs of three: it believes a partner only once that is three ticks ahead.
 
-**Review of that.** A check found that a gate which still hears its partners denied the first two ticks of a cut. One tick that a partner has heard of is now enough: `not_even_the_first_of_them` failed without that. The check's script then drew no `NotFinalYet` in two cuts, and with no fault all 421 were `Found`.
+**Review of that.** A check found that a gate which still hears its partners denied the first two ticks of a cut. One tick that a partner has heard of is now enough: `a_gate_that_hears_of_no_final_ticks_does_not_deny_even_the_first_that_its_partners_have_heard_of` failed without that. The check's script then drew no `NotFinalYet` in two cuts, and with no fault all 421 were `Found`.
 So the audit no longer learns by `AskExact` that one gate alone has heard of a tick late.
 
 **A fourth way in.** After a restart of everything, gates denied ticks that players had been sent as final, until the first new announcement. A gate with no announcement took the latest for 0, and its partners knew no better.
@@ -52,7 +52,7 @@ That is stricter than before in two ways: it counts a gate that alone hears late
 
 An open window is a claim about the clock. So a gate that heard of its latest tick before that tick's window had closed, by its own clock, denies nothing.
 No rule in a gate can cover a clock that has just stood still with it, or a reply that is overtaken by the tick. Clients therefore treat a denial of a tick that they have been sent as `TryAgain`, which needs no clock.
-`nor_does_one_that_hears_no_partner_deny_a_tick_that_may_be_final`, whose case of a partner that is heard was turned round, and `a_gate_that_has_heard_of_a_tick_before_its_window_closed_distrusts_its_clock` failed without the fix.
+`a_gate_that_hears_no_partner_does_not_deny_a_tick_that_may_be_final`, whose case of a partner that is heard was turned round, and `a_gate_that_has_heard_of_a_tick_before_its_window_closed_distrusts_its_clock` failed without the fix.
 
 | Option | Why not |
 |---|---|

@@ -18,7 +18,7 @@ A far player leaves out a ping that is 30 ms quicker than all the others, unless
 **The next 16 pings.** Eight pings after a stop of 150 ms the clock was still 75 ms wrong. A client throws out the samples from before a step of its clock, which it knows by one's way up and another's way down being quicker together than any round trip.
 But the ping that spanned the stop had just lowered that bound. The bound now counts only round trips that were borne out, and its margin on a quiet line is about 15 ms, not 60. So the first ping that is sent after the stop mends the clock.
 
-`and_within_a_few_pings` was expected to fail, and passes as it stood. The recorded conversations hold TypeScript to it. A stop that is hidden by the line's jitter, of 40 ms or so on a usual line, is followed as drift is. Half of that is less than a tick.
+`a_far_players_clock_is_put_right_within_a_few_pings_of_a_short_stop` was expected to fail, and passes as it stood. The recorded conversations hold TypeScript to it. A stop that is hidden by the line's jitter, of 40 ms or so on a usual line, is followed as drift is. Half of that is less than a tick.
 
 **Review of that.** The first script passes on real processes with the TypeScript client: after one stop the clock was wrong for 0.6 and 0.7 s, and 7 and 8 inputs of 594 were late, much as before. Fed with made-up lines, the new clock was wrong for 2 s after a stop where the old one was for 6, and about as long as the old one otherwise.
 

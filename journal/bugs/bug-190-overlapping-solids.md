@@ -29,7 +29,7 @@ behind it looks outward, and between the two there is a top, or the room's own c
 Where walls and ceiling are all one skin, the room and the box are the same triangles, and no rule can tell. So both outcomes are listed under `problems`: every floor that nobody can walk out of, and every
 solid that was taken to be inside out. The first list showed three patches of our own amphitheatre's ground, behind the stage and the outer wall.
 
-`or_under_a_ceiling_of_one_skin_that_faces_down` now passes, for four makes of room in four surroundings. The two tests after it are new.
+`a_room_with_no_door_keeps_its_floor_under_a_ceiling_of_one_skin_that_faces_down` now passes, for four makes of room in four surroundings. The two tests after it are new.
 
 **Fourth fix.** A new sweep of 120 random scenes, of 4 to 12 turned boxes and drums, found two more causes, and one of 400 a third.
 
@@ -40,4 +40,4 @@ solid that was taken to be inside out. The first list showed three patches of ou
 | 3 of 400, after those two fixes | A floor inside a tower again | The look around from a ledge was from exactly 1 m up, and grazed the top of a solid that was a metre taller | It is from a height that is not round |
 
 The first guess at the leak was a cell too small to be cut. A fix for only those changed nothing.
-`the_air_does_not_get_into_a_solid_where_sides_nearly_meet`, `nor_do_round_heights_make_a_room_of_its_inside` and `a_hall_that_is_one_shell_keeps_its_floor_however_much_stands_in_it` fail without the fixes.
+`the_air_does_not_get_into_a_solid_where_sides_nearly_meet`, `round_heights_make_no_room_of_a_solids_inside` and `a_hall_that_is_one_shell_keeps_its_floor_however_much_stands_in_it` fail without the fixes.

@@ -15,7 +15,7 @@ Not so on a lower budget: repeats draw repeated answers, and in one drain a budg
 **What failed.** A second copy for the partner alone left a third to a half of the refusals: those of players whose partner had stopped, and whose one packet to their own gate was lost.
 
 **Still open.** A player within a few milliseconds of 250 on a line with 40 ms of jitter cannot prove that they are far, and so may not stamp ahead. An input that they make late in a tick then has an even chance at each gate, and is lost if only the one that stands still has it in time.
-From 250 to 260 ms away that was 1% of a short show's inputs: `nor_more_than_it_allows_just_beyond_250_ms_with_40_of_jitter` is expected to fail. Sending the partner two at once took 55 such refusals to 44, among players from 250 to 300 ms away, as it is the partner that has stopped half of the time.
+From 250 to 260 ms away that was 1% of a short show's inputs: `a_gate_that_stops_costs_no_more_inputs_than_the_guard_allows_just_beyond_250_ms_with_40_of_jitter` is expected to fail. Sending the partner two at once took 55 such refusals to 44, among players from 250 to 300 ms away, as it is the partner that has stopped half of the time.
 Stamping ahead on less proof would break the guard for nearer players. `touring.toml` has such lines, and was an expected failure in `audit/quick.txt` until it stopped missing that guard in CI. The simulator's two expected failures show what is left on every run.
 
 **Review.** On real processes, gates were paused nine times among players 280 ms away who lost one packet in fifty. Of about 2,370 inputs each, the clients of f0d449a0 had three late and the new ones one, which is too few to tell them apart. Every input was answered. Players with a lower budget get none of this fix. The Rust client was only read.
@@ -27,6 +27,6 @@ Stamping ahead on less proof would break the guard for nearer players. `touring.
 | 2% | | 26 | 18 | 14 |
 | 5% | 10 | 28 | | 18 |
 
-`nor_on_a_lower_budget` is expected to fail. Repeats for budgets from 200 up have not been tried by themselves.
+`a_gate_that_stops_costs_far_players_on_a_lower_budget_no_more_inputs_than_the_guard_allows` is expected to fail. Repeats for budgets from 200 up have not been tried by themselves.
 
 **Since players [prove sooner that they are far](../inputs-at-a-stalled-gate.md),** `touring.toml` passed in one run, with 99.98% in its worst band. Just beyond 250 ms with 40 ms of jitter it is still about 1%.

@@ -20,6 +20,6 @@ The rehearsal was played once more, and held that guard at about 44 cm. Its comp
 **What failed.** Bending for everyone. From whole cells it gained 2 cm of 57 for moshers, and lost wanderers 0.7, so only those whom the fine layer has placed are bent.
 
 **Still open.** The moshers of the world's own scenes turn at once, and not as a person can. 400 are drawn 49 cm out, and 3,000, of whom the fine layer reaches few, 58.
-`and_within_45_cm_however_many_they_are_and_however_sharply_they_turn` is expected to fail. That would take more showings or finer cells, and so more traffic.
+`those_who_mosh_are_drawn_within_45_cm_however_many_they_are_and_however_sharply_they_turn` is expected to fail. That would take more showings or finer cells, and so more traffic.
 
 **Review.** Read only, in both clients. Nothing was found.

@@ -10,7 +10,7 @@ That player is left as it is: a slow client makes the check harder.
 
 **Fix.** Once a stale tick has come, the 500 ms run on whether or not another does. A silence after a fresh tick still counts for nothing, so a pause moves nobody.
 
-**Test.** `so_does_one_whose_stale_ticks_come_in_fits`. Without the fix none of its 100 players is sent on.
+**Test.** `a_gate_whose_stale_ticks_come_in_fits_sends_its_players_to_steady_partners`. Without the fix none of its 100 players is sent on.
 
 **Cost.** A gate that is paused for half a second just after a stale tick loses its players to its partners, if they are steady.
 
@@ -19,7 +19,7 @@ were paused or ran in fits. With partners, nobody at a crawling gate waited over
 A gap was found, which f0d449a0 has too. A gate that runs for 2 or 3 ms in every 290 or 550 takes in a fresh tick each time, and sends only stale ones. Some players without a partner were kept there for all 4.4 s.
 
 **A gate that runs only for moments.** The review's gate heard of a fresh tick each time that it ran, and sent only stale ones, in rounds that were short. A round that follows a missed one now counts as one without time for every frame
-(`so_does_one_that_runs_only_for_a_moment_at_a_time`, which fails without that).
+(`a_gate_that_runs_only_for_a_moment_at_a_time_sends_its_players_to_steady_partners`, which fails without that).
 
 **Review** of that, on real processes. In six such crawls nobody went over 1.2 s without a fresh tick before they were asked to move, or left. No `Move` came for one pause of a gate or two, for stops of 80 ms,
 or when all gates, the sim nodes or all parts ran in fits. There were four to six players. The test was only read.

@@ -52,7 +52,7 @@ So is one of a player who has had a session end since, or they could get in, lea
 | Gates write the times to disk, or tell each other | A gate's machine may not come back, and the test restarts both gates at once |
 | A follower keeps them | It can restart too, and there may be none |
 
-**Tests.** `so_they_do_though_the_gates_restart_in_that_outage`, which was expected to fail. `another_gate_believes_a_stub_only_as_it_was_given_…`, `a_stub_gives_its_turn_only_while_it_is_fresh`,
+**Tests.** `those_who_come_in_an_outage_get_in_in_order_though_the_gates_restart_in_it`, which was expected to fail. `another_gate_believes_a_stub_only_as_it_was_given_…`, `a_stub_gives_its_turn_only_while_it_is_fresh`,
 `a_stub_gives_no_turn_to_one_who_has_been_in_since`, and "a player shows their earliest stub…" in TypeScript.
 On `demo`, with two control replicas paused and every gate killed, eight players got in as 0 7 6 4 5 1 2 3 before, and in order after: one run each.
 

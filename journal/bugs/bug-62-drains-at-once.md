@@ -28,7 +28,7 @@ Since followers have a tick, both of those pass. So did 34 drains and restarts o
 **One that has just been cut off.** A spare node has no ticks, so only the answers that it gets show that it is in touch. A status now has `unanswered_ms`. Before it drains or restarts a sim node or an archive, `operate` waits until
 each of them has either been answered since the call began, or calls itself out of touch. That refuses no sound part that was not refused before. It costs up to a second for each such call, and 3 s more while one has just been cut off.
 
-`no_drain_or_restart_counts_on_a_part_that_is_cut_off` has gained that case, on real processes, and fails without the fix. The expected failure `nor_is_a_sim_node_that_has_just_been_cut_off` was rewritten:
+`no_drain_or_restart_counts_on_a_part_that_is_cut_off` has gained that case, on real processes, and fails without the fix. The expected failure `a_sim_node_that_has_just_been_cut_off_is_not_counted_on` was rewritten:
 its peer had only an old tick, as a sound node has that has become a spare, so no right fix could have passed it.
 
 **Review** of that, on real processes. A drain was refused 0, 0.5, 1.5 and 2.5 s after the other sim nodes were cut off, and allowed once they were back. Twenty sound drains and restarts of sim nodes and archives were allowed, half of them in a cluster of f0d449a:

@@ -10,7 +10,7 @@ player's gate, as a resume does. A gate with more than its share sends newcomers
 
 A new test found a relative. A gate that woke from a pause took its partners for lost, since they had not heard it, and told its players to drop them just as they were needed. It now judges none for 200 ms.
 
-**Tests.** `a_gates_death_costs_a_newcomer_no_final_tick` and `nor_does_its_death_or_pause_at_any_moment_of_a_join` in the simulator, `a_join_is_held_until_the_partner_is_reached_but_not_for_long_and_only_if_the_client_asks` at the gate,
+**Tests.** `a_gates_death_costs_a_newcomer_no_final_tick` and `a_gates_death_or_pause_at_any_moment_of_a_join_costs_no_final_tick` in the simulator, `a_join_is_held_until_the_partner_is_reached_but_not_for_long_and_only_if_the_client_asks` at the gate,
 and `a_newcomer_waits_at_one_gate_while_they_reach_their_partner_or_joins_where_they_are_sent` in the client. The recorded conversations have such joins.
 
 **Cost.** A welcome takes three to five round trips longer: 0.2 s nearby, and 1.8 to 3 s from 300 ms away, where up to 1.5 s of that went on reading the clock anyway. It takes 5 s longer if a firewall hides the partner.
@@ -41,17 +41,17 @@ newly named partner at once (`a_newcomer_who_has_been_turned_away_many_times_dia
 The new deal of the simulator's seeds showed three more faults, which are mended too. A pong from the old gate passed for the new one's first word, and cut the patience with it short. A mover whose pong was lost waited another round trip for a partner that was already
 sending them frames. And one who moved while a backlog was rushing in was sent 232 kbit of 200, as the new gate took the old one's last second to have been evenly spent.
 
-**Tests.** `a_gates_death_costs_a_player_who_has_just_come_to_it_no_final_tick` passes, and so does `nor_does_its_death_or_pause_at_any_moment_of_a_move_or_a_change_of_partners`.
+**Tests.** `a_gates_death_costs_a_player_who_has_just_come_to_it_no_final_tick` passes, and so does `a_gates_death_or_pause_at_any_moment_of_a_move_or_a_change_of_partners_costs_no_final_tick`.
 
 **Cost.** A third connection for two to four round trips, for which a draining gate waits. `Cover` is new in the players' protocol: an older gate closes that seat for it, as the player used to.
 Whoever drives a `Session` has two more connection actions, and `receive_from_old_gate`.
 
-**What is left.** A player who has fled a dead gate, or whose own line has dropped, has no third gate, and is uncovered for two or three round trips. That would take three connections all the time. `nor_does_that_of_a_gate_that_they_have_just_fled_to` is expected to fail.
+**What is left.** A player who has fled a dead gate, or whose own line has dropped, has no third gate, and is uncovered for two or three round trips. That would take three connections all the time. `the_death_of_a_gate_that_players_have_just_fled_to_costs_them_no_final_tick` is expected to fail.
 For clients of e83258b the expected failures are `nor_if_the_movers_client_is_of_e83258b` and `nor_if_a_newcomers_is`. The simulator makes such a client out of today's, by leaving out what that one did not send. No gate can help one that has hung up, or has yet to dial.
 
 **A lost first welcome.** The partner's name was lost with it, and was told again only 333 ms later. A mover who had the second welcome meanwhile knew of no partner to wait for, and hung up on their old gate.
-A gate now repeats the name with each welcome, until it is confirmed. That costs a few short messages in a move. `nor_if_the_movers_first_welcome_is_lost` had 314 late ticks without it, and has none.
-Under 200 kbit it does not, as that took a budget of 100 to 100.6 in a drain: `nor_if_it_is_lost_on_a_low_budget` is expected to fail.
+A gate now repeats the name with each welcome, until it is confirmed. That costs a few short messages in a move. `a_gates_death_costs_a_mover_whose_first_welcome_is_lost_no_final_tick` had 314 late ticks without it, and has none.
+Under 200 kbit it does not, as that took a budget of 100 to 100.6 in a drain: `a_gates_death_costs_a_mover_on_a_low_budget_whose_first_welcome_is_lost_no_final_tick` is expected to fail.
 
 **Review of the move.** On real processes, with TypeScript clients 135 ms away, a gate was drained and the one that its players came to was killed or paused within 0.5 s: 18 times, with four or eight gates, five times amid 260 moving bodies.
 Of 56 such movers 54 were sent every final tick within 500 ms, and two by 521 ms, in a round that was slow for others too. None was skipped, and each of 22,000 inputs was accepted, and answered once. Movers with clients of e83258b and a00f0813 waited 0.9 to 2.1 s, as they did before.

@@ -9,7 +9,7 @@
 **The fix.** A partner that becomes the player's gate begins two ticks earlier, or one under a low budget. It does so even while it drains, and sends the player on. A draining gate goes on serving and covering those who are on their way, for up
 to 4.5 s, if any other gate can take them. Missed ticks wait for one second only.
 
-**Tests.** `a_drain_costs_no_final_tick_on_a_line_with_jitter`, which counts a tick as it arrives; `two_drains_cost_no_final_tick`; `nor_do_three_of_five_in_a_row_cost_far_players_one`;
+**Tests.** `a_drain_costs_no_final_tick_on_a_line_with_jitter`, which counts a tick as it arrives; `two_drains_cost_no_final_tick`; `three_drains_of_five_gates_in_a_row_cost_far_players_no_final_tick`;
 `a_player_who_was_asked_to_move_and_has_not_is_sent_the_ticks_that_they_ask_for`.
 
 **Cost.** A drain can take 4.5 s where it took 2.4. Each change of gate sends two ticks twice.

@@ -74,4 +74,4 @@ From the example `flood`, cut to the first second of overload: shows with a late
 The last is the commit "Try forgiving a busy leader's pauses in its round trip". Added to the second row it made two shows of 64 late. It would also keep a leader that stutters for longer, which is the commoner fault.
 
 **Cost.** Those short shows accept 4 to 6% fewer inputs. Why was not traced. A leader that is not given a full share in a turn does as before.
-`an_overload_of_eight_times_what_it_can_do_makes_no_tick_late` is now an ordinary test, and `nor_does_one_of_twenty_times` is the expected failure.
+`an_overload_of_eight_times_what_it_can_do_makes_no_tick_late` is now an ordinary test, and `an_overload_of_twenty_times_what_a_shard_can_do_makes_no_tick_late` is the expected failure.

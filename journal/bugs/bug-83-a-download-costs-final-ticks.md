@@ -16,15 +16,15 @@ So servers are upgraded before clients. A check of the gates stalled ten new Typ
 
 **A queue that comes all at once.** One of 1.5 s still skipped more than the 128 ticks that a player may ask for, and 14 never came. The gate waited three long round trips: for the first acknowledgement, for the window to drain, and for the probe.
 But nothing except the trickle had left during the first, so it had been draining all along. The drain now counts from the last packet that filled the window, which saves a round trip and proves as much.
-`nor_one_of_a_second_and_a_half` shows it. None is lost up to 1.9 s. At 2 s, the longest round trip that the window allows for, 2 are, and at 2.5 s, 34.
+`a_queue_of_a_second_and_a_half_costs_no_final_tick` shows it. None is lost up to 1.9 s. At 2 s, the longest round trip that the window allows for, 2 are, and at 2.5 s, 34.
 
 **What failed.** Probing a quarter sooner left 7. Probing sooner still took a narrow line's own queue for a longer path.
 
 **Review.** Read only. It found that the gate's tests of greedy players asked for only the last 64 ticks. They now ask for all: see bug 73.
-The later fix was also only read. A sudden queue of 2.5 s now has an expected failure, `nor_one_of_two_and_a_half`.
+The later fix was also only read. A sudden queue of 2.5 s now has an expected failure, `a_queue_of_two_and_a_half_seconds_costs_no_final_tick`.
 
 **A longer one.** The window now allows for round trips of up to 5 s. And a path that grows all at once needs no probe, as it has had one: the last packet that left before the window was half full. If that took three quarters as long as the packet that filled it, and
-an acknowledgement's wait more, the queue is not the gate's. That saves the second round trip. `nor_one_of_two_and_a_half` passes, and none is lost up to 3.5 s. At 4 s, 13 are: `nor_one_of_four_seconds` is expected to fail.
+an acknowledgement's wait more, the queue is not the gate's. That saves the second round trip. `a_queue_of_two_and_a_half_seconds_costs_no_final_tick` passes, and none is lost up to 3.5 s. At 4 s, 13 are: `a_queue_of_four_seconds_costs_no_final_tick` is expected to fail.
 A queue that builds up over 3 s has to be probed again and again, and costs 1 tick at 2.5 s and 39 at 3 s. That model still charges for the repeats that [bug 86](bug-86-bad-lines.md) has since spared. This was not tried on real processes.
 
 **Review of that.** Read only. The expected failure at 2.5 s became a passing test with its body unchanged.
@@ -33,11 +33,11 @@ A queue that builds up over 3 s has to be probed again and again, and costs 1 ti
 But every packet that left before a probe's verdict was sent into the old, small window, and is as good a probe. The window now follows their round trips. And a player whose 128 are spent may have 128 more of those that are over 100 ticks old,
 out of the thread's share, so [bug 73](bug-73-allowances.md) is no worse. Of 104 downloads of 1.5 to 3.5 s, over up to ten seconds, 43 cost a tick before, and 10 do now. Those add 2.75 s or more over seven seconds or more, and seven of them cost more than they did.
 
-**Tests.** `nor_one_of_up_to_three_and_a_half_that_builds_up_within_five_seconds`, whose cases lost up to 85 ticks before, and `a_player_who_has_lost_seven_seconds_gets_every_tick`, who got 162 of 210. The model has the gate's new allowance. None of this was tried on real processes.
+**Tests.** `a_queue_of_up_to_three_and_a_half_seconds_that_builds_up_within_five_costs_no_final_tick`, whose cases lost up to 85 ticks before, and `a_player_who_has_lost_seven_seconds_gets_every_tick`, who got 162 of 210. The model has the gate's new allowance. None of this was tried on real processes.
 
 **Cost.** A player's meter is 8 bytes larger. A greedy player has 128 more ticks at once, and one more a second, but only if the thread's share has room.
 
-**Still open.** `nor_one_of_three_that_builds_up_over_eight_seconds` and `nor_one_of_four_seconds` are expected to fail. An allowance without end changed neither: by the time that the player's question comes, those ticks are over 256 old.
+**Still open.** `a_queue_of_three_seconds_that_builds_up_over_eight_costs_no_final_tick` and `a_queue_of_four_seconds_costs_no_final_tick` are expected to fail. An allowance without end changed neither: by the time that the player's question comes, those ticks are over 256 old.
 
 **Review of the allowance.** On real processes, over WebSockets, ten players' lines stalled for 6.5 s, and one gate stood still meanwhile. With the gates of f0d449a0 each went without 31 to 44 final ticks, and with the fix without none. Its test fails without it. The change to the window was only read.
 A gate of e83258b does more than refuse the longer `Missed`: it closes with `Malformed`, and the client ends for good. All ten did, in two runs. So servers must be upgraded before clients.

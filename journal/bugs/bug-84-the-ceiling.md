@@ -8,7 +8,7 @@
 
 A gate's word that it has sent a tick leaves out those who wait for a frame of several. So their partner now begins one or two ticks earlier, and does not skip those on becoming their gate. Before, they could lose one when the gate died.
 
-**Tests.** `the_ceiling_holds_as_the_venue_comes_back_from_an_outage`, `a_budget_of_200_kbit_holds_while_a_gate_is_relieved`, `a_budget_of_100_kbit_holds_through_a_drain` and `and_at_a_concert_whose_gate_dies_pauses_slows_or_drains`.
+**Tests.** `the_ceiling_holds_as_the_venue_comes_back_from_an_outage`, `a_budget_of_200_kbit_holds_while_a_gate_is_relieved`, `a_budget_of_100_kbit_holds_through_a_drain` and `a_budget_of_100_kbit_holds_at_a_concert_whose_gate_dies_pauses_slows_or_drains`.
 The gate's own tests of the ceiling, the simulator's, the bots and the audit no longer allow a budget under 140 to reach 140.
 
 **What failed.** With two ticks in a frame and no loan to a partner, the drain still reached 104 kbit, and with a slow gate five final ticks came 1.4 s late. Keeping 600 bytes free all the time left a player 82 kbit of 100.

@@ -19,7 +19,7 @@ which cost a round trip. And a full house leaves a fifth of the room to catch up
 a far player's asking is still on its way when their gate wakes. One that stood in on its own judgement would pass the ceiling whenever two sound gates cannot hear each other.
 
 **Still open.** Whoever has no partner, as a spectator has not, has nobody to stand in. From 300 ms away, among 40,000, they were up to 171 cm out with as few as 39% shown, and whole again 7 s after the death.
-`so_does_a_far_player_who_has_no_partner` is expected to fail. After a stall of over half a second both gates send for 2 s more, and the whole crowd yields then, as the guard allows.
+`a_far_player_who_has_no_partner_sees_a_full_crowd_two_seconds_after_their_gate_has_died` is expected to fail. After a stall of over half a second both gates send for 2 s more, and the whole crowd yields then, as the guard allows.
 
 **Review.** A gate that had made no showing 30 ticks before could leave a leaver out of its notes, so gates disagreed. Leavers now follow from final state alone: `a_gate_that_starts_late_and_misses_ticks_writes_the_same_notes`.
 Standing in brought [bug 114](bug-114-standing-in-passes-the-ceiling.md).
@@ -32,7 +32,7 @@ That costs a third of a second more before a gate that has started, or has skipp
 
 **Review** of the notes. Read, and nothing found. The audit's check allows one form of notes again, and held in the players' stories on b875fcfd. Those have 400 bodies, so no districts or coarser levels.
 
-**The test had passed by luck.** `so_does_a_far_player` failed, at 102 cm, when batches of inputs left at slightly other times, which only shifts which packets are lost. Before that change, with delays of 264 to 300 ms in steps of 3,
+**The test had passed by luck.** `two_seconds_after_their_gate_has_died_a_far_player_sees_the_crowd_where_it_was` failed, at 102 cm, when batches of inputs left at slightly other times, which only shifts which packets are lost. Before that change, with delays of 264 to 300 ms in steps of 3,
 7 of 13 runs were over 75 cm. There were two causes, both savings of bytes that a line with room does not need. A leap skips a showing that the player has yet to draw, and a late delta's second copy waited until all else had gone.
 
 | With 12 delays from 282 to 315 ms | Over 75 cm | Worst |
@@ -48,8 +48,8 @@ Going by the size of the backlog, and not by the room alone, was tried and was a
 **So had another.** `a_player_who_was_cut_off_for_seconds_leaps_to_the_present_without_keys` failed when batches moved again. With its first span lengthened in steps of 7 ms, 2 of 12 runs had failed before that, and 3 after.
 In those, 5 kB of old final ticks went first, and deltas that were already 75 ticks behind were given up. Old ticks that do not press now wait while deltas are over two seconds behind, and 12 of 12 pass.
 
-**Since [one bucket](../one-bucket.md),** a player's hello says that they have no other gate, so the new one has the whole rate from its first frame. `so_does_a_far_player_who_has_no_partner` passes, among 20,000.
+**Since [one bucket](../one-bucket.md),** a player's hello says that they have no other gate, so the new one has the whole rate from its first frame. `a_far_player_who_has_no_partner_sees_a_full_crowd_two_seconds_after_their_gate_has_died` passes, among 20,000.
 It still failed a few commits before, with the same design, so it has little margin. A full house has not been tried.
 
-**Twelve such players.** Three of them are shown only 93 to 97% in some frame, so `and_so_does_each_of_twelve_such_players` is expected to fail. The new gate begins about 40 ticks behind, which leaves no time to repair a lost delta.
+**Twelve such players.** Three of them are shown only 93 to 97% in some frame, so `each_of_twelve_far_players_with_no_partner_sees_a_full_crowd_two_seconds_after_their_gate_has_died` is expected to fail. The new gate begins about 40 ticks behind, which leaves no time to repair a lost delta.
 We tried sending every delta that had waited a second twice at once. Then seven of the twelve fell short, as the copies hold up the deltas behind them. It was not kept.

@@ -35,7 +35,7 @@ And a gate no longer sends a tick again for a question that has crossed the last
 
 The simulator's test then showed a second cause. A player whose answer was lost just before their program stalled woke to an input that was seconds overdue, and hung up on a sound gate. In both clients the gate's time now runs from the waking, after a stall of 2 s or more.
 
-**Tests.** `so_are_those_whose_gate_died_and_started_again_while_they_were_stalled` in the simulator, and `a_tick_is_not_sent_a_third_time_for_a_question_that_has_crossed_it_on_the_way`.
+**Tests.** `far_players_whose_gate_died_and_started_again_while_they_were_stalled_are_sent_every_final_tick` in the simulator, and `a_tick_is_not_sent_a_third_time_for_a_question_that_has_crossed_it_on_the_way`.
 
 **Cost.** A stalled player is sent final ticks until their seat is closed, for up to 30 s. One who has come back to the restarted gate keeps their former partner for about 5 s more.
 

@@ -14,7 +14,7 @@ timed, and the model lacks TCP's own wait before it sends again.
 **Cost.** A far player whose gate and partner have both died dials one gate at a time, not two. A gate keeps a dead connection 4 s longer.
 
 **After a longer outage** it took up to 5.2 s, and 7.5 s by WebSocket, against 5. A session that had tried several gates gave each 8 s, but a handshake sends its first packet for the last useful time after 2.1 s (QUIC) or 3 s (TCP).
-Now a player whose round trip is over 200 ms, and who hears no gate, gives each about 5 s. The slowest return is 4.7 s: `and_within_5_s_after_an_outage_of_over_10_s`. Such a player dials about half as often again while the venue is down, and keeps their place in a gate's queue of handshakes only on the standby.
+Now a player whose round trip is over 200 ms, and who hears no gate, gives each about 5 s. The slowest return is 4.7 s: `a_browser_that_is_300_ms_away_is_back_within_5_s_after_an_outage_of_over_10_s`. Such a player dials about half as often again while the venue is down, and keeps their place in a gate's queue of handshakes only on the standby.
 Dialling the standby afresh all through the outage gave 5.0 and 7.3 s, and was not kept.
 
 **Still open.** A browser that has WebTransport [knocks before it redials](../players-at-home.md), as Chromium would otherwise make it wait for up to a minute. That takes three more round trips, which the Rust model lacks. In the TypeScript client's model it is back from 300 ms

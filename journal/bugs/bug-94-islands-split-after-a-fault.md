@@ -18,7 +18,7 @@ The first case could not be run again as it was: on a crowded computer 400 nodes
 the longest was 18 ticks, and while a majority is lost no tick passes. `no_fault_holds_up_plans_for_a_second` now holds the cluster to that, and `islands_are_whole_two_seconds_after_a_fault_that_holds_up_plans_for_one` allows it the whole second.
 Either half of the fix alone left 92% or 98% in the worst seed.
 
-**What is left.** After 2 s without plans, the first plan takes a third of a second to hold, and that second misses the guard. `islands_are_whole_as_soon_as_a_fault_is_over` showed that, and passes since [a thick crowd that fits a node is not cut](bug-islands-in-a-thick-crowd.md). Where the crowd is cut the bug remains: `so_they_are_at_once_in_a_crowd_that_is_cut` is expected to fail. The other two tests have such twins too.
+**What is left.** After 2 s without plans, the first plan takes a third of a second to hold, and that second misses the guard. `islands_are_whole_as_soon_as_a_fault_is_over` showed that, and passes since [a thick crowd that fits a node is not cut](bug-islands-in-a-thick-crowd.md). Where the crowd is cut the bug remains: `islands_in_a_crowd_that_is_cut_are_whole_as_soon_as_a_fault_is_over` is expected to fail. The other two tests have such twins too.
 
 **What failed for that.** No plan can hold sooner than a third of a second after its survey, so only the last plan before the fault could help, by placing more of the bodies near an island with it. That second has 87.6%.
 With two or three times the margin it had 91.4, and with twice the look ahead 87.9. With four times both, and lots of twice the budget, which puts this whole crowd on one node, it had 93.9. None reaches 95, so none was kept.

@@ -10,7 +10,7 @@ P3's one answer holds as the leader cuts a run wherever a number has a committed
 
 To read, decide, log, apply and answer one input took a leader 200 ns, with 10,000 bodies. Runs of 8, 16 and 32 took 470, 520 and 800 ns. So the leader's bounds, and the simulator's slow log when it answers, count a run as two inputs and one more for each ten.
 
-**Tests.** `two_seconds_after_everything_is_back_answers_are_quick_again` in the simulator, and `nor_do_runs_of_late_inputs_among_the_rest`, which mixes overlapping runs into the search for a wrong answer.
+**Tests.** `two_seconds_after_everything_is_back_answers_are_quick_again` in the simulator, and `runs_of_late_inputs_among_other_traffic_get_no_wrong_answer_from_a_shard`, which mixes overlapping runs into the search for a wrong answer.
 
 **Cost.** A byte for each input between gate and log, and a list in each entry and answer. A late input may wait for the seal of a later one in its run.
 
@@ -31,7 +31,7 @@ while its first was on its way into the log. Now a body may have several, and a 
 
 In eight shows the last slow answer then came 0.8 to 1.7 s after the return, and in eight with an outage of 1 s after 1.1 to 1.9 s. So the margin is still thin.
 
-`so_they_are_after_an_outage_of_three_seconds` passes. It costs a byte in each run, and those inputs, of which the client makes the latest again. It was not tried on real processes.
+`two_seconds_after_an_outage_of_three_answers_are_quick_again` passes. It costs a byte in each run, and those inputs, of which the client makes the latest again. It was not tried on real processes.
 
 **Review of the second fix.** On real processes, 12 players sent each input to two gates in random pieces, and asked again at a third. Everything, the shard or the control group was killed or paused for 1 to 5 s, and some new shard leaders were killed too.
 Of 33,793 inputs in two runs, each had one answer. None was refused as early unless a restarted schedule had overtaken its stamp. How quick the answers were under load was not measured.

@@ -15,4 +15,4 @@
 **Cost.** One more listing of `openings/` for each upload.
 
 **Still open.** If the archive is killed between the two steps, the double stays until its turn comes again, or the next prune.
-`nor_does_one_whose_archive_is_killed_before_it_has_looked_for_a_cut` is expected to fail.
+`a_double_whose_archive_is_killed_before_it_has_looked_for_a_cut_keeps_nothing_that_a_prune_has_deleted` is expected to fail.

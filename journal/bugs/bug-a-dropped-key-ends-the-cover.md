@@ -23,4 +23,4 @@ and "a change of gate keeps the partner's seat…" in `web/client/test/partners.
 **Cost.** A purpose and a message more in protocol 3, which is in no release.
 
 **Left.** Provisional state pauses until the new ticket is shown. A hello beyond a thread's allowance of checks (256 at once, and six a millisecond) gives up its seat before its ticket is read, as it always has.
-That breaks P4, and so does a login service that takes over 3 s: `their_final_ticks_go_on_though_the_login_service_takes_over_three_seconds`, in the client, is expected to fail.
+That breaks P4, and so does a login service that takes over 3 s: `final_ticks_go_on_through_a_partner_though_the_login_service_takes_over_three_seconds`, in the client, is expected to fail.

@@ -9,6 +9,6 @@ So an archive told the gap once, forgot it, and was listing again when the next 
 
 **Fix.** The listing's time counts, both for whether a gap is remembered and for how long.
 
-**Test.** `so_is_one_that_is_quick_to_reach_in_a_store_that_is_slow_to_list`.
+**Test.** `a_hole_that_is_quick_to_reach_in_a_store_that_is_slow_to_list_is_told_and_is_then_at_hand`.
 
 **Cost.** A file that is put back is noticed later, by ten times a listing's time.

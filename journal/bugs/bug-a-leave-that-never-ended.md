@@ -10,4 +10,4 @@
 
 **Cost.** A leave no longer outlasts an outage of over 90 s. The body then stays until the venue shows it out.
 
-**Tests.** `a_leave_ends_though_no_gate_can_be_reached`, `but_it_outlasts_an_outage_of_a_minute`, `a_session_that_the_venue_has_ended_says_so_though_no_gate_is_heard_again`, and one in `web/client/test/client.test.ts`.
+**Tests.** `a_leave_ends_though_no_gate_can_be_reached`, `a_leave_outlasts_an_outage_of_a_minute`, `a_session_that_the_venue_has_ended_says_so_though_no_gate_is_heard_again`, and one in `web/client/test/client.test.ts`.

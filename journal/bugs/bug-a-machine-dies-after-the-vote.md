@@ -27,7 +27,7 @@
 | A first start after its replica has been moved | 1,614,763 |
 | Anything: for five, for three that compare courses, and with evictions on old disks | 5 million random steps each |
 
-**Tests.** `model::first_starts`, `so_it_does_though_a_machine_dies_just_after_the_switchs_vote`, `a_first_start_needs_witnesses_after_all_if_its_disk_is_empty_or_has_run`, and on real processes `the_show_goes_on_without_a_machine_that_dies_with_its_new_disks_staged`.
+**Tests.** `model::first_starts`, `a_new_generation_goes_on_from_its_opening_though_a_machine_dies_just_after_the_switchs_vote`, `a_first_start_needs_witnesses_after_all_if_its_disk_is_empty_or_has_run`, and on real processes `the_show_goes_on_without_a_machine_that_dies_with_its_new_disks_staged`.
 The simulator's switches still start their replicas as after a power cut.
 
 **What is left.** A second machine that restarts before the dead one is evicted still makes the venue wait, as at any other time. After `upgrade` or `restore` every replica must run once.

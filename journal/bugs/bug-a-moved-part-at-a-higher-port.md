@@ -8,6 +8,6 @@
 
 **Fix.** An edit to such a port is refused either way, with the address to put back, as [only `repair`](../../docs/repair.md#if-the-old-machine-comes-back) moves that part again. If the file has it at any other post that the replicas do not know, such as on another host, the change takes a switch, in which all parts start again.
 
-**Tests.** `an_edit_to_a_moved_parts_port_is_refused_whether_it_is_lower_or_higher`, `so_does_a_moved_part_that_the_file_puts_where_the_replicas_do_not_know_it`.
+**Tests.** `an_edit_to_a_moved_parts_port_is_refused_whether_it_is_lower_or_higher`, `a_moved_part_that_the_file_puts_where_the_replicas_do_not_know_it_takes_a_switch`.
 
 **Cost.** That switch.

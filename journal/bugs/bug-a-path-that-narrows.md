@@ -15,4 +15,4 @@ Pongs and short frames still pass, so the connection lives on.
 | Cut frames to the path | A size for each connection, found by probes. Cues, the venue's parts and a hello with a long ticket would have to be cut too |
 | Move to a WebSocket, as RFC 9000 would have such a connection end | A long probe in both clients, to tell a narrow path from a lossy one. This is the likelier fix |
 
-**Test.** `nor_does_one_that_narrows_to_500_bytes`, in the gate, is expected to fail. The same passes at 1,228.
+**Test.** `a_path_that_narrows_to_500_bytes_loses_no_final_tick`, in the gate, is expected to fail. The same passes at 1,228.

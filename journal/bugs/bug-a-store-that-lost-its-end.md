@@ -18,7 +18,7 @@ A double that follows a lost file stands in if it is of the latest generation, a
 
 **Rejected.** Going on from a single checkpoint. An upload writes that first, so any kill can leave one, and the restored history would have a hole that `replay` cannot pass.
 
-**Tests.** `a_restore_reaches_the_end_though_more_segments_are_lost_than_have_doubles` and the two after it, `nor_do_those_that_go_on_from_it_beyond_the_end`, and `replay_and_restore_agree_that_a_store_has_lost_its_end` on the program.
+**Tests.** `a_restore_reaches_the_end_though_more_segments_are_lost_than_have_doubles` and the two after it, `doubles_that_go_on_from_another_courses_beyond_the_end_stand_in_for_nothing`, and `replay_and_restore_agree_that_a_store_has_lost_its_end` on the program.
 
 **Cost.** Up to thirteen more reads. `replay` exits 1 for a copy that was taken while the show ran, if it has a double without its segment.
 To go back on purpose, the later checkpoints must be deleted with the segments and doubles. A store that has lost all three still [cannot tell](bug-q7-a-short-list-of-calls.md#why-a-bare-store-cannot-tell).

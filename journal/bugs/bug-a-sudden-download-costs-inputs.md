@@ -16,8 +16,8 @@ The standby tries other gates meanwhile, and the player changes to it as soon as
 | More patience with a silent gate | Every real failure would take longer |
 | Keep it for 10 s, as a far player does | A near player is back from an outage sooner by a new handshake than by TCP's next try |
 
-**Test.** `nor_does_one_that_adds_up_to_three_and_a_half`, in the client. Without the fix 28 inputs are refused behind 2.5 s, 65 behind 3 s and 112 behind 3.5 s. The run on `demo` now loses none.
+**Test.** `a_download_that_adds_up_to_three_and_a_half_seconds_costs_no_input`, in the client. Without the fix 28 inputs are refused behind 2.5 s, 65 behind 3 s and 112 behind 3.5 s. The run on `demo` now loses none.
 
 **Cost.** A near player whose gate and partner have both died dials one gate at a time for 2 s longer.
 
-**Left.** A queue of over about 3.5 s that comes at once still costs inputs: `nor_one_that_adds_six_seconds` is expected to fail.
+**Left.** A queue of over about 3.5 s that comes at once still costs inputs: `a_download_that_adds_six_seconds_costs_no_input` is expected to fail.

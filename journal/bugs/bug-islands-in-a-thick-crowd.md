@@ -49,7 +49,7 @@ Knots that gather and scatter are handed off more: 2,118 a second in `knots`, wh
 | Every tick, holding in the next, which no log allows | 92 | 86 |
 
 **Tests.** `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd`, `islands_are_whole_as_soon_as_a_fault_is_over`, `a_throng_stays_in_its_lot_and_whoever_lands_in_it_is_given_to_that_lot`
-and `a_throng_that_is_too_much_for_its_node_is_shared_out`. `so_it_is_in_a_thick_crowd_that_no_node_could_step` is expected to fail.
+and `a_throng_that_is_too_much_for_its_node_is_shared_out`. `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd_that_no_node_could_step` is expected to fail.
 
 ## On quiet cores
 

@@ -24,6 +24,6 @@ Before it has a reply, hyper reads only if it holds no byte, so a read that find
 
 **Not chosen.** Handing hyper a line at a time: a chunked body could then take a frame for each byte. Dating every request by the one before: a call on a connection that had lain idle would get a needless 409.
 
-**Tests.** `a_request_whose_first_part_was_read_with_the_one_before_is_as_old_as_that_part`, and `so_is_one_over_tls_wherever_its_record_is_cut`. They also fail if hyper comes to read otherwise.
+**Tests.** `a_request_whose_first_part_was_read_with_the_one_before_is_as_old_as_that_part`, and `a_request_over_tls_is_as_old_as_its_first_part_wherever_its_record_is_cut`. They also fail if hyper comes to read otherwise.
 
 **Cost.** One more turn of the runtime for each request. A pipelined call counts from the one before it.

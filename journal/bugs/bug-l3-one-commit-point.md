@@ -38,6 +38,6 @@ It delivers before it checks the disks, as archives with empty folders fail that
 
 **Rejected.** An outbox in each control replica's folder. No replica knows when to delete it, and after an outage of the store it can be large.
 
-**Test.** `and_so_it_does_if_every_archives_folder_has_been_replaced`, which was expected to fail.
+**Test.** `a_second_upgrade_delivers_what_the_first_has_left_though_every_archives_folder_has_been_replaced`, which was expected to fail.
 
 **Cost.** One more copy of a checkpoint and of the last seconds, until the old disks are deleted.

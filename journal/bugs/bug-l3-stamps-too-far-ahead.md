@@ -8,4 +8,4 @@
 
 **No fix has been tried.** A cap of three would have every input refused on a line of over about 400 ms, and more of them at a busy gate.
 
-**Test.** The simulator's `and_no_further_at_a_gate_that_stalls` is expected to fail.
+**Test.** The simulator's `a_far_player_stamps_at_most_three_ticks_ahead_at_a_gate_that_stalls` is expected to fail.

@@ -14,7 +14,7 @@ That sum no longer falls as the wall clock passes the end of history.
 **What is left.** `restore` only reads its store, so nothing but a clock orders two restores from it. If the clock is wrong, or the store has grown between them, the later may start first and they may share ticks, and a branch that was restored twice is ahead of one that was restored once.
 They never share a cluster's name, and each restore ends every session, so no one client is sent a tick twice. The same holds if a cluster has run for over 30 days without its store, and a clock is wrong by as much.
 
-**Test.** `and_so_it_does_however_wrong_the_venues_clock_was`.
+**Test.** `a_restore_skips_every_tick_that_can_have_been_shown_however_wrong_the_venues_clock_was`.
 
 **Cost.** A restore skips at least 104 million ticks, where it skipped some hundreds. File names have room for about 9,000 restores.
 
@@ -44,8 +44,8 @@ The old sum stays as a floor, for an origin that is lost, or whose clock was ahe
 
 **Rejected.** The origin in the register, as proposed: it would change the shape of every control log and checkpoint, for something that history already has.
 
-**Tests.** `and_though_the_original_was_stopped_at_the_first_and_has_been_started_again`, which was expected to fail, and `and_though_it_has_gone_through_a_switch`.
+**Tests.** `a_later_restore_starts_beyond_an_earlier_though_the_original_was_stopped_at_the_first_and_has_been_started_again`, which was expected to fail, and `a_later_restore_starts_beyond_an_earlier_though_the_original_has_gone_through_a_switch`.
 
 **Cost.** A restore skips 26 million ticks for each day since the origin. After a first start in 1970 that is over 500 billion, once.
 
-**What is left.** A wrong clock, by the argument above. `and_though_its_clock_is_wrong` is expected to fail. A store that loses its origin's file between two restores is like one whose world began later.
+**What is left.** A wrong clock, by the argument above. `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` is expected to fail. A store that loses its origin's file between two restores is like one whose world began later.

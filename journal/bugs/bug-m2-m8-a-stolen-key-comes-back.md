@@ -41,6 +41,6 @@ A key that was set in a damaged segment, and put away in a sound one, was unknow
 
 **Rejected.** To trust a `keys/` that lies beside the store: a backup may have had its history copied every hour, and its keys once. To call the record incomplete after any damage: with no later change, an unknown key is newer than all known ones, as after any lost end.
 
-**Tests.** `nor_is_one_in_a_history_that_has_recorded_no_key`, which was expected to fail, and `nor_is_one_that_was_set_only_in_a_damaged_segment`.
+**Tests.** `no_key_is_taken_for_the_newest_in_a_history_that_has_recorded_none`, which was expected to fail, and `a_key_that_was_set_only_in_a_damaged_segment_is_not_taken_for_the_newest`.
 
 **Cost.** Every restore of an earlier release's history with one's own `keys/` needs `--older-key keep`, unless a call has set that key.

@@ -23,4 +23,4 @@ A jump was accepted in a stall of the control group, the line dropped before its
 [Clients resent with the stamp 0](bug-q2-old-inputs-after-an-outage.md) once a new schedule has put a tick off, and this fix tells whose answer it is by the stamp.
 
 To pass on any answer for the stamp 0 would bring this bug back for those inputs. So a resend now keeps its stamp, and sets its top bit to say that it is outdated. A gate judges its window as it did the stamp 0,
-and tells whose answer it is by the rest. No message grows. The tests are `it_gets_its_own_answer_and_no_other_though_a_new_schedule_has_outdated_the_input` and `an_outdated_input_of_a_session_that_goes_on_is_late_though_its_tick_is_open`.
+and tells whose answer it is by the rest. No message grows. The tests are `a_lost_session_gets_its_own_answer_and_no_other_though_a_new_schedule_has_outdated_the_input` and `an_outdated_input_of_a_session_that_goes_on_is_late_though_its_tick_is_open`.

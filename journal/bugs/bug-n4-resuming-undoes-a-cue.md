@@ -10,6 +10,6 @@
 
 **Not chosen.** Looking at the cue sheet on resuming. It forgets a cue that has ended, and a pause may be long.
 
-**Test.** `nor_does_it_take_that_topic_back_when_it_is_paused_and_resumed`.
+**Test.** `a_set_list_that_is_paused_and_resumed_does_not_take_back_a_topic_that_another_has_taken`.
 
 **Cost.** A field in the playhead, which history has too.

@@ -34,5 +34,5 @@ A spare moves an archive with its own copy only if a running archive covers it, 
 **Cost.** A copy is listed again after each gap of idle ticks, so about once a minute in a quiet venue. Archives that share one host's folder are never moved by a spare.
 A copy that has been pruned covers one that has kept more, whose older files then stay on its disk alone.
 
-**Tests.** `so_it_does_if_that_archive_keeps_its_own_copy` on real processes, `an_archive_with_its_own_copy_is_taken_over_just_if_another_covers_it_with_a_replica_or_without`,
+**Tests.** `a_spare_takes_over_an_archive_that_keeps_its_own_copy` on real processes, `an_archive_with_its_own_copy_is_taken_over_just_if_another_covers_it_with_a_replica_or_without`,
 `the_only_copy_of_a_restored_history_is_covered_by_no_other_until_they_have_fetched_it` and `a_copy_is_unbroken_only_as_far_back_as_it_has_fetched`.

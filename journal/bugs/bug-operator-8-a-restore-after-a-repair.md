@@ -18,5 +18,5 @@ An independent test of the fix found two more tools that went by the file alone.
 
 | How it showed | Fix | Test |
 |---|---|---|
-| An upgraded world did not start on machines with fresh data folders | `upgrade` settles and encloses the moves, as `restore` does | `repair::so_does_one_that_is_upgraded` |
+| An upgraded world did not start on machines with fresh data folders | `upgrade` settles and encloses the moves, as `restore` does | `repair::a_world_that_is_upgraded_after_a_repair_starts_with_the_files_that_its_machines_have` |
 | `claim --data` on a spare said that no archive had run there | It follows that machine's moves | `the_copy_of_history_on_a_spare_can_be_claimed_with_the_spares_own_file` |

@@ -23,7 +23,7 @@ The test is `status_says_so_if_no_gate_can_be_reached`.
 ## Dead archives
 
 With two or all three archives dead for 75 s, `status` exited 0. It spoke of a stale checkpoint only once finality had failed, which takes 20 minutes, and of stale history only while an archive ran.
-Now it is a problem once most archives are away and no checkpoint has been kept for 10 s. The test is `so_is_the_loss_of_most_archives_though_ticks_are_still_final`.
+Now it is a problem once most archives are away and no checkpoint has been kept for 10 s. The test is `the_loss_of_most_archives_is_a_problem_though_ticks_are_still_final`.
 
 ## Found with these, and mended before
 

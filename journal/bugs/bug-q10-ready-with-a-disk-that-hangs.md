@@ -13,4 +13,4 @@ Timing every sync of the process was rejected: it misses a write that hangs, and
 
 **Cost.** Two uncontended locks for each write.
 
-**An archive** was left out at first. Its worker also computes and tracks uploads, so only its reads and writes of checkpoints and of its mark are timed. A store that is away leaves it ready. The test is `nor_is_an_archive`.
+**An archive** was left out at first. Its worker also computes and tracks uploads, so only its reads and writes of checkpoints and of its mark are timed. A store that is away leaves it ready. The test is `an_archive_is_not_ready_while_its_syncs_hang`.

@@ -53,8 +53,8 @@ The last was once turned down, as it refuses timely inputs of those who change g
 | Always wait | **Failed.** While finality crawls the schedule restarts every few seconds, and 49 inputs were unanswered where the test allows 9. So within 30 ticks of a restart they are refused at once |
 | Go by the kernel's time of arrival | It misses an input that waited at the sender's end of a cut link |
 
-**Tests.** `no_input_that_is_made_in_an_outage_acts_seconds_later`, `nor_does_one_that_waits_for_a_paused_shard`, `nor_one_that_reaches_its_shard_after_the_new_schedule` and `an_old_stamp_that_is_resent_after_a_restart_of_the_schedule_is_submitted_as_late` each failed without the fix.
-`but_one_that_is_made_in_an_outage_that_is_caught_up_with_acts_at_its_own_time` holds the other side.
+**Tests.** `no_input_that_is_made_in_an_outage_acts_seconds_later`, `no_input_that_waits_for_a_paused_shard_acts_seconds_later`, `no_input_that_reaches_its_shard_after_the_new_schedule_acts_seconds_later` and `an_old_stamp_that_is_resent_after_a_restart_of_the_schedule_is_submitted_as_late` each failed without the fix.
+`an_input_that_is_made_in_an_outage_that_is_caught_up_with_acts_at_its_own_time` holds the other side.
 
 Three tests of lapses needed accepted inputs that lie ahead after a restart, and got them by this bug. They now stamp the same ticks ahead as the outage begins.
 `a_shard_answers_no_input_until_it_reaches_a_disk_of_the_control_group` counted inputs that were accepted 4 s into an outage. It now counts the answers that were withheld.

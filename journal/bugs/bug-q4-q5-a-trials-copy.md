@@ -26,7 +26,7 @@ And if `upgrade` is killed between its exchange and its claim, a copy that runs 
 `upgrade` always claims the store for the name that it has drawn, and empties the outboxes only after that, so a second run finishes the claim too.
 An archive whose cluster has been renamed takes no shared store by itself, whether that has the last generation's claim or none. That covers an `upgrade` that is killed.
 
-**Tests.** `a_copy_that_runs_first_does_not_take_a_store_that_its_generation_has_yet_to_claim` and `so_is_a_copy_of_folders_that_a_restore_has_made` were expected to fail.
+**Tests.** `a_copy_that_runs_first_does_not_take_a_store_that_its_generation_has_yet_to_claim` and `a_copy_of_folders_that_a_restore_has_made_is_known_for_one` were expected to fail.
 New are `nor_one_that_has_no_claim_until_an_operator_says_that_the_folders_have_moved` and `folders_that_are_made_for_several_machines_are_free_to_move_only_to_their_own`.
 
 **Cost.** One `claim`, if a restored folder is moved or the hosts are changed before the first start. `status` says so, and history waits in the live log.
@@ -40,7 +40,7 @@ Only a `claim` after every such start would tell, and whoever forgot it would ha
 
 **Cause.** The stamps got their location only if the store was shared, as if a private one were always copied with them.
 
-**Fix.** Folders that are upgraded where they ran get it with any store. The test is `so_is_a_copy_of_them_if_their_store_is_beside_them`.
+**Fix.** Folders that are upgraded where they ran get it with any store. The test is `a_copy_of_upgraded_folders_is_known_for_one_if_their_store_is_beside_them`.
 
 **Cost.** A whole folder that is moved between its upgrade and its first start takes a new name, as it does at any other time.
 

@@ -16,7 +16,7 @@ Before that, `replay --calls` on the backup printed nothing and exited 0, though
 
 **Rejected.** Naming the store in the opening: a copy has whatever names the original. Making every reader go back as far as any file is left: after a killed prune `replay` would then stop at a hole.
 
-**Tests,** in `archive::tests::idle`: `a_backup_that_has_another_stores_cut_is_pruned_only_to_its_own_age`, `nor_is_what_a_prune_has_left_behind_deleted_by_one_to_a_greater_age`,
+**Tests,** in `archive::tests::idle`: `a_backup_that_has_another_stores_cut_is_pruned_only_to_its_own_age`, `what_a_prune_has_left_behind_is_not_deleted_by_one_to_a_greater_age`,
 `a_backup_is_read_from_before_another_stores_cut_if_it_has_all_that_leads_there` and `prune_deletes_no_file_of_another_world`.
 
 **Cost.** `prune` reads each file that it deletes once more. A killed prune is finished only by one whose age the leftovers have reached.

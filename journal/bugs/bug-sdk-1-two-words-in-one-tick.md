@@ -16,6 +16,6 @@ over 30 ahead. It is after a restart of the schedule, when the clock goes back o
 decisions, so old ones keep their meaning, and only words need any state. The leader keeps a set of bodies for each open tick. A new leader reads the open ticks' inputs once to build it, which has not been timed at a full house.
 `a_second_word_for_one_tick_is_refused_also_by_the_next_leader` replaces the client's expected failure, which asked a new session to avoid ticks that it cannot know.
 
-**Tests.** `no_word_is_stamped_for_an_accepted_ones_tick_when_the_schedule_has_gone_back` and `nor_when_many_are_said_at_once`, and their like in `web/client/test/intents.test.ts`.
+**Tests.** `no_word_is_stamped_for_an_accepted_ones_tick_when_the_schedule_has_gone_back` and `no_word_is_stamped_for_an_accepted_ones_tick_when_many_are_said_at_once`, and their like in `web/client/test/intents.test.ts`.
 
 **Cost.** A client keeps up to 512 ticks.

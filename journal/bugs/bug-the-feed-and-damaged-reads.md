@@ -15,7 +15,7 @@ Formats 1 and 2 have no registers, so by that rule one rotten file would make a 
 
 **Cost.** A gap is 10 s longer if the damaged files alone name somebody who leaves just after it.
 
-**Tests.** `reads_that_come_back_damaged_change_no_event` and `a_gap_ends_where_no_damaged_file_is_needed_to_name_a_player` failed without the fix. `nor_do_they_in_a_history_without_registers` was not run without it.
+**Tests.** `reads_that_come_back_damaged_change_no_event` and `a_gap_ends_where_no_damaged_file_is_needed_to_name_a_player` failed without the fix. `reads_that_come_back_damaged_change_no_event_in_a_history_without_registers` was not run without it.
 
 ## A file that is withheld
 

@@ -87,7 +87,7 @@ Renames that `tempfile` makes are not struck, but the syncs on either side are. 
 | Fault | Now | Test |
 |---|---|---|
 | Bringing bundles up to date removed all their keys first, though a machine may be starting from one just then | A key is replaced in one step, if it differs | `a_bundle_lacks_no_key_while_it_is_brought_up_to_date` |
-| A machine whose disk filled as it opened a change kept an empty `change/staged` | It is removed | `nor_does_a_machine_whose_disk_fills_at_any_write` |
+| A machine whose disk filled as it opened a change kept an empty `change/staged` | It is removed | `a_machine_whose_disk_fills_at_any_write_loses_nothing` |
 | If the operator's disk filled after the vote, the command said only "No space left on device" | It says that the cluster has been changed, and what to do | None checks the words |
 | The name of the draft's folder was not synced, so a power cut might take a new authority's only key | It is | None |
 

@@ -20,6 +20,7 @@ beforeAll(async () => {
   demo = await Demo.start(BOTS, 4);
   token = readFileSync(join(demo.folder, "keys/operator.token"), "utf8").trim();
   browser = await launchChromium();
+  await demo.untilCalm();
 });
 afterAll(() => Promise.all([browser?.close(), demo?.stop()]));
 
@@ -231,6 +232,7 @@ test("a search that may have been cut short says so", async () => {
 });
 
 test("the console runs, pauses and skips a set list, and a player is told each step", async () => {
+  await demo.untilCalm();
   const client = await Client.join(await demo.admit(77));
   // A body that is left behind stays for 90 s, and the next test counts them.
   onTestFinished(() => client.leave());

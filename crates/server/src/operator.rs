@@ -511,7 +511,7 @@ mod tests {
 
     /// Bug 62. The peer was last answered 2 s ago, and is not yet `out_of_touch`.
     #[test]
-    fn nor_is_a_sim_node_that_has_just_been_cut_off() {
+    fn a_sim_node_that_has_just_been_cut_off_is_not_counted_on() {
         let unanswered = |ms| Status { unanswered_ms: Some(ms), ..Status::default() };
         let waited = Duration::from_millis(500);
         assert!(may_be_cut_off(&unanswered(2000.0), waited), "it is counted on");

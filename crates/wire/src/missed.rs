@@ -97,7 +97,7 @@ mod tests {
     }
 
     #[test]
-    fn it_holds_the_gaps_of_the_last_256_ticks_in_whatever_order_ticks_come() {
+    fn the_gaps_of_the_last_256_ticks_are_held_in_whatever_order_ticks_come() {
         assert_eq!(lacking(&[101, 101, 103, 102, 7]), [0; 0]);
         assert_eq!(lacking(&[102, 106, 104]), [101, 103, 105]);
         assert_eq!(lacking(&[165]), Vec::from_iter(101..165));

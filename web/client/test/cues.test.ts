@@ -107,7 +107,7 @@ test("each who subscribes while the venue waits is told the cues that only the c
   expect(told).toEqual(["song", "jump", "song", "jump"]);
 });
 
-test("nor does the clock make a client forget the song that holds", async () => {
+test("the clock does not make a client forget the song that holds while the venue waits", async () => {
   const { client, give } = await whileTheVenueWaits();
   await give("song", -10, UNTIL_REPLACED);
   const stopsAt = client.tick()!;

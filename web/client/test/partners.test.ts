@@ -45,7 +45,7 @@ test("a partner that is not on the list sends the client to the login service fo
   expect(renew).toHaveBeenCalled();
 });
 
-test("so does a partner that refuses the ticket", async () => {
+test("a partner that refuses the ticket sends the client to the login service for a newer one", async () => {
   const [gates, renew] = [naming(GIVEN[0]), vi.fn(async () => ({ ...ADMISSION, ticket: "new" }))];
   const client = new Client(ADMISSION, { dial: gates.dial, renew });
   gates.refusesTicket = (ticket, asPartner) => asPartner && ticket !== "new";

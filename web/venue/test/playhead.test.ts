@@ -66,14 +66,14 @@ test("the page starts afresh on the index of another world or another copy, wher
   }
 });
 
-test("it drops the old show as soon as a new world has an index, though that has no clip yet", () => {
+test("the playhead drops the old show as soon as a new world has an index, though that has no clip yet", () => {
   const playhead = new Playhead();
   playhead.hear(named(100, "a", [0, "x"]), 100_000);
   playhead.hear({ format: 2, world: "b", shows: [] }, 101_000);
   expect([playhead.show, playhead.shows]).toEqual([undefined, []]);
 });
 
-test("it does not start afresh when the venue's clock restarts, nor on an older index from before that", () => {
+test("the playhead does not start afresh when the venue's clock restarts, nor on an older index from before that", () => {
   const [playhead, later] = [new Playhead(), named(101, "a", [0, "x"], [3000, "y"])];
   for (const index of [named(100, "a", [0, "x"]), later, named(99, "a", [0, "x"])])
     playhead.hear(index, 100_000);

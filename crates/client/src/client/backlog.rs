@@ -130,7 +130,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_do_they_for_a_spectator_who_is_sent_no_scenes() {
+    fn unread_cues_cost_a_spectator_who_is_sent_no_scenes_none_that_holds() {
         let (mut backlog, song) = (Backlog::default(), cue("song", 1, u32::MAX));
         backlog.push(song.clone());
         (10..20_000).for_each(|tick| backlog.push(cue("lights", tick, u32::MAX)));

@@ -393,7 +393,7 @@ mod tests {
     }
 
     #[test]
-    fn so_is_one_whose_name_had_no_address_at_first() {
+    fn a_gate_whose_name_had_no_address_at_first_is_dialled_once_it_has_one() {
         let silent = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         let [known, late] = silent.each_ref().map(|socket| socket.local_addr().unwrap());
         let hub = Hub::dialling(&Trust::Pinned(Vec::new())).unwrap();

@@ -444,7 +444,7 @@ mod tests {
 
     /// Eight pings have been sent and answered since the stop.
     #[test]
-    fn and_within_a_few_pings() {
+    fn a_far_players_clock_is_put_right_within_a_few_pings_of_a_short_stop() {
         let terms = Terms { version: 1, schedule: Schedule { tick: Tick(1), starts: Time(0) }, venue: 0 };
         for (way_ms, stop_ms) in [(280, 250), (200, 150), (280, 400), (200, 50)] {
             let own = |ms: u64| Duration::from_millis(ms - ms.saturating_sub(30_100).min(stop_ms));
@@ -461,7 +461,7 @@ mod tests {
 
     /// Each stop shortens a ping, and the two must not bear each other out.
     #[test]
-    fn and_after_two_such_stops() {
+    fn a_far_players_clock_is_put_right_after_two_short_stops() {
         let terms = Terms { version: 1, schedule: Schedule { tick: Tick(1), starts: Time(0) }, venue: 0 };
         let lost =
             |ms: u64| [30_100, 30_600].map(|from| ms.saturating_sub(from).min(150)).iter().sum::<u64>();
@@ -506,7 +506,7 @@ mod tests {
     }
 
     #[test]
-    fn and_after_any_number_of_stops_also_on_a_path_that_has_become_longer() {
+    fn a_clock_is_put_right_after_any_number_of_stops_also_on_a_path_that_has_become_longer() {
         assert_eq!([0, 10, 20, 100].map(left_wrong_by_stops), [0; 4]);
     }
 }

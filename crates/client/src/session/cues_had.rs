@@ -103,7 +103,7 @@ mod tests {
     }
 
     #[test]
-    fn its_bytes_give_it_back_and_other_bytes_are_refused() {
+    fn a_record_of_cues_comes_back_from_its_bytes_and_other_bytes_are_refused() {
         let mut had = CuesHad::default();
         had.recall_or_note(&cue(1, "song"), ListPlace(7));
         let bytes = had.to_bytes();

@@ -132,7 +132,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_does_one_that_newer_terms_have_overtaken() {
+    fn a_root_that_newer_terms_have_overtaken_does_not_bring_the_old_venue_back() {
         let (mut fetch, [old, new]) =
             (VenueFetch::default(), [20.0, 30.0].map(|it| describe_venue(&hall(it))));
         let schedule = quayside_wire::Schedule { tick: Default::default(), starts: Default::default() };

@@ -140,7 +140,7 @@ fn in_a_log_of_e83258b_it_does_as_that_build_did_and_delays_no_cue() {
 }
 
 #[test]
-fn nor_does_it_take_that_topic_back_when_it_is_paused_and_resumed() {
+fn a_set_list_that_is_paused_and_resumed_does_not_take_back_a_topic_that_another_has_taken() {
     for taker in [None, Some(draft("song", 0, u32::MAX)), Some(draft("song", 0, 0))] {
         let (mut log, mut list) = (Log::default(), two_songs());
         let song = list.items[0].cues[0].clone();

@@ -230,7 +230,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_is_a_client_that_stalls_now_and_then_on_such_a_path() {
+    fn a_client_that_stalls_now_and_then_on_a_longer_path_is_never_taken_for_a_thin_line() {
         let cuts = (0..600).filter(|&seed| {
             let (usual, every, stall) = (15 + seed * 7 % 285, 1_500 + seed * 11 % 1_500, 100 + seed % 101);
             is_cut(seed, |now| usual + stall.saturating_sub(now % every) + if now >= 3_000 { 150 } else { 0 })

@@ -167,6 +167,6 @@ fn the_narrowest_path_that_quic_allows_loses_no_final_tick() {
 /// An open bug: see `journal/bugs/bug-a-path-that-narrows.md`.
 #[test]
 #[should_panic(expected = "final ticks never came")]
-fn nor_does_one_that_narrows_to_500_bytes() {
+fn a_path_that_narrows_to_500_bytes_loses_no_final_tick() {
     assert_eq!(lost_on_a_path_of(500), 0, "final ticks never came");
 }

@@ -33,6 +33,6 @@ fn a_joiner_lands_beside_their_friend_though_the_control_group_is_slow_to_say_wh
 }
 
 #[test]
-fn and_gets_in_though_it_never_says() {
+fn a_joiner_gets_in_though_the_control_group_never_says_where_their_friend_is() {
     assert_eq!(lands_beside_after(ms(60_000)), Some(false));
 }

@@ -281,7 +281,7 @@ fn every_replica_of_a_shard_is_told_when_a_players_last_packet_came_though_they_
 }
 
 #[test]
-fn they_are_told_until_the_tick_of_its_lapse_is_final() {
+fn replicas_are_told_of_a_players_last_packet_until_the_tick_of_its_lapse_is_final() {
     let mut rig = small_venue();
     rig.admit([1]);
     rig.say(1, Seat(0), Up::Ping { echo: 0 });

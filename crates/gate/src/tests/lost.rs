@@ -41,7 +41,7 @@ fn send_and_disown(rig: &mut Rig, connection: u32) {
 }
 
 #[test]
-fn it_is_told_that_its_own_input_was_accepted_and_not_that_anothers_was() {
+fn a_lost_session_is_told_that_its_own_input_was_accepted_and_not_that_anothers_was() {
     let mut rig = with_a_lost_session();
     let tick = rig.tick() - 100;
     for (number, accepted) in [(6, tick), (7, tick + 50)] {
@@ -53,7 +53,7 @@ fn it_is_told_that_its_own_input_was_accepted_and_not_that_anothers_was() {
 }
 
 #[test]
-fn it_gets_an_answer_though_the_number_is_now_anothers_and_that_one_does_not_get_it() {
+fn a_lost_session_gets_an_answer_though_the_number_is_now_anothers_and_that_one_does_not_get_it() {
     let mut rig = with_a_lost_session();
     send_and_disown(&mut rig, 9);
     assert_eq!(rig.answers_on(9), [(7, Answer::TooOldToTell)]);
@@ -86,7 +86,7 @@ fn outdated(number: u32, tick: Tick) -> Up<'static> {
 }
 
 #[test]
-fn it_gets_its_own_answer_and_no_other_though_a_new_schedule_has_outdated_the_input() {
+fn a_lost_session_gets_its_own_answer_and_no_other_though_a_new_schedule_has_outdated_the_input() {
     let mut rig = with_a_lost_session();
     let tick = rig.tick() - 100;
     for (number, accepted) in [(6, tick), (7, tick + 50)] {

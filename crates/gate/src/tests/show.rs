@@ -212,7 +212,7 @@ fn long_cues_that_keep_coming_do_not_keep_a_lost_page_from_being_sent_again() {
 
 /// They take all of the quarter that cues may usually have.
 #[test]
-fn nor_do_they_at_100_kbit() {
+fn long_cues_do_not_keep_a_lost_page_from_being_sent_again_at_100_kbit() {
     lose_a_page_among_long_cues(Some(100));
 }
 

@@ -75,7 +75,7 @@ fn a_gate_that_is_behind_sends_all_of_its_players_to_steady_partners_within_a_se
 
 /// A frame holds three ticks, and one comes every 2.7 or so. The gate itself hears of every tick in time.
 #[test]
-fn so_does_one_that_has_too_few_frames_to_make_up_a_delay() {
+fn a_gate_that_has_too_few_frames_to_make_up_a_delay_sends_its_players_to_steady_partners() {
     let mut rig = gate_with_players();
     rig.packet_cost = ms(85) / 100;
     run_beside(&mut rig, &[], ms(1500));
@@ -93,7 +93,7 @@ fn so_does_one_that_has_too_few_frames_to_make_up_a_delay() {
 
 /// Bug 196. Its clients give it 600 ms after each frame, however stale that was.
 #[test]
-fn so_does_one_whose_stale_ticks_come_in_fits() {
+fn a_gate_whose_stale_ticks_come_in_fits_sends_its_players_to_steady_partners() {
     let mut rig = gate_with_players();
     rig.announce_after = |_| ms(500);
     run_beside(&mut rig, &[1, 2], ms(500));
@@ -104,7 +104,7 @@ fn so_does_one_whose_stale_ticks_come_in_fits() {
 
 /// Bug 196. Each time that it runs it hears of the newest tick, and has a round or two, for the oldest.
 #[test]
-fn so_does_one_that_runs_only_for_a_moment_at_a_time() {
+fn a_gate_that_runs_only_for_a_moment_at_a_time_sends_its_players_to_steady_partners() {
     let mut rig = gate_with_players();
     for _ in 0..4 {
         rig.paused_until = rig.now + ms(448);
@@ -164,7 +164,7 @@ fn a_gate_that_hears_of_no_final_ticks_does_not_deny_those_that_its_partners_hav
 }
 
 #[test]
-fn not_even_the_first_of_them() {
+fn a_gate_that_hears_of_no_final_ticks_does_not_deny_even_the_first_that_its_partners_have_heard_of() {
     let mut rig = small_venue();
     rig.admit([1]);
     rig.lose = Box::new(|_, message| matches!(message, Message::Announcement(_)));
@@ -179,7 +179,7 @@ fn not_even_the_first_of_them() {
 
 /// Its partners may have sent the player those ticks, even since a heartbeat which said that they had not heard of them.
 #[test]
-fn nor_does_one_that_hears_no_partner_deny_a_tick_that_may_be_final() {
+fn a_gate_that_hears_no_partner_does_not_deny_a_tick_that_may_be_final() {
     let finding = |are_heard: bool, after_ms, ticks_ago| {
         let mut rig = small_venue();
         rig.admit([1]);

@@ -188,14 +188,14 @@ fn two_seconds_after_their_gate_has_died_everyone_sees_a_full_crowd_where_it_was
 }
 
 #[test]
-fn so_does_a_far_player_who_has_no_partner() {
+fn a_far_player_who_has_no_partner_sees_a_full_crowd_two_seconds_after_their_gate_has_died() {
     assert_a_death_spoils_no_frame(Show::new(&[300], false));
 }
 
 /// What is left of bug 85.
 #[test]
 #[should_panic(expected = "it was drawn")]
-fn and_so_does_each_of_twelve_such_players() {
+fn each_of_twelve_far_players_with_no_partner_sees_a_full_crowd_two_seconds_after_their_gate_has_died() {
     assert_a_death_spoils_no_frame(Show::new(&[300; 12], false));
 }
 
@@ -223,23 +223,26 @@ fn assert_a_cut_passes_no_ceiling(after: Duration, gates: Range<usize>) {
 }
 
 #[test]
-fn nor_do_gates_that_cannot_hear_each_other_when_a_line_loses_bursts() {
+fn gates_that_cannot_hear_each_other_pass_no_ceiling_when_a_line_loses_bursts() {
     assert_a_cut_passes_no_ceiling(ms(300), 0..2);
 }
 
 #[test]
-fn nor_when_only_the_path_from_the_players_own_gate_does() {
+fn gates_that_cannot_hear_each_other_pass_no_ceiling_when_only_the_path_from_the_players_own_gate_loses_bursts()
+ {
     assert_a_cut_passes_no_ceiling(ms(2_000), 0..1);
 }
 
 #[test]
-fn even_in_the_first_two_seconds_of_the_cut() {
+fn gates_that_cannot_hear_each_other_pass_no_ceiling_though_a_burst_is_lost_in_the_first_two_seconds_of_the_cut()
+ {
     assert_a_cut_passes_no_ceiling(ms(300), 0..1);
 }
 
 /// To the partner and the player alike, the gate seems to have just died.
 #[test]
-fn or_from_its_very_first_moment() {
+fn gates_that_cannot_hear_each_other_pass_no_ceiling_though_a_burst_is_lost_from_the_very_first_moment_of_the_cut()
+ {
     assert_a_cut_passes_no_ceiling(ms(0), 0..1);
 }
 

@@ -113,7 +113,7 @@ fn two_seconds_after_their_gate_has_died_a_near_player_sees_the_crowd_where_it_w
 }
 
 #[test]
-fn so_does_a_far_player() {
+fn two_seconds_after_their_gate_has_died_a_far_player_sees_the_crowd_where_it_was() {
     let cm = after_a_gate_has_died(300);
     assert!(cm <= 75.0, "{cm} cm out");
 }
@@ -140,7 +140,7 @@ fn those_who_mosh_are_drawn_on_curves() {
 /// What is left of bug 195.
 #[test]
 #[should_panic(expected = "cm out")]
-fn and_within_45_cm_however_many_they_are_and_however_sharply_they_turn() {
+fn those_who_mosh_are_drawn_within_45_cm_however_many_they_are_and_however_sharply_they_turn() {
     let cm = [in_a_mosh_pit(400, 40.0), in_a_mosh_pit(3_000, 150.0)];
     assert!(cm.iter().all(|&cm| cm <= 45.0), "{cm:?} cm out");
 }

@@ -217,7 +217,7 @@ fn a_zone_that_is_not_convex_and_a_mesh_that_is_morphed_are_named() {
 }
 
 #[test]
-fn so_is_a_ring_whose_meshes_overlap_and_a_collider_that_moves_with_its_decor() {
+fn a_ring_whose_meshes_overlap_and_a_collider_that_moves_with_its_decor_are_named() {
     let mut model = yard([]);
     let sides =
         [[0.0, 0.0, 30.0, 9.0], [0.0, 21.0, 30.0, 30.0], [0.0, 0.0, 9.0, 30.0], [21.0, 0.0, 30.0, 30.0]];
@@ -397,7 +397,8 @@ fn a_room_with_no_door_keeps_its_floor_inside_a_fence_that_faces_outward() {
 }
 
 #[test]
-fn and_in_a_hall_that_is_one_shell_where_solids_that_overlap_are_still_stood_on() {
+fn a_room_with_no_door_keeps_its_floor_in_a_hall_that_is_one_shell_where_solids_that_overlap_are_still_stood_on()
+ {
     let walls =
         [[25.0, 5.0, 32.0, 5.3], [25.0, 11.7, 32.0, 12.0], [25.0, 5.0, 25.3, 12.0], [31.7, 5.0, 32.0, 12.0]];
     let rect = [25.0, 5.0, 32.0, 12.0];
@@ -412,7 +413,7 @@ fn and_in_a_hall_that_is_one_shell_where_solids_that_overlap_are_still_stood_on(
 }
 
 #[test]
-fn or_in_one_whose_shell_faces_in() {
+fn a_room_with_no_door_keeps_its_floor_in_a_hall_whose_shell_faces_in() {
     let walls =
         [[25.0, 5.0, 32.0, 5.3], [25.0, 11.7, 32.0, 12.0], [25.0, 5.0, 25.3, 12.0], [31.7, 5.0, 32.0, 12.0]];
     let roof = Shape::cuboid([25.0, 5.0, 32.0, 12.0], 4.0, 4.3);
@@ -429,7 +430,7 @@ fn ring([x0, y0, x1, y1]: [f64; 4], top: f64) -> Shape {
 
 /// From within, the room looks like a box that is inside out.
 #[test]
-fn or_under_a_ceiling_of_one_skin_that_faces_down() {
+fn a_room_with_no_door_keeps_its_floor_under_a_ceiling_of_one_skin_that_faces_down() {
     let (outer, inner) = ([25.0, 5.0, 32.0, 12.0], [25.3, 5.3, 31.7, 11.7]);
     let walls =
         [[25.0, 5.0, 32.0, 5.3], [25.0, 11.7, 32.0, 12.0], [25.0, 5.0, 25.3, 12.0], [31.7, 5.0, 32.0, 12.0]];
@@ -494,7 +495,7 @@ fn a_hall_that_is_one_shell_keeps_its_floor_however_much_stands_in_it() {
 }
 
 #[test]
-fn but_tiers_that_are_boxes_within_each_other_are_no_hall() {
+fn tiers_that_are_boxes_within_each_other_are_no_hall() {
     let tier = |(inset, top)| Shape::cuboid([inset, inset, 40.0 - inset, 30.0 - inset], 0.0, top);
     let site = Site::yard([(0.5, 2.0), (4.0, 4.0)].map(tier));
     site.assert_floors(&[([2.0, 15.0], Some(2.0)), ([20.0, 15.0], Some(4.0))]);
@@ -536,7 +537,7 @@ fn the_air_does_not_get_into_a_solid_where_sides_nearly_meet() {
 
 /// From a ledge in the tower, a look at a round height would graze the top of the solid that is a metre taller.
 #[test]
-fn nor_do_round_heights_make_a_room_of_its_inside() {
+fn round_heights_make_no_room_of_a_solids_inside() {
     let site = Site::yard([
         Shape::cuboid(STAGE, 0.0, 1.2),
         swivelled([28.0463, 19.2824], 5.4685, round(4.4927), 1.0),

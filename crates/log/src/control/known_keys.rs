@@ -200,13 +200,13 @@ mod tests {
 
     /// As that build leaves a history in which no call has set the keys.
     #[test]
-    fn nor_is_one_in_a_history_that_has_recorded_no_key() {
+    fn no_key_is_taken_for_the_newest_in_a_history_that_has_recorded_none() {
         assert!(KnownKeys::default().may_have_put_away(key(9)), "any key in the file is trusted");
     }
 
     /// Key 1 came and went in ticks that are lost, by a call or in the file alone.
     #[test]
-    fn nor_is_one_that_was_set_only_in_a_damaged_segment() {
+    fn a_key_that_was_set_only_in_a_damaged_segment_is_not_taken_for_the_newest() {
         let salvaged = |actions: &[Action]| {
             let record = |it: &Action| plain_record(CallId(0), Tick(500), OPERATOR.into(), it.clone());
             let mut residents =

@@ -70,7 +70,7 @@ mod tests {
     }
 
     #[test]
-    fn it_takes_as_much_room_as_those_who_stay_however_many_have_left() {
+    fn the_record_of_closed_bodies_takes_as_much_room_as_those_who_stay_however_many_have_left() {
         let mut bodies: Vec<_> = (0..3000).map(|nth| BodyId(2 + 5 * nth)).collect();
         fastrand::Rng::with_seed(1).shuffle(&mut bodies);
         let (staying, left) = bodies.split_at(7);

@@ -372,7 +372,7 @@ fn no_traffic_gets_a_wrong_answer_from_a_shard_or_stops_it_and_a_restart_changes
 }
 
 #[test]
-fn nor_do_runs_of_late_inputs_among_the_rest() {
+fn runs_of_late_inputs_among_other_traffic_get_no_wrong_answer_from_a_shard() {
     for_each_seed(32, |seed| Search { sends_runs: true, ..Search::new(seed) }.run());
 }
 

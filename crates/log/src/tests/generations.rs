@@ -267,7 +267,7 @@ fn a_new_generation_goes_on_from_its_opening() {
 }
 
 #[test]
-fn so_it_does_though_a_machine_dies_just_after_the_switchs_vote() {
+fn a_new_generation_goes_on_from_its_opening_though_a_machine_dies_just_after_the_switchs_vote() {
     switch(true, true);
 }
 

@@ -83,7 +83,7 @@ fn an_intent_holds_while_any_gate_hears_its_player_and_ends_once_within_two_seco
 }
 
 #[test]
-fn so_it_does_if_its_shards_leader_dies_just_then() {
+fn a_silent_players_intent_ends_within_two_seconds_if_its_shards_leader_dies_just_then() {
     for after in (1500..2100).step_by(100) {
         let (mut rig, body) = running_player();
         let last = rig.hear_for(seconds(1), ms(200), 0, body);
@@ -120,7 +120,7 @@ fn lapses_behind_a_queue(
 }
 
 #[test]
-fn so_it_does_though_its_gates_reports_wait_in_a_queue() {
+fn a_silent_players_intent_ends_within_two_seconds_though_its_gates_reports_wait_in_a_queue() {
     let lapses = [300, 700, 1400].map(|longest| {
         let sudden = |age| if age < seconds(2) { ms(0) } else { ms(longest) };
         let growing = |age: Duration| (age / 4).min(ms(longest));
@@ -141,7 +141,7 @@ fn neither_a_gates_wrong_clock_nor_a_queue_that_all_gates_meet_ends_an_intent_ea
 /// Until its reports come, the shard hears just what it would if the gate had died.
 #[test]
 #[should_panic(expected = "it lapsed while its player was heard")]
-fn nor_do_reports_that_are_held_up_for_seconds_at_a_players_only_gate() {
+fn reports_that_are_held_up_for_seconds_at_a_players_only_gate_end_no_intent_early() {
     let lapses =
         lapses_behind_a_queue(ms(0), |age| if age < seconds(2) { ms(0) } else { seconds(3) }, |_| ms(0));
     assert!(lapses.iter().all(|&after| after >= 1500), "it lapsed while its player was heard: {lapses:?}");
@@ -176,7 +176,7 @@ fn walk_through_an_outage(heard_on: Duration, lasts: Duration, pauses: bool, fai
 }
 
 #[test]
-fn so_it_does_if_its_shard_then_loses_its_majority() {
+fn a_silent_players_intent_ends_within_two_seconds_if_its_shard_then_loses_its_majority() {
     for (pauses, fail) in [(false, 2), (false, 3), (true, 2), (true, 3)] {
         for lasts in [700, 1200, 2000, 3000, 6000, 70_000].map(ms) {
             let walked = walk_through_an_outage(Duration::ZERO, lasts, pauses, fail).unwrap();
@@ -203,17 +203,18 @@ fn assert_it_ends_in_time_after_a_power_cut(silent_for: Duration) {
 }
 
 #[test]
-fn so_it_does_if_its_player_was_heard_until_a_power_cut() {
+fn a_silent_players_intent_ends_within_two_seconds_if_they_were_heard_until_a_power_cut() {
     assert_it_ends_in_time_after_a_power_cut(ms(200));
 }
 
 #[test]
-fn so_it_does_if_its_gates_fail_too() {
+fn a_silent_players_intent_ends_within_two_seconds_if_their_gates_fail_too() {
     (300..=2000).step_by(50).map(ms).for_each(assert_it_ends_in_time_after_a_power_cut);
 }
 
 #[test]
-fn so_it_does_though_inputs_that_were_taken_while_the_venue_waited_lie_ahead() {
+fn a_silent_players_intent_ends_within_two_seconds_though_inputs_that_were_taken_while_the_venue_waited_lie_ahead()
+ {
     let (mut rig, body) = running_player();
     let control = Vec::from_iter(rig.layout.replicas_of(Group::Control));
     control.iter().for_each(|&replica| rig.node(replica).paused = true);
@@ -240,7 +241,7 @@ fn so_it_does_though_inputs_that_were_taken_while_the_venue_waited_lie_ahead() {
 }
 
 #[test]
-fn and_though_its_shards_leader_then_dies_just_as_it_is_due() {
+fn a_silent_players_intent_ends_after_a_wait_though_its_shards_leader_dies_just_as_it_is_due() {
     for (heard, after) in
         [200, 300, 400].into_iter().flat_map(|it| [1700, 1800, 1900].map(|after| (it, after)))
     {
@@ -490,7 +491,7 @@ fn no_input_that_is_made_in_an_outage_acts_seconds_later() {
 
 /// The control group seals 45 ticks without it.
 #[test]
-fn nor_does_one_that_waits_for_a_paused_shard() {
+fn no_input_that_waits_for_a_paused_shard_acts_seconds_later() {
     for after in [1600, 3000].map(ms) {
         let (answer, delay) = make_in_an_outage(&[SHARD], Intent::default(), after, seconds(6));
         assert!(matches!(answer, Some(Answer::Refused(_))), "{answer:?}, and was put off by {delay:?}");
@@ -507,7 +508,7 @@ fn one_that_is_made_as_a_shards_pause_begins_is_accepted_afterwards() {
 }
 
 #[test]
-fn nor_one_that_reaches_its_shard_after_the_new_schedule() {
+fn no_input_that_reaches_its_shard_after_the_new_schedule_acts_seconds_later() {
     let (mut rig, body) = running_player();
     let control = Vec::from_iter(rig.layout.replicas_of(Group::Control));
     control.iter().for_each(|&replica| rig.node(replica).paused = true);
@@ -525,7 +526,7 @@ fn nor_one_that_reaches_its_shard_after_the_new_schedule() {
 }
 
 #[test]
-fn but_one_that_is_made_in_an_outage_that_is_caught_up_with_acts_at_its_own_time() {
+fn an_input_that_is_made_in_an_outage_that_is_caught_up_with_acts_at_its_own_time() {
     for after in [0, 250, 600, 1000].map(ms) {
         let (answer, delay) = make_in_an_outage(&[Group::Control], Intent::default(), after, ms(1200));
         assert!(matches!(answer, Some(Answer::Accepted(_))) && delay.is_zero(), "{answer:?}, {delay:?}");

@@ -177,7 +177,7 @@ fn an_input_is_not_lost_in_silence_though_the_power_fails_as_it_is_accepted_and_
 }
 
 #[test]
-fn nor_is_a_call_even_if_all_of_the_control_groups_disks_go_back() {
+fn a_call_is_not_lost_in_silence_even_if_all_of_the_control_groups_disks_go_back() {
     for_each_seed(12, |seed| {
         let mut rig = Rig::new(seed, 1 + seed as u8 % 3, 3, u32::MAX).with_players(8);
         rig.run_for(ms(3 * seed));
@@ -189,7 +189,7 @@ fn nor_is_a_call_even_if_all_of_the_control_groups_disks_go_back() {
 }
 
 #[test]
-fn nor_is_a_join() {
+fn a_join_is_not_lost_in_silence_though_the_power_fails_and_its_disks_go_back() {
     for_each_seed(6, |seed| {
         let (mut rig, newcomer) = (Rig::small(seed).with_players(8), PlayerId(99));
         rig.run_for(ms(5 * seed));

@@ -269,7 +269,7 @@ fn after_a_power_cut_the_venue_goes_on_though_one_machine_does_not_boot() {
 /// Nor is mere silence enough for an eviction, until it has lasted 10 s.
 #[test]
 #[should_panic(expected = "with an empty folder")]
-fn so_it_does_if_a_replica_restarts_soon_after_another_has_fallen_silent() {
+fn the_venue_goes_on_if_a_replica_restarts_soon_after_another_has_fallen_silent() {
     let (mut rig, [_, restarted, silent]) = show::<3>();
     rig.node(silent).paused = true;
     rig.run_for(seconds(5));

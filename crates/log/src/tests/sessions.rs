@@ -331,7 +331,7 @@ fn a_place_that_is_held_for_a_change_of_role_is_given_up_if_its_player_stays_awa
 }
 
 #[test]
-fn so_they_do_if_the_old_session_is_their_hundredth_to_end() {
+fn a_player_who_joins_again_in_another_role_can_resume_though_the_old_session_is_their_hundredth_to_end() {
     let (mut rig, _) = quiet_venue(9);
     for _ in 0..99 {
         rig.take_over();
@@ -501,7 +501,8 @@ fn a_dead_sessions_hello_that_reaches_the_leader_just_after_its_successors_does_
 
 /// The ticks that are sealed as the log catches up began before either hello.
 #[test]
-fn nor_does_it_while_the_log_is_behind_the_clock_or_under_the_next_leader() {
+fn a_dead_sessions_hello_does_not_replace_its_successor_while_the_log_is_behind_the_clock_or_under_the_next_leader()
+ {
     for changes_leader in [false, true] {
         let (mut rig, _) = quiet_venue(9);
         let [living, dead] = [1, 2].map(|id| SessionKey { player: PlayerId(70), id: SessionId(id) });
@@ -532,7 +533,7 @@ fn a_leader_that_cannot_hear_a_gate_hands_over_though_nobody_comes_or_goes_there
 }
 
 #[test]
-fn so_does_each_leader_in_turn_however_often_one_link_is_cut() {
+fn each_leader_that_cannot_hear_a_gate_hands_over_in_turn_however_often_one_link_is_cut() {
     let (mut rig, _) = quiet_venue(9);
     for cut in 1..=5 {
         rig.run_for(seconds(3));
@@ -617,7 +618,7 @@ fn one_ticket_keeps_only_a_few_seats_and_cannot_take_the_others_again() {
 /// An open bug: seats are counted only by their threads' rolls, so those that are asked for between two rolls are all given.
 #[test]
 #[should_panic(expected = "one ticket was given")]
-fn nor_is_one_ticket_given_more_than_six_seats_before_the_roll() {
+fn one_ticket_is_given_no_more_than_six_seats_before_the_roll() {
     let (mut rig, Admitted { session, .. }) = quiet_venue(9);
     (rig.witness.gate_is_up, rig.witness.seats_given, rig.witness.seats_taken) = (false, 0, 0);
     let hello = SessionRequest { resumes: vec![session], ..SessionRequest::default() };
@@ -822,7 +823,7 @@ fn a_resume_waits_for_no_entry_even_while_the_venue_waits() {
 
 /// Its reply needs no disk of the shard, as that has long had the mark of the join (bug 22).
 #[test]
-fn nor_does_it_while_a_control_replica_is_dead_too() {
+fn a_resume_waits_for_no_entry_while_the_venue_waits_and_a_control_replica_is_dead_too() {
     for (dead, within) in [(2, ms(51)), (3, ms(501))] {
         let (mut rig, first) = quiet_venue(9);
         Vec::from_iter(rig.layout.replicas_of(SHARD).take(dead)).into_iter().for_each(|it| rig.kill(it));
@@ -916,7 +917,7 @@ fn a_takeover_and_a_leave_go_through_while_the_link_between_two_leaders_is_cut_e
 }
 
 #[test]
-fn so_does_a_takeover_while_that_link_brings_only_old_findings() {
+fn a_takeover_goes_through_while_the_link_between_two_leaders_brings_only_old_findings() {
     let (mut rig, _) = quiet_venue(9);
     let [control, shard] = [Group::Control, SHARD].map(|group| rig.leader(group).unwrap());
     rig.cut = Some((control, shard));

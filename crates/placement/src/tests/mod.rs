@@ -110,7 +110,7 @@ fn lots_that_have_lost_their_nodes_are_emptied_and_filled_again() {
 }
 
 #[test]
-fn so_are_lots_of_the_usual_size_over_several_plans() {
+fn lots_of_the_usual_size_that_have_lost_their_nodes_are_emptied_and_filled_again_over_several_plans() {
     let (mut trial, mut cues) = opened_with(Sizing::default(), "pier");
     for nodes in [3, 1, 16] {
         trial.nodes = nodes;
@@ -136,7 +136,7 @@ fn a_pit_whose_size_flickers_about_the_budget_is_whole_whenever_it_fits() {
 }
 
 #[test]
-fn so_is_such_a_pit_in_a_crowd_that_is_cut() {
+fn a_pit_whose_size_flickers_about_the_budget_is_whole_whenever_it_fits_in_a_crowd_that_is_cut() {
     let (mut trial, cues) = opened_strained("brink");
     let wholeness = trial.run(36, cues).wholeness.by_contact;
     assert!(wholeness.share() >= Some(0.95), "{wholeness:?}");
@@ -154,7 +154,7 @@ fn all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd() {
 /// An open bug: see `journal/bugs/bug-islands-in-a-thick-crowd.md`.
 #[test]
 #[should_panic(expected = "islands were split by those who had just touched them")]
-fn so_it_is_in_a_thick_crowd_that_no_node_could_step() {
+fn all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd_that_no_node_could_step() {
     let wholeness = played("idle", 10).wholeness;
     assert!(wholeness.by_contact.share() >= Some(0.95), "{wholeness:?}");
     let whole = wholeness.by_heir.share();
@@ -196,7 +196,7 @@ fn islands_are_whole_as_soon_as_a_fault_is_over() {
 /// An open bug: see `journal/bugs/bug-94-islands-split-after-a-fault.md`.
 #[test]
 #[should_panic(expected = "islands were left split")]
-fn so_they_are_at_once_in_a_crowd_that_is_cut() {
+fn islands_in_a_crowd_that_is_cut_are_whole_as_soon_as_a_fault_is_over() {
     assert_whole_after_two_seconds_without_plans(opened_strained("gig"));
 }
 
@@ -216,7 +216,7 @@ fn islands_are_whole_two_seconds_after_a_fault_that_holds_up_plans_for_one() {
 }
 
 #[test]
-fn so_they_are_by_then_in_a_crowd_that_is_cut() {
+fn islands_in_a_crowd_that_is_cut_are_whole_two_seconds_after_a_fault_that_holds_up_plans() {
     assert_whole_a_second_after_one_without_plans(opened_strained("gig"));
 }
 

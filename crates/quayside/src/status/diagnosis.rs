@@ -459,7 +459,7 @@ mod tests {
     }
 
     #[test]
-    fn so_is_the_loss_of_most_archives_though_ticks_are_still_final() {
+    fn the_loss_of_most_archives_is_a_problem_though_ticks_are_still_final() {
         let stale: Change = ("", |it| (it.kept_tick, it.archived_tick) = (Some(Tick(600)), Some(Tick(600))));
         assert!(problems(&[stale, gone("archive-0"), gone("archive-2")]).contains("1 of 3 archives run"));
         let later: Change = ("director", |it| it.tick = Some(Tick(2800)));

@@ -415,7 +415,7 @@ fn a_spare_takes_over_an_archive_and_a_director_whose_machine_has_no_replica() {
 }
 
 #[test]
-fn so_it_does_if_that_archive_keeps_its_own_copy() {
+fn a_spare_takes_over_an_archive_that_keeps_its_own_copy() {
     lose_a_machine_with_no_replica(|config| config.store = DEFAULT_STORE.into());
 }
 
@@ -455,7 +455,7 @@ fn a_world_that_is_restored_after_a_repair_starts_with_the_files_that_its_machin
 }
 
 #[test]
-fn so_does_one_that_is_upgraded() {
+fn a_world_that_is_upgraded_after_a_repair_starts_with_the_files_that_its_machines_have() {
     let (_turn, mut machines) = (take_turn(), Machines::start());
     machines.kill(2);
     machines.replace(2, 5);

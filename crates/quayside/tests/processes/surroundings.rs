@@ -68,7 +68,7 @@ fn a_replica_is_not_ready_while_its_syncs_hang() {
 
 /// It saves a checkpoint several times in the time that it is given.
 #[test]
-fn nor_is_an_archive() {
+fn an_archive_is_not_ready_while_its_syncs_hang() {
     let ((mut show, _), part) = (Show::without_a_crowd(SMALL, &[]), "archive-1".parse().unwrap());
     let (_archive, hangs) = (start_in(&mut show, part, "HANGS"), show.launcher.home.0.join("HANGS"));
     File::create(&hangs).unwrap();

@@ -160,7 +160,7 @@ fn a_stewards_key_stays_the_same_when_they_are_given_a_new_token() {
 }
 
 #[test]
-fn and_across_an_upgrade_from_e83258b() {
+fn a_stewards_key_stays_the_same_across_an_upgrade_from_e83258b() {
     assert_eq!(put("ada's first", "bans/7", "").call.id, ID_IN_E83258B);
 }
 

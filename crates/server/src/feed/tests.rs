@@ -318,7 +318,7 @@ fn a_hole_that_takes_many_requests_to_reach_is_told_and_is_then_at_hand_for_a_wh
 
 /// A director tells of a gap only if several archives have it at hand at once.
 #[test]
-fn so_is_one_that_is_quick_to_reach_in_a_store_that_is_slow_to_list() {
+fn a_hole_that_is_quick_to_reach_in_a_store_that_is_slow_to_list_is_told_and_is_then_at_hand() {
     let (folder, history, _) = show(None);
     std::fs::remove_file(folder.path().join(Kind::Segment.name(Tick(420)))).unwrap();
     let (store, turn) = (folder.path().to_owned(), Duration::from_millis(200));
@@ -451,7 +451,7 @@ fn reads_that_come_back_damaged_change_no_event() {
 }
 
 #[test]
-fn nor_do_they_in_a_history_without_registers() {
+fn reads_that_come_back_damaged_change_no_event_in_a_history_without_registers() {
     let (bucket, history, all) = show_in_a_bucket();
     let old = bucket.open("old");
     for (tick, _) in history.segments().unwrap() {

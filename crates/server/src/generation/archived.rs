@@ -648,7 +648,7 @@ mod tests {
 
     /// The checkpoints make room for an opening, but the last minute's inputs need that of old segments.
     #[test]
-    fn so_it_can_close_to_its_end() {
+    fn a_store_that_is_full_can_be_pruned_close_to_its_end() {
         let folder = tempfile::tempdir().unwrap();
         let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
         (0..10).for_each(|_| play(&history, &mut head));
@@ -694,7 +694,7 @@ mod tests {
 
     /// Bug 183.
     #[test]
-    fn and_if_its_history_is_short() {
+    fn a_store_that_is_full_can_be_pruned_if_its_history_is_short() {
         let (folder, history, full) = short_and_full();
         let failure = prune(&full(None), Time::NEVER, None).err();
         let segment = folder.path().join(Kind::Segment.name(Tick(SEGMENT_TICKS)));
@@ -714,7 +714,7 @@ mod tests {
 
     /// Bug 183. No history may be deleted before the opening is stored, so that takes the room which the archive has kept.
     #[test]
-    fn or_has_no_checkpoint_before_the_cut() {
+    fn a_store_that_is_full_can_be_pruned_if_it_has_no_checkpoint_before_the_cut() {
         let folder = tempfile::tempdir().unwrap();
         History::in_folder(folder.path()).unwrap().keep_reserve(0).unwrap();
         assert_room_is_made(folder, 2);
@@ -770,7 +770,7 @@ mod tests {
     }
 
     #[test]
-    fn and_so_it_does_however_wrong_the_venues_clock_was() {
+    fn a_restore_skips_every_tick_that_can_have_been_shown_however_wrong_the_venues_clock_was() {
         let seconds = Duration::from_secs;
         for ahead in [50, 600, 86_400] {
             let skipped = |age| skipped_ticks(Some(ENDED + seconds(ahead)), ENDED + seconds(age));
@@ -811,12 +811,13 @@ mod tests {
     }
 
     #[test]
-    fn and_though_the_original_was_stopped_at_the_first_and_has_been_started_again() {
+    fn a_later_restore_starts_beyond_an_earlier_though_the_original_was_stopped_at_the_first_and_has_been_started_again()
+     {
         assert_a_later_restore_starts_beyond_an_earlier(Duration::from_secs(19));
     }
 
     #[test]
-    fn and_though_it_has_gone_through_a_switch() {
+    fn a_later_restore_starts_beyond_an_earlier_though_the_original_has_gone_through_a_switch() {
         let folder = tempfile::tempdir().unwrap();
         let (history, mut head) = (History::in_folder(folder.path()).unwrap(), Head::default());
         let at = |seconds| Time(1) + Duration::from_secs(seconds);
@@ -843,7 +844,7 @@ mod tests {
     /// The second runs 20 s after the first, on a machine whose clock is as far behind.
     #[test]
     #[should_panic(expected = "both restores start at one tick")]
-    fn and_though_its_clock_is_wrong() {
+    fn a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong() {
         let folder = tempfile::tempdir().unwrap();
         let (history, ran) = (History::in_folder(folder.path()).unwrap(), Duration::from_secs(20));
         play(&history, &mut Head::default());

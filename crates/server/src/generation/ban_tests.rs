@@ -114,7 +114,7 @@ fn a_young_generation_is_found_though_its_opening_and_its_only_whole_checkpoint_
 }
 
 #[test]
-fn and_though_no_checkpoint_of_the_generation_before_has_the_last_bans() {
+fn a_young_generation_is_found_though_no_checkpoint_of_the_generation_before_has_the_last_bans() {
     let (_folder, history, residents) = show();
     lose(&history, Kind::Checkpoint, [18_300, 18_600, 18_900]);
     let (header, last) = (Header { rules: RULES_VERSION, generation: 1, ..Header::default() }, Tick(60_300));

@@ -215,7 +215,7 @@ mod tests {
     }
 
     #[test]
-    fn but_an_earlier_releases_opening_is_computed_as_it_was() {
+    fn an_earlier_releases_opening_is_computed_as_it_was_without_trails() {
         for rules in [&[4, 4][..], &[4, 5], &[5, 5, RULES_VERSION]] {
             assert_eq!(trail_after(rules), [0; 4], "through {rules:?}");
         }

@@ -195,7 +195,7 @@ mod tests {
     }
 
     #[test]
-    fn so_does_a_mark() {
+    fn a_mark_that_a_start_has_found_outlasts_a_power_cut_though_its_own_sync_never_ended_or_failed() {
         let _no_children = CHILDREN.read();
         for fault in [Fault::Crash, Fault::Error] {
             let top = tempfile::tempdir().unwrap();

@@ -394,7 +394,7 @@ mod tests {
 
     /// Bug 178. `QuaysideTicksLate` goes by this counter.
     #[test]
-    fn and_tells_prometheus_so() {
+    fn a_gate_whose_scenes_keep_coming_late_tells_prometheus_so() {
         let schedule = Schedule { tick: Tick(1), starts: Time(1 << 40) };
         let (mut vitals, metrics) = (Vitals::default(), crate::monitor::metrics::Metrics::default());
         vitals.console_cache.overhear(&control_update(1, schedule).into());
@@ -411,7 +411,7 @@ mod tests {
     }
 
     #[test]
-    fn but_not_of_scenes_that_are_in_time_nor_of_a_tick_that_is_not_final() {
+    fn a_gate_is_not_late_for_scenes_that_are_in_time_nor_for_a_tick_that_is_not_final() {
         let schedule = Schedule { tick: Tick(1), starts: Time(1 << 40) };
         for [heard, assembled] in [[500, 499], [400, 400]].map(|ticks| ticks.map(Tick)) {
             let (mut vitals, now) = (Vitals::default(), schedule.start_of(Tick(510)));

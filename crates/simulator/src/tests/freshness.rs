@@ -80,7 +80,7 @@ fn an_input_shows_within_100_ms_though_its_gate_stalls_for_20() {
 
 #[test]
 #[should_panic(expected = "inputs were missing")]
-fn so_it_does_though_its_gate_stalls_for_200() {
+fn an_input_shows_within_100_ms_though_its_gate_stalls_for_200() {
     assert_inputs_show_within_100_ms(200);
 }
 
@@ -97,6 +97,6 @@ fn a_far_player_stamps_at_most_three_ticks_ahead() {
 
 #[test]
 #[should_panic(expected = "players stamped ahead by")]
-fn and_no_further_at_a_gate_that_stalls() {
+fn a_far_player_stamps_at_most_three_ticks_ahead_at_a_gate_that_stalls() {
     assert_leads_of_three_ticks_at_most(45);
 }

@@ -87,7 +87,7 @@ fn an_overload_of_eight_times_what_it_can_do_makes_no_tick_late() {
 /// Bug 81, as far as it is left: a turn's share that takes longer than a tick.
 #[test]
 #[should_panic(expected = "ticks were late")]
-fn nor_does_one_of_twenty_times() {
+fn an_overload_of_twenty_times_what_a_shard_can_do_makes_no_tick_late() {
     let shows = with_a_log_that_does(20).into_iter();
     let worst = Vec::from_iter(shows.map(|show| show.received.worst_finality));
     assert!(worst.iter().all(|&it| it <= quayside_wire::FINAL_WITHIN), "ticks were late, by up to {worst:?}");
@@ -228,7 +228,7 @@ fn two_seconds_after_everything_is_back_answers_are_quick_again() {
 
 /// The schedule then restarts.
 #[test]
-fn so_they_are_after_an_outage_of_three_seconds() {
+fn two_seconds_after_an_outage_of_three_answers_are_quick_again() {
     let (at, away) = (Duration::from_secs(5), Duration::from_secs(3));
     let recovered = at + away + Duration::from_secs(2);
     let last = last_slow_answers(&[Fault::plain(at, Harm::Kill, Victim::All, away)]);

@@ -75,7 +75,7 @@ fn a_gate_that_stalls_costs_no_final_tick_and_hardly_an_input() {
 }
 
 #[test]
-fn nor_does_one_that_dies_stalls_for_good_is_slow_or_is_cut_off_either_way() {
+fn a_gate_that_dies_stalls_for_good_is_slow_or_is_cut_off_either_way_costs_no_final_tick() {
     let cut = |hears, is_heard| Harm::Cut { hears, is_heard };
     for harm in [Harm::Kill, Harm::Pause, Harm::Slow, cut(false, false), cut(true, false), cut(false, true)] {
         let shows = shows(10, |seed| steady(seed, vec![strike(seed, harm, 1, 5000, 4000)]));
@@ -84,7 +84,7 @@ fn nor_does_one_that_dies_stalls_for_good_is_slow_or_is_cut_off_either_way() {
 }
 
 #[test]
-fn nor_one_that_is_started_again_at_once_and_has_forgotten_its_players() {
+fn a_gate_that_is_started_again_at_once_and_has_forgotten_its_players_costs_no_final_tick() {
     let shows = shows(10, |seed| steady(seed, vec![strike(seed, Harm::Kill, 1, 5000, 20 + 40 * seed)]));
     assert_final_state_was_on_time("restart", &shows);
 }
@@ -104,7 +104,7 @@ fn a_gate_that_wakes_just_after_its_players_have_left_costs_no_final_tick() {
 }
 
 #[test]
-fn nor_does_one_that_hears_of_final_ticks_and_is_sent_no_scenes_and_its_players_leave_it() {
+fn a_gate_that_hears_of_final_ticks_and_is_sent_no_scenes_costs_no_final_tick_and_its_players_leave_it() {
     let shows = shows(3, |seed| steady(seed, vec![strike(seed, Harm::LoseSims, 1, 5000, 4000)]));
     assert_final_state_was_on_time("no scenes", &shows);
     let returns = Vec::from_iter(shows.iter().map(|show| show.slowest_return));
@@ -220,7 +220,7 @@ fn a_gate_that_loses_some_sim_nodes_and_some_gates_costs_no_final_tick() {
 
 /// The gate cannot hear its players' partners either, and has no others to offer.
 #[test]
-fn nor_does_one_that_has_lost_every_node_of_a_lot() {
+fn a_gate_that_has_lost_every_node_of_a_lot_costs_no_final_tick() {
     let frayed = |seed| steady(seed, vec![strike(seed, Harm::FraySimsAndGates, 1, 5000, 4000)]);
     let shows = shows(8, |nth| frayed(52 + nth));
     assert!(shows.iter().all(|show| show.received.late.is_empty()), "ticks were late");

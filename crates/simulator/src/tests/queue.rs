@@ -70,7 +70,7 @@ fn those_who_come_in_an_outage_get_in_in_the_order_in_which_they_came() {
 }
 
 #[test]
-fn so_they_do_though_the_gates_restart_in_that_outage() {
+fn those_who_come_in_an_outage_get_in_in_order_though_the_gates_restart_in_it() {
     assert_in_order_through_an_outage(
         &[0, 1].map(|it| Fault::plain(ms(16_000), Harm::Kill, Victim::Part(gate(it)), ms(500))),
     );

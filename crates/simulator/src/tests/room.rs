@@ -77,12 +77,12 @@ fn offered_twice_what_its_gates_can_carry_a_cluster_serves_those_whom_it_admits(
 }
 
 #[test]
-fn so_it_does_when_its_final_lanes_are_the_limit() {
+fn offered_twice_what_its_final_lanes_can_carry_a_cluster_serves_those_whom_it_admits() {
     assert_those_let_in_are_served(Costs { step: us(1040), ..Costs::default() }, |script| script);
 }
 
 #[test]
-fn and_when_its_provisional_lanes_are() {
+fn offered_twice_what_its_provisional_lanes_can_carry_a_cluster_serves_those_whom_it_admits() {
     let shows = assert_those_let_in_are_served(Costs { pass: us(1040), ..Costs::default() }, |script| script);
     assert!(
         shows.iter().all(|show| show.frames_thinned[0] == 0),
@@ -91,7 +91,7 @@ fn and_when_its_provisional_lanes_are() {
 }
 
 #[test]
-fn and_when_its_shards_are() {
+fn offered_twice_what_its_shards_can_carry_a_cluster_serves_those_whom_it_admits() {
     let slow_log = SlowLog { during: Duration::ZERO..LENGTH, each: us(5000), flood: 0 };
     assert_those_let_in_are_served(Costs::default(), |script| Script {
         slow_log: slow_log.clone(),
@@ -124,7 +124,7 @@ fn one_slow_gate_turns_nobody_away_and_gives_up_no_more_players_than_it_has() {
 }
 
 #[test]
-fn nor_does_the_slow_owner_of_a_venues_only_lot() {
+fn the_slow_owner_of_a_venues_only_lot_turns_nobody_away() {
     let slow = Fault::plain(Duration::from_secs(4), Harm::SlowJobs, Victim::Owner, Duration::from_secs(7));
     let shows = shows(3, Costs::default(), |script| Script { faults: vec![slow], ..script });
     assert!(shows.iter().all(|show| show.faults == 1 && show.most_lots == 1));

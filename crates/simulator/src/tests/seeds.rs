@@ -51,13 +51,13 @@ fn the_shows_that_sieges_and_dormant_spares_took_the_place_of_keep_them_too() {
 }
 
 #[test]
-fn so_do_shows_with_slow_ticks_hung_nodes_and_long_waits() {
+fn shows_with_slow_ticks_hung_nodes_and_long_waits_keep_every_promise() {
     let shows = keep_their_promises((FIRST_HARSH_SEED..).take(100).map(Script::from_seed));
     assert!(shows.iter().filter(|show| show.longest_standstill.as_secs() > 20).count() >= 20);
 }
 
 #[test]
-fn so_do_shows_that_mix_features() {
+fn shows_that_mix_features_keep_every_promise() {
     let first_with = |wanted: Feature| {
         (0..).filter(move |&seed| Feature::drawn_by(seed).iter().any(|it| it.name == wanted.name)).take(2)
     };

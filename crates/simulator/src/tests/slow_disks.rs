@@ -37,7 +37,7 @@ fn on_slow_disks_an_answer_waits_for_no_sync_but_its_own_two() {
 
 #[test]
 #[should_panic(expected = "answers took")]
-fn and_comes_within_the_guards_50_ms() {
+fn on_slow_disks_an_answer_comes_within_the_guards_50_ms() {
     let p99 = answers_p99();
     assert!(p99 <= Duration::from_millis(50), "answers took {p99:?}");
 }

@@ -243,7 +243,7 @@ fn the_schedule_holds_while_no_tick_is_final_for_25_seconds() {
 /// Five seconds stand for the 20 minutes.
 #[test]
 #[should_panic(expected = "the schedule restarted")]
-fn so_it_does_while_the_venue_waits_for_a_checkpoint() {
+fn the_schedule_holds_while_the_venue_waits_for_a_checkpoint() {
     let faults = vec![fault(Harm::Kill, Victim::MostArchives, 3, 10)];
     let script =
         |calm| Script { length: seconds(15), faults: faults.clone(), most_unkept_ticks: 150, ..calm };
@@ -520,6 +520,6 @@ fn a_long_stall_is_caught_up_with_in_two_seconds() {
 /// An open bug: see `journal/shows-that-mix-features.md`.
 #[test]
 #[should_panic(expected = "catching up took")]
-fn so_is_one_on_a_lossy_network() {
+fn a_long_stall_on_a_lossy_network_is_caught_up_with_in_two_seconds() {
     assert_soon_caught_up(0.05);
 }

@@ -27,7 +27,7 @@ fn no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time() 
 
 #[test]
 #[should_panic(expected = "ticks were late")]
-fn nor_when_one_replica_at_a_time_stalls_and_their_round_trips_take_20_ms() {
+fn no_tick_is_late_when_one_replica_at_a_time_stalls_and_their_round_trips_take_20_ms() {
     let mut script = Script::in_weather(6, Steal::one_replica_at_a_time(), 0);
     script.network.delay = Duration::from_millis(10);
     assert_no_tick_is_late(script);

@@ -61,7 +61,7 @@ fn players_spread_back_to_a_zone_that_has_returned_and_lose_nothing_by_it() {
 
 /// The zone is lost at 6 s, and is back at 10.
 #[test]
-fn its_leaders_are_back_within_half_a_minute() {
+fn a_zone_that_has_returned_has_its_leaders_back_within_half_a_minute() {
     let have_moved = (0..3).into_par_iter().filter(|&seed| {
         let (seconds, calm) =
             (Duration::from_secs, Script::with_profile(FaultProfile::Calm, seed).in_zones());

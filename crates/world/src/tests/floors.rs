@@ -226,12 +226,12 @@ fn floors_beside(venue: Venue, [x, y, feet]: [f64; 3], joiners: u64) -> Vec<i32>
 }
 
 #[test]
-fn so_they_do_though_there_is_nearer_room_under_it() {
+fn a_joiner_lands_on_their_friends_floor_though_there_is_nearer_room_under_it() {
     assert_eq!(floors_beside(hall(DECK, ""), [20.0, 5.0, 3.0], 200), [30]);
 }
 
 #[test]
-fn or_the_friend_is_in_a_zone_that_is_closed_to_them_or_over_one() {
+fn a_joiner_lands_on_their_friends_floor_though_the_friend_is_in_a_zone_that_is_closed_to_them_or_over_one() {
     for heights in ["[3]", "[0, 2.7]", "[0]"] {
         let zone = format!("vip = {{ rect = [19, 4, 21, 6], admits = [\"pass1\"], heights = {heights} }}");
         assert_eq!(floors_beside(hall(DECK, &zone), [20.0, 5.0, 3.0], 20), [30], "with {heights}");
@@ -239,7 +239,7 @@ fn or_the_friend_is_in_a_zone_that_is_closed_to_them_or_over_one() {
 }
 
 #[test]
-fn or_on_a_solid_terrace_or_at_its_foot() {
+fn a_joiner_lands_on_their_friends_floor_on_a_solid_terrace_or_at_its_foot() {
     let venue = hall(&format!("{DECK}, {{ rect = [5, 0, 10, 10], height = 3 }}"), "");
     for (x, feet, floor) in [(9.5, 3.0, 30), (5.5, 3.0, 30), (4.5, 0.0, 0)] {
         assert_eq!(floors_beside(venue.clone(), [x, 5.0, feet], 20), [floor], "at {x} m");
@@ -247,13 +247,13 @@ fn or_on_a_solid_terrace_or_at_its_foot() {
 }
 
 #[test]
-fn or_next_to_a_railing() {
+fn a_joiner_lands_on_their_friends_floor_next_to_a_railing() {
     let venue = hall(&format!("{DECK}, {{ rect = [10, 0, 10.5, 10], height = 4.1, underside = 3 }}"), "");
     assert_eq!(floors_beside(venue, [11.0, 5.0, 3.0], 20), [30]);
 }
 
 #[test]
-fn but_on_another_floor_once_the_friends_is_full() {
+fn a_joiner_lands_on_another_floor_once_their_friends_is_full() {
     let venue = hall("{ rect = [19, 4, 21, 6], height = 3, underside = 2.7 }", "");
     assert_eq!(floors_beside(venue, [20.0, 5.0, 3.0], 100), [0, 30]);
 }

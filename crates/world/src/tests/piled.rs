@@ -183,6 +183,6 @@ fn a_move_looks_at_few_of_hundreds_of_zones() {
 /// Bug 16 too: so is each slab that is under it.
 #[test]
 #[should_panic(expected = "times the looks")]
-fn or_at_few_of_the_slabs_under_it() {
+fn a_move_looks_at_few_of_the_slabs_under_it() {
     assert_under_twice_the_looks([scan(5), scan(16)]);
 }

@@ -142,7 +142,7 @@ fn converse(seed: u64) -> String {
 }
 
 #[test]
-fn are_recorded_for_the_typescript_session() {
+fn sessions_through_random_troubles_are_recorded_for_the_typescript_client() {
     let record = String::from_iter((0..CONVERSATIONS + CONCERTS).map(converse));
     let connection_actions =
         ["Dial\n", "DialStandby", "DropStandby", "Switch", "Move", "RetireStandby", "DropOld"];

@@ -55,7 +55,7 @@ fn a_player_is_playing_again_within_2_s_of_their_gate_failing() {
 }
 
 #[test]
-fn so_is_one_who_has_only_just_joined_or_changed_gate() {
+fn a_player_who_has_only_just_joined_or_changed_gate_is_playing_again_within_2_s_of_its_failing() {
     let delays = [15, 50, 90, 110, 150, 200, 240, 260, 300];
     for (handshake, delay_ms) in (1..=3).flat_map(|trips| delays.map(|ms| (trips, ms))) {
         let (mut joined, mut changed) = (Duration::ZERO, Duration::ZERO);
@@ -76,7 +76,7 @@ fn so_is_one_who_has_only_just_joined_or_changed_gate() {
 }
 
 #[test]
-fn so_is_one_whose_first_choice_is_dead_too() {
+fn a_player_whose_first_choice_of_gate_is_dead_too_is_playing_again_within_2_s() {
     for (seed, delay_ms) in (0..60).zip([15, 50, 90, 110, 300].into_iter().cycle()) {
         let mut stage = Stage::joined(seed, Link { loss: 0.0, ..usual(delay_ms) });
         (stage.handshake, stage.dead_ahead) = (1, 1);
@@ -87,7 +87,7 @@ fn so_is_one_whose_first_choice_is_dead_too() {
 }
 
 #[test]
-fn and_a_far_one_whose_own_line_dropped_and_who_dials_a_dead_gate() {
+fn a_far_player_whose_own_line_dropped_and_who_dials_a_dead_gate_is_playing_again_in_time() {
     for seed in 0..20 {
         let mut stage = playing(seed, 300, 1);
         stage.drop_line();
@@ -446,7 +446,7 @@ fn a_player_whose_partner_wants_a_new_ticket_plays_on_through_it_and_shows_that_
 /// P4. The login service has yet to answer after four seconds.
 #[test]
 #[should_panic(expected = "final ticks stopped while the ticket was renewed")]
-fn their_final_ticks_go_on_though_the_login_service_takes_over_three_seconds() {
+fn final_ticks_go_on_through_a_partner_though_the_login_service_takes_over_three_seconds() {
     let mut stage = Stage::with_partner(1, Link { delay_ms: 20, ..Link::default() }, 1);
     stage.refuses_first_ticket = true;
     stage.afflict(Ailment::Dead);

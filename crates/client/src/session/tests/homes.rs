@@ -36,7 +36,7 @@ fn a_queue_on_the_way_down_makes_no_input_late() {
 }
 
 #[test]
-fn nor_does_it_put_an_input_before_the_tick_in_which_the_player_acted() {
+fn a_queue_on_the_way_down_puts_no_input_before_the_tick_in_which_the_player_acted() {
     let furthest_back = [200, 400, 1_000].map(|queue| {
         let outcomes = play_through(ms(queue), |it| &mut it.down_queue);
         let accepted = outcomes.iter().filter(|(answer, _)| matches!(answer, Answer::Accepted(_)));
@@ -282,13 +282,13 @@ fn a_browser_that_is_300_ms_away_is_back_within_2_s_of_its_line() {
 }
 
 #[test]
-fn and_within_5_s_after_an_outage_of_over_10_s() {
+fn a_browser_that_is_300_ms_away_is_back_within_5_s_after_an_outage_of_over_10_s() {
     let slowest = [2, 3].map(|handshake| slowest_return(handshake, 300, (10_000..=80_000).step_by(997)));
     assert!(slowest.iter().all(|&it| it <= seconds(5)), "{slowest:?} to be back");
 }
 
 #[test]
-fn and_so_is_one_at_any_distance_between() {
+fn a_browser_at_any_distance_up_to_300_ms_is_back_in_time_after_an_outage_of_its_line() {
     for (handshake, delay_ms) in [(2, 140), (3, 140), (2, 250), (3, 250)] {
         let slowest = slowest_return(handshake, delay_ms, (10_000..=45_000).step_by(997));
         assert!(slowest <= seconds(5), "{handshake} round trips of twice {delay_ms} ms: {slowest:?}");
@@ -326,7 +326,7 @@ fn a_download_that_adds_a_second_at_once_costs_no_input() {
 }
 
 #[test]
-fn nor_does_one_that_adds_up_to_three_and_a_half() {
+fn a_download_that_adds_up_to_three_and_a_half_seconds_costs_no_input() {
     let refusals = [2_000, 2_500, 3_000, 3_500].map(|queue| refused_in_a_sudden_download(ms(queue)));
     assert_eq!(refusals, [0; 4], "inputs were refused");
 }
@@ -334,6 +334,6 @@ fn nor_does_one_that_adds_up_to_three_and_a_half() {
 /// An open bug: see `journal/bugs/bug-a-sudden-download-costs-inputs.md`.
 #[test]
 #[should_panic(expected = "inputs were refused")]
-fn nor_one_that_adds_six_seconds() {
+fn a_download_that_adds_six_seconds_costs_no_input() {
     assert_eq!(refused_in_a_sudden_download(seconds(6)), 0, "inputs were refused");
 }

@@ -153,7 +153,7 @@ fn no_word_is_stamped_for_an_accepted_ones_tick_when_the_schedule_has_gone_back(
 }
 
 #[test]
-fn nor_when_many_are_said_at_once() {
+fn no_word_is_stamped_for_an_accepted_ones_tick_when_many_are_said_at_once() {
     let mut stage = walking();
     assert_no_two_words_share_a_tick(Vec::from_iter((0..100).map(|_| say(&mut stage))));
 }

@@ -31,7 +31,8 @@ fn busy_player(stage: &mut Stage, behind_ms: u64) {
 }
 
 #[test]
-fn not_by_the_luck_of_jitter_in_a_long_show_between_computers_that_each_add_a_little() {
+fn no_near_player_stamps_ahead_by_the_luck_of_jitter_in_a_long_show_between_computers_that_each_add_a_little()
+{
     assert_nobody_stamps_ahead(100, |stage, _| {
         (stage.behind_ms, stage.turn_ms) = (1..=2, 1..=2);
         stage.play(seconds(300), 10);
@@ -39,7 +40,7 @@ fn not_by_the_luck_of_jitter_in_a_long_show_between_computers_that_each_add_a_li
 }
 
 #[test]
-fn nor_by_the_luck_of_the_first_few_pings() {
+fn no_near_player_stamps_ahead_by_the_luck_of_the_first_few_pings() {
     assert_nobody_stamps_ahead(2_000, |stage, seed| {
         stage.link = Link { jitter_ms: [15, 40, 100][seed as usize % 3], loss: 0.03, ..stage.link };
         (stage.behind_ms, stage.turn_ms) = (0..=2, 0..=2);
@@ -48,7 +49,7 @@ fn nor_by_the_luck_of_the_first_few_pings() {
 }
 
 #[test]
-fn nor_at_a_gate_that_turns_busy() {
+fn no_near_player_stamps_ahead_at_a_gate_that_turns_busy() {
     assert_nobody_stamps_ahead(200, |stage, seed| {
         stage.play(seconds(5), 30);
         busy_gate(stage, 10 + seed);
@@ -57,7 +58,7 @@ fn nor_at_a_gate_that_turns_busy() {
 }
 
 #[test]
-fn nor_on_a_computer_that_falls_behind() {
+fn no_near_player_stamps_ahead_on_a_computer_that_falls_behind() {
     assert_nobody_stamps_ahead(200, |stage, seed| {
         stage.play(seconds(5), 30);
         busy_player(stage, 5 + seed);
@@ -66,7 +67,7 @@ fn nor_on_a_computer_that_falls_behind() {
 }
 
 #[test]
-fn nor_when_both_happen_at_once() {
+fn no_near_player_stamps_ahead_when_their_gate_turns_busy_as_their_computer_falls_behind() {
     assert_nobody_stamps_ahead(200, |stage, seed| {
         stage.play(seconds(5), 30);
         busy_gate(stage, 10 + seed);
@@ -79,7 +80,7 @@ fn nor_when_both_happen_at_once() {
 }
 
 #[test]
-fn nor_one_who_joins_in_a_rush() {
+fn no_near_player_who_joins_in_a_rush_stamps_ahead() {
     assert_nobody_stamps_ahead(600, |stage, seed| {
         (stage.handshake, stage.queue) = (1, ms(seed));
         busy_gate(stage, [0, 10, 40, 100][seed as usize % 4]);
@@ -92,7 +93,7 @@ fn nor_one_who_joins_in_a_rush() {
 }
 
 #[test]
-fn nor_one_whose_pings_wait_in_a_new_gates_queue() {
+fn no_near_player_whose_pings_wait_in_a_new_gates_queue_stamps_ahead() {
     assert_nobody_stamps_ahead(200, |stage, seed| {
         stage.play(seconds(3), 30);
         (stage.handshake, stage.queue) = (1, ms(5 * seed));
@@ -103,7 +104,7 @@ fn nor_one_whose_pings_wait_in_a_new_gates_queue() {
 }
 
 #[test]
-fn nor_when_a_gate_stalls_again_and_again() {
+fn no_near_player_stamps_ahead_when_a_gate_stalls_again_and_again() {
     assert_nobody_stamps_ahead(300, |stage, seed| {
         stage.play(ms(seed % 3 * 1_000), 30);
         for _ in 0..20 {
@@ -115,7 +116,7 @@ fn nor_when_a_gate_stalls_again_and_again() {
 }
 
 #[test]
-fn nor_when_their_line_does() {
+fn no_near_player_stamps_ahead_when_their_line_stalls_again_and_again() {
     assert_nobody_stamps_ahead(300, |stage, seed| {
         stage.play(seconds(3), 30);
         for _ in 0..20 {
@@ -127,7 +128,7 @@ fn nor_when_their_line_does() {
 }
 
 #[test]
-fn but_one_whose_line_turns_slow_is_soon_in_time_again() {
+fn a_player_whose_line_turns_slow_is_soon_in_time_again() {
     for (delay_ms, lag_ms) in [(15, 285), (50, 250), (200, 100), (240, 400), (300, 400)] {
         let last_late = |seed| {
             let mut stage = Stage::joined(seed, Link { loss: 0.0, ..usual(delay_ms) });
@@ -149,7 +150,7 @@ fn but_one_whose_line_turns_slow_is_soon_in_time_again() {
 }
 
 #[test]
-fn and_so_in_the_end_is_one_whose_line_grows_a_little_or_who_was_misled_by_a_step_of_the_clock() {
+fn a_player_whose_line_grows_a_little_or_who_was_misled_by_a_step_of_the_clock_is_in_time_in_the_end() {
     type Change = fn(&mut Stage);
     let changes: [(u64, Change); 3] = [
         (247, |stage| stage.link.delay_ms += 11),

@@ -272,7 +272,7 @@ fn another_venue_under_a_key_that_has_been_used_is_not_confirmed() {
 
 /// That build recorded only the words.
 #[test]
-fn nor_is_another_venue_or_set_list_under_a_key_that_e83258b_has_recorded() {
+fn another_venue_or_set_list_under_a_key_that_e83258b_has_recorded_is_not_confirmed() {
     let list = |title: &str| {
         let items = vec![Item { title: title.into(), ticks: 300, cues: Vec::new() }];
         Action::Set(SetCommand::Run(SetList { items }.into()))

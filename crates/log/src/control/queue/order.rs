@@ -68,7 +68,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_counts_and_lists_as_a_plain_set_does_while_it_grows_and_empties() {
+    fn a_ranked_set_counts_and_lists_as_a_plain_one_does_while_it_grows_and_empties() {
         let (mut rng, mut order, mut set) = (fastrand::Rng::with_seed(1), Order::default(), BTreeSet::new());
         for step in 0..60_000 {
             let value = rng.u32(..8_000);

@@ -129,7 +129,7 @@ fn one_who_keeps_asking_and_is_never_ready_holds_the_others_up_only_once() {
 }
 
 #[test]
-fn so_does_one_whose_gate_says_that_they_are_ready_while_their_ticket_is_bad() {
+fn one_whose_gate_says_that_they_are_ready_while_their_ticket_is_bad_holds_the_others_up_only_once() {
     let mut line = Line::of(5);
     (line.never_ready, line.their_word) = (Some(0), Readiness::Claimed);
     line.run(16.0);
@@ -139,7 +139,7 @@ fn so_does_one_whose_gate_says_that_they_are_ready_while_their_ticket_is_bad() {
 }
 
 #[test]
-fn and_one_who_is_ready_only_while_there_is_no_room() {
+fn one_who_is_ready_only_while_there_is_no_room_holds_the_others_up_only_once() {
     let mut line = Line::of(5);
     for seconds in [16.0, 0.5, 0.5, 0.5] {
         (line.never_ready, line.free) = (Some(0), 1);

@@ -199,7 +199,7 @@ fn an_acknowledgement_of_an_earlier_term_must_not_count() {
 
 /// It takes four terms, which is more than a search can exhaust. So this one way is walked.
 #[test]
-fn nor_must_it_in_a_group_of_three() {
+fn an_acknowledgement_of_an_earlier_term_must_not_count_in_a_group_of_three() {
     use Step::{Arrive, Campaign, Delay, Propose, Send, Sync};
     let ask = |from, to, term, (last, index)| {
         Send(from, to, Body::AskVote { term, last: LogEnd { term: last, index } })

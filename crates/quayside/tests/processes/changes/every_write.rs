@@ -64,18 +64,18 @@ fn a_command_that_is_killed_at_any_write_loses_nothing() {
 
 #[test]
 #[ignore = "it takes about an hour"]
-fn nor_does_a_command_whose_disk_fills_at_any_write() {
+fn a_command_whose_disk_fills_at_any_write_loses_nothing() {
     strike_each_write("operator", "full");
 }
 
 #[test]
 #[ignore = "it takes about an hour"]
-fn nor_does_a_machine_that_is_killed_at_any_write() {
+fn a_machine_that_is_killed_at_any_write_loses_nothing() {
     strike_each_write("machine-1", "kill");
 }
 
 #[test]
 #[ignore = "it takes about an hour"]
-fn nor_does_a_machine_whose_disk_fills_at_any_write() {
+fn a_machine_whose_disk_fills_at_any_write_loses_nothing() {
     strike_each_write("machine-1", "full");
 }

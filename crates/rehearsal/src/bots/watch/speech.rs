@@ -83,7 +83,7 @@ mod tests {
     }
 
     #[test]
-    fn and_may_have_been_while_it_waited() {
+    fn a_player_may_have_been_silent_while_their_packet_waited_to_leave() {
         assert_eq!(silences(&[(1000, 2200), (2300, 2300)]), [[0..2200, 0..1000]]);
     }
 }

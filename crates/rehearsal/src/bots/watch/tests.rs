@@ -165,7 +165,7 @@ fn an_input_from_before_the_schedule_restarted_is_counted_when_it_was_made() {
 }
 
 #[test]
-fn but_not_if_it_then_arrives_in_its_window() {
+fn an_input_from_before_the_schedule_restarted_is_counted_as_it_arrives_if_that_is_in_its_window() {
     let record = watched(|[(witness, watch), _]| {
         let input = Stamped { number: InputNumber(1), tick: Tick(180), intent: Intent::default() };
         witness.input_tracker.made(at(0), input, Band(1), Lead::None, watch);

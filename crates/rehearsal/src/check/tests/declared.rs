@@ -31,7 +31,7 @@ fn a_director_that_hears_late_of_an_overload_does_not_close_the_doors_again() {
 }
 
 #[test]
-fn nor_does_its_late_word_of_a_recovery_hide_a_join_in_the_next_overload() {
+fn a_directors_late_word_of_a_recovery_hides_no_join_in_the_next_overload() {
     let mut show = with_another_director(3.0);
     show.note(OTHER, 2.0, Event::Overloaded(true));
     for (at_s, overloaded) in [(2.0, true), (4.0, false), (5.0, true), (9.0, false)] {
@@ -75,7 +75,7 @@ fn a_gates_overload_ends_with_its_process() {
 }
 
 #[test]
-fn and_outlasts_a_fault_that_the_process_survives() {
+fn a_gates_overload_outlasts_a_fault_that_its_process_survives() {
     let mut show = Show::flawless();
     show.note(GATES[0], 3.0, Event::Strained(true));
     show.note(GATES[0], 8.0, Event::Strained(false));

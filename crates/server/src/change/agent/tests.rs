@@ -110,6 +110,6 @@ fn a_machine_that_is_killed_after_any_write_of_a_switch_has_one_generation_and_n
 }
 
 #[test]
-fn so_has_one_that_is_killed_while_it_goes_back() {
+fn a_machine_that_is_killed_while_it_goes_back_has_one_generation_and_nothing_staged() {
     kill_after_each(&[&UNTIL_IT_IS_READY[..], &CLOSING].concat(), Outcome::Back);
 }

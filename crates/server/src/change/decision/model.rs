@@ -104,7 +104,7 @@ fn no_crash_or_lost_disk_lets_two_generations_run_and_every_change_ends() {
 
 #[test]
 #[ignore = "it has 2.8 million states"]
-fn nor_with_five_voters() {
+fn no_crash_or_lost_disk_lets_two_generations_run_with_five_voters() {
     Model { voters: 5, give_up: Ballot::give_up }.search().unwrap();
 }
 
@@ -115,7 +115,7 @@ fn a_ready_machine_that_went_back_by_itself_would_be_found_out() {
 }
 
 #[test]
-fn so_would_a_voter_that_changed_its_vote_on_a_restart() {
+fn a_voter_that_changed_its_vote_on_a_restart_would_be_found_out() {
     let give_up = |ballot: &mut Ballot| {
         ballot.vote = None;
         ballot.give_up();

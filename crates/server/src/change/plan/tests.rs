@@ -213,7 +213,7 @@ fn a_new_part_with_the_name_of_one_that_was_moved_takes_a_switch() {
 }
 
 #[test]
-fn so_does_a_moved_part_that_the_file_puts_where_the_replicas_do_not_know_it() {
+fn a_moved_part_that_the_file_puts_where_the_replicas_do_not_know_it_takes_a_switch() {
     let mut old = cluster(2, 4);
     let moved = post(&mut old, "sim-3");
     moved.replaces.push(std::mem::replace(&mut moved.inner, "d:9000".into()));

@@ -157,7 +157,7 @@ fn a_path_that_is_too_narrow_skips_frames_and_builds_no_endless_queue() {
 }
 
 #[test]
-fn nor_is_its_queue_taken_for_a_longer_path_however_narrow_or_long_it_is() {
+fn a_narrow_paths_queue_is_never_taken_for_a_longer_path_however_narrow_or_long_it_is() {
     for (one_way_ms, kbit_per_s) in [(10, 100), (10, 250), (50, 200), (150, 100), (150, 240), (300, 200)] {
         let (ages, ..) = watch_over(Path { one_way_ms, kbit_per_s, ..SOUND });
         // What the first window takes to pass, and a few frames that wait for it.
@@ -276,24 +276,24 @@ fn a_download_that_builds_a_queue_costs_no_final_tick() {
 }
 
 #[test]
-fn nor_does_a_queue_of_a_second_that_comes_all_at_once() {
+fn a_queue_of_a_second_that_comes_all_at_once_costs_no_final_tick() {
     assert_eq!(final_ticks_skipped(1_000, 1), [0; 0]);
 }
 
 #[test]
-fn nor_one_of_a_second_and_a_half() {
+fn a_queue_of_a_second_and_a_half_costs_no_final_tick() {
     let skipped = final_ticks_skipped(1_500, 1).len();
     assert!(skipped == 0, "{skipped} never came");
 }
 
 #[test]
-fn nor_one_of_two_and_a_half() {
+fn a_queue_of_two_and_a_half_seconds_costs_no_final_tick() {
     let skipped = final_ticks_skipped(2_500, 1).len();
     assert!(skipped == 0, "{skipped} never came");
 }
 
 #[test]
-fn nor_one_of_up_to_three_and_a_half_that_builds_up_within_five_seconds() {
+fn a_queue_of_up_to_three_and_a_half_seconds_that_builds_up_within_five_costs_no_final_tick() {
     for queue_ms in [2_000, 2_500, 3_500] {
         let skipped =
             [500, 2_000, 3_000, 5_000].map(|growth_ms| final_ticks_skipped(queue_ms, growth_ms).len());
@@ -304,7 +304,7 @@ fn nor_one_of_up_to_three_and_a_half_that_builds_up_within_five_seconds() {
 /// What is left of bug 83: the window is probed again and again, and the last gap comes when the way is longest.
 #[test]
 #[should_panic(expected = "never came")]
-fn nor_one_of_three_that_builds_up_over_eight_seconds() {
+fn a_queue_of_three_seconds_that_builds_up_over_eight_costs_no_final_tick() {
     let skipped = final_ticks_skipped(3_000, 8_000).len();
     assert!(skipped == 0, "{skipped} never came");
 }
@@ -312,7 +312,7 @@ fn nor_one_of_three_that_builds_up_over_eight_seconds() {
 /// And this: the gate learns of the queue only after a round trip, and the player of the gap after another. By then it is out of reach.
 #[test]
 #[should_panic(expected = "never came")]
-fn nor_one_of_four_seconds() {
+fn a_queue_of_four_seconds_costs_no_final_tick() {
     let skipped = final_ticks_skipped(4_000, 1).len();
     assert!(skipped == 0, "{skipped} never came");
 }

@@ -203,7 +203,7 @@ fn packets_follow_the_kernels_routes_and_neighbours_as_those_change() {
 }
 
 #[test]
-fn it_needs_only_the_documented_privileges_and_says_why_it_cannot_be_used() {
+fn xdp_needs_only_the_documented_privileges_and_says_why_it_cannot_be_used() {
     let Some(network) = Network::new() else { return };
     network.gate.enter();
     let refusal = |card| format!("{:#}", open(card, PORT, 1).err().unwrap());

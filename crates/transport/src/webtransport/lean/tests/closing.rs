@@ -62,7 +62,7 @@ fn a_player_who_talks_and_never_acknowledges_is_dropped() {
 }
 
 #[test]
-fn so_is_one_who_keeps_every_other_timer_from_coming() {
+fn a_player_who_never_acknowledges_and_keeps_every_other_timer_from_coming_is_dropped() {
     let mut pair = Pair::unsettled(0);
     let peer = super::super::Parameters { max_ack_delay_ms: 16_000, ..parameters(Side::Client) };
     pair.gate = twin(pair.now, Side::Server, 0, peer);

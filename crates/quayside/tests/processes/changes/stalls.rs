@@ -1,6 +1,6 @@
 //! A change rightly goes back if a machine is silent for 2 s, as any may be on a computer that stalls. No story tries again
 //! for that. It measures the stall, checks that the change left no trace, and is counted as skipped. A change that goes back
-//! with no stall fails its story, whatever reason it gives.
+//! with no stall, or for any reason but silence, fails its story.
 
 use std::io::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -10,6 +10,16 @@ use std::time::{Duration, Instant};
 
 /// Half of the silence after which a change is given up, as one order may take two syncs.
 const STALL: Duration = Duration::from_secs(1);
+
+/// How a change says that something was silent.
+const SILENCES: [&str; 6] = [
+    "it does not answer",
+    "connection timed out",
+    "it has given the change up",
+    "most voters had given it up",
+    "it has started again or ended the change",
+    "hangs on its disk",
+];
 
 /// Times a thread that does what a supervisor must do to be heard: it wakes, and syncs a small write.
 pub struct StallWatch(Arc<Mutex<Rounds>>);
@@ -37,10 +47,12 @@ impl StallWatch {
         StallWatch(rounds)
     }
 
-    /// The stall that explains what a change has `said`, if it went back and the computer has stalled.
+    /// The stall that explains what a change has `said`, if it went back for silence and the computer has stalled.
     pub fn explain(&self, said: &str) -> Option<Stall> {
         let longest = self.0.lock().unwrap().longest_so_far();
-        (longest > STALL && said.contains("nothing has been changed")).then_some(Stall(longest))
+        let met_silence = SILENCES.iter().any(|it| said.contains(it));
+        (longest > STALL && met_silence && said.contains("nothing has been changed"))
+            .then_some(Stall(longest))
     }
 }
 

@@ -127,6 +127,7 @@ pub struct Backend {
     served: (Verdicts, Time),
     inputs_a_second: u32,
     draining: bool,
+    is_feeder: bool,
 }
 
 /// For each frontend.
@@ -169,7 +170,14 @@ impl Backend {
             served: Default::default(),
             inputs_a_second: 0,
             draining: false,
+            is_feeder: false,
         }
+    }
+
+    /// A rehearsal's feeder stands in for the gates of the players who are not connected. It has no partners and is
+    /// nobody's, no player is sent to it or from it, and its load says nothing of the venue's room.
+    pub fn into_feeder(self) -> Backend {
+        Backend { is_feeder: true, ..self }
     }
 
     /// For the `nth` frontend. They are passed on before [`Backend::feed`], so a tick's announcement comes before its view.
@@ -252,6 +260,13 @@ impl Backend {
     }
 
     fn load(&self) -> Load {
+        if self.is_feeder {
+            return Load {
+                machine: self.me.machine,
+                inputs_a_second: self.inputs_a_second,
+                ..Load::default()
+            };
+        }
         let busy_percent = self.frontends.iter().map(|frontend| frontend.busy_percent).max().unwrap_or(0);
         let heard: u32 = self.frontends.iter().map(|it| it.players.saturating_sub(it.silent)).sum();
         let (machine, players_a_thread) = (self.me.machine, heard / self.frontends.len() as u32);
@@ -280,6 +295,7 @@ impl Part for Backend {
         self.hails.hear(from);
         match (from, message) {
             (_, Message::HailReply(_)) => {}
+            (_, Message::Partners(_)) if self.is_feeder => {}
             (Address::Sim(node), Message::Scene(scene)) => self.feed.push(Feed::Scene(node, scene)),
             (_, Message::Announcement(announcement)) => {
                 if self.announcements.hear(now, &announcement) {

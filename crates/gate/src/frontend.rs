@@ -17,7 +17,7 @@ use super::batch::{Batch, Queued};
 use super::connections::{Connections, Riders};
 use super::context::Context;
 use super::cues::CueRelay;
-use super::egress::Egress;
+use super::egress::{Egress, FeederRounds};
 use super::ingress::Ingress;
 use super::lookups::{self, Lookups};
 use super::outgoing::{Carrier, ConnectionId, Outlet, SeatAttempt, Transmit};
@@ -73,6 +73,12 @@ impl Frontend {
     /// the venue's clock said then.
     pub fn set_clock(&mut self, origin: Time) {
         self.sessions.pending.early_hellos.set_clock(origin);
+    }
+
+    /// A rehearsal's feeder takes inputs as any gate does, and tells each player only where their own body is.
+    pub fn into_feeder(mut self) -> Frontend {
+        self.egress.feeder = Some(FeederRounds::default());
+        self
     }
 
     pub fn opened(&mut self, _now: Time, connection: ConnectionId, carrier: Carrier) {
@@ -398,7 +404,10 @@ impl Frontend {
             out.note(Event::SentOn { players });
         }
         ingress.expect_owed_by(std::mem::replace(&mut egress.owed_by, Time::NEVER));
-        ingress.send_due_answers(now, egress.most_lone_answers(), connections);
+        match egress.feeder {
+            None => ingress.send_due_answers(now, egress.most_lone_answers(), connections),
+            Some(_) => ingress.leave_answers_to_rounds(),
+        }
         lookups.people.wake(now, *layout, out);
         cues.wake(*layout, out);
         lookups.exact.wake(now, &cluster_state.assignment, context, connections, out);

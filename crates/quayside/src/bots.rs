@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quayside_client::transport::{Route, Transport};
-use quayside_rehearsal::bots::{Performance, Witnesses};
+use quayside_rehearsal::bots::{Fed, Performance, Witnesses};
+use quayside_rehearsal::feeding::Feeding;
 use quayside_rehearsal::scenario::Scenario;
 use quayside_server::process::Priority;
 use quayside_server::recorder::wall_time;
@@ -60,6 +61,12 @@ pub struct Options {
     /// How many of the parts play only witnesses
     #[arg(long, value_name = "N")]
     witness_parts: Option<NonZero<u32>>,
+    /// Only this many players go through gates. The last --fed-parts play the others, through the configuration's feeders
+    #[arg(long, value_name = "N", requires = "fed_parts")]
+    connected: Option<u32>,
+    /// How many of the parts play only those who are not connected
+    #[arg(long, value_name = "N", requires = "connected")]
+    fed_parts: Option<NonZero<u32>>,
     /// [default: webtransport, or websocket for shared connections, whose packets it can send together]
     #[arg(long, value_parser = ["webtransport", "websocket"])]
     transport: Option<String>,
@@ -94,14 +101,26 @@ impl Options {
         }
         let witnesses =
             Witnesses { players: self.witnesses, parts: self.witness_parts.map_or(0, NonZero::get) };
-        if witnesses.parts >= self.of.get() {
-            return Err(misuse!("make --witness-parts less than --of, which counts them too").into());
+        let fed_parts = self.fed_parts.map_or(0, NonZero::get);
+        if witnesses.parts.saturating_add(fed_parts) >= self.of.get() {
+            let parts =
+                if fed_parts > 0 { "--fed-parts and --witness-parts together" } else { "--witness-parts" };
+            return Err(misuse!("make {parts} less than --of, which counts them too").into());
         }
         let scenario = Scenario::load(&self.scenario).map_err(|error| misuse!("{error}"))?;
         let config = Config::load(&self.config)?;
-        let gates = config.gates().map(|(_, address)| route(address)).collect::<anyhow::Result<Vec<_>>>()?;
+        let fed = Feeding::new(&scenario, self.connected)?.map(|feeding| Fed { feeding, parts: fed_parts });
+        if fed.is_none() && fed_parts > 0 {
+            return Err(
+                misuse!("--connected leaves nobody for --fed-parts; lower it, or leave both out").into()
+            );
+        }
+        let is_fed = fed.is_some_and(|fed| fed.has_part(self.part, self.of));
+        let posts = Vec::from_iter(config.gates_that_feed(is_fed));
+        let gates = posts.iter().map(|(_, address)| route(address)).collect::<anyhow::Result<Vec<_>>>()?;
         if gates.is_empty() {
-            return Err(misuse!("{} has no gate; add one under [parts]", self.config.display()).into());
+            let gate = if is_fed { "gate with `is_feeder = true`" } else { "gate" };
+            return Err(misuse!("{} has no {gate}; add one under [parts]", self.config.display()).into());
         }
         let transport =
             |name| if name == "websocket" { Transport::WebSocket } else { Transport::WebTransport };
@@ -109,7 +128,7 @@ impl Options {
             routes: quayside_rehearsal::bots::Routes::plan(&scenario).into(),
             scenario: Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario },
             gates,
-            gate_threads: config.gates().map(|(gate, _)| config.parts[&gate].threads).collect(),
+            gate_threads: posts.iter().map(|(gate, _)| config.parts[gate].threads).collect(),
             trust: gate::trust(&config)?,
             issuer: keys::ticket_issuer(&config)?,
             start: self.start.map_or(wall_time() + Duration::from_secs(2), Time),
@@ -119,6 +138,7 @@ impl Options {
             far_sharing: self.players_per_far_connection.map(|players| (self.near_gates.clone(), players)),
             transport: self.transport.as_deref().map(transport),
             witnesses,
+            fed,
             threads: self.threads,
         })
     }

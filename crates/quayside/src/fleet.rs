@@ -2,6 +2,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use quayside_cluster::protocol::address::MachineId;
+use quayside_rehearsal::feeding::Feeding;
 use quayside_rehearsal::fleet::{Machines, Plan, Share};
 use quayside_rehearsal::manifest::RunFolder;
 use quayside_rehearsal::scenario::Scenario;
@@ -38,7 +39,7 @@ enum Step {
 struct PlanOptions {
     /// The scenario
     file: PathBuf,
-    /// The machines, in this order: the log's, the sim nodes', the gates', the witnesses'. One may be named more than once
+    /// The machines, in this order: the log's, the sim nodes', the gates', the witnesses', the feeders'. One may be named more than once
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = quayside_server::config::address::read_host, required = true)]
     hosts: Vec<String>,
     /// The failure zone of each host, in the same order. Give each kind of machine some in every zone
@@ -67,6 +68,12 @@ struct PlanOptions {
     /// How many of the scenario's players are witnesses
     #[arg(long, value_name = "N", default_value_t = 300)]
     witnesses: u32,
+    /// Connect only N players to gates, drawn evenly from every crowd, and feed the others' inputs to the log
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    connected: Option<u32>,
+    /// With --connected: how many run only a feeder, and its bots
+    #[arg(long, value_name = "N", default_value_t = 1, requires = "connected", value_parser = clap::value_parser!(u16).range(1..))]
+    feeder_machines: u16,
     /// Let K players share a connection to a gate on their own machine
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     players_per_connection: u16,
@@ -116,12 +123,15 @@ impl Options {
 
 impl PlanOptions {
     fn run(self) -> anyhow::Result<ExitCode> {
-        let players = Scenario::load(&self.file).map_err(|error| misuse!("{error}"))?.players();
-        let size = Size::for_machines(self.hosts.len() as u16, self.sizing.nodes, players, None);
+        let scenario = Scenario::load(&self.file).map_err(|error| misuse!("{error}"))?;
+        let feeding = Feeding::new(&scenario, self.connected)?;
+        let size = Size::for_machines(self.hosts.len() as u16, self.sizing.nodes, scenario.players(), None);
         let size = self.sizing.or(Size { gates: self.gate_machines, ..size });
         let plan = Plan {
             witness_machines: self.witness_machines,
             witnesses: self.witnesses,
+            connected: feeding.map(|feeding| feeding.connected),
+            feeder_machines: feeding.map_or(0, |_| self.feeder_machines),
             players_per_connection: self.players_per_connection,
             players_per_far_connection: self.players_per_far_connection,
             transport: self.transport,

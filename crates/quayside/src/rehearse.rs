@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use quayside_rehearsal::feeding::Feeding;
 use quayside_rehearsal::manifest::RunFolder;
 use quayside_rehearsal::run::{CoreSplit, Observer, Rehearsal};
 use quayside_rehearsal::scenario::Scenario;
@@ -27,6 +28,9 @@ pub struct Options {
     /// The folder for the record and the report. An earlier rehearsal in it is replaced
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// Connect only N players to gates, drawn evenly from every crowd, and feed the others' inputs to the log
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    connected: Option<u32>,
     /// Let K players share a connection, each still with its own delay, inputs and view
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     players_per_connection: u32,
@@ -51,7 +55,9 @@ impl Options {
         let allowed = Cores::allowed()?;
         let split = CoreSplit::new(&allowed, self.server_cores, self.bot_cores)?;
         let server_cores = split.as_ref().map_or(&allowed, |split| &split.servers);
-        let size = server_cores.confine(|| Size::for_this_computer(self.sizing.nodes, scenario.players()))?;
+        let feeding = Feeding::new(&scenario, self.connected)?;
+        let size_for = |players| Size::for_this_computer(self.sizing.nodes, players);
+        let size = server_cores.confine(|| Feeding::size(feeding, scenario.players(), size_for))?;
         let rehearsal = Rehearsal {
             program: std::env::current_exe()?,
             folder: RunFolder(self.out),
@@ -60,6 +66,7 @@ impl Options {
             players_per_connection: self.players_per_connection,
             transport: self.transport,
             split,
+            feeding,
             scenario,
         };
         rehearsal.play(&self.file, &mut Progress::new())?;

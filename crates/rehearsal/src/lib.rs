@@ -4,6 +4,7 @@
 pub mod bots;
 pub mod check;
 mod faults;
+pub mod feeding;
 pub mod fleet;
 pub mod manifest;
 pub mod record;

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use quayside_client::transport::ConnectionId;
 use quayside_wire::{TICK, Time};
+use quayside_world::BodyId;
+use rustc_hash::FxHashMap;
 
 use super::inbox::Inbox;
 use super::player::{Company, Due, Player, census, moment, sampling};
@@ -37,6 +39,8 @@ pub struct GroupState<'a> {
     /// The chance that a player takes a sample in a tick.
     pub sampling: f32,
     pub watch: Watch,
+    /// Whose each body is, by their place in the group, if they are fed.
+    pub fed_bodies: FxHashMap<BodyId, u32>,
     wheel: Wheel<(u32, Due)>,
     /// For building one packet at a time.
     pub packet: Vec<u8>,
@@ -98,8 +102,9 @@ impl<'a> BotGroup<'a> {
             performance,
             kind,
             end: performance.start + performance.scenario.duration,
-            sampling: sampling(&performance.scenario),
+            sampling: sampling(performance),
             watch: Watch::new(record_writer),
+            fed_bodies: FxHashMap::default(),
             wheel: Wheel::new(clock.now().min(performance.start).0 / 1000),
             packet: Vec::new(),
             spare: Slot::default(),
@@ -171,16 +176,15 @@ impl<'a> BotGroup<'a> {
         incoming.sort_unstable();
 
         // A millisecond's work takes a fraction of one, so the clock is read once.
-        let now = clock.now();
+        let (now, is_fed) = (clock.now(), group_state.performance.is_fed());
         let mut incoming =
             incoming.iter().map(|&(place, nth)| (place as usize, slot.get(nth as usize))).peekable();
         for (nth, &(tick, index)) in turns.iter().enumerate() {
-            prefetch_ahead::<2>(
-                nth,
-                |nth| Some(&players[turns.get(nth)?.1]),
-                prefetch,
-                Player::prefetch_for_tick,
-            );
+            let actor = |nth: usize| Some(&players[turns.get(nth)?.1]);
+            match is_fed {
+                true => prefetch_ahead::<2>(nth, actor, Player::prefetch_for_fed_tick, Player::prefetch_for_acting),
+                false => prefetch_ahead::<2>(nth, actor, prefetch, Player::prefetch_for_tick),
+            }
             let player = &mut players[index];
             while let Some((_, ((_, due), bytes))) = incoming.next_if(|&(place, _)| place == nth) {
                 player.handle((now, now.min(due_at)), due, bytes, board, group_state);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use quayside_wire::{Down, Envelope, Time, envelopes};
+use quayside_wire::{Down, Envelope, Time, View, envelopes};
 
 use super::group::GroupState;
 use super::player::Player;
@@ -17,6 +17,8 @@ use crate::record::BreachKind;
 pub struct Inbox {
     pub news: Slot<News>,
     runs: Vec<Run>,
+    /// Fed players' own, from one scene, each with whose it is.
+    places: Vec<(u32, View)>,
 }
 
 /// The messages for one player that stand together in a packet. They would have been one packet on a
@@ -30,7 +32,7 @@ struct Run {
 
 impl Inbox {
     pub fn deliver(&mut self, board: &mut Switchboard, players: &mut [Player], group_state: &mut GroupState) {
-        let Inbox { news, runs } = self;
+        let (Inbox { news, runs, places }, is_fed) = (self, group_state.performance.is_fed());
         runs.clear();
         // A short loop, so that its misses overlap.
         let heard = news.iter().filter(|(news, _)| news.what != Finding::LeftLate);
@@ -39,7 +41,10 @@ impl Inbox {
             let Some(line) = board.line(connection) else { continue };
             if let Finding::Packet { arrived, .. } = what {
                 group_state.watch.read_delay(read_at.since(arrived));
-                find_runs(read_at, line, (nth, packet), &group_state.watch, runs);
+                find_runs(read_at, line, (nth, packet), is_fed, &group_state.watch, runs);
+                if is_fed {
+                    deal_places(read_at, packet, places, players, group_state);
+                }
                 continue;
             }
             let run = |(player, connection_seat)| Run { player, connection_seat, packet: nth, bytes: 0..0 };
@@ -50,13 +55,19 @@ impl Inbox {
         }
         for (nth, run) in runs.iter().enumerate() {
             let hearer = |nth: usize| Some(&players[runs.get(nth)?.player as usize]);
-            prefetch_ahead::<2>(nth, hearer, Player::prefetch_for_receiving, Player::prefetch_for_traffic);
+            match is_fed {
+                true => prefetch_ahead::<4>(nth, hearer, Player::prefetch_for_fed_news, Player::prefetch_for_answers),
+                false => prefetch_ahead::<2>(nth, hearer, Player::prefetch_for_receiving, Player::prefetch_for_traffic),
+            }
             let (News { read_at, what, .. }, packet) = news.get(run.packet);
             let (player, on) = (&mut players[run.player as usize], run.connection_seat);
             match what {
                 Finding::Opened => player.shake_hands(read_at, on, group_state),
                 Finding::LeftLate => player.note_left_by(read_at),
                 Finding::Closed => player.lose(read_at, on, group_state),
+                Finding::Packet { arrived, .. } if is_fed => {
+                    player.receive_fed((read_at, arrived), on, &packet[run.bytes.clone()], group_state)
+                }
                 Finding::Packet { arrived, unread_since } => {
                     group_state.watch.all_read_at = unread_since;
                     player.receive_from_socket(
@@ -71,7 +82,35 @@ impl Inbox {
     }
 }
 
-fn find_runs(now: Time, line: &Line, (packet, bytes): (usize, &[u8]), watch: &Watch, runs: &mut Vec<Run>) {
+/// A feeder's frames are for all who share the connection.
+fn deal_places(
+    now: Time,
+    packet: &[u8],
+    places: &mut Vec<(u32, View)>,
+    players: &mut [Player],
+    group_state: &mut GroupState,
+) {
+    let GroupState { watch, fed_bodies, .. } = group_state;
+    for scene in envelopes(packet).flatten().filter_map(Down::frame).flat_map(|frame| frame.scenes()) {
+        places.clear();
+        scene.for_each_view(|view| places.extend(fed_bodies.get(&view.body).map(|&player| (player, *view))));
+        watch.places_came(now, scene.tick);
+        for (nth, &(player, view)) in places.iter().enumerate() {
+            let seer = |nth: usize| Some(&players[places.get(nth)?.0 as usize]);
+            prefetch_ahead::<4>(nth, seer, Player::prefetch_for_fed_news, Player::prefetch_for_own_place);
+            players[player as usize].see_own_place(now, scene.tick, view);
+        }
+    }
+}
+
+fn find_runs(
+    now: Time,
+    line: &Line,
+    (packet, bytes): (usize, &[u8]),
+    is_fed: bool,
+    watch: &Watch,
+    runs: &mut Vec<Run>,
+) {
     let mut end = 0;
     for envelope in envelopes(bytes) {
         let envelope = match envelope {
@@ -80,6 +119,9 @@ fn find_runs(now: Time, line: &Line, (packet, bytes): (usize, &[u8]), watch: &Wa
         };
         let start = end;
         end += envelope.bytes.len();
+        if is_fed && Down::frame(envelope).is_some() {
+            continue;
+        }
         match (line.player_at(envelope.seat), runs.last_mut()) {
             (Some(Some((player, _))), Some(last))
                 if (last.player, last.packet, last.bytes.end) == (player, packet, start) =>

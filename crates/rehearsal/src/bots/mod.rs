@@ -43,6 +43,7 @@ use roaring::RoaringBitmap;
 use rustix::time::{ClockId, clock_gettime};
 
 pub use self::dry_run::{DryRun, dry_run};
+use crate::feeding::{self, Feeding};
 use crate::record::{BotKind, Record};
 use crate::scenario::Scenario;
 use group::BotGroup;
@@ -68,7 +69,7 @@ pub struct Performance {
     pub scenario: Scenario,
     /// Planned for that scenario.
     pub routes: std::sync::Arc<Routes>,
-    /// In the same order for every part.
+    /// In the same order for every part. For a part that is fed they are the feeders.
     pub gates: Vec<Route>,
     /// How many threads each has, where the configuration says.
     pub gate_threads: Vec<Option<NonZero<u8>>>,
@@ -85,6 +86,7 @@ pub struct Performance {
     /// Without one: WebTransport, or WebSocket for a shared connection, whose packets it can send together.
     pub transport: Option<Transport>,
     pub witnesses: Witnesses,
+    pub fed: Option<Fed>,
     /// Without one, it follows from the number of players.
     pub threads: Option<NonZero<usize>>,
 }
@@ -96,7 +98,28 @@ pub struct Witnesses {
     pub parts: u32,
 }
 
+/// The players who are not connected. The last so many `parts` play them, after those of any witnesses.
+#[derive(Clone, Copy, Debug)]
+pub struct Fed {
+    pub feeding: Feeding,
+    pub parts: u32,
+}
+
+impl Fed {
+    pub fn has_part(self, part: u32, of: NonZero<u32>) -> bool {
+        part + self.parts >= of.get()
+    }
+}
+
 impl Performance {
+    fn is_fed(&self) -> bool {
+        self.fed.is_some_and(|fed| fed.has_part(self.part, self.of))
+    }
+
+    fn connected_players(&self) -> u32 {
+        self.fed.map_or(self.scenario.players(), |fed| fed.feeding.connected)
+    }
+
     /// The gate that another has named by this address.
     fn gate_at(&self, address: &str) -> Option<usize> {
         self.gates.iter().position(|gate| gate.to_string() == address)
@@ -144,7 +167,8 @@ impl Performance {
             }
             threads.into_iter().try_for_each(|thread| thread.join().expect("no bot has panicked"))
         })?;
-        Ok(std::mem::take(&mut record_writer.record()))
+        let record = std::mem::take(&mut *record_writer.record());
+        Ok(if self.is_fed() { record.into_fed(roles.iter().map(|role| role.player)) } else { record })
     }
 
     /// Before a first message can be sent: QUIC's, or those of TCP, TLS and the upgrade. A connection is
@@ -161,13 +185,14 @@ impl Performance {
     /// How many players share a connection to this gate.
     fn sharing_to(&self, gate: usize) -> u16 {
         match &self.far_sharing {
+            _ if self.is_fed() => feeding::PLAYERS_PER_CONNECTION.get(),
             Some((near, players)) if !near.contains(&gate) => players.get(),
             _ => self.players_per_connection.get(),
         }
     }
 
     fn transport_to(&self, gate: usize) -> Transport {
-        self.transport.unwrap_or(if self.sharing_to(gate) == 1 {
+        self.transport.filter(|_| !self.is_fed()).unwrap_or(if self.sharing_to(gate) == 1 {
             Transport::WebTransport
         } else {
             Transport::WebSocket
@@ -176,19 +201,25 @@ impl Performance {
 
     /// This part's players, with those who first dial the same gate next to each other.
     fn roles(&self) -> Vec<Role> {
-        let (of, gates) = ((self.of.get() - self.witnesses.parts) as usize, self.gates.len());
         let mut roles = role::deal(&self.scenario);
+        self.fed.inspect(|fed| role::divide(&mut roles, &self.scenario, fed.feeding));
+        roles.retain(|role| role.is_fed == self.is_fed());
+        let (fed_parts, gates) = (self.fed.map_or(0, |fed| fed.parts), self.gates.len());
         roles.sort_by_key(|role| (role.first_gate(gates), role.player));
 
-        let (players, witnesses) = (roles.len(), (self.witnesses.players as usize).min(roles.len()));
+        let connected_parts = self.of.get() - fed_parts;
+        let (part, of, witnesses) = match self.is_fed() {
+            true => (self.part - connected_parts, fed_parts, 0),
+            false => (self.part, connected_parts - self.witnesses.parts, self.witnesses.players),
+        };
+        let (of, players, witnesses) = (of as usize, roles.len(), (witnesses as usize).min(roles.len()));
         let witnesses_before = |nth: usize| nth * witnesses / players;
         let part_of = |nth: usize, role: &Role| match witnesses_before(nth) {
             before if before < witnesses_before(nth + 1) => of + before % self.witnesses.parts as usize,
             _ if gates % of == 0 => role.first_gate(gates) * of / gates,
             _ => nth * of / players,
         };
-        let ours =
-            roles.into_iter().enumerate().filter(|(nth, role)| part_of(*nth, role) == self.part as usize);
+        let ours = roles.into_iter().enumerate().filter(|(nth, role)| part_of(*nth, role) == part as usize);
         ours.map(|(_, role)| role).collect()
     }
 
@@ -196,7 +227,7 @@ impl Performance {
     fn kind_of(&self, role: &Role) -> BotKind {
         let has_control =
             self.players_per_connection.get() == 1 && self.transport != Some(Transport::WebSocket);
-        if has_control && role.player.0.is_multiple_of(CONTROL_EVERY) {
+        if has_control && !role.is_fed && role.player.0.is_multiple_of(CONTROL_EVERY) {
             BotKind::Control
         } else {
             BotKind::Lean
@@ -208,6 +239,7 @@ impl Performance {
         let work = |role: &Role| if role.may_abuse(&self.scenario) { AN_ABUSERS_WORK } else { 1 };
         let players: usize = roles.iter().map(work).sum();
         let players_per_thread = match kind {
+            BotKind::Lean if self.is_fed() => feeding::PLAYERS_PER_THREAD as usize,
             // A shared machine may lose half of its time to its host.
             BotKind::Lean if self.is_on_a_fleet() => 350,
             BotKind::Lean => 750,

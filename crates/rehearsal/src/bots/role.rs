@@ -5,6 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use quayside_wire::{MAX_NAME_BYTES, PlayerId, Profile, TICK};
 
+use crate::feeding::Feeding;
 use crate::record::mix;
 use crate::scenario::{Crowd, Deed, Line, Link, MAX_INPUTS_PER_S, Scenario};
 
@@ -28,6 +29,8 @@ pub struct Role {
     pub cues: Vec<usize>,
     /// Whether it decodes the whole crowd.
     pub decodes: bool,
+    /// It reaches the log through a feeder, and not through a gate.
+    pub is_fed: bool,
     pub banned: Option<Duration>,
     /// For what it decides as it plays.
     pub seed: u64,
@@ -69,6 +72,28 @@ pub fn decoders(scenario: &Scenario) -> u32 {
     scenario.crowds.iter().map(|crowd| crowd.count.min(DECODERS)).sum()
 }
 
+/// Whether the `nth` of so many connected players of a crowd decodes the whole crowd.
+fn decodes(nth: u32, connected: u32) -> bool {
+    u64::from(nth) * u64::from(DECODERS) % u64::from(connected) < DECODERS.into()
+}
+
+/// Draws who of each crowd is connected. Everyone keeps their script, but that the fed have no gate to abuse.
+pub fn divide(roles: &mut [Role], scenario: &Scenario, feeding: Feeding) {
+    let (mut rng, seats) = (Rng::with_seed(mix(!scenario.seed)), feeding.of_each_crowd(scenario));
+    for crowd in roles.chunk_by_mut(|a, b| a.crowd == b.crowd) {
+        let connected = seats[crowd[0].crowd];
+        crowd.iter_mut().for_each(|role| (role.is_fed, role.decodes) = (true, false));
+        let mut drawn = rng.choose_multiple(crowd.iter_mut(), connected as usize);
+        drawn.sort_by_key(|role| role.player);
+        (0..)
+            .zip(drawn)
+            .for_each(|(nth, role)| (role.is_fed, role.decodes) = (false, decodes(nth, connected)));
+    }
+    for Role { crowd, cues, .. } in roles.iter_mut().filter(|role| role.is_fed) {
+        cues.retain(|&cue| !matches!(scenario.crowds[*crowd].cues[cue].deed, Deed::Line(Line::Abuse(_))));
+    }
+}
+
 /// Players are numbered from 1, crowd after crowd.
 pub fn deal(scenario: &Scenario) -> Vec<Role> {
     let mut roles = Vec::new();
@@ -95,7 +120,8 @@ fn deal_crowd(crowd: &Crowd, index: usize, first_player: u64, seed: u64) -> Vec<
         clock_error_micros: rng.i64(-clock_error..=clock_error),
         phase: TICK.mul_f64(rng.f64()),
         cues: Vec::new(),
-        decodes: u64::from(nth) * u64::from(DECODERS) % u64::from(crowd.count) < DECODERS.into(),
+        decodes: decodes(nth, crowd.count),
+        is_fed: false,
         banned: None,
         seed: rng.u64(..),
     };
@@ -139,6 +165,22 @@ fn normal(rng: &mut Rng) -> f64 {
 mod tests {
     use super::*;
     use crate::bots::tests::scenario;
+
+    #[test]
+    fn the_connected_are_a_fair_sample_and_the_fed_play_the_same_script() {
+        let scenario =
+            scenario("count = 4000\nspawn = 'pit'\njoin_s = [0, 4]\nlink = { delay_ms = [0, 300] }");
+        let (whole, mut roles) = (deal(&scenario), deal(&scenario));
+        divide(&mut roles, &scenario, Feeding { connected: 1000, fed: 3000 });
+        let count = |test: fn(&Role) -> bool| roles.iter().filter(|role| !role.is_fed && test(role)).count();
+        assert_eq!((count(|_| true), count(|role| role.decodes)), (1000, 8));
+        assert!((200..300).contains(&count(|role| role.joins.as_secs() == 3)));
+        assert!((440..560).contains(&count(|role| role.delay.as_millis() < 150)));
+        assert!(roles.iter().all(|role| !(role.is_fed && role.decodes)));
+        let undivided =
+            |(role, whole): (&Role, &Role)| Role { is_fed: false, decodes: whole.decodes, ..role.clone() };
+        assert_eq!(Vec::from_iter(roles.iter().zip(&whole).map(undivided)), whole);
+    }
 
     #[test]
     fn a_crowd_gets_the_delays_rates_and_shares_that_it_asked_for() {

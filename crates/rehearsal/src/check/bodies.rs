@@ -240,9 +240,10 @@ fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &m
         });
     }
     let gate_troubles = gate_troubles(evidence, walk);
-    let stalls = Spans::from_iter(long_sendings(evidence, walk).map(|(span, _)| span));
+    let stalls = long_sendings(evidence, walk).map(|(span, _)| span);
+    let stalls = Spans::from_iter(stalls.chain(super::fed::stalls(evidence)));
     for (at, body) in ended_while_heard(evidence, walk, troubles) {
-        // After the script nothing else tells of a gate that stood still. That is lateness, and no wrong answer.
+        // Nothing else tells of a gate that stood still after the script, or of a feeder that did. That is lateness, and no wrong answer.
         let promise = if stalls.touch(&before(at)) { 4 } else { 6 };
         violations.note(
             promise,

@@ -14,8 +14,10 @@ const SECOND: Duration = Duration::from_secs(1);
 
 pub fn figures(evidence: &Evidence) -> Doors {
     let record = &evidence.record;
-    let let_in = record.lives.iter().map(|life| (life.asked, life.admitted));
-    let joins = Vec::from_iter(let_in.chain(record.refused_joins.iter().map(|join| (join.asked, join.at))));
+    let let_in = record.lives.iter().map(|life| (life.player, life.asked, life.admitted));
+    let all =
+        Vec::from_iter(let_in.chain(record.refused_joins.iter().map(|it| (it.player, it.asked, it.at))));
+    let connected = all.iter().filter(|(player, ..)| !record.is_fed(*player));
 
     let mut outages = Vec::from_iter(&record.outages);
     outages.sort_by_key(|outage| (outage.scripted, outage.from));
@@ -23,9 +25,9 @@ pub fn figures(evidence: &Evidence) -> Doors {
     let mut returns = Vec::from_iter(outages.chunk_by(together).map(|outages| wave(evidence, outages)));
     returns.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     Doors {
-        joins_answered: joins.len(),
-        most_answered_in_a_second: most_in_a_second(joins.iter().map(|&(_, answered)| answered).collect()),
-        answer_ms: joins.iter().map(|&(asked, answered)| millis(asked, answered)).collect(),
+        joins_answered: all.len(),
+        most_answered_in_a_second: most_in_a_second(all.iter().map(|&(.., answered)| answered).collect()),
+        answer_ms: connected.map(|&(_, asked, answered)| millis(asked, answered)).collect(),
         returns,
     }
 }

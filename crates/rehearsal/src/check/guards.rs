@@ -15,7 +15,7 @@ use super::whole_crowd::{self, DrawnFrame};
 use super::{Evidence, millis, overlap, share};
 use crate::record::{Band, InputCounts, Outage, SENT_WITHIN, Samples, Second};
 use crate::report::Limit::{AtLeast, AtMost};
-use crate::report::{Guard, Limit, Rollback, Show, Spread, Verdict};
+use crate::report::{Covers, Guard, Limit, Rollback, Show, Spread, Verdict};
 
 /// With fewer inputs than this in a band, one refusal would be more than its whole allowance.
 const ENOUGH_INPUTS: u64 = 1000;
@@ -26,7 +26,9 @@ const WORST_SECONDS: usize = 4;
 struct Period {
     measured: Range<Time>,
     without: Spans,
+    /// The connected, and the fed.
     bots: Second,
+    fed: Second,
 }
 
 impl Period {
@@ -35,8 +37,11 @@ impl Period {
     }
 
     fn within(measured: Range<Time>, evidence: &Evidence, without: Spans) -> Period {
-        let mut period = Period { measured, without, bots: Second::default() };
+        let mut period = Period { measured, without, bots: Second::default(), fed: Second::default() };
         period.bots = evidence.record.total(|from, to| period.has(from..to));
+        if let Some(fed) = &evidence.record.fed {
+            period.fed = fed.total(|from, to| period.has(from..to));
+        }
         period
     }
 
@@ -65,6 +70,8 @@ struct Judge<'a> {
     /// By [`Subject`].
     unwaived: [Period; 6],
     guards: Vec<Guard>,
+    /// Of the guards that are being added.
+    covers: Covers,
 }
 
 /// What the bots measured after warm-up, faults and all.
@@ -121,17 +128,14 @@ pub fn guards(
         all: Period::new(evidence, Spans::default()),
         unwaived: subjects.map(|subject| Period::new(evidence, waived(evidence, troubles, subject))),
         guards: Vec::new(),
+        covers: Covers::Connected,
     };
     judge.inputs();
     judge.stamps(evidence);
     judge.freshness();
     judge.final_ticks(measured, troubles);
-    judge.always(
-        "rollback passes in a frame",
-        "",
-        AtMost(1.0),
-        rollback.passes_per_frame_max.map(|it| it as f64),
-    );
+    let passes = rollback.passes_per_frame_max.map(|it| it as f64);
+    judge.of(Covers::Everyone, |judge| judge.always("rollback passes in a frame", "", AtMost(1.0), passes));
     let most_kbit = evidence.record.total(|_, _| true).kbit.max();
     judge.always("traffic to one player in any second, at most", "kbit", AtMost(300.0), most_kbit);
     judge.say_when(None, |period| period.bots.kbit.max());
@@ -140,20 +144,44 @@ pub fn guards(
     judge.shown(&walk.sightings.neighbours);
     judge.concert(evidence, walk);
     judge.whole_crowd(&walk.whole_crowd.frames);
-    judge.crowd(walk);
-    let mistimed = super::bodies::mistimed_intents(evidence, walk, troubles);
-    judge.about(Subject::Other, "intents that ended too late or too soon", "", AtMost(0.0), |it| {
-        (!walk.digests.is_empty()).then(|| mistimed.iter().filter(|&&at| it.has_moment(at)).count() as f64)
+    judge.of(Covers::Everyone, |judge| {
+        judge.crowd(walk);
+        let mistimed = super::bodies::mistimed_intents(evidence, walk, troubles);
+        judge.about(Subject::Other, "intents that ended too late or too soon", "", AtMost(0.0), |it| {
+            (!walk.digests.is_empty())
+                .then(|| mistimed.iter().filter(|&&at| it.has_moment(at)).count() as f64)
+        });
     });
-    judge.doors(evidence, troubles);
+    judge.returns(evidence, troubles);
+    judge.of(Covers::Everyone, |judge| judge.doors(evidence));
+    if evidence.record.fed.is_some() {
+        judge.of(Covers::Fed, Judge::fed_inputs);
+    }
 
     let judged_s = judge.unwaived[Subject::ProvisionalState as usize].seconds();
     (judge.guards, judged_s)
 }
 
 impl Judge<'_> {
+    /// For guards that are not only of the connected.
+    fn of(&mut self, covers: Covers, add: impl FnOnce(&mut Self)) {
+        self.covers = covers;
+        add(self);
+        self.covers = Covers::Connected;
+    }
+
+    /// They are judged apart, so that neither kind of player can make up for the other.
+    fn fed_inputs(&mut self) {
+        self.about(
+            Subject::AcceptingInputs,
+            "fed players' in-window inputs accepted",
+            "%",
+            AtLeast(99.9),
+            |it| accepted(it.fed.all_inputs()),
+        );
+    }
+
     fn inputs(&mut self) {
-        let accepted = |counts: InputCounts| percent([counts.in_window_accepted, counts.in_window]);
         self.about(Subject::AcceptingInputs, "in-window inputs accepted", "%", AtLeast(99.9), |it| {
             accepted(it.bots.all_inputs())
         });
@@ -318,7 +346,7 @@ impl Judge<'_> {
         );
     }
 
-    fn doors(&mut self, evidence: &Evidence, troubles: &Troubles) {
+    fn returns(&mut self, evidence: &Evidence, troubles: &Troubles) {
         let record = &evidence.record;
         for (was_long, name, most_ms) in [
             (false, "playing again after a lost connection, at worst", 2000.0),
@@ -331,6 +359,10 @@ impl Judge<'_> {
                 spans.map(|span| millis(troubles.open_from(&span).min(span.end), span.end)).reduce(f64::max);
             self.add(name, "ms", AtMost(most_ms), all, judged);
         }
+    }
+
+    fn doors(&mut self, evidence: &Evidence) {
+        let record = &evidence.record;
         let answered =
             record.lives.iter().map(|it| it.player).chain(record.refused_joins.iter().map(|it| it.player));
         let answered = answered.chain(record.waits.iter().filter(|it| it.told.is_some()).map(|it| it.player));
@@ -427,8 +459,23 @@ impl Judge<'_> {
         let verdict = judged.map(|judged| if limit.allows(judged) { Verdict::Pass } else { Verdict::Fail });
         let excused = verdict != Some(Verdict::Fail) && figure.is_some_and(|figure| !limit.allows(figure));
         let (name, worst_seconds) = (name.to_owned(), Vec::new());
-        self.guards.push(Guard { name, figure, judged, limit, unit, verdict, excused, worst_seconds });
+        let covers = if self.evidence.record.fed.is_some() { self.covers } else { Covers::Everyone };
+        self.guards.push(Guard {
+            name,
+            covers,
+            figure,
+            judged,
+            limit,
+            unit,
+            verdict,
+            excused,
+            worst_seconds,
+        });
     }
+}
+
+fn accepted(counts: InputCounts) -> Option<f64> {
+    percent([counts.in_window_accepted, counts.in_window])
 }
 
 fn percent([part, whole]: [u64; 2]) -> Option<f64> {

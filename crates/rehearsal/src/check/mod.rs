@@ -12,6 +12,7 @@ mod declared;
 mod doors;
 mod exercised;
 mod faults;
+mod fed;
 mod finality;
 mod gaps;
 mod guards;
@@ -66,6 +67,8 @@ struct Evidence {
     record: Record,
     /// The share of `record` from bots on machines of their own.
     witnesses: Option<Record>,
+    /// They are not among the `parts`.
+    feeders: fed::Feeders,
     events: BTreeMap<Address, Vec<Recorded>>,
     /// How many events are missing from the middle of each part's record, if any are.
     holes: BTreeMap<Address, u64>,
@@ -86,12 +89,14 @@ impl Evidence {
             Records::read(&events).with_context(|| misuse!("cannot read {}", events.display()))?;
         let hosts =
             config.parts.iter().filter_map(|(&part, post)| Some((part, post.inner.rsplit_once(':')?.0)));
+        let parts = config.parts.iter().filter(|(_, post)| !post.is_feeder);
         Ok(Evidence {
             alignment: clocks::align(&mut events, &hosts.collect()),
+            feeders: fed::Feeders::take(&config, &mut manifest, &mut events),
             scenario: folder.scenario()?,
             manifest,
             layout: config.layout,
-            parts: config.parts.iter().map(|(&part, post)| (part, post.machine)).collect(),
+            parts: parts.map(|(&part, post)| (part, post.machine)).collect(),
             record,
             witnesses: Record::load_some(&folder.witnesses()).ok(),
             events,

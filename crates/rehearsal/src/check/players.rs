@@ -21,6 +21,7 @@ pub fn players(evidence: &Evidence) -> Players {
         )
         .len(),
         refused: BTreeSet::from_iter(record.refused_joins.iter().map(|join| join.player)).len(),
+        fed: record.fed_players.len(),
         connections: record.connections,
         sent_on: evidence.events.values().flatten().map(|recorded| sent_on(&recorded.event)).sum(),
     }
@@ -60,9 +61,10 @@ fn missed_seal(event: &Event) -> u64 {
     if let Event::Served { verdicts, .. } = event { verdicts.missed_seal.into() } else { 0 }
 }
 
-/// Over the whole run.
+/// Over the whole run. The counts are of everyone, and the shares and bands of the connected.
 pub fn inputs(evidence: &Evidence) -> Inputs {
-    let total = evidence.record.total(|_, _| true);
+    let (total, everyone) =
+        (evidence.record.total(|_, _| true), evidence.record.total_with_fed(|_, _| true).all_inputs());
     let band = |(band, counts): (Band, crate::record::InputCounts)| DelayBand {
         from_ms: band.from_ms(),
         below_ms: band.below_ms(),
@@ -78,13 +80,13 @@ pub fn inputs(evidence: &Evidence) -> Inputs {
     };
     let all = total.all_inputs();
     Inputs {
-        sent: all.sent,
-        acknowledged: all.accepted,
-        refused: all.refused,
-        unanswered: all.unanswered,
+        sent: everyone.sent,
+        acknowledged: everyone.accepted,
+        refused: everyone.refused,
+        unanswered: everyone.unanswered,
         in_window_accepted_share: share(all.in_window_accepted, all.in_window),
         delivered_in_window_accepted_share: share(all.delivered_in_window_accepted, all.delivered_in_window),
-        too_old_to_tell: all.too_old_to_tell,
+        too_old_to_tell: everyone.too_old_to_tell,
         by_delay: Band::all().zip(total.inputs).map(band).collect(),
         refused_with_ms_to_spare: (&total.refused_with_ms_to_spare).into(),
         missed_seal: evidence.events.values().flatten().map(|recorded| missed_seal(&recorded.event)).sum(),
@@ -113,7 +115,7 @@ pub fn verdict(evidence: &Evidence, troubles: &Troubles) -> Violations {
 fn answers(evidence: &Evidence, troubles: &Troubles, violations: &mut Violations) {
     let end = evidence.manifest.end;
     if !troubles.was_down(&(end - Duration::from_micros(1)..end)) {
-        let unanswered = evidence.record.total(|_, _| true).all_inputs().unanswered;
+        let unanswered = evidence.record.total_with_fed(|_, _| true).all_inputs().unanswered;
         violations.note(3, unanswered, || {
             let example = evidence.record.inputs.iter().find(|sent| sent.answer.is_none());
             format!("{unanswered} inputs got no answer, such as {example:?}")
@@ -124,7 +126,9 @@ fn answers(evidence: &Evidence, troubles: &Troubles, violations: &mut Violations
             && strike.size() > Duration::from_millis(Second::CLOCK_SLACK_MS)
     });
     let skews = Vec::from_iter(skews.map(|(_, span)| span.start..span.end + RECOVERY));
-    let late =
-        evidence.record.total(|from, to| !skews.iter().any(|skew| overlap(skew, &(from..to)))).accepted_late;
+    let late = evidence
+        .record
+        .total_with_fed(|from, to| !skews.iter().any(|skew| overlap(skew, &(from..to))))
+        .accepted_late;
     violations.note(3, late, || format!("{late} inputs were accepted after their window had closed"));
 }

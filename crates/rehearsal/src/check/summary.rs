@@ -40,6 +40,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
     let (guards, guards_judged_s) = guards::guards(evidence, &walk, measured, &troubles, &rollback);
     let drawn = walk.whole_crowd.frames.iter().filter(|frame| evidence.after_warmup().contains(&frame.at));
     let cluster = cluster(evidence, &walk);
+    let bill = cost::bill(evidence, &cluster.messages_per_s);
     let mut report = Report {
         verdict: Verdict::Pass,
         players: players::players(evidence),
@@ -47,7 +48,8 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         census: players::census(evidence),
         doors: doors::figures(evidence),
         queue: queue::figures(&evidence.record),
-        bill: cost::bill(evidence, &cluster.messages_per_s),
+        fed: super::fed::figures(evidence, bill),
+        bill,
         cluster,
         inputs: players::inputs(evidence),
         ticks: troubles.ticks(&mut violations),
@@ -120,6 +122,7 @@ fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Tro
 /// A wrong answer fails a run even if it is void. Slowness does not, as the rehearsal may be to blame.
 fn decide(evidence: &Evidence, walk: &Walk, troubles: &Troubles, report: &Report) -> (Verdict, Vec<String>) {
     let mut reasons = Vec::from_iter(evidence.manifest.mishaps.iter().cloned().chain(fell_behind(evidence)));
+    reasons.extend(super::fed::flaw(evidence));
     reasons.extend(evidence.record.census.differences());
     reasons.extend(super::gaps::in_the_evidence(evidence, walk));
     for strike in evidence.manifest.strikes.iter().filter(|strike| strike.struck.is_none()) {
@@ -147,13 +150,13 @@ fn decide(evidence: &Evidence, walk: &Walk, troubles: &Troubles, report: &Report
     (verdict, reasons)
 }
 
-/// On a fleet it says where. Each gate's part of the crowd is played on that gate's machine, and the later parts are witnesses.
+/// On a fleet it says where. Each gate's part of the crowd is played on that gate's machine, and the later parts are witnesses or fed.
 fn fell_behind(evidence: &Evidence) -> Option<String> {
     let why = evidence.record.fell_behind()?;
     let gates = evidence.parts.iter().filter(|(part, _)| matches!(part, Address::Gate(_)));
     let place = |&part: &u32| match gates.clone().nth(part as usize) {
         Some((gate, machine)) => format!("machine {} (with {gate})", machine.0),
-        None => format!("the witnesses' machine with bots-{part}"),
+        None => format!("the machine with bots-{part}"),
     };
     let places = Vec::from_iter(evidence.record.parts_behind.iter().map(place));
     let is_a_fleet = evidence.manifest.hosts.iter().any(|host| host.machine.is_some());

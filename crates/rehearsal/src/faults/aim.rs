@@ -31,6 +31,9 @@ pub fn choose(
     if fault.target == Target::All {
         return Some(victims);
     }
+    // A feeder stands for many gates, so it fails only when they all do.
+    victims.iter_mut().for_each(|victim| victim.retain(|part| !config.parts[part].is_feeder));
+    victims.retain(|victim| !victim.is_empty());
     if fault.target == Target::Zone {
         let zones = victims.len();
         let in_turn = victims.into_iter().cycle().skip(turn).take(zones.min(fault.count as usize));

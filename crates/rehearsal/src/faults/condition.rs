@@ -85,7 +85,7 @@ impl FaultedPart {
             if self.condition.away || !stage.ours.contains(&part) || now < self.not_before {
                 return Ok(Time::NEVER);
             }
-            stage.launcher.start(part)?;
+            stage.start(part)?;
             (self.stopped, self.leaving) = (false, false);
         }
         let Condition { paused, slow, .. } = self.condition;

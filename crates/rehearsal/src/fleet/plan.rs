@@ -13,6 +13,7 @@ use quayside_server::config::{Dealer, Ports, Post, Size, teams};
 use quayside_server::{Config, keys, misuse};
 use serde::{Deserialize, Serialize};
 
+use crate::feeding::Feeding;
 use crate::manifest::RunFolder;
 use crate::scenario::Scenario;
 
@@ -23,9 +24,13 @@ const FILE: &str = "fleet.toml";
 pub struct Plan {
     /// `host:port` of each, at which it hears the others.
     pub machines: Vec<String>,
-    /// The last so many run no part, and only play witnesses.
+    /// So many run no part, and only play witnesses. They come after all others but the feeders'.
     pub witness_machines: u16,
     pub witnesses: u32,
+    /// If only so many players go through gates, the last `feeder_machines` each run a feeder and its bots.
+    pub connected: Option<u32>,
+    #[serde(default)]
+    pub feeder_machines: u16,
     /// To a gate on the bots' own machine, and to any other. Witnesses share nothing.
     pub players_per_connection: u16,
     pub players_per_far_connection: u16,
@@ -35,7 +40,7 @@ pub struct Plan {
     pub secret: u64,
 }
 
-/// The hosts, in the order of their work: the log, directors and archives; sim nodes; gates; witnesses. Each kind
+/// The hosts, in the order of their work: the log, directors and archives; sim nodes; gates; witnesses; feeders. Each kind
 /// has machines of its own, so that no tick waits behind a busy gate.
 pub struct Machines {
     pub hosts: Vec<String>,
@@ -71,7 +76,7 @@ impl Plan {
         if scenario.changes_the_cluster() {
             return Err(misuse!("only `rehearse` plays a call that changes the cluster").into());
         }
-        let folder = RunFolder::new(folder);
+        let (folder, feeding) = (RunFolder::new(folder), Feeding::new(&scenario, self.connected)?);
         let mut config = Config::new(folder.home().config(), size.layout());
         ensure!(
             !config.path.exists(),
@@ -81,7 +86,7 @@ impl Plan {
         config.bodies_per_node = scenario.bodies_per_node;
         config.broadcast = scenario.broadcast.then(Default::default);
         config.store = store.unwrap_or(config.store);
-        self.place(&mut config, size, machines)?;
+        self.place(&mut config, size, machines, feeding)?;
         self.secret = fastrand::u64(..i64::MAX as u64);
 
         fs::create_dir_all(&folder.0)?;
@@ -92,8 +97,15 @@ impl Plan {
         Ok(config)
     }
 
-    fn place(&mut self, config: &mut Config, size: Size, machines: &Machines) -> anyhow::Result<()> {
-        let servers = machines.hosts.len().saturating_sub(self.witness_machines.into());
+    fn place(
+        &mut self,
+        config: &mut Config,
+        size: Size,
+        machines: &Machines,
+        feeding: Option<Feeding>,
+    ) -> anyhow::Result<()> {
+        let first_feeder = machines.hosts.len().saturating_sub(self.feeder_machines.into());
+        let servers = first_feeder.saturating_sub(self.witness_machines.into());
         let first_log = usize::from(machines.first_only_checks);
         let (log, first_gate) =
             (first_log + usize::from(machines.log), servers.saturating_sub(machines.gates.into()));
@@ -131,11 +143,17 @@ impl Plan {
             post.public = post.public.as_ref().map(|_| address(machine));
             post.monitor = Some(address(machine));
         }
+        if let Some(feeding) = feeding {
+            let feeder = |machine: usize| (MachineId(machine as u16), machines.zones.get(machine).cloned());
+            let feeders = Vec::from_iter((first_feeder..machines.hosts.len()).map(feeder));
+            feeding.add_feeders(config, &feeders, |machine| Ok(address(machine.index())))?;
+        }
         Ok(())
     }
 
-    pub(super) fn nth_witness_machine(&self, machine: MachineId) -> Option<u32> {
-        (machine.index() + usize::from(self.witness_machines))
+    /// Its place among the machines of witnesses and then of feeders, if it is one of those.
+    pub(super) fn nth_apart(&self, machine: MachineId) -> Option<u32> {
+        (machine.index() + usize::from(self.witness_machines) + usize::from(self.feeder_machines))
             .checked_sub(self.machines.len())
             .map(|nth| nth as u32)
     }

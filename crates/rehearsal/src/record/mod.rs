@@ -23,6 +23,7 @@ mod views;
 mod wait;
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -107,6 +108,11 @@ pub struct Record {
     pub tenths: BTreeMap<usize, Second>,
     pub breaches: Breaches,
     pub census: Census,
+    /// The players who were fed, by their ids.
+    pub fed_players: RoaringBitmap,
+    /// Their `seconds`, `tenths` and `outages`. Those depend on the feeder, and would thin out the figures of
+    /// the connected. All that can show a wrong answer is here with everyone else's.
+    pub fed: Option<Box<Record>>,
 }
 
 /// One body, from its join to its leaving or the end.
@@ -202,6 +208,31 @@ impl Life {
 }
 
 impl Record {
+    /// For the record of a part whose `players` were fed.
+    pub fn into_fed(mut self, players: impl Iterator<Item = PlayerId>) -> Record {
+        let fed = Record {
+            start: self.start,
+            seconds: take(&mut self.seconds),
+            split_seconds: self.split_seconds.clone(),
+            tenths: take(&mut self.tenths),
+            outages: take(&mut self.outages),
+            ..Record::default()
+        };
+        let fed_players = players.map(|player| player.0 as u32).collect();
+        Record { fed: Some(fed.into()), fed_players, connections: 0, transport: String::new(), ..self }
+    }
+
+    pub fn is_fed(&self, player: PlayerId) -> bool {
+        u32::try_from(player.0).is_ok_and(|id| self.fed_players.contains(id))
+    }
+
+    /// [`Record::total`], with the fed players too.
+    pub fn total_with_fed(&self, counts: impl Fn(Time, Time) -> bool) -> Second {
+        let mut total = self.total(&counts);
+        self.fed.iter().for_each(|fed| total.join(&fed.total(&counts)));
+        total
+    }
+
     /// Adds what another part of the same crowd saw.
     pub fn join(&mut self, other: Record) {
         self.parts.extend(other.parts);
@@ -233,6 +264,14 @@ impl Record {
         other.tenths.iter().for_each(|(&tenth, figures)| self.tenths.entry(tenth).or_default().join(figures));
         self.breaches.join(other.breaches);
         self.census.join(&other.census);
+        if self.transport.is_empty() {
+            self.transport = other.transport;
+        }
+        self.fed_players |= other.fed_players;
+        match (&mut self.fed, other.fed) {
+            (Some(ours), Some(theirs)) => ours.join(*theirs),
+            (ours, theirs) => *ours = ours.take().or(theirs),
+        }
     }
 
     pub fn note_schedule(&mut self, schedule: Schedule) {
@@ -286,11 +325,15 @@ impl Record {
     /// Why the run is void, if the bots fell behind their script: by a tick more than once in a hundred
     /// times, or ever by a second.
     pub fn fell_behind(&self) -> Option<String> {
+        self.lateness("the bots").or_else(|| self.fed.as_ref()?.lateness("the fed bots"))
+    }
+
+    fn lateness(&self, whose: &str) -> Option<String> {
         let behind = self.total(|_, _| true).behind_script_ms;
         let (p99, worst) = (behind.quantile(0.99)?, behind.max()?);
         (p99 > quayside_wire::TICK.as_secs_f64() * 1000.0 || worst > MOST_BEHIND.as_secs_f64() * 1000.0).then(|| {
             let when = self.seconds.iter().position(|it| it.behind_script_ms.max() == Some(worst)).unwrap_or(0);
-            format!("the bots fell behind their script, by {p99:.0} ms at p99 and {worst:.0} ms at worst, at {when} s")
+            format!("{whose} fell behind their script, by {p99:.0} ms at p99 and {worst:.0} ms at worst, at {when} s")
         })
     }
 }

@@ -29,7 +29,8 @@ impl Record {
 
     /// Latencies start after `warmup`. Times of faults are not left out.
     pub fn summary(&self, warmup: Duration) -> String {
-        let (all, warm) = (self.total(|_, _| true), self.total(|from, _| from >= self.start + warmup));
+        let (all, warm) =
+            (self.total_with_fed(|_, _| true), self.total_with_fed(|from, _| from >= self.start + warmup));
         let (lives, refused, outages) = (self.lives.len(), self.refused_joins.len(), self.outages.len());
         let (ticks, provisional, fin) = (warm.player_ticks, warm.own_provisional, warm.own_final);
         let mut lines = vec![

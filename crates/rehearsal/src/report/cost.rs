@@ -46,6 +46,12 @@ fn megabytes(bytes: impl Into<Option<f64>>) -> String {
 
 impl Bill {
     pub(super) fn in_words(self, was_overloaded: bool) -> String {
+        if self.players_per_server_core.is_none() && self.bytes_between_machines_per_player_hour.is_none() {
+            return format!(
+                "a player-hour takes {} MB out",
+                megabytes(self.bytes_to_players_per_player_hour)
+            );
+        }
         let zones = self.bytes_between_zones_per_player_hour;
         format!(
             "{} players for a server core; a player-hour takes {} core-seconds, {} MB out and {} MB between machines{}{}",

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::{
-    BotMeans, Cluster, Doors, Fault, Inputs, Islands, Players, Report, Restart, Run, Spread, Stage, Ticks,
-    Witnesses,
+    BotMeans, Cluster, Covers, Doors, Fault, Fed, Inputs, Islands, Players, Report, Restart, Run, Spread,
+    Stage, Ticks, Witnesses,
 };
 use crate::manifest::{Host, Network, Pinned, Probes};
 
@@ -67,6 +67,7 @@ impl Report {
             ("placing", placing(&self.islands)),
             ("replay", self.replay_in_words()),
         ];
+        facts.extend(self.fed.iter().flat_map(|fed| self.fed_in_words(fed)).map(|it| ("fed", it)));
         facts.extend(self.bill.map(|it| ("bill", it.in_words(!self.overloaded_s.is_empty()))));
         facts.extend(conditions(&self.run).map(|it| ("emulated", it)));
         facts.extend(self.weather_in_words().map(|it| ("weather", it)));
@@ -119,6 +120,36 @@ impl Report {
         format!(
             "{joined} of {wanted} joined, {refused} refused; {connections} {transport} connections, {each} to each"
         )
+    }
+
+    fn fed_in_words(&self, fed: &Fed) -> [String; 2] {
+        let [cores, estimate] =
+            [fed.feeder_cores, fed.estimated_players_per_server_core.map(f64::round)].map(figure);
+        [
+            format!(
+                "{} players, through feeders on {cores} of the bots' cores: {} accepted, acknowledged after {}, steered by state {} old",
+                self.players.fed,
+                percent(fed.in_window_accepted_share),
+                fed.ack_extra_ms.in_words(),
+                fed.provisional_age_ms.in_words()
+            ),
+            format!(
+                "with gates for them too, there would be at most about {estimate} players for a server core, by arithmetic"
+            ),
+        ]
+    }
+
+    /// What the verdict does not show, if some players were fed.
+    pub(super) fn coverage(&self) -> Option<String> {
+        let Players { wanted, fed, .. } = self.players;
+        let guards =
+            self.guards.iter().filter(|it| it.verdict.is_some() && it.covers == Covers::Connected).count();
+        (fed > 0).then(|| {
+            format!(
+                "Only {} of {wanted} players were connected. Late ticks, all delays and {guards} of the guards cover only them, and only their gates.",
+                u64::from(wanted).saturating_sub(fed)
+            )
+        })
     }
 
     /// Weather may strike hundreds of times, so it is only counted.

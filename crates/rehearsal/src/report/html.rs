@@ -2,7 +2,7 @@
 
 use super::cost::{MESSAGE_HEADINGS, PART_HEADINGS};
 use super::facts::{figure, percent};
-use super::{Picture, Report, Ticks, Verdict, plots};
+use super::{Covers, Picture, Report, Ticks, Verdict, plots};
 
 const PROMISES: [&str; 11] = [
     "saved when acknowledged",
@@ -96,7 +96,8 @@ fn excuses(report: &Report) -> Vec<String> {
     let guards = format!("{excused} of the {all} guards below are held only by an excuse.");
     let Ticks { late, late_excused, .. } = report.ticks;
     let ticks = format!("Faults excuse {late_excused} of the {late} late ticks.");
-    [(late_excused, ticks), (excused, guards)].into_iter().filter(|it| it.0 > 0).map(|it| it.1).collect()
+    let excuses = [(late_excused, ticks), (excused, guards)].into_iter().filter(|it| it.0 > 0).map(|it| it.1);
+    report.coverage().into_iter().chain(excuses).collect()
 }
 
 fn table(class: &str, headings: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
@@ -171,7 +172,7 @@ fn guards(report: &Report) -> String {
             None => "not measured".to_owned(),
         };
         vec![
-            escape(&it.name),
+            escape(&it.name) + if it.covers == Covers::Connected { " (connected only)" } else { "" },
             figure(it.figure),
             figure(it.judged),
             format!("{} {}", it.limit, it.unit),

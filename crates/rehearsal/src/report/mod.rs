@@ -29,6 +29,8 @@ pub struct Report {
     pub violations: Violations,
     pub players: Players,
     pub witnesses: Option<Witnesses>,
+    /// Null if every player was connected.
+    pub fed: Option<Fed>,
     /// Null unless players had WebTransport connections of their own.
     pub census: Option<Census>,
     pub doors: Doors,
@@ -135,6 +137,8 @@ pub struct Players {
     pub joined: usize,
     /// Turned away at least once. They may have joined later.
     pub refused: usize,
+    /// Of those wanted. They went through no gate, and no tick is timed to them.
+    pub fed: u64,
     pub connections: u32,
     /// How often a gate that was hard pressed asked a player to move to another.
     pub sent_on: u64,
@@ -148,6 +152,34 @@ pub struct Witnesses {
     pub ack_extra_ms: Spread,
     pub provisional_age_ms: Spread,
     pub final_age_ms: Spread,
+}
+
+/// The players who went through a feeder, after warm-up. Their answers are checked with everyone's, and their delays are in
+/// no other figure.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Fed {
+    /// They are among `cluster.bot_cores`, and not `server_cores`.
+    pub feeder_cores: Option<f64>,
+    /// Over the whole run.
+    pub inputs_sent: u64,
+    pub in_window_accepted_share: Option<f64>,
+    pub ack_extra_ms: Spread,
+    /// Of what they steered by.
+    pub provisional_age_ms: Spread,
+    /// Over the whole run, and not on cue.
+    pub connections_lost: usize,
+    /// If gates had cost as much for each fed player as they did for each connected one. It is too good by what more
+    /// gates would cost the other parts.
+    pub estimated_players_per_server_core: Option<f64>,
+}
+
+/// Whose play a guard is measured on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Covers {
+    Everyone,
+    Connected,
+    Fed,
 }
 
 /// The two kinds of bot, side by side. If they differ, the run is void.
@@ -187,7 +219,7 @@ pub struct Doors {
     /// Let in or turned away. A player who tries again counts again.
     pub joins_answered: usize,
     pub most_answered_in_a_second: usize,
-    /// From dialling to the answer, with the player's own trips.
+    /// From dialling to the answer, with the player's own trips. It leaves out the fed.
     pub answer_ms: Spread,
     pub returns: Vec<Wave>,
 }
@@ -317,6 +349,7 @@ pub struct Fault {
 #[derive(Clone, Debug, Serialize)]
 pub struct Guard {
     pub name: String,
+    pub covers: Covers,
     /// Over all the time after warm-up, with nothing excused.
     pub figure: Option<f64>,
     /// The same, without what `docs/checking.md` excuses. This is what is judged.

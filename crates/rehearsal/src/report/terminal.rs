@@ -40,6 +40,7 @@ impl Display for Report {
         if self.players.joined < self.players.wanted as usize {
             writeln!(f, "  Only {} of {} players were let in.", self.players.joined, self.players.wanted)?;
         }
+        self.coverage().iter().try_for_each(|coverage| writeln!(f, "  {coverage}"))?;
         self.reasons.iter().try_for_each(|reason| writeln!(f, "  {reason}"))?;
         self.guards
             .iter()

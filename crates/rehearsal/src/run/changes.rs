@@ -53,7 +53,7 @@ impl Changer {
                 if stage.watch.add(part, &events) {
                     stage.write_sabotage(part, Default::default())?;
                 }
-                stage.launcher.start(part)?;
+                stage.start(part)?;
             }
         }
         for made in self.made.try_iter() {

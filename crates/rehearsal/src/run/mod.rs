@@ -15,6 +15,7 @@ mod watch;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use quayside_cluster::protocol::address::MachineId;
 use quayside_server::config::{Ports, Size};
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, keys};
@@ -25,6 +26,7 @@ pub(crate) use self::show::{RunningShow, curtain};
 pub use self::split::CoreSplit;
 pub(crate) use self::stage::{PartState, Stage};
 pub(crate) use self::watch::ClusterWatch;
+use crate::feeding::Feeding;
 use crate::manifest::{Manifest, Pinned, RunFolder};
 use crate::scenario::Scenario;
 
@@ -51,6 +53,8 @@ pub struct Rehearsal {
     /// As the bots' `--transport` takes it.
     pub transport: Option<String>,
     pub split: Option<CoreSplit>,
+    /// None if every player is connected.
+    pub feeding: Option<Feeding>,
 }
 
 impl Rehearsal {
@@ -64,16 +68,20 @@ impl Rehearsal {
         let parts = config.parts.keys().copied().collect();
         let mut stage = Stage::new(&self.program, config, parts, &self.folder, self.scenario.conditions)?;
         stage.launcher.cores = self.split.as_ref().map(|split| split.servers.clone());
+        stage.feeder_cores = self.split.as_ref().map(|split| split.bots.clone());
         let mut show = RunningShow::new(&self.scenario, stage, observer)?;
         show.open(wall_time() + OPEN_WITHIN)?;
 
         let start = wall_time() + curtain(&self.scenario);
         let mut bot_processes = BotProcesses::new(&self.program, &self.folder, start, self.scenario.seed);
         bot_processes.cores = self.split.as_ref().map(|split| &split.bots);
-        let connections = self.scenario.players().div_ceil(self.players_per_connection);
-        let of = connections.div_ceil(CONNECTIONS_PER_PROCESS).max(1);
+        let connected = self.feeding.map_or(self.scenario.players(), |feeding| feeding.connected);
+        let (connections, fed_parts) =
+            (connected.div_ceil(self.players_per_connection), self.feeding.is_some().into());
+        let of = connections.div_ceil(CONNECTIONS_PER_PROCESS).max(1) + fed_parts;
         let mut options = vec![("--players-per-connection", self.players_per_connection.to_string())];
         options.extend(self.transport.clone().map(|transport| ("--transport", transport)));
+        options.extend(self.feeding.iter().flat_map(|feeding| feeding.bot_options(fed_parts)));
         (0..of).try_for_each(|part| bot_processes.start(part, of, &self.folder.bots(), &options))?;
 
         let manifest = Manifest {
@@ -96,6 +104,11 @@ impl Rehearsal {
         config.supervisors.extend(self.scenario.changes_the_cluster().then(Default::default));
         config.broadcast = self.scenario.broadcast.then(Default::default);
         config.place_in_zones(self.size, Ports::local(), &self.zones)?;
+        if let Some(feeding) = self.feeding {
+            let (machine, mut ports) =
+                ((MachineId(self.size.machines), self.zones.first().cloned()), Ports::local());
+            feeding.add_feeders(&mut config, &[machine], |machine| ports.next(machine, None))?;
+        }
         config.save()?;
         keys::make_missing(&config)?;
         Ok(config)

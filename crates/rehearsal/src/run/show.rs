@@ -60,7 +60,7 @@ impl<'a> RunningShow<'a> {
 
     /// Starts this machine's parts, and waits until each of its gates has heard ticks become final at their proper pace.
     pub fn open(&mut self, deadline: Time) -> anyhow::Result<()> {
-        self.stage.ours.clone().into_iter().try_for_each(|part| self.stage.launcher.start(part))?;
+        self.stage.ours.clone().into_iter().try_for_each(|part| self.stage.start(part))?;
         loop {
             let (before, since) = (self.stage.watch.heard.clone(), Instant::now());
             self.observer.standing(format!("Opening: {} parts started", self.stage.launcher.running()));

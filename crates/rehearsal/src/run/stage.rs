@@ -8,7 +8,7 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::NodeId;
 use quayside_server::Config;
 use quayside_server::conditions::Conditions;
-use quayside_server::launcher::{Launcher, Usage};
+use quayside_server::launcher::{Cores, Launcher, Usage};
 use quayside_server::recorder::wall_time;
 use quayside_server::sabotage::Sabotage;
 use quayside_wire::Time;
@@ -37,6 +37,8 @@ pub struct Stage {
     /// The machines that run the rest, if there are any.
     pub peers: Option<Peers>,
     pub launcher: Launcher,
+    /// Those of the bots, if they are kept apart from the servers.
+    pub feeder_cores: Option<Cores>,
     pub watch: ClusterWatch,
     /// For the parts' sabotage, and for copies of their disks.
     pub sabotage_folder: PathBuf,
@@ -65,6 +67,7 @@ impl Stage {
             ours,
             peers: None,
             launcher,
+            feeder_cores: None,
             watch,
             sabotage_folder,
             conditions,
@@ -78,6 +81,16 @@ impl Stage {
     /// Writes what a part is to suffer: these faults, on top of the scenario's conditions.
     pub fn write_sabotage(&self, part: Address, faults: Sabotage) -> anyhow::Result<()> {
         Sabotage { conditions: self.conditions, ..faults }.write(&self.sabotage_folder, part)
+    }
+
+    pub fn start(&mut self, part: Address) -> anyhow::Result<()> {
+        if !self.launcher.config.post(part)?.is_feeder {
+            return self.launcher.start(part);
+        }
+        let servers = std::mem::replace(&mut self.launcher.cores, self.feeder_cores.clone());
+        let started = self.launcher.start(part);
+        self.launcher.cores = servers;
+        started
     }
 
     pub fn is_running(&self, part: Address) -> bool {

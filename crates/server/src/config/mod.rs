@@ -89,6 +89,11 @@ pub struct Post {
     // one gate. See journal/xdp.md.
     /// For a gate: the network interface on which it uses XDP.
     pub xdp: Option<String>,
+    // Gains a full house on one computer. Off, because its players see nobody else. Only `--connected` turns it on, for
+    // a rehearsal. See journal/feeding-a-crowd.md.
+    /// For a gate: it only takes inputs to the log, and shows each player their own body.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_feeder: bool,
     /// `host:port`, at which it serves its health, readiness, metrics and status.
     pub monitor: Option<String>,
     #[serde(default, skip_serializing_if = "Listen::is_usual")]
@@ -212,6 +217,11 @@ impl Config {
         self.parts.iter().filter_map(|(&part, post)| Some((part, post.public.as_deref()?)))
     }
 
+    /// Those of [`Config::gates`] that are a rehearsal's feeders, or those that are not.
+    pub fn gates_that_feed(&self, is_feeder: bool) -> impl Iterator<Item = (Address, &str)> {
+        self.gates().filter(move |(gate, _)| self.parts[gate].is_feeder == is_feeder)
+    }
+
     fn validate(&self) -> Result<(), String> {
         let Layout { shards, replicas, directors, archives } = self.layout;
         if ![3, 5].contains(&replicas) {
@@ -286,6 +296,9 @@ impl Post {
             return Err(format!(
                 "parts.{part}: every gate needs a `public` address, and no other part has one"
             ));
+        }
+        if self.is_feeder && self.public.is_none() {
+            return Err(format!("parts.{part}: only a gate has `is_feeder`; remove it"));
         }
         if self.xdp.is_some() && self.public.is_none() {
             return Err(format!("parts.{part}: only a gate has `xdp`; remove it"));

@@ -207,6 +207,7 @@ impl Config {
                     public: public.transpose()?,
                     threads,
                     xdp: earlier.and_then(|post| post.xdp.clone()),
+                    is_feeder: false,
                     monitor,
                     listen: Listen::default(),
                     replaces: Vec::new(),

@@ -69,6 +69,7 @@ impl Config {
             public: None,
             threads: None,
             xdp: None,
+            is_feeder: false,
             replaces: Vec::new(),
             is_pending: false,
             ..model.clone()

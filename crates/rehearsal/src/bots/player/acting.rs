@@ -6,13 +6,13 @@ use quayside_wire::{Seat, Stamped, Time, Up};
 use quayside_world::{BodyId, Bounds, Intent, Place, TICKS_PER_SECOND, Tick};
 
 use super::{Due, Player, uptime};
-use crate::bots::abuse;
 use crate::bots::group::GroupState;
 use crate::bots::link::EmulatedLink;
 use crate::bots::switchboard::Switchboard;
 use crate::bots::watch::{Lead, Witness};
+use crate::bots::{Performance, abuse};
 use crate::record::{Band, Exact, Outcome};
-use crate::scenario::{Abuse, Deed, Line, Scenario};
+use crate::scenario::{Abuse, Deed, Line};
 
 /// On a line that is quicker than this, a frame's age shows that the player is near.
 const PLAINLY_NEAR: Duration = Duration::from_millis(150);
@@ -119,6 +119,9 @@ impl Player {
     }
 
     fn act(&mut self, now: Time, intent: Intent, group_state: &mut GroupState) {
+        if self.fed.is_some() {
+            return self.act_fed(now, intent, group_state);
+        }
         let (has_a_gate, watch) = (self.has_a_gate(), &mut group_state.watch);
         let (Ok(acted), Some(witness)) = (self.session.act(uptime(now), intent), &mut self.witness) else {
             return;
@@ -240,7 +243,10 @@ fn new_path_known_after(link: &EmulatedLink) -> Duration {
 }
 
 /// The chance that a player samples in a tick.
-pub fn sampling(scenario: &Scenario) -> f32 {
-    let per_s = (SAMPLES / scenario.duration.as_secs_f64()).min(MOST_SAMPLES_PER_S);
-    ((per_s / f64::from(scenario.players())).min(0.5) / TICKS_PER_SECOND as f64) as f32
+pub fn sampling(performance: &Performance) -> f32 {
+    if performance.is_fed() {
+        return 0.0;
+    }
+    let per_s = (SAMPLES / performance.scenario.duration.as_secs_f64()).min(MOST_SAMPLES_PER_S);
+    ((per_s / f64::from(performance.connected_players())).min(0.5) / TICKS_PER_SECOND as f64) as f32
 }

@@ -110,7 +110,10 @@ impl Player {
         if self.attendance.outside {
             self.attendance.away_until = self.attendance.away_until.max(back);
         } else {
-            self.session.leave(uptime(now));
+            // The session of a fed player knows nothing of the answers that it has to wait for.
+            if !self.awaits_answers_fed() {
+                self.session.leave(uptime(now));
+            }
             self.attendance.leaving = Some((self.attendance.leaving.map_or(now, |(asked, _)| asked), back));
         }
     }
@@ -213,6 +216,9 @@ impl Player {
         self.end_wait(now, Some(welcome.body), watch);
         let Attendance { asked_to_join, abuses, .. } = &self.attendance;
         let witness = self.witness.insert(Witness::new(welcome, *asked_to_join, now, abuses, watch));
+        if self.fed.is_some() {
+            witness.owe_no_ticks(now, watch);
+        }
         witness.budget_kbit = self.attendance.budget_kbit;
         (self.attendance.last_frame, self.writes_own_inputs) = (now, false);
         self.behaviour.enter_new_body();

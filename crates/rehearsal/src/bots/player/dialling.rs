@@ -90,7 +90,8 @@ impl Player {
             ConnectionAction::DialStandby => {
                 let gate = match self.session.partner_address() {
                     Some(address) => group_state.performance.gate_at(address),
-                    None => Some(self.other_gate(gates)),
+                    // A second connection to a feeder would only be work.
+                    None => (!group_state.performance.is_fed()).then(|| self.other_gate(gates)),
                 };
                 hang_up(&mut self.standby, board);
                 let Some(gate) = gate else {

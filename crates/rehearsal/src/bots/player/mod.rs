@@ -5,6 +5,7 @@ mod attendance;
 pub mod census;
 mod dialling;
 mod drawing;
+mod fed;
 mod queueing;
 mod traffic;
 
@@ -30,6 +31,7 @@ use attendance::Attendance;
 use census::Ledger;
 use dialling::Call;
 use drawing::CrowdDrawer;
+use fed::FedPlay;
 use queueing::Queueing;
 
 const TOO_FAR_BEHIND_TO_DIAL: Duration = Duration::from_millis(10);
@@ -76,6 +78,7 @@ pub struct Player {
     crowd: usize,
     behaviour: Behaviour,
     session: Session,
+    fed: Option<FedPlay>,
     link: EmulatedLink,
     call: Option<Call>,
     standby: Option<Call>,
@@ -120,13 +123,15 @@ impl Player {
         if crowd.queues {
             session.wait_in_queue();
         }
-        if !friends.is_empty() {
+        if !friends.is_empty() && !role.is_fed {
             session.follow(&friends);
         }
         let has_band = performance.scenario.crowds.iter().any(|crowd| crowd.role == PlayerRole::Performer);
         let looks = has_band || !friends.is_empty();
-        session.set_budget(performance.scenario.crowds[role.crowd].budget_kbit);
-        session.watch_crowd(if role.decodes { CrowdWish::Decode } else { CrowdWish::Discard });
+        if !role.is_fed {
+            session.set_budget(performance.scenario.crowds[role.crowd].budget_kbit);
+            session.watch_crowd(if role.decodes { CrowdWish::Decode } else { CrowdWish::Discard });
+        }
         let first_moment = performance.start + role.phase;
         Player {
             index,
@@ -137,6 +142,7 @@ impl Player {
             crowd: role.crowd,
             behaviour: Behaviour::new(&performance.scenario, &performance.routes, role),
             session,
+            fed: role.is_fed.then(FedPlay::default),
             link: EmulatedLink::new(
                 &performance.scenario.crowds[role.crowd].link,
                 role.delay,
@@ -147,7 +153,7 @@ impl Player {
             old_call: None,
             held: None,
             witness: None,
-            attention: (looks || !performance.scenario.calls.is_empty())
+            attention: (!role.is_fed && (looks || !performance.scenario.calls.is_empty()))
                 .then(|| Attention::new(looks).into()),
             attendance: Attendance::new(performance, role),
             queueing: crowd.queues.then(|| Queueing::new(crowd.priority).into()),
@@ -225,15 +231,21 @@ impl Player {
         }
         if moment < group_state.end && now < group_state.end + OVERRUN_AT_MOST {
             self.follow_script(now, moment, board, group_state);
-            self.draw(now, group_state);
-            self.take_census(now, board, group_state);
+            if self.fed.is_none() {
+                self.draw(now, group_state);
+                self.take_census(now, board, group_state);
+            }
         } else if self.behaviour.end_script() {
             self.follow_directions(now, board, group_state);
             self.stop_coming_and_going(now);
         }
         self.keep_waiting(now, board, group_state);
+        if self.is_playing_fed() {
+            self.play_fed(now, group_state);
+            return Ok(());
+        }
         let is_owed_ticks = self.is_owed_ticks();
-        if let Some(witness) = &mut self.witness {
+        if let Some(witness) = self.witness.as_mut().filter(|_| self.fed.is_none()) {
             witness.tick(now, is_owed_ticks, &mut group_state.watch);
         }
         if group_state.kind == BotKind::Lean && !self.attendance.outside && self.sleep_on(now, group_state) {
@@ -270,7 +282,7 @@ impl Player {
     }
 
     pub fn prefetch_for_tick(&self) {
-        self.witness.iter().for_each(Witness::prefetch_for_acting);
+        self.prefetch_for_acting();
         let unanswered = self.session.unanswered_inputs().take(24);
         unanswered.inspect(|input| prefetch_line(*input)).last().into_iter().for_each(prefetch_after);
     }
@@ -310,7 +322,8 @@ impl Player {
         if self.attendance.has_vanished {
             return true;
         }
-        let is_answered = self.session.unanswered() == 0 && self.question.is_none();
+        let is_answered =
+            self.session.unanswered() == 0 && !self.awaits_answers_fed() && self.question.is_none();
         !self.is_at_the_door() && (is_answered || !self.attendance.is_honest())
     }
 

@@ -103,7 +103,7 @@ impl Player {
         let is_held_up = !has_gone && self.is_owed_ticks();
         let Some(witness) = &mut self.witness else { return self.note_knock(now, connection_seat) };
         if has_gone {
-            witness.spoke(now, connection_seat.gate);
+            witness.spoke(now, (!performance.is_fed()).then_some(connection_seat.gate));
         }
         for (body, inputs) in envelopes(packet).flatten().filter_map(Up::inputs) {
             let numbers = inputs.map(|input| input.number);
@@ -187,7 +187,7 @@ impl Player {
         }
     }
 
-    fn witness_answers(
+    pub(super) fn witness_answers(
         &mut self,
         now: Time,
         body: BodyId,

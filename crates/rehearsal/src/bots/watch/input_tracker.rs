@@ -126,6 +126,8 @@ pub struct InputTracker {
     entries: VecDeque<Entry>,
     /// Every number up to this one has gone onto the socket.
     arrived: u32,
+    /// And every one up to this has its answer, or has been given up. It may lag.
+    answered: u32,
     /// The highest number that provisional state has shown.
     shown: u32,
     /// The latest tick whose provisional state has come.
@@ -147,6 +149,7 @@ impl InputTracker {
             first: last_input.0 + 1,
             entries: VecDeque::with_capacity(USUALLY_KEPT),
             arrived: last_input.0,
+            answered: last_input.0,
             shown: last_input.0,
             last_seen: Tick::OPENING,
             lowest_sent: [None; 2],
@@ -168,6 +171,24 @@ impl InputTracker {
     pub fn answered(&self) -> impl Iterator<Item = InputNumber> {
         let numbered = (self.first..self.next_number().0).zip(&self.entries).rev();
         numbered.filter(|(_, entry)| entry.outcome.is_some()).map(|(number, _)| InputNumber(number))
+    }
+
+    /// Those that have no answer, oldest first, and when each went onto the socket or else was made.
+    pub fn unanswered(&mut self) -> impl Iterator<Item = (Stamped, Time)> {
+        let oldest = self.open().next().map_or(self.next_number(), |(input, _)| input.number);
+        self.answered = oldest.0 - 1;
+        self.open()
+    }
+
+    pub fn awaits_answers(&self) -> bool {
+        self.open().next().is_some()
+    }
+
+    fn open(&self) -> impl Iterator<Item = (Stamped, Time)> {
+        let from = self.first.max(self.answered + 1);
+        let numbered = (from..).map(InputNumber).zip(self.entries.range((from - self.first) as usize..));
+        let open = numbered.filter(|(_, entry)| entry.outcome.is_none());
+        open.map(|(number, it)| (Stamped { number, tick: it.stamp, intent: it.intent }, it.at))
     }
 
     #[inline]

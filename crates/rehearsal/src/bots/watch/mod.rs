@@ -138,6 +138,13 @@ impl Watch {
         self.samplers.behind_script_ms.record(millis(by));
     }
 
+    /// Some fed players have been sent their places in this tick.
+    pub fn places_came(&mut self, now: Time, tick: Tick) {
+        if !self.terms.is_empty() {
+            self.samplers.provisional_age_ms.record(millis_between(self.start_of(tick), now));
+        }
+    }
+
     pub fn read_delay(&mut self, delay: Duration) {
         self.samplers.read_delay_ms.record(millis(delay));
     }

@@ -52,6 +52,10 @@ impl Sight {
             .for_each(|tick| prefetch(&self.ring[(tick.next().0 % TICKS) as usize]));
     }
 
+    pub fn prefetch_for_own_place(&self) {
+        prefetch(&self.ring[(self.newest.next().0 % TICKS) as usize]);
+    }
+
     pub fn prefetch_for_steering(&self) {
         let known = self.known.map_or(self.newest, |(tick, _)| tick).max(self.newest - TICKS);
         (known.0 + 1..self.newest.0 + 1).for_each(|tick| prefetch_line(&self.ring[(tick % TICKS) as usize]));

@@ -179,6 +179,7 @@ impl Strike {
         self.victims.iter().filter(|part| match self.fault.harm {
             Harm::Skew { micros } => micros != 0 && matches!(part, Address::Log(Group::Control, _)),
             Harm::Full => part.has_disk(),
+            Harm::Stall { only, .. } => only.is_none_or(|thread| thread.is_in(**part)),
             Harm::Throttle => !matches!(part, Address::Gate(_)),
             _ => true,
         })
@@ -188,11 +189,12 @@ impl Strike {
         self.harmed().any(|&harmed| harmed == part)
     }
 
-    /// The most time that it can itself have taken from anything: how long it lasted, or how wrong a clock was.
+    /// The most time that it can itself have taken from anything: how long it lasted, or what it added to a clock or a message.
     /// There is no bound for one that ends a process, as what that knew is gone.
     pub fn size(&self) -> Duration {
         match (self.fault.harm, self.struck.zip(self.undone)) {
             (Harm::Skew { micros }, _) => Duration::from_micros(micros.unsigned_abs()),
+            (Harm::Delay { by }, _) => by,
             (harm, Some((struck, undone))) if !harm.ends_the_process() => undone.since(struck),
             _ => Duration::MAX,
         }

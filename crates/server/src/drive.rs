@@ -7,10 +7,10 @@ use std::{io, thread};
 use quayside_cluster::timeouts::GRACE;
 use quayside_cluster::{Outbox, Part, Worker};
 
-use crate::Shell;
 use crate::busy_reporter::BusyReporter;
 use crate::process::Priority;
 use crate::sabotage::throttled;
+use crate::{Shell, stalls};
 
 /// How long a part that leaves waits for its worker to put its files in order.
 const WORKER_ENDS_WITHIN: Duration = Duration::from_secs(1);
@@ -90,11 +90,14 @@ impl<P: Part> WorkerThreads<P> {
     ) -> io::Result<()> {
         let (jobs, begun) = mpsc::channel();
         let finish = self.finish.clone();
-        let waker = shell.waker();
+        let (waker, may_block) = (shell.waker(), shell.launch.me.has_disk());
         thread::Builder::new().name("worker".into()).spawn(move || {
             priority.assume();
             for job in begun {
-                if finish.send(throttled(|| worker.work(job))).is_err() || waker.wake().is_err() {
+                stalls::after_rest(None);
+                let done = throttled(|| worker.work(job));
+                stalls::before_rest(may_block);
+                if finish.send(done).is_err() || waker.wake().is_err() {
                     break;
                 }
             }

@@ -32,6 +32,7 @@ mod run;
 pub mod sabotage;
 pub mod shell;
 mod signals;
+pub mod stalls;
 #[cfg(test)]
 mod tests;
 pub mod typed;

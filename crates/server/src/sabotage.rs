@@ -7,6 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_wire::Time;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::busy_reporter::processor_time;
 use crate::conditions::Conditions;
+use crate::stalls::Stalls;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -30,6 +32,9 @@ pub struct Sabotage {
     pub disk_full: bool,
     /// Its worker's thread gets a tenth of a core.
     pub throttled: bool,
+    pub stalls: Vec<Stalls>,
+    /// Added to every message that comes to it from another machine, beyond the conditions.
+    pub delay: Duration,
     pub conditions: Conditions,
 }
 

@@ -92,6 +92,8 @@ pub enum Event {
     RefusedTickets { count: u32, why: String },
     /// Any part that keeps a record, about once a second: what it has sent to other parts `over` that time, by kind of message.
     Sent { over: Duration, kinds: BTreeMap<String, Traffic> },
+    /// Any part that keeps a record: until so long `ago`, one of its threads had work to do and was not run.
+    KeptWaiting { thread: String, ago: Duration, lost: Duration },
     /// A gate, as it starts: whether it uses XDP or sockets alone, and why not XDP if its file asks for that.
     UsesXdp { is_on: bool, refused: Option<String> },
     /// The control group's leader, at most once a second, when the queue's length or the operator's rate has changed.

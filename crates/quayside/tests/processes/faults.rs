@@ -44,13 +44,16 @@ fn rehearse_script_safely(scenario: &str) -> (TempDir, Manifest) {
     (folder, manifest)
 }
 
-/// Also gives the report, and what the program said.
 fn rehearse_with_no_wrong_answer(scenario: &str) -> (TempDir, Manifest, Value, String) {
+    rehearse_with("--players-per-connection 5", scenario)
+}
+
+/// Asserts that no answer was wrong. Also gives the report, and what the program said.
+pub fn rehearse_with(options: &str, scenario: &str) -> (TempDir, Manifest, Value, String) {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     std::fs::write(folder.path().join("scenario.toml"), scenario).unwrap();
     let run = RunFolder(folder.path().join("run"));
-    let line =
-        format!("rehearse scenario.toml --nodes 5 --players-per-connection 5 --out {}", run.0.display());
+    let line = format!("rehearse scenario.toml --nodes 5 {options} --out {}", run.0.display());
     let output = quayside(folder.path(), &line);
     let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
 
@@ -187,4 +190,30 @@ fn conditions_slow_every_sync_and_trip_also_after_a_fault_is_undone() {
     // They are timed by the venue's clock, which is steered.
     assert!(sync > Some(Duration::from_millis(39)), "{sync:?}");
     assert!(round_trip > Some(Duration::from_millis(29)), "{round_trip:?}");
+}
+
+#[test]
+fn a_stalled_thread_tells_of_the_time_that_it_lost_and_a_delay_lengthens_trips() {
+    let (folder, manifest) = rehearse_script_safely(&format!(
+        "duration_s = 6
+        fault = [
+          {{ at_s = 0, do = 'stall', target = 'gate', thread = 'frontend', share = 0.5, ms = [20, 40], weather = true }},
+          {{ at_s = 0, do = 'delay', target = 'log', count = 99, ms = 15, weather = true }},
+        ]
+        {CROWD}count = 150\nretry_s = 0.5"
+    ));
+    let mut records = recorder::read_all(&RunFolder(folder.path().join("run")).events()).unwrap();
+    let during = manifest.start + Duration::from_secs(2)..manifest.end;
+    records.values_mut().for_each(|record| record.retain(|it| during.contains(&it.at)));
+    let lost = records[&manifest.strikes[0].victims[0]].iter().filter_map(|recorded| match &recorded.event {
+        Event::KeptWaiting { thread, lost, .. } if thread == "frontend-0" => Some(*lost),
+        _ => None,
+    });
+    // Half of five seconds is due. A stall that begins in a rest counts only from when there is work again.
+    assert!(lost.sum::<Duration>() > Duration::from_secs(1));
+    let trips = records.values().flatten().filter_map(|recorded| match recorded.event {
+        Event::Hindered(it) => Some(it.round_trip).filter(|it| !it.is_zero()),
+        _ => None,
+    });
+    assert!(trips.min() > Some(Duration::from_millis(29)));
 }

@@ -1,7 +1,8 @@
 use std::net::{TcpListener, UdpSocket};
+use std::path::Path;
 use std::thread;
 
-use quayside_rehearsal::manifest::RunFolder;
+use quayside_rehearsal::manifest::{Manifest, RunFolder};
 use quayside_server::recorder::wall_time;
 use serde_json::Value;
 
@@ -40,6 +41,48 @@ fn first_port() -> u16 {
         .unwrap()
 }
 
+/// Also gives all that was printed.
+fn play(folder: &Path, scenario: &str, machines: usize, options: &str) -> (Value, Manifest, String) {
+    let (hosts, port) = (vec!["127.0.0.1"; machines].join(","), first_port());
+    std::fs::write(folder.join("scenario.toml"), scenario).unwrap();
+    let line = format!("fleet plan scenario.toml --hosts {hosts} --first-port {port} {options} --out plan");
+    assert!(quayside(folder, &line).status.success());
+
+    let start = wall_time().0 / 1_000_000 + 12;
+    let said = thread::scope(|scope| {
+        let play = |machine| {
+            let line = format!(
+                "fleet play plan --machine {machine} --start {start} --out {}/{machine}",
+                folder.display()
+            );
+            scope.spawn(move || quayside(folder, &line))
+        };
+        let outputs =
+            Vec::from_iter((0..machines).map(play)).into_iter().map(|thread| thread.join().unwrap());
+        String::from_iter(
+            outputs.map(|it| String::from_utf8_lossy(&[it.stderr, it.stdout].concat()).into_owned()),
+        )
+    });
+    let run = RunFolder(folder.join("0"));
+    let report = serde_json::from_slice(&std::fs::read(run.0.join("report.json")).expect(&said)).unwrap();
+    (report, run.manifest().unwrap(), said)
+}
+
+#[test]
+fn machines_of_feeders_share_out_the_players_who_are_not_connected() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let scenario = "duration_s = 4\ncrowd = [{ count = 200, spawn = 'plaza', retry_s = 0.5 }]";
+    let options = "--nodes 3 --connected 50 --witnesses 10 --feeder-machines 2";
+    let (report, manifest, said) = play(folder.path(), scenario, 9, options);
+    let players = &report["players"];
+    assert!(manifest.mishaps.is_empty() && players["fed"] == 150 && players["joined"] == 200, "{said}");
+    assert!(
+        report["witnesses"]["players"] == 10 && report["fed"]["inputs_sent"].as_u64() > Some(0),
+        "{said}"
+    );
+    assert!(SAFETY.iter().all(|&promise| report["violations"][promise] == 0), "{said}");
+}
+
 #[test]
 fn machines_that_share_only_a_plan_strike_each_fault_once_and_their_records_join() {
     play_on_a_fleet("");
@@ -52,34 +95,9 @@ fn a_fleet_with_small_lots_strikes_each_fault_once_and_its_records_join() {
 
 fn play_on_a_fleet(lots: &str) {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
-    let (folder, hosts, port) = (folder.path(), ["127.0.0.1"; MACHINES].join(","), first_port());
-    std::fs::write(folder.join("scenario.toml"), format!("{lots}{SCENARIO}")).unwrap();
-    let options = "--zones a,b,c,a,b,c,a,b --nodes 5 --witnesses 20 --players-per-connection 10 --out plan";
-    assert!(
-        quayside(folder, &format!("fleet plan scenario.toml --hosts {hosts} --first-port {port} {options}"))
-            .status
-            .success()
-    );
-
-    let start = wall_time().0 / 1_000_000 + 12;
-    let said = thread::scope(|scope| {
-        let play = |machine| {
-            let line = format!(
-                "fleet play plan --machine {machine} --start {start} --out {}/{machine}",
-                folder.display()
-            );
-            scope.spawn(move || quayside(folder, &line))
-        };
-        let outputs =
-            Vec::from_iter((0..MACHINES).map(play)).into_iter().map(|thread| thread.join().unwrap());
-        String::from_iter(
-            outputs.map(|it| String::from_utf8_lossy(&[it.stderr, it.stdout].concat()).into_owned()),
-        )
-    });
-    let run = RunFolder(folder.join("0"));
-    let report: Value =
-        serde_json::from_slice(&std::fs::read(run.0.join("report.json")).expect(&said)).unwrap();
-    let manifest = run.manifest().unwrap();
+    let (folder, options) =
+        (folder.path(), "--zones a,b,c,a,b,c,a,b --nodes 5 --witnesses 20 --players-per-connection 10");
+    let (report, manifest, said) = play(folder, &format!("{lots}{SCENARIO}"), MACHINES, options);
     let victims = Vec::from_iter(manifest.strikes.iter().map(|strike| strike.victims.len()));
 
     assert_eq!(processes_in(folder), 0);

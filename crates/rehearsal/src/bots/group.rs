@@ -182,7 +182,12 @@ impl<'a> BotGroup<'a> {
         for (nth, &(tick, index)) in turns.iter().enumerate() {
             let actor = |nth: usize| Some(&players[turns.get(nth)?.1]);
             match is_fed {
-                true => prefetch_ahead::<2>(nth, actor, Player::prefetch_for_fed_tick, Player::prefetch_for_acting),
+                true => prefetch_ahead::<2>(
+                    nth,
+                    actor,
+                    Player::prefetch_for_fed_tick,
+                    Player::prefetch_for_acting,
+                ),
                 false => prefetch_ahead::<2>(nth, actor, prefetch, Player::prefetch_for_tick),
             }
             let player = &mut players[index];

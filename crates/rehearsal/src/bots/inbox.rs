@@ -56,8 +56,18 @@ impl Inbox {
         for (nth, run) in runs.iter().enumerate() {
             let hearer = |nth: usize| Some(&players[runs.get(nth)?.player as usize]);
             match is_fed {
-                true => prefetch_ahead::<4>(nth, hearer, Player::prefetch_for_fed_news, Player::prefetch_for_answers),
-                false => prefetch_ahead::<2>(nth, hearer, Player::prefetch_for_receiving, Player::prefetch_for_traffic),
+                true => prefetch_ahead::<4>(
+                    nth,
+                    hearer,
+                    Player::prefetch_for_fed_news,
+                    Player::prefetch_for_answers,
+                ),
+                false => prefetch_ahead::<2>(
+                    nth,
+                    hearer,
+                    Player::prefetch_for_receiving,
+                    Player::prefetch_for_traffic,
+                ),
             }
             let (News { read_at, what, .. }, packet) = news.get(run.packet);
             let (player, on) = (&mut players[run.player as usize], run.connection_seat);

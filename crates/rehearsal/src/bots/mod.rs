@@ -288,7 +288,7 @@ fn split_seconds(scenario: &Scenario) -> RoaringBitmap {
             from.saturating_sub(Duration::from_secs(1)).as_secs() as u32..=until.as_secs() as u32,
         )
     };
-    for fault in &scenario.faults {
+    for fault in scenario.faults.iter().filter(|fault| !fault.is_weather) {
         for due in fault.times(scenario.duration) {
             let undone =
                 if fault.in_handoff { scenario.duration } else { due + fault.lasts.unwrap_or_default() };

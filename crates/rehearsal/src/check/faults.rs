@@ -286,7 +286,10 @@ fn after_plan_ms(evidence: &Evidence, strike: &Strike) -> Option<f64> {
 
 /// Whether it can keep a part from its work. Wrong wall clocks stop nothing, however many they are.
 fn is_stoppage(strike: &Strike) -> bool {
-    !strike.fault.is_weather && !matches!(strike.fault.harm, Harm::Slow | Harm::Throttle | Harm::Skew { .. })
+    let Strike { fault, .. } = strike;
+    !fault.is_weather
+        && (fault.harm.ends_the_process()
+            || matches!(fault.harm, Harm::Pause | Harm::Cut { .. } | Harm::Full))
 }
 
 fn stoppages(evidence: &Evidence) -> impl Iterator<Item = (&Strike, Range<Time>)> {

@@ -470,6 +470,7 @@ impl Judge<'_> {
             verdict,
             excused,
             worst_seconds,
+            short_of_time: None,
         });
     }
 }

@@ -29,6 +29,7 @@ mod summary;
 #[cfg(test)]
 mod tests;
 mod views;
+mod waits;
 mod waivers;
 mod walk;
 mod whole_crowd;

@@ -10,13 +10,14 @@ use quayside_wire::Time;
 
 use super::faults::{self, Troubles};
 use super::finality::{self, Passage};
+use super::waits::Waits;
 use super::walk::{self, Walk};
 use super::{
     Evidence, bans, bodies, cost, doors, exercised, guards, millis, overlap, overload, players, queue,
     rollback, share,
 };
 use crate::record::{BreachKind, Exact, Outcome};
-use crate::report::{Cluster, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
+use crate::report::{Cluster, LateTick, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
 
 const WORST_TICKS: usize = 8;
 /// A process that is killed takes its last events with it.
@@ -37,7 +38,17 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         (guards::after_warmup(evidence), rollback::figures(evidence, &walk.calendar, measured));
     let stages_ms = finality::stage_spreads(measured);
     let overloads = troubles.overloads.iter().filter(|span| overlap(span, &evidence.script()));
-    let (guards, guards_judged_s) = guards::guards(evidence, &walk, measured, &troubles, &rollback);
+    let (mut guards, guards_judged_s) = guards::guards(evidence, &walk, measured, &troubles, &rollback);
+    let waits = Waits::new(evidence);
+    for guard in guards.iter_mut().filter(|guard| guard.verdict == Some(Verdict::Fail)) {
+        guard.short_of_time = Some(waits.for_guard(guard));
+    }
+    let late_tick = |passage: &Passage| LateTick {
+        tick: passage.tick,
+        at_s: evidence.seconds(passage.due),
+        excused: troubles.is_excused(passage),
+        short_of_time: waits.for_tick(passage),
+    };
     let drawn = walk.whole_crowd.frames.iter().filter(|frame| evidence.after_warmup().contains(&frame.at));
     let cluster = cluster(evidence, &walk);
     let bill = cost::bill(evidence, &cluster.messages_per_s);
@@ -78,6 +89,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         notes: notes(evidence, &walk),
         run: run(evidence),
         worst_ticks: worst_ticks(evidence, &passages, &stages_ms),
+        late_ticks: passages.iter().filter(|passage| passage.is_late()).map(late_tick).collect(),
         stages_ms,
         schedule_restarts: troubles.restarts(&walk.calendar, &mut violations),
         stops: super::stops::figures(evidence),

@@ -28,12 +28,14 @@ pub fn choose(
 ) -> Option<Vec<Victim>> {
     let state = |part: &Address| parts.get(part).copied().unwrap_or_default();
     let mut victims = candidates(fault.target, config, parts);
+    // A feeder is the rehearsal's own. It stands for many gates, and so ends only when they all do.
+    if fault.target != Target::All || !fault.harm.ends_the_process() {
+        victims.iter_mut().for_each(|victim| victim.retain(|part| !config.parts[part].is_feeder));
+        victims.retain(|victim| !victim.is_empty());
+    }
     if fault.target == Target::All {
         return Some(victims);
     }
-    // A feeder stands for many gates, so it fails only when they all do.
-    victims.iter_mut().for_each(|victim| victim.retain(|part| !config.parts[part].is_feeder));
-    victims.retain(|victim| !victim.is_empty());
     if fault.target == Target::Zone {
         let zones = victims.len();
         let in_turn = victims.into_iter().cycle().skip(turn).take(zones.min(fault.count as usize));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use quayside_cluster::Address;
 use quayside_server::launcher::Signal;
 use quayside_server::sabotage::Sabotage;
+use quayside_server::stalls::Stalls;
 use quayside_wire::Time;
 
 use crate::run::Stage;
@@ -33,6 +34,12 @@ impl Condition {
             Harm::Slow => self.slow = true,
             Harm::Throttle => sabotage.throttled = true,
             Harm::Skew { micros } => sabotage.skew_us += micros,
+            Harm::Stall { thousandths, lengths, only } => sabotage.stalls.push(Stalls {
+                share: f64::from(thousandths) / 1000.0,
+                lengths,
+                thread: only.map(|thread| thread.name().into()),
+            }),
+            Harm::Delay { by } => sabotage.delay += by,
             Harm::Full => sabotage.disk_full = true,
             Harm::Cut { one_way } => {
                 match sabotage.mute {

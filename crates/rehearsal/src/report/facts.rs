@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::{
-    BotMeans, Cluster, Covers, Doors, Fault, Fed, Inputs, Islands, Players, Report, Restart, Run, Spread,
-    Stage, Ticks, Witnesses,
+    BotMeans, Cluster, Covers, Doors, Fault, Fed, Inputs, Islands, Players, Report, Restart, Run, Side,
+    Spread, Stage, Ticks, Witnesses,
 };
 use crate::manifest::{Host, Network, Pinned, Probes};
 
@@ -67,6 +67,7 @@ impl Report {
             ("placing", placing(&self.islands)),
             ("replay", self.replay_in_words()),
         ];
+        facts.extend(self.lateness_in_words().map(|it| ("late", it)));
         facts.extend(self.fed.iter().flat_map(|fed| self.fed_in_words(fed)).map(|it| ("fed", it)));
         facts.extend(self.bill.map(|it| ("bill", it.in_words(!self.overloaded_s.is_empty()))));
         facts.extend(conditions(&self.run).map(|it| ("emulated", it)));
@@ -120,6 +121,21 @@ impl Report {
         format!(
             "{joined} of {wanted} joined, {refused} refused; {connections} {transport} connections, {each} to each"
         )
+    }
+
+    fn lateness_in_words(&self) -> Option<String> {
+        let ticks = || self.late_ticks.iter().map(|tick| &tick.short_of_time);
+        let sides = [Side::Servers, Side::Bots, Side::Both, Side::Neither];
+        let [servers, bots, both, neither] = sides.map(|side| ticks().filter(|it| it.who == side).count());
+        let mut processes = BTreeMap::<_, usize>::new();
+        let short = ticks().filter(|it| matches!(it.who, Side::Servers | Side::Both));
+        short.flat_map(|it| &it.server).for_each(|it| *processes.entry(&it.process).or_default() += 1);
+        let most = processes.into_iter().max_by_key(|&(_, count)| count);
+        let most =
+            most.map(|(process, count)| format!("; most often {process}, in {count}")).unwrap_or_default();
+        (!self.late_ticks.is_empty()).then(|| {
+            format!("short of time were a server's machine in {servers} ticks, the bots' in {bots}, both in {both} and neither in {neither}{most}")
+        })
     }
 
     fn fed_in_words(&self, fed: &Fed) -> [String; 2] {

@@ -77,6 +77,7 @@ pub struct Report {
     /// When each stage of a tick was over, counted from the tick's start.
     pub stages_ms: BTreeMap<Stage, Spread>,
     pub worst_ticks: Vec<SlowTick>,
+    pub late_ticks: Vec<LateTick>,
     pub schedule_restarts: Vec<Restart>,
     /// Those that the operator asked for.
     pub stops: Vec<Stop>,
@@ -363,6 +364,46 @@ pub struct Guard {
     /// If it was missed: the seconds of the script in which it was furthest off, with the figure of each.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub worst_seconds: Vec<(u64, f64)>,
+    /// If it was missed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub short_of_time: Option<ShortOfTime>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct LateTick {
+    pub tick: Tick,
+    pub at_s: f64,
+    pub excused: bool,
+    pub short_of_time: ShortOfTime,
+}
+
+/// Who had work to do meanwhile, and was not run.
+#[derive(Clone, Debug, Serialize)]
+pub struct ShortOfTime {
+    pub who: Side,
+    /// The thread that lost the most.
+    pub server: Option<KeptWaiting>,
+    /// The longest that a packet or a turn waited for the bots.
+    pub bots_ms: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Side {
+    Servers,
+    Bots,
+    Both,
+    Neither,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct KeptWaiting {
+    pub process: String,
+    pub machine: Option<u16>,
+    pub thread: String,
+    pub longest_ms: f64,
+    /// Of the time in question.
+    pub share: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::cost::{MESSAGE_HEADINGS, PART_HEADINGS};
 use super::facts::figure;
-use super::{Guard, Hindered, Limit, Report, SlowTick, Spread, Wave};
+use super::{Guard, Hindered, Limit, Report, ShortOfTime, Side, SlowTick, Spread, Wave};
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -144,7 +144,19 @@ impl Display for Guard {
         if !self.worst_seconds.is_empty() {
             write!(f, "; worst at {}", Vec::from_iter(worst).join(", "))?;
         }
-        Ok(())
+        self.short_of_time.iter().try_for_each(|it| write!(f, "; {it}"))
+    }
+}
+
+impl Display for ShortOfTime {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let server = self.server.as_ref().filter(|_| matches!(self.who, Side::Servers | Side::Both));
+        let server = server.map(|it| format!("{} ({}) lost {:.0}%", it.process, it.thread, 100.0 * it.share));
+        let bots = self.bots_ms.filter(|_| matches!(self.who, Side::Bots | Side::Both));
+        match Vec::from_iter(server.into_iter().chain(bots.map(|ms| format!("the bots waited {ms:.0} ms")))) {
+            sides if sides.is_empty() => f.write_str("nobody was short of time"),
+            sides => write!(f, "short of time: {}", sides.join(", and ")),
+        }
     }
 }
 

@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use quayside_cluster::Address;
 use serde::{Deserialize, Serialize};
 
 use super::reader::{Field, Result, Table};
+
+/// For so long a shared machine takes one core away.
+const USUAL_STALLS: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(120)];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fault {
@@ -55,6 +59,47 @@ pub enum Harm {
     Full,
     /// It is asked to leave in good order.
     Drain,
+    /// Each of its threads, at moments of its own, is not run for a time between these.
+    Stall {
+        /// Of each thread's time.
+        thousandths: u16,
+        lengths: [Duration; 2],
+        only: Option<Thread>,
+    },
+    /// What other machines send it takes this much longer.
+    Delay {
+        by: Duration,
+    },
+}
+
+/// One of a part's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Thread {
+    Main,
+    /// The first of a gate's threads that serve players.
+    Frontend,
+    Indexer,
+    Coder,
+    Worker,
+}
+
+impl Thread {
+    const KEYS: [(&str, Thread); 5] = [
+        ("main", Thread::Main),
+        ("frontend", Thread::Frontend),
+        ("indexer", Thread::Indexer),
+        ("coder", Thread::Coder),
+        ("worker", Thread::Worker),
+    ];
+
+    /// As its process names it.
+    pub fn name(self) -> &'static str {
+        if self == Thread::Frontend { "frontend-0" } else { Thread::KEYS[self as usize].0 }
+    }
+
+    pub fn is_in(self, part: Address) -> bool {
+        self == Thread::Main || matches!(part, Address::Gate(_)) != (self == Thread::Worker)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +125,7 @@ pub enum Pick {
 }
 
 impl Harm {
-    const ALL: [Harm; 10] = [
+    const ALL: [Harm; 12] = [
         Harm::Kill,
         Harm::Pause,
         Harm::Cut { one_way: false },
@@ -91,6 +136,8 @@ impl Harm {
         Harm::Skew { micros: 0 },
         Harm::Full,
         Harm::Drain,
+        Harm::Stall { thousandths: 0, lengths: [Duration::ZERO; 2], only: None },
+        Harm::Delay { by: Duration::ZERO },
     ];
 
     /// As a scenario and a report spell it.
@@ -106,6 +153,8 @@ impl Harm {
             Harm::Skew { .. } => "skew",
             Harm::Full => "full",
             Harm::Drain => "drain",
+            Harm::Stall { .. } => "stall",
+            Harm::Delay { .. } => "delay",
         }
     }
 
@@ -115,18 +164,38 @@ impl Harm {
 
     fn read(table: Table) -> Result<Harm> {
         let harm = table.need("do")?.one_of(&Harm::ALL.map(|harm| (harm.name(), harm)))?;
-        let one_way = table.read("one_way", Field::flag)?.unwrap_or(false);
-        match (harm, table.get("ms")) {
-            (Harm::Cut { .. }, None) => Ok(Harm::Cut { one_way }),
-            _ if one_way && !matches!(harm, Harm::Cut { .. }) => {
-                Err(table.need("one_way")?.error("goes only with do = \"cut\""))
+        let keys: [(_, &[_]); 4] = [
+            ("one_way", &["cut"]),
+            ("ms", &["skew", "stall", "delay"]),
+            ("share", &["stall"]),
+            ("thread", &["stall"]),
+        ];
+        for (key, harms) in keys.into_iter().filter(|(_, harms)| !harms.contains(&harm.name())) {
+            if let Some(field) =
+                table.get(key).filter(|field| field.flag().ok() != Some(false) || key != "one_way")
+            {
+                return Err(field.error(format!("goes only with do = \"{}\"", harms.join("\" or \""))));
             }
-            (Harm::Skew { .. }, _) => {
-                Ok(Harm::Skew { micros: (table.need("ms")?.number(-1e12..=1e12)? * 1000.0) as i64 })
-            }
-            (_, Some(ms)) => Err(ms.error("goes only with do = \"skew\"")),
-            (harm, None) => Ok(harm),
         }
+        Ok(match harm {
+            Harm::Cut { .. } => Harm::Cut { one_way: table.read("one_way", Field::flag)?.unwrap_or(false) },
+            Harm::Skew { .. } => {
+                Harm::Skew { micros: (table.need("ms")?.number(-1e12..=1e12)? * 1000.0) as i64 }
+            }
+            Harm::Delay { .. } => Harm::Delay { by: table.need("ms")?.millis()? },
+            Harm::Stall { .. } => {
+                let lengths = |ms: Field| {
+                    ms.numbers::<2>(1.0..=10_000.0)?;
+                    Ok(ms.interval(0.001)?.into_inner().into())
+                };
+                Harm::Stall {
+                    thousandths: (table.need("share")?.number(0.001..=0.95)? * 1000.0).round() as u16,
+                    lengths: table.read("ms", lengths)?.unwrap_or(USUAL_STALLS),
+                    only: table.read("thread", |thread| thread.one_of(&Thread::KEYS))?,
+                }
+            }
+            plain => plain,
+        })
     }
 }
 
@@ -171,7 +240,7 @@ impl Fault {
         let table = field.table()?;
         table.allow(&[
             "at_s", "do", "target", "count", "pick", "for_s", "every_s", "until_s", "when", "one_way", "ms",
-            "weather",
+            "weather", "share", "thread",
         ])?;
         let at = table.need("at_s")?.seconds_before(duration)?;
         let until = table.read("until_s", |until| {

@@ -41,6 +41,18 @@ fn a_mistake_is_named_by_file_line_and_key() {
         (fault(""), "show.toml:5: `target` is missing"),
         (fault("target = \"sim\"\nms = 4"), "show.toml:9: `ms` goes only with"),
         (fault("target = \"sim\"\none_way = true"), "show.toml:9: `one_way` goes only with"),
+        (fault("target = \"sim\"\nshare = 0.4"), "show.toml:9: `share` goes only with"),
+        (fault("target = \"sim\"").replace("kill", "stall"), "show.toml:5: `share` is missing"),
+        (
+            fault("share = 1").replace("kill", "stall"),
+            "show.toml:8: `share` must be a number from 0.001 to 0.95",
+        ),
+        (fault("share = 0.4\nms = [0, 0]").replace("kill", "stall"), "show.toml:9: `ms` must be"),
+        (
+            fault("share = 0.4\nthread = \"x\"").replace("kill", "stall"),
+            "show.toml:9: `thread` must be one of",
+        ),
+        (fault("target = \"sim\"\nweather = \"yes\""), "show.toml:9: `weather` must be"),
         (fault("target = \"sim\"\nevery_s = 0"), "show.toml:9: `every_s` must be a number"),
         ("[conditions]\nsync_ms = [30, 5]".to_owned(), "show.toml:6: `sync_ms` must be in rising order"),
         ("[conditions]\nbetween_machines_ms = -2".to_owned(), "show.toml:6: `between_machines_ms` must be"),

@@ -15,6 +15,7 @@ use quayside_wire::Time;
 use super::mail::{self, Mailbox, Report, Reporter};
 use super::shared::Shared;
 use crate::process::Priority;
+use crate::stalls;
 
 /// Two seconds of a full house. An indexer that is further behind loses scenes, and asks for those that it still needs.
 const MOST_QUEUED: usize = 4096;
@@ -88,10 +89,13 @@ impl Indexing {
             latest
         };
         loop {
-            let first = match self.fed.recv_timeout(indexer.next_wake().since(now())) {
+            stalls::before_rest(false);
+            let (from, span) = (Instant::now(), indexer.next_wake().since(now()));
+            let first = match self.fed.recv_timeout(span) {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 first => first.ok(),
             };
+            stalls::after_rest(from.checked_add(span));
             let began = now();
             for feed in first.into_iter().chain(self.fed.try_iter()).take(MOST_QUEUED) {
                 self.queued.fetch_sub(1, Relaxed);
@@ -119,7 +123,9 @@ impl Indexing {
 fn code(uncoded: &Receiver<Uncoded>, frontends: &[Mailbox]) -> io::Result<()> {
     let (mut coder, mut made) = (Coder::default(), Vec::new());
     uncoded.iter().try_for_each(|tick| {
+        stalls::after_rest(None);
         coder.code(tick, |snapshot| made.push(Update::Snapshot(snapshot)));
+        stalls::before_rest(false);
         made.drain(..).try_for_each(|update| publish(frontends, &update))
     })
 }

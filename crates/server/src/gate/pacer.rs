@@ -5,6 +5,8 @@ use std::{io, thread};
 
 use quayside_transport::Hub;
 
+use crate::stalls;
+
 const MEASURE_FOR: Duration = Duration::from_millis(200);
 /// Packets in that time. Waking costs several times what a packet does, as it finds the caches cold. So a quiet
 /// thread is woken by each packet, and a busy one takes them by the dozen.
@@ -30,12 +32,14 @@ impl Pacer {
         self.rested += on_strangers;
         crate::effort::leave_out(on_strangers);
         hub.poll_for_packets(self.polls)?;
+        stalls::before_rest(false);
         let (from, mut span) = (Instant::now(), at_most.min(hub.patience()));
         if self.polls && !span.is_zero() {
             span = next_look;
             thread::park_timeout(span);
         }
         hub.wait(if self.polls { Duration::ZERO } else { span })?;
+        stalls::after_rest(from.checked_add(span));
         self.rested += if span.is_zero() { Duration::ZERO } else { from.elapsed() };
         Ok(())
     }

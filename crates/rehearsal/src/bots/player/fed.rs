@@ -51,8 +51,9 @@ impl Player {
             return;
         }
         // A far player stamps the first tick whose window it can reach.
-        let in_reach = (!band.is_near())
-            .then(|| schedule.tick_at(believed + self.link.up.longest() + TIME_TO_SPARE - INPUT_WINDOW).next());
+        let in_reach = (!band.is_near()).then(|| {
+            schedule.tick_at(believed + self.link.up.longest() + TIME_TO_SPARE - INPUT_WINDOW).next()
+        });
         // A newer intent must not apply before an older one, nor two words in one tick, unless the schedule has restarted.
         let last = fed.last.map(|(it, _)| it.tick + u64::from(it.intent.word() != 0 && intent.word() != 0));
         let earliest = in_reach.max(last.filter(|&last| last <= present + MAX_LEAD_TICKS));

@@ -194,6 +194,8 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [One scheduler for the tests](one-scheduler-for-the-tests.md): where CI's time goes, cores for each cluster, and stories that no longer try again.
 - [Checking a run](checking-a-run.md): holding 200 million inputs against a replay.
 - [What a fault excuses](what-a-fault-excuses.md): a skew of 1 ms that excused a whole run, and weather.
+- [Feeding a crowd](feeding-a-crowd.md): a full house in the log and the lanes, with only some players connected.
+- [Bad hosts](bad-hosts.md): stalling single threads, and telling who was short of time.
 - [What the bots record](what-the-bots-record.md): sums of hashes in place of lists or samples.
 - [What bots cost](what-bots-cost.md): fitting a full house's players into ten cores.
 - [Bots that read on a thread of their own](bots-read-on-their-own-thread.md): built, and taken out.

@@ -1,7 +1,7 @@
 //! Rehearsing a larger crowd than the computers at hand can connect.
 //!
 //! Only some players are *connected* to the venue's gates. The others are *fed*: the same bots, on the same links, reach
-//! the log through a *feeder*. That is a gate which has no partners, and shows each player only their own body. So the log
+//! the log through a *feeder*. That is a gate which has no partners, and tells each player only where they are. So the log
 //! and the sim nodes carry the whole crowd. See `journal/feeding-a-crowd.md`.
 
 use std::num::NonZero;
@@ -16,7 +16,9 @@ use crate::scenario::Scenario;
 /// So many fed players share a connection to their feeder.
 pub const PLAYERS_PER_CONNECTION: NonZero<u16> = NonZero::new(300).unwrap();
 /// At 30 inputs a second they keep a feeder's thread, or one of bots, under half busy.
-pub const PLAYERS_PER_THREAD: u32 = 3750;
+pub const PLAYERS_PER_THREAD: u32 = 3000;
+/// All of a feeder's inputs pass through one thread, as a gate's do.
+const PLAYERS_PER_FEEDER: u32 = 12_000;
 
 /// How a scenario's players are divided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +57,11 @@ impl Feeding {
             seats[least] += 1;
         }
         seats
+    }
+
+    /// How many feeders one computer runs.
+    pub fn local_feeders(self) -> u16 {
+        self.fed.div_ceil(PLAYERS_PER_FEEDER).try_into().unwrap_or(u16::MAX)
     }
 
     /// Adds a feeder on each of these machines, which may each have a zone. `address` hands out one of that machine's.

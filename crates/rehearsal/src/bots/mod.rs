@@ -242,7 +242,7 @@ impl Performance {
             BotKind::Lean if self.is_fed() => feeding::PLAYERS_PER_THREAD as usize,
             // A shared machine may lose half of its time to its host.
             BotKind::Lean if self.is_on_a_fleet() => 350,
-            BotKind::Lean => 750,
+            BotKind::Lean => 500,
             BotKind::Control => 250,
         };
         let cores = thread::available_parallelism().map_or(1, NonZero::get);

@@ -107,7 +107,8 @@ impl Rehearsal {
         if let Some(feeding) = self.feeding {
             let (machine, mut ports) =
                 ((MachineId(self.size.machines), self.zones.first().cloned()), Ports::local());
-            feeding.add_feeders(&mut config, &[machine], |machine| ports.next(machine, None))?;
+            let machines = vec![machine; feeding.local_feeders().into()];
+            feeding.add_feeders(&mut config, &machines, |machine| ports.next(machine, None))?;
         }
         config.save()?;
         keys::make_missing(&config)?;

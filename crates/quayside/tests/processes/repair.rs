@@ -304,7 +304,9 @@ fn neither_a_spare_nor_repair_switches_off_a_broadcast_that_only_the_archives_fi
         machines.boot(machine);
     }
     machines.become_whole();
-    let (_player, clips) = (machines.play(), || fs::read_dir(place.join("clips")).map_or(0, Iterator::count));
+    let _player = machines.play();
+    let folders = || fs::read_dir(place.join("clips")).into_iter().flatten().flatten();
+    let clips = || folders().map(|it| fs::read_dir(it.path()).map_or(0, Iterator::count)).sum::<usize>();
     wait_until("it is on", || clips() > 0);
     machines.kill(2);
     let repair = format!("repair --config show/cluster.toml --machine 2 --host {}", machines.hosts[5]);

@@ -30,12 +30,18 @@ On a busy computer some thread among 400 is always waiting. So a late tick looks
 
 The fleet's figures are of four runs of a full house on 65 machines. The others are one run each of 4,000 players on a virtual machine of 32 cores, with `--nodes 12 --gates 6`. No report of those was kept.
 
-| | The fleet | The same crowd, with no faults | Two gates of six at a third and a half |
-|---|---|---|---|
-| Stolen by the real host | | 2.6% | 8.4% |
-| Median tick: sealed, stepped, announced, ms | 318, 324, 329 | 312, 316, 318 | 318, 321, 325 |
-| Final; at the last player | 341; 399 to 421 | 320; 338 | 336; 419 |
-| Late ticks | 0.2 to 27% | 0 | 14% |
-| Acknowledgement; an input shows, p99, ms | 64 to 114; 126 to 174 | 46; 90 | 186; 395 |
-| Guards missed | 9 to 20 | 0 | 17 |
-| Where ticks were late | At gates | | 256 of 259 were put down to the two bad gates |
+| | The fleet | The same crowd, with no faults | `bad-hosts`, one thread a gate | **`bad-hosts`, two threads a gate** | That, with only the first gate's main thread at a third |
+|---|---|---|---|---|---|
+| Stolen by the real host | | 2.6% | 8.4% | 0.1% | 0% |
+| Verdict | fail or void | pass | void | fail | fail |
+| Median tick: sealed, stepped, announced, ms | 318, 324, 329 | 312, 316, 318 | 318, 321, 325 | 317, 318, 322 | 317, 318, 322 |
+| Final; at the last player | 341; 399 to 421 | 320; 338 | 336; 419 | 331; 395 | 331; 367 |
+| Late ticks of 1,800 | 4 to 491 | 0 | 259 | 6 | 5 |
+| Acknowledgement; an input shows, p99, ms | 64 to 114; 126 to 174 | 46; 90 | 186; 395 | 146; 237 | 135; 187 |
+| Guards missed | 9 to 20 | 0 | 17 | 9 | 8 |
+| Late ticks that were put down to gates | Nearly all | | 256 | 6 | 5 |
+
+With two threads a gate it is close to the fleet's `peak`, which had 4 late ticks, all at gates, and missed 9 guards. That is how the scenario is to be played.
+Its p99s are worse than the fleet's, most likely because two gates of six are bad, and not two or three of 36. The stalls do not follow the seed, so the count of late ticks will vary.
+
+`noisy-neighbours.toml`, now that it is weather, had no late tick and failed on guards: acknowledgements took 73 ms at p99, and an input showed after 113. `stalled-gate.toml` still passed with the shorter recoveries.

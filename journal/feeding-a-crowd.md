@@ -44,5 +44,25 @@ a player is touched four times in a tick, at unrelated moments.
 | Own-body frames | 5,000 | 3.6% | 33,135 | 3.7 | 3.9 | 2.6 | 3.2 | 8.5 | 3.0 | void |
 | One pass, one feeder | 10,000 | 32% | 15,004 | 3.4 | 3.3 | 2.4 | 1.4 | 5.0 | 3.0 | void |
 | One pass, one feeder | 2,500 | 29% | 24,232 | 2.5 | 2.2 | 2.8 | 2.2 | 6.0 | 3.7 | void |
+| One pass, a feeder for 12,000 | 10,000 | 0.9% | 26,514 | 4.8 | 6.3 | 2.7 | 2.1 | 6.4 | 3.8 | void |
+| One pass, a feeder for 12,000 | 4,000 | 0.1% | 40,000 | 3.3 | 3.2 | 3.7 | 2.8 | 10.3 | 4.0 | void |
+| One pass, a feeder for 12,000 | 1,500 | 0.8% | 40,000 | 2.5 | 1.8 | 4.7 | 3.4 | 9.4 | 4.3 | void |
 
-In every run each input was answered, and the replay matched.
+In every run each input was answered, and the replay matched. The last two had all 40,000 in, an island of 19,000 and 44 million inputs.
+
+**The aim was missed.** It was a run with 10,000 connected that is not void on 32 cores. Every run on a quiet host used about 27 cores, and fell behind with 13 to 18% of the time still idle.
+The venue declared overload in all of them, so its cores are those of thinned frames, and a sound run would take more.
+
+| For that run, on this machine | Cores | From |
+|---|---|---|
+| Sim nodes, the log and the directors | 15 or more | The last two rows |
+| 10,000 connected, with their bots | 16 or more | The same, and 4,000 players by themselves, whose gates took 3.6 cores and bots 3.3 |
+| 30,000 fed | 5 to 6 | 180 to 210 microseconds each, against about 370 with own-body frames |
+
+So it would not fit with a feeder that cost nothing. The estimate of 23 cores had 11 for the sim nodes and the log, 11 for the connected, and 1 for the fed, on another processor.
+
+## What is left to try
+
+- A faster computer, a larger one, or `fleet plan --connected` on a few machines. None was tried.
+- The same peak with 20,000 players. We did not find the largest crowd that is not void.
+- With 1,500 to 4,000 connected the feeding is a quarter to a third of all the work. Each feeder still indexes and codes final ticks that nobody is sent, and its relay hashes every input three or four times.

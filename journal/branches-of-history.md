@@ -72,6 +72,10 @@ At seed 16,185 a cluster went on from its last file in another's branch, where a
 - One flipped bit in a claim could name another line. Claims and the records of branches now have a checksum.
 - A moved cluster's branch was passed over in silence once its old machines had booted and stored one segment. `restore` now asks about every branch that no claim has settled.
 - The audit's `generations-in-a-row` found that a world which was restored into its own folder went to a branch after its next upgrade, as it keeps a trial's name. We had dropped that case with the old rules.
+- Undoing a mistaken claim made the old branch live, but the real cluster had by then gone on in a new one, and `restore` called the short line whole. Our test stored nothing between the two claims.
+  `claim --branch` now follows the cluster into a branch that begins at the old one's end. A twin from snapshots has the same name, so a branch counts only if it was opened after the claim that passed the cluster over.
+  The search does not make this kind of claim. A branch that is opened while the undo is being written is missed, until the undo is repeated.
+- A restore's first tick is reckoned from its own line alone, so restores from two branches can share tick numbers. That is still open.
 
 ## Cursors
 

@@ -118,6 +118,34 @@ impl Tree {
         Pointer { world, generation, cluster, line, settled, chosen: (generation, cluster) }
     }
 
+    /// A cluster that is passed over goes on in a new branch, from the end of the one that was live. This gives the last of
+    /// those that continue `branch` so, or else `branch`. The `pointers` are all that the store has had, oldest first.
+    pub fn followed_on<E>(
+        &self,
+        mut branch: BranchId,
+        pointers: &[Pointer],
+        mut end_of: impl FnMut(&Line) -> Result<Tick, E>,
+    ) -> Result<BranchId, E> {
+        let mut passed = Vec::new();
+        while let Some(nth) = pointers.iter().rposition(|it| it.line.tip() == branch) {
+            let (held, end) = (&pointers[nth], end_of(&pointers[nth].line)?);
+            // One that was there before it was passed over is another course's, though of the same name.
+            let older = &pointers.get(nth + 1).unwrap_or(held).settled;
+            passed.push(branch);
+            let next = self.branches.iter().find(|it| {
+                let tip = it.line.tip();
+                (it.generation, it.cluster) == (held.generation, held.cluster)
+                    && it.after >= end
+                    && it.line == held.line.forking(it.after, tip)
+                    && !older.contains(&tip)
+                    && !passed.contains(&tip)
+            });
+            let Some(next) = next else { break };
+            branch = next.line.tip();
+        }
+        Ok(branch)
+    }
+
     /// Of a branch that `ours` opens from `parent`, or from none.
     pub(crate) fn standing_of(&self, ours: &Lineage, parent: Option<&Line>, after: Tick) -> Standing {
         // A known copy may have stored the same ticks as its original, so to go on from those says nothing.

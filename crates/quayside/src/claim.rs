@@ -49,6 +49,9 @@ impl Options {
             let claimed =
                 History::open(&place).and_then(|history| history.make_live(branch)).map_err(cannot)?;
             println!("Branch {branch} of {place} is now the live history.");
+            if claimed.branch != branch {
+                println!("So is branch {}, in which its cluster has gone on since.", claimed.branch);
+            }
             tell_of_the_other(&claimed);
             return Ok(ExitCode::SUCCESS);
         }

@@ -93,6 +93,41 @@ fn a_claim_of_the_wrong_cluster_is_undone_by_naming_the_other_branch() {
 }
 
 #[test]
+fn undoing_a_claim_keeps_what_the_real_cluster_has_stored_while_it_was_passed_over() {
+    for names_the_root_again in [false, true] {
+        let (_folder, history, mut real) = stored_for(2);
+        let mut trial = real.copied(SHARED);
+        real.ship(&history, 2).unwrap();
+        for _ in 0..3 {
+            trial.ship(&history, 3).unwrap();
+            let other = trial.claim(&history).unwrap().set_aside.unwrap();
+            real.ship(&history, 2).unwrap();
+            for _ in 0..2 {
+                let named = if names_the_root_again { BranchId::ROOT } else { other };
+                assert_eq!(history.make_live(named).unwrap().end, real.reached.0);
+                real.ship(&history, 1).unwrap();
+                real.assert_is_live(&history);
+            }
+        }
+    }
+}
+
+#[test]
+fn claims_back_and_forth_keep_apart_two_clusters_of_one_name() {
+    let (_folder, history, mut real) = stored_for(2);
+    let mut twin = real.snapshot(SHARED);
+    twin.ship(&history, 3).unwrap();
+    real.ship(&history, 1).unwrap();
+    let own = real.claim(&history).unwrap().branch;
+    twin.ship(&history, 1).unwrap();
+    history.make_live(BranchId::ROOT).unwrap();
+    twin.assert_is_live(&history);
+    real.ship(&history, 1).unwrap();
+    history.make_live(own).unwrap();
+    real.assert_is_live(&history);
+}
+
+#[test]
 fn a_place_that_another_course_has_reserved_is_left_to_it_though_its_file_has_yet_to_land() {
     let (folder, history, mut real) = stored_for(2);
     let mut twin = real.snapshot(SHARED);

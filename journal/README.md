@@ -193,6 +193,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Tests that fail once](tests-that-fail-once.md): the tests on real clocks, run again and again, and each failure's cause.
 - [One scheduler for the tests](one-scheduler-for-the-tests.md): where CI's time goes, cores for each cluster, and stories that no longer try again.
 - [Checking a run](checking-a-run.md): holding 200 million inputs against a replay.
+- [Checking players who come back](checking-players-who-come-back.md): memos and rewards on real processes, under faults.
 - [What a fault excuses](what-a-fault-excuses.md): a skew of 1 ms that excused a whole run, and weather.
 - [Feeding a crowd](feeding-a-crowd.md): a full house in the log and the lanes, with only some players connected.
 - [Bad hosts](bad-hosts.md): stalling single threads, and telling who was short of time.

@@ -68,7 +68,7 @@ test("a console opens from the configuration file, only to the operator's token,
   for (const wrong of ["guess", `“${token}\u200b”`]) {
     await page.fill("#token", wrong);
     await press(page, "Open the console");
-    await page.getByText("not this cluster's token").waitFor();
+    await page.getByText("does not accept that token").waitFor();
   }
   await page.fill("#token", token);
   await press(page, "Open the console");

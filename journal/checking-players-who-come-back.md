@@ -22,3 +22,27 @@ In the four shows that ran to their end, the checkers caught all 23 forgeries of
 ## Not checked
 
 Deadlines, large crowds, `restore`, upgrades, branches, zones, spares taking over, set lists, tickets' keys, public numbers, refused cues, and fresh seeds of the simulator. Nothing recorded whether a lot's last body left just as its nodes died.
+
+## Again, on the merged build
+
+The same scripts were run on a release build of fe45abd1, with fresh seeds, on a computer that was not overloaded. They were run by a model that had written part of `change`.
+
+| Run | Faults that struck | Recorded | Result |
+|---|---|---|---|
+| Three shows with 60 bots, on three and six machines, one with zones | 36, with eight changes, a spare's takeover, power cuts, and failing disks and stores | 16,256 answered inputs, 1,097 calls and 5,495 events | No promise that is checked was broken. All 33 forgeries were caught |
+| One show of players who come back | Not counted | | Passed, with halted rules and an unload |
+| `hunt mixed 5100000 5100200` | 1,605 | 474,488 accepted inputs | 200 of 200 passed |
+
+The shows still excuse overload, and judge no deadline. None has a `restore`.
+
+## What the fixes cost
+
+`ten-thousand.toml --nodes 48` on 32 cores, in turn with e473556d, three runs each. All six passed, with no late tick. No report was kept.
+
+| | e473556d | fe45abd1 |
+|---|---|---|
+| Players for a server core | 1,089, 1,117, 1,165 | 1,059, 1,071, 1,118 |
+| Bots' cores | 5.8, 5.6, 5.4 | 6.4, 6.3, 6.0 |
+| Worst tick, ms | 323, 321, 319 | 324, 325, 320 |
+
+The server is 3 to 4% dearer in each pair, and the bots 10 to 12%. Every kind of part is a little dearer, which points to something that all share, such as measuring each thread's lost time. That was not traced.

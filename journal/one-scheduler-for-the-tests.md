@@ -59,5 +59,11 @@ Deriving the 2 s of silence from `--longest-stop-s` would also have ended the re
 
 ## What is not known
 
-The whole run has not been timed on 32 quiet cores, nor repeated. By the processor times above it may still take over 15 minutes. The next gains are in the builds, which take about a third of all
+On 32 quiet cores, in a fresh clone, fe45abd1 took 1,146 s: 3,107 tests passed, and 28 were skipped, none of them for a stall. **That misses the aim of 900 s.** The builds ended after 353 s, the tests in real time
+after 918 s, and the simulator, which took 13,600 s of processor time, after 1,136 s. Ten rounds of the tests in real time, and a run on two cores, have not been made.
+
+Two readers who had not written it found the stalls' rule too wide at first: it excused a change that went back for any reason. It now needs a measured stall and one of the six messages.
+A story that is skipped so does not run to its end, where the old one tried again.
+
+The next gains are in the builds, which take about a third of all
 processor time and hold up every real-time test, and in the simulator.

@@ -4,7 +4,7 @@ use crate::Malformed;
 use crate::bytes::{Field, Reader, fields};
 
 /// The protocol's version. A `Hello` starts with it, and a `Close` reads the same, in every version.
-pub const VERSION: u16 = 3;
+pub const VERSION: u16 = 4;
 /// The most that one packet holds if it has to fit a datagram, and so the most that one message holds.
 pub const MAX_DATAGRAM: usize = 1150;
 /// The most that one packet holds on a stream, where the messages of many seats travel together.

@@ -308,7 +308,9 @@ fn no_bytes_from_a_player_crash_the_gate_or_touch_another_player() {
 
 #[test]
 fn a_client_of_another_protocol_is_told_which_side_to_upgrade() {
-    for (version, advice) in [(2, "upgrade the client"), (VERSION + 1, "the venue needs an upgrade")] {
+    for (version, advice) in
+        [(2, "upgrade the client"), (3, "upgrade the client"), (VERSION + 1, "the venue needs an upgrade")]
+    {
         let mut rig = small_venue();
         rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
         rig.say(1, Seat(0), hello(version, 1, &ticket(1)));
@@ -317,5 +319,6 @@ fn a_client_of_another_protocol_is_told_which_side_to_upgrade() {
             rig.packets.iter().flat_map(|(.., packet)| quayside_wire::envelopes(packet).flatten());
         let Ok(Some(Down::Close(close))) = Down::decode(messages.next().unwrap()) else { panic!("no Close") };
         assert!(close.reason == Reason::Version && close.why.contains(advice), "{close:?}");
+        assert!(close.why.contains(&format!("protocol {VERSION}, and the client {version}")), "{close:?}");
     }
 }

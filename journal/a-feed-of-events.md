@@ -42,3 +42,9 @@ So five readers who asked in turn each dropped the follower that the next had be
 | **A line. Only its first may open a follower, the others lend it their requests' time, and its page is kept for it** | Chosen, and the only one built. No clock, and a reader who has gone costs one page |
 
 A reader who has a follower never waits in the line. Beyond four places, much time still goes to stepping from checkpoints again: this gives progress, and not speed.
+
+## A cursor of a generation that this history never gets
+
+A reader followed a restore that was then abandoned, and was pointed back at the original. Their cursor had a later generation than the store. That also happens for a few seconds after any upgrade, while the opening is on its way, so the answer was 503: for ever.
+The archive did not have to guess. Each request carries the generation that the cluster runs. If the store has that one, no opening is on its way, and a foreign restore is a gap at once.
+A foreign upgrade is one as soon as this generation has stored a tick beyond the cursor. Before that, the request may have reached a director of the old generation in the middle of a switch.

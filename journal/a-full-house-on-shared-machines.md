@@ -148,3 +148,9 @@ What is left, by what it would gain:
 1. **Gates on slow machines** miss the guards on provisional state and the far crowd, and spoil a bad set altogether. The rig puts bots on the same machines, so it cannot show what partners are worth there.
 2. **A replica on a slow machine** is harmless until its group loses another. It should be moved.
 3. **Gates are three quarters of the cores,** and half as many gates take a fifth fewer. That needs the bots elsewhere, and a real network.
+
+## The ninth question
+
+Reports now say who was short of time, and parts record each stall. On real shared machines, are the late ticks and missed guards the servers' doing or the bots', and how long and how frequent are the stalls of each thread?
+Shedding, the timing of rounds and the sizing of lots are about to be designed against `bad-hosts.toml`, which is only our guess at those. One computer cannot say: [the peak is void on 32 cores](feeding-a-crowd.md), and has no hosts.
+The smallest set that has carried the crowd and its bots is the usual 65.

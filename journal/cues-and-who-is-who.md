@@ -62,7 +62,9 @@ with it: a game that joined again was told 10 to 21 cues a second time. Our test
 | The session joins again by itself | Programs rely on `ShownOut`: their inputs are in doubt, and their body may be another |
 | A lasting id on each cue, and each game keeps a set | Every game would write the same code, with the same bound on its size |
 | The hello lists what the player has had | A new protocol, and thousands of entries in a packet |
-| **The next client is made from the last** | The protocol stays. The record has each cue's number, place and two hashes, so one from another world hides next to nothing |
+| The game makes the next client from the last | Built first. A game that followed the released manual still got its cues twice, and each of four SDKs had one more call |
+| The library hands the record on to any next client of that player | Another venue with the same set list would have its first cues told as moved |
+| **The library hands it on if `Welcome` names the same world and player, and another cluster** | Eight more bytes in a welcome, and one table for the whole program. Only `ShownOut` leaves a record, so a game that closes a client and starts its scene again is still a latecomer |
 
 The gate needs to know only that the player is no latecomer, and the log knows that: the session is the first to take a restored body. Spectators have no body, so they miss the moments that pass before they are back.
 

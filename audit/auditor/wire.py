@@ -117,7 +117,7 @@ def split(packet):
 def read_welcome(contents):
     fields, rest = struct.unpack_from("<IQIQIQQQI", contents), contents[56:]
     # The program of `--old-program` names no cluster.
-    return Welcome(*fields[:5], Terms(*fields[5:]), struct.unpack("<Q", rest)[0] if rest else None)
+    return Welcome(*fields[:5], Terms(*fields[5:]), struct.unpack_from("<Q", rest)[0] if rest else None)
 
 
 def read_pong(contents, arrived):

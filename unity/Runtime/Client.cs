@@ -22,15 +22,13 @@ namespace Quayside
         /// <param name="certificates">The hashes of self-signed certificates, if the gates have those.</param>
         /// <param name="renews">Whether the game answers <see cref="EventKind.Renew"/>, so that the ticket may expire.</param>
         /// <param name="queues">Whether to wait in the queue where there is no room. <see cref="EventKind.Queued"/> tells the place.</param>
-        /// <param name="earlier">The player's last client, which has ended and is not yet disposed of. Its cues come as <see cref="EventKind.CueMoved"/>. The new one queues.</param>
-        public Client(string[] gates, string ticket, string[] certificates = null, bool renews = false, bool queues = false, Client earlier = null)
+        public Client(string[] gates, string ticket, string[] certificates = null, bool renews = false, bool queues = false)
         {
             fixed (byte* g = Utf8(gates), c = Utf8(certificates), t = Utf8(ticket))
             {
                 var admission = new Admission { Gates = g, Certificates = c, Ticket = t };
                 byte renewing = (byte)(renews ? 1 : 0);
-                handle = new Handle(earlier != null ? Native.quayside_rejoin(earlier.handle, &admission, renewing)
-                    : queues ? Native.quayside_queue(&admission, renewing) : Native.quayside_connect(&admission, renewing));
+                handle = new Handle(queues ? Native.quayside_queue(&admission, renewing) : Native.quayside_connect(&admission, renewing));
             }
             if (handle.IsInvalid)
                 throw new ArgumentException("A client needs a gate and a ticket, and a certificate's hash has 64 hex digits.");

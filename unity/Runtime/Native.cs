@@ -24,7 +24,6 @@ namespace Quayside
 
         [DllImport(Library)] public static extern IntPtr quayside_connect(Admission* admission, byte renews);
         [DllImport(Library)] public static extern IntPtr quayside_queue(Admission* admission, byte renews);
-        [DllImport(Library)] public static extern IntPtr quayside_rejoin(Handle earlier, Admission* admission, byte renews);
         [DllImport(Library)] public static extern void quayside_free(IntPtr client);
         [DllImport(Library)] public static extern Status quayside_poll(Handle client, Event* next);
         [DllImport(Library)] public static extern Status quayside_frame(Handle client, Frame* frame);

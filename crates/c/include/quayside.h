@@ -238,12 +238,6 @@ struct QuaysideClient *quayside_connect(const struct QuaysideAdmission *admissio
 struct QuaysideClient *quayside_queue(const struct QuaysideAdmission *admission,
                                       bool renews);
 
-// As `quayside_queue`, for the player of `earlier`, which has told `QUAYSIDE_EVENT_KIND_ENDED`, as all do at a restore.
-// The cues that it has had come to the new client as `QUAYSIDE_EVENT_KIND_CUE_MOVED`. It must still be freed.
-struct QuaysideClient *quayside_rejoin(const struct QuaysideClient *earlier,
-                                       const struct QuaysideAdmission *admission,
-                                       bool renews);
-
 // Hangs up. The body stays for 90 s, and the same ticket finds it again. The client's threads end by themselves
 // a moment later, so never unload the library.
 void quayside_free(struct QuaysideClient *client);

@@ -39,7 +39,7 @@ pub unsafe extern "C" fn quayside_connect(
     admission: Option<&Admission>,
     renews: bool,
 ) -> Option<Box<Handle>> {
-    let connect = || Some(Box::new(Handle::connect(unsafe { admission?.read() }?, renews, false, None)));
+    let connect = || Some(Box::new(Handle::connect(unsafe { admission?.read() }?, renews, false)));
     catch_unwind(AssertUnwindSafe(connect)).ok().flatten()
 }
 
@@ -47,20 +47,7 @@ pub unsafe extern "C" fn quayside_connect(
 /// their place. To stop waiting, leave or free the client.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn quayside_queue(admission: Option<&Admission>, renews: bool) -> Option<Box<Handle>> {
-    let connect = || Some(Box::new(Handle::connect(unsafe { admission?.read() }?, renews, true, None)));
-    catch_unwind(AssertUnwindSafe(connect)).ok().flatten()
-}
-
-/// As `quayside_queue`, for the player of `earlier`, which has told `QUAYSIDE_EVENT_KIND_ENDED`, as all do at a restore.
-/// The cues that it has had come to the new client as `QUAYSIDE_EVENT_KIND_CUE_MOVED`. It must still be freed.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn quayside_rejoin(
-    earlier: Option<&Handle>,
-    admission: Option<&Admission>,
-    renews: bool,
-) -> Option<Box<Handle>> {
-    let connect =
-        || Some(Box::new(Handle::connect(unsafe { admission?.read() }?, renews, true, Some(earlier?))));
+    let connect = || Some(Box::new(Handle::connect(unsafe { admission?.read() }?, renews, true)));
     catch_unwind(AssertUnwindSafe(connect)).ok().flatten()
 }
 

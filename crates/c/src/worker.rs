@@ -2,13 +2,13 @@
 
 use std::mem::discriminant;
 use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quayside_client::{Admission, Backlog, Client, CuesHad, Error, Figure, Update, Waiting};
+use quayside_client::{Admission, Backlog, Client, Error, Figure, Update, Waiting};
 use quayside_wire::{Answer, Cue, CueDraft, LoginId, Person, PlayerId, Refusal, Watch};
 use quayside_world::{BodyId, Intent, Place, TICKS_PER_SECOND, Tick};
 use tokio::sync::{Notify, mpsc::Receiver};
@@ -82,15 +82,9 @@ pub struct Shared {
     pub was_taken: Notify,
     /// Commands are not obeyed until the player is in.
     pub wants_to_leave: Notify,
-    /// What the client began with, and what it had once the venue has ended it.
-    pub cues_had: Mutex<CuesHad>,
 }
 
 impl Shared {
-    pub fn cues_had(&self) -> MutexGuard<'_, CuesHad> {
-        self.cues_had.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn has_room(&self) -> bool {
         self.unread.load(Ordering::Relaxed) < MOST_UNREAD
     }
@@ -189,10 +183,7 @@ impl Worker {
                     None => return Ok(()),
                 },
                 Some(reply) = self.replies.next() => self.tell(reply),
-                update = client.next() => {
-                    let update = update.inspect_err(|_| *self.shared.cues_had() = client.cues_had())?;
-                    self.hear(&client, update);
-                }
+                update = client.next() => self.hear(&client, update?),
                 () = self.shared.was_taken.notified() => redraw = self.draw(&client),
                 () = sleep_until(redraw) => redraw = self.draw(&client),
             }
@@ -219,8 +210,7 @@ impl Worker {
             Box::new(asking_the_game(ask, answers, RENEWAL_PATIENCE)) as Box<_>
         });
         let Admission { gates, trust, ticket } = &admission;
-        let had = self.shared.cues_had().clone();
-        self.wait(Client::start(gates, trust, ticket, queues, renew, had).await?).await
+        self.wait(Client::start(gates, trust, ticket, queues, renew).await?).await
     }
 
     async fn wait(&self, mut waiting: Waiting) -> Result<Option<Client>, Error> {
@@ -434,7 +424,7 @@ mod tests {
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         for queues in [false, true] {
             let admission = admission(silent.local_addr().unwrap().to_string(), "ticket");
-            let mut handle = crate::handle::Handle::connect(admission, false, queues, None);
+            let mut handle = crate::handle::Handle::connect(admission, false, queues);
             handle.command(Command::Leave);
             let event = loop {
                 match handle.poll() {

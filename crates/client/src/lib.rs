@@ -20,5 +20,5 @@ pub use quayside_transport as transport;
 pub use quayside_wire as wire;
 pub use quayside_world as world;
 pub use session::{
-    Acted, CannotAct, ConnectionAction, CrowdWish, CuesHad, Event, Platform, QueuePlace, Session,
+    Acted, CannotAct, Cloakroom, ConnectionAction, CrowdWish, CuesHad, Event, Platform, QueuePlace, Session,
 };

@@ -67,6 +67,7 @@ impl ToJs for Down<'_> {
                 lastInput: it.last_input,
                 terms: it.terms,
                 cluster: Js::bigint(it.cluster),
+                world: Js::bigint(it.world),
             },
             Down::TurnedAway(it) => {
                 tagged!("TurnedAway", attempt: it.attempt, reason: it.reason, retryMs: it.retry_ms)

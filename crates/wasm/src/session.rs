@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quayside_client::{ConnectionAction, CrowdWish, CuesHad, Event, Platform, QueuePlace, Session};
+use quayside_client::{
+    Cloakroom, ConnectionAction, CrowdWish, CuesHad, Event, Platform, QueuePlace, Session,
+};
 use quayside_wire::{CueDraft, PlayerId, Seat, SessionId};
 use quayside_world::{BodyId, Intent, Place, Tick};
 
@@ -53,6 +55,7 @@ impl FromJs for Platform {
 impl Player {
     fn new(ticket: &str, id: SessionId, options: Js) -> Player {
         let mut session = Session::on(options.get("platform"), ticket, id);
+        session.share_cues_through(Cloakroom::of_the_program());
         if options.get("venue") {
             session.follow_venue();
         }
@@ -198,6 +201,7 @@ exports! {
         it.session.give_cue(draft).map_or_else(|refusal| refusal.to_js(), |key| key.to_js())
     }
     fn session_cues_had(it) { Js::array(&it.session.cues_had().to_bytes()) }
+    fn session_recalls_cues(it) { it.session.recalls_cues() }
     fn session_recall_cues(it, bytes: Js) {
         CuesHad::from_bytes(&bytes.to_bytes()).map(|had| it.session.recall_cues(had)).is_ok()
     }

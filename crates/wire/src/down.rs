@@ -98,6 +98,8 @@ pub struct Welcome {
     /// Names the cluster. Two worlds that were restored from one history may give one body id to different players, but
     /// they never have the same name. It also changes when a world is upgraded or its disks are moved.
     pub cluster: u64,
+    /// Names the world, which outlasts all of those.
+    pub world: u64,
 }
 
 /// What is the same for everyone, and seldom changes.
@@ -199,7 +201,7 @@ codes!(Reason {
 codes!(Turnaway { Full = 1, Overloaded = 2, Closed = 3, NoSuchArea = 4, TooOften = 5, QueueFull = 6 });
 
 fields! {
-    Welcome { attempt, player, body, since, last_input, terms, cluster }
+    Welcome { attempt, player, body, since, last_input, terms, cluster, world }
     Terms { version, schedule, venue }
     TurnedAway { attempt, reason, retry_ms }
     Pong { echo, received, sent, terms }

@@ -49,7 +49,7 @@ export interface Options {
   // to settle. Turn it on wherever a person can be shown their place. See journal/a-fair-queue.md.
   /** Whether to wait in the queue where there is no room, and not be turned away. `queued` updates tell the place. */
   queue?: boolean;
-  /** What {@link Client.cuesHad} gave of this player's last client. Those cues come as `cueMoved`, and not as new. */
+  /** What {@link Client.cuesHad} gave of this player's last client, in a page that has since been reloaded. Those cues come as `cueMoved`, and not as new. */
   cuesHad?: Uint8Array;
   /** Makes connections, in place of WebTransport with its fallback. */
   dial?: Dial;
@@ -100,11 +100,11 @@ export class Client {
   /** Cues come with the first packets, before anyone listens. These are about to be told all that matter, in order. */
   readonly #awaitCues = new Set<(update: Update) => void>();
   #hasToldCues = false;
-  /** With `cuesHad`, the updates of cues until anyone is told them. The player is no latecomer, so moments count too. */
+  /** If it follows an earlier client, the updates of cues until anyone is told them. The player is no latecomer, so moments count too. */
   #untoldCues: UpdateOf<"cue" | "cueMoved">[] | undefined;
   /** The cues that an earlier client may have told, and that no subscriber must take for new. */
   readonly #oldCues = new WeakSet<Cue>();
-  readonly #followsAnother: boolean;
+  #followsAnother = false;
   /** The last to be told. It comes only once, unless it changes. */
   #venue: UpdateOf<"venue"> | undefined;
   /** The last that `next` has given. */
@@ -131,11 +131,9 @@ export class Client {
     ));
     this.setBudget(options.budgetKbit ?? 300);
     const { cuesHad } = options;
-    this.#followsAnother = cuesHad !== undefined;
     if (cuesHad !== undefined) {
       if (!ArrayBuffer.isView(cuesHad) || !session.call("session_recall_cues", cuesHad))
         throw new TypeError("`cuesHad` must be the bytes that `client.cuesHad()` gave.");
-      this.#untoldCues = [];
     }
     this.#board = new Switchboard(options.dial ?? dial, {
       opened: (role) => {
@@ -567,6 +565,8 @@ export class Client {
     if (event.kind === "seated") {
       this.#asksForBodyUntil = Infinity;
       if (!event.resumed) this.#abandonInputs();
+      if (!this.#followsAnother && this.#session.call("session_recalls_cues"))
+        [this.#followsAnother, this.#untoldCues] = [true, []];
       const { gate, transport } = this.#board.calls.present!;
       return this.#publish({
         ...event,

@@ -72,6 +72,7 @@ export interface Welcome {
   lastInput: number;
   terms: Terms;
   cluster: bigint;
+  world: bigint;
 }
 
 /** The top of the tree of parts that holds one version of the venue. */

@@ -71,6 +71,7 @@ export interface Clock {
 /** Every time is in whole microseconds, and each `now` is on one clock that never goes back. A role is a place in `ROLES`. */
 export interface SessionCalls {
   session_cues_had(): Uint8Array;
+  session_recalls_cues(): boolean;
   session_recall_cues(had: Uint8Array): boolean;
   session_body(): number | undefined;
   session_cluster(): string | undefined;

@@ -1,7 +1,7 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { Client, type Cue, passedTick, Programme, UNTIL_REPLACED } from "../src/index.js";
 import { unsigned } from "./bytes.js";
-import { ADMISSION, Gates, joined, message, pass } from "./gates.js";
+import { ADMISSION, Gates, joined, message, pass, SHOWN_OUT } from "./gates.js";
 
 beforeEach(() => void vi.useFakeTimers());
 afterEach(() => void vi.useRealTimers());
@@ -79,9 +79,9 @@ test("a song holds though the ending that it replaced, for the same tick, is for
 });
 
 /** A client whose gates show no tick, as when the venue waits, and a way to send it a cue so many ticks ahead of its clock. */
-async function whileTheVenueWaits(cuesHad?: Uint8Array) {
+async function whileTheVenueWaits(cuesHad?: Uint8Array, cluster = 1) {
   const gates = new Gates(20);
-  const client = await joined(Object.assign(gates, cuesHad && { cuesHad }));
+  const client = await joined(Object.assign(gates, { cluster }, cuesHad && { cuesHad }));
   let number = 0;
   const give = async (topic: string, ahead: number, lasts: number) => {
     const cue = message(160, [
@@ -92,7 +92,7 @@ async function whileTheVenueWaits(cuesHad?: Uint8Array) {
     gates.after = () => cue;
     await pass(100);
   };
-  return { client, give };
+  return { client, give, gates };
 }
 
 test("each who subscribes while the venue waits is told the cues that only the clock has passed", async () => {
@@ -137,6 +137,20 @@ test("a client that is given the last one's cues tells them as moved, also to th
   await pass(100);
   expect(told).toEqual(["cueMoved song", "cue jump", "cueMoved song", "cue jump"]);
   expect(client.holding("song")?.number).toBe(1);
+});
+
+test("a new client after a restore tells the last one's cues as moved, without being given them", async () => {
+  const first = await whileTheVenueWaits();
+  await first.give("song", -10, UNTIL_REPLACED);
+  first.gates.close(SHOWN_OUT);
+  await pass(100);
+
+  const [{ client, give }, told] = [await whileTheVenueWaits(undefined, 2), [] as string[]];
+  await give("song", -10, UNTIL_REPLACED);
+  await give("jump", 60, 0);
+  client.subscribe((it) => "cue" in it && told.push(`${it.kind} ${it.cue.topic}`));
+  await pass(100);
+  expect(told).toEqual(["cueMoved song", "cue jump"]);
 });
 
 test("what is no record of cues is refused", () => {

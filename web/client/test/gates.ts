@@ -7,8 +7,8 @@ export { message };
 export const ADMISSION: Admission = { ticket: "t", gates: ["a:1", "b:1"] };
 /** The venue's clock is this far ahead of the player's, and tick 0 starts when it reads 0. */
 export const AHEAD_MS = 5_000_000;
-export const [CLOSE, BAD_TICKET, REPLACED, DISPLACED] = [128, 3, 5, 10];
-const [QUEUE, QUEUED, SHOWN_OUT, PROMOTE, RENEW] = [3, 170, 9, 5, 143];
+export const [CLOSE, BAD_TICKET, REPLACED, SHOWN_OUT, DISPLACED] = [128, 3, 5, 9, 10];
+const [QUEUE, QUEUED, PROMOTE, RENEW] = [3, 170, 5, 143];
 const BODY = unsigned(4, 7);
 /** No size, no blocks, no zones, and a terrain of two bytes that has no slabs. */
 const VENUE = new Uint8Array(26).with(4, 2);
@@ -31,6 +31,7 @@ export class Gates {
   since = 0;
   /** Whoever is willing to wait is called to the door, and not let in. One who resumes is let in if they have a body. */
   waiter: { hasBody: boolean } | undefined;
+  cluster = 0xc1;
   /** The address that each gate names as a partner, with its welcome. */
   partner: string | undefined;
   refusesTicket = (_ticket: string, _asPartner: boolean) => false;
@@ -114,6 +115,7 @@ export class Gates {
           ...BODY,
           ...unsigned(12, this.since),
           ...TERMS,
+          ...unsigned(8, this.cluster),
           ...unsigned(8, 0xc1),
         ]);
       const isOwnGate = kind === 1 && contents[14] !== 2;

@@ -72,11 +72,9 @@ static void a_panic_ends_only_the_session(void) {
   assert(quayside_inject_panic(client) == QUAYSIDE_STATUS_PANICKED);
   await(client, QUAYSIDE_EVENT_KIND_PANICKED);
   assert(strstr(event.text, "inject") && quayside_act(client, &(QuaysideIntent){0}, 0) == QUAYSIDE_STATUS_ENDED);
+  quayside_free(client);
 
-  QuaysideClient *earlier = client;
-  assert(!quayside_rejoin(NULL, &admission, false) && !quayside_rejoin(earlier, NULL, false));
-  client = quayside_rejoin(earlier, &admission, false);
-  quayside_free(earlier);
+  client = quayside_connect(&admission, false);
   await(client, QUAYSIDE_EVENT_KIND_CONNECTED);
   assert(cluster != 0 && event.number == cluster);
   assert(event.body == body && quayside_leave(client) == OK);

@@ -33,7 +33,7 @@ use self::names::Names;
 pub use self::renewal::Admission;
 use self::renewal::Renewal;
 pub use self::waiting::Waiting;
-use crate::{CannotAct, CrowdWish, CuesHad, Figure, Session};
+use crate::{CannotAct, Cloakroom, CrowdWish, Figure, Session};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Update {
@@ -125,12 +125,12 @@ impl Client {
     /// Joins through any of `gates`, each `host:port`, and returns once the player can act. With
     /// [`Trust::Authorities`] the ticket is shown to no other host, but an entry `*.domain` allows all under that domain.
     pub async fn join(gates: &[impl AsRef<str>], trust: &Trust, ticket: &str) -> Result<Client, Error> {
-        Client::start(gates, trust, ticket, false, None, CuesHad::default()).await?.enter().await
+        Client::start(gates, trust, ticket, false, None).await?.enter().await
     }
 
     /// As [`Client::join`], but where there is no room the player waits their turn.
     pub async fn queue(gates: &[impl AsRef<str>], trust: &Trust, ticket: &str) -> Result<Waiting, Error> {
-        Client::start(gates, trust, ticket, true, None, CuesHad::default()).await
+        Client::start(gates, trust, ticket, true, None).await
     }
 
     /// As [`Client::join`], with [`Client::renew_with`] from the start. So the first ticket too may have expired.
@@ -138,10 +138,7 @@ impl Client {
         Admission { gates, trust, ticket }: &Admission,
         renew: impl FnMut() -> Option<Admission> + Send + 'static,
     ) -> Result<Client, Error> {
-        Client::start(gates, trust, ticket, false, Some(Box::new(renew)), CuesHad::default())
-            .await?
-            .enter()
-            .await
+        Client::start(gates, trust, ticket, false, Some(Box::new(renew))).await?.enter().await
     }
 
     /// The same for [`Client::queue`].
@@ -149,24 +146,7 @@ impl Client {
         Admission { gates, trust, ticket }: &Admission,
         renew: impl FnMut() -> Option<Admission> + Send + 'static,
     ) -> Result<Waiting, Error> {
-        Client::start(gates, trust, ticket, true, Some(Box::new(renew)), CuesHad::default()).await
-    }
-
-    /// As [`Client::queue`], for the player of this client, which has ended, as all do at a restore. The cues that this one
-    /// has had come to the new one as [`Update::CueMoved`], so that no moment is played twice.
-    pub async fn rejoin(
-        &self,
-        gates: &[impl AsRef<str>],
-        trust: &Trust,
-        ticket: &str,
-    ) -> Result<Waiting, Error> {
-        Client::start(gates, trust, ticket, true, None, self.cues_had()).await
-    }
-
-    /// For the C library.
-    #[doc(hidden)]
-    pub fn cues_had(&self) -> CuesHad {
-        lock(&self.shared).session.cues_had().clone()
+        Client::start(gates, trust, ticket, true, Some(Box::new(renew))).await
     }
 
     /// Any of the above, for the C library, whose caller may leave at any moment.
@@ -177,7 +157,6 @@ impl Client {
         ticket: &str,
         waits: bool,
         renew: Option<Renew>,
-        had: CuesHad,
     ) -> Result<Waiting, Error> {
         // A name server may take seconds, and the caller's executor has other work.
         let (names, (found, routes)) =
@@ -191,7 +170,7 @@ impl Client {
         let waker = hub.waker()?;
         let mut session = Session::new(ticket, SessionId(RandomState::new().hash_one(())));
         session.follow_venue();
-        session.recall_cues(had);
+        session.share_cues_through(Cloakroom::of_the_program());
         if waits {
             session.wait_in_queue();
         }

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use quayside_wire::{Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, ListPlace, Seat, Up};
+use quayside_wire::{Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, ListPlace, Seat, Up, Welcome};
 use quayside_world::{BodyId, Tick};
 
-use super::{CuesHad, Event, NEVER};
+use super::{Cloakroom, CuesHad, Event, NEVER};
 
 /// The reply to cues waits this long to share a packet. A gate repeats them after 200 ms.
 const REPLY_WITHIN: Duration = Duration::from_millis(40);
@@ -36,6 +36,8 @@ pub struct Cues {
     gaps: VecDeque<Range<u64>>,
     /// Also those of earlier sessions, if the player has brought them.
     pub had: CuesHad,
+    pub are_recalled: bool,
+    pub cloakroom: Option<&'static Cloakroom>,
     reply_due: Option<Duration>,
     /// What a partner was last told of `heard`.
     told_partner: CueNumber,
@@ -107,6 +109,22 @@ impl Cues {
             self.lately.push(timed);
             if is_new { Event::Cue(cue) } else { Event::CueMoved(cue) }
         })
+    }
+
+    pub fn on_joined(&mut self, welcome: &Welcome) {
+        if let Some(had) = self.cloakroom.and_then(|it| it.collect(welcome))
+            && self.had.is_empty()
+        {
+            self.recall(had);
+        }
+    }
+
+    pub fn recall(&mut self, had: CuesHad) {
+        (self.had, self.are_recalled) = (had, true);
+    }
+
+    pub fn on_shown_out(&self, last: Welcome) {
+        self.cloakroom.into_iter().for_each(|it| it.leave(last, self.had.clone()));
     }
 
     pub fn are_all_judged(&self) -> bool {

@@ -42,6 +42,10 @@ impl CuesHad {
         first
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     fn make_room(&mut self) {
         if self.0.len() < LATEST + 2 * TOPICS {
             return;

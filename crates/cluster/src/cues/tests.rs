@@ -431,6 +431,7 @@ fn welcomed() -> Session {
                     last_input,
                     terms,
                     cluster: 1,
+                    world: 1,
                 }),
             };
             reply.encode(Seat(0), &mut replies);

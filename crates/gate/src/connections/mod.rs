@@ -236,8 +236,7 @@ impl Connections {
         if !context.may_serve() {
             self.unwelcomed.insert(body);
         } else if let (Some(mut player), Some(config)) = (self.players.get(body), &context.config) {
-            let welcome =
-                player.welcome(config.terms, config.cluster_state.lineage.cluster.0, context.numbering());
+            let welcome = player.welcome(config.terms, &config.cluster_state.lineage, context.numbering());
             player.send(context.now, welcome, &mut self.outgoing);
         }
     }

@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut};
 
 use quayside_cluster::protocol::ids::SessionKey;
+use quayside_cluster::protocol::lineage::Lineage;
 use quayside_cluster::token_bucket::TokenBucket;
 use quayside_wire::{Down, MAX_ANSWERS, MAX_DATAGRAM, NO_BODY, Numbering, TICK, Terms, Time, Watch, Welcome};
 
@@ -80,12 +81,13 @@ impl<'a> Player<'a> {
         !self.traffic.is_short() || self.cold.welcomes.take(now)
     }
 
-    pub fn welcome(&self, terms: Terms, cluster: u64, numbering: Option<Numbering>) -> Down<'static> {
+    pub fn welcome(&self, terms: Terms, lineage: &Lineage, numbering: Option<Numbering>) -> Down<'static> {
         let Link { attempt, session: SessionKey { player, .. }, .. } = *self.link;
         let player = Numbering::publish(numbering, player);
         let body = if self.is_spectator() { NO_BODY } else { self.body };
         let (since, last_input) = (self.answers.since, self.answers.after);
-        Down::Welcome(Welcome { attempt, player, body, since, last_input, terms, cluster })
+        let (cluster, world) = (lineage.cluster.0, lineage.world.0);
+        Down::Welcome(Welcome { attempt, player, body, since, last_input, terms, cluster, world })
     }
 
     /// A message that the player's traffic has no room for is lost, as any may be.

@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::process::Output;
 
-use quayside_client::{Client, Error, Update};
+use quayside_client::{Admission, Client, Error, Update};
 use quayside_server::gate;
 use quayside_server::launcher::Signal;
-use quayside_wire::{Cue, CueDraft, CueRefusal, PlayerId, View};
+use quayside_wire::{Cue, CueDraft, CueRefusal, PlayerId, Reason, View};
 use quayside_world::{BodyId, PlayerRole};
 
 use crate::generations::succeed;
@@ -113,7 +113,7 @@ fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart_an
     });
     assert_eq!(&*song.says.data, r#"{"bpm":128}"#);
 
-    let earlier = with_up(folder.path(), async |up| {
+    let mut earlier = with_up(folder.path(), async |up| {
         let (mut latecomer, _) = join(up, "--player 4").await;
         while next_cue(&mut latecomer).await != song {}
         let who = latecomer.who(singer).await.unwrap().unwrap().profile;
@@ -126,8 +126,16 @@ fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart_an
     succeed(&folder.path().join("again"), "upgrade --data show --anew");
     with_up(&folder.path().join("again"), async |up| {
         let (ticket, trust) = (said(run(up, "ticket", "--player 4")), gate::trust(&up.config).unwrap());
-        let gates = Vec::from_iter(up.config.gates().map(|(_, address)| address));
-        let mut back = earlier.rejoin(&gates, &trust, ticket.trim()).await.unwrap().enter().await.unwrap();
+        let gates = Vec::from_iter(up.config.gates().map(|(_, address)| address.to_owned()));
+        let admission = Admission { gates, trust, ticket: ticket.trim().into() };
+        earlier.renew_with(move || Some(admission.clone())).unwrap();
+        let ending = loop {
+            if let Err(ending) = earlier.next().await {
+                break ending;
+            }
+        };
+        assert!(matches!(ending, Error::Ended { reason: Reason::ShownOut, .. }), "{ending:?}");
+        let (mut back, _) = join(up, "--player 4").await;
         let first =
             next(&mut back, |it| matches!(it, Update::Cue(_) | Update::CueMoved(_)).then_some(it)).await;
         assert!(matches!(&first, Update::CueMoved(cue) if cue.number == song.number), "{first:?}");

@@ -47,10 +47,16 @@ struct Ledger {
 }
 
 impl Follower {
-    pub fn open(history: &History, listing: &Listing, after: Cursor) -> Result<Follower, FeedError> {
+    pub fn open(
+        history: &History,
+        listing: &Listing,
+        stored: Option<Stored>,
+        after: Cursor,
+    ) -> Result<Follower, FeedError> {
         listing.place(Some(after))?;
         let stretches = listing.stretches.clone();
-        let mut nth = match stretch_of(&stretches, after) {
+        let running = stored.filter(|&it| listing.knows_of(it)).map(|it| it.through);
+        let mut nth = match stretch_of(&stretches, running, after) {
             // Its reader may have left this history before the place at which that shows.
             Err(error @ (FeedError::Gap { .. } | FeedError::Ahead)) if after.course != 0 => {
                 let is_earlier =
@@ -122,7 +128,7 @@ impl Follower {
             && self.first() <= after
             && (self.failure.is_none() || after <= self.last())
             && after.tick <= self.last().tick + HISTORY_CHECKPOINT_EVERY
-            && stretch_of(&self.stretches, after).is_ok()
+            && stretch_of(&self.stretches, None, after).is_ok()
     }
 
     /// Whether it has read the cursor's segment, and that is another than its reader's was.
@@ -136,13 +142,7 @@ impl Follower {
         if let Some(parting) = parting_in_store(history, &self.stretches, after)? {
             return Ok(parting);
         }
-        let start = Cursor::within(&self.stretches[..1], self.stretches[0].start.0);
-        let why = format!(
-            "this cursor is of a copy of this world that has gone its own way, so any event that you have read may be undone; \
-             read again from tick {}",
-            start.tick
-        );
-        Ok((why, start))
+        Ok(of_a_copy(Cursor::within(&self.stretches[..1], self.stretches[0].start.0)))
     }
 
     pub fn events(&self, after: Cursor) -> impl ExactSizeIterator<Item = &Arc<Event>> {
@@ -270,15 +270,31 @@ fn parting_in_store(
     Ok(None)
 }
 
+fn of_a_copy(start: Cursor) -> (String, Cursor) {
+    let why = format!(
+        "this cursor is of a copy of this world that has gone its own way, so any event that you have read may be undone; \
+         read again from tick {}",
+        start.tick
+    );
+    (why, start)
+}
+
 fn segment_of(cursor: Cursor) -> Tick {
     Tick(cursor.tick.0.next_multiple_of(SEGMENT_TICKS))
 }
 
-/// Which of them the cursor lies in.
-fn stretch_of(stretches: &[Stretch], after: Cursor) -> Result<usize, FeedError> {
+/// Which of them the cursor lies in. If the cluster is `running` the last of them, that has how far it has stored, and no
+/// later opening is on its way to the store.
+fn stretch_of(stretches: &[Stretch], running: Option<Tick>, after: Cursor) -> Result<usize, FeedError> {
     let all = spans(stretches);
+    let (kept, end) = (all[all.len() - stretches.len()][0], all[all.len() - 1][1]);
     // What is undone is told first, as the reader must act on that too.
-    check_is_of_this_course(&all, all[all.len() - stretches.len()][0], after)?;
+    check_is_of_this_course(&all, kept, running.is_some(), after)?;
+    // An upgrade goes on from the end of its generation, and this one has not ended there.
+    if after.world == end.world && after.generation > end.generation && running > Some(after.tick) {
+        let (why, next) = of_a_copy(kept);
+        return Err(FeedError::Gap { why, next });
+    }
     if after >= all[0][0] {
         span_of(&all, after)?;
     }
@@ -287,15 +303,20 @@ fn stretch_of(stretches: &[Stretch], after: Cursor) -> Result<usize, FeedError> 
 
 /// Fails if the cursor follows a restore that this history has not been through. Its generation and tick say nothing then:
 /// the reader has only what came before that restore in common with this history, and perhaps not all of that.
-/// `kept` is where history now begins.
-fn check_is_of_this_course(spans: &[[Cursor; 2]], kept: Cursor, after: Cursor) -> Result<(), FeedError> {
+/// `kept` is where history now begins. It `is_whole` if it has every opening that its cluster has been through.
+fn check_is_of_this_course(
+    spans: &[[Cursor; 2]],
+    kept: Cursor,
+    is_whole: bool,
+    after: Cursor,
+) -> Result<(), FeedError> {
     let (start, end) = (spans[0][0], spans[spans.len() - 1][1]);
     let has_left = |it: &Restore| end.restore.is_some_and(|ours| ours.to > it.to);
     // It may lie before all that is known here, or its opening may be on its way to this store.
     let would_show = |it: &Restore| {
         after.world == start.world
             && it.to > start.tick
-            && (after.generation <= end.generation || has_left(it))
+            && (is_whole || after.generation <= end.generation || has_left(it))
     };
     let is_ours = spans.iter().any(|[first, _]| first.restore == after.restore);
     let Some(Restore { from, earlier, .. }) = after.restore.filter(|it| would_show(it) && !is_ours) else {

@@ -185,13 +185,14 @@ impl Feed {
             });
         }
         let began = Instant::now();
-        let mut follower =
-            match kept.map_or_else(|| self.open(history, after, Need::Placing(Some(after)), until), Ok) {
-                Err(FeedError::History(error)) if error.is_in_the_history() => {
-                    self.open_afresh(history, [after; 2], (began, until))?
-                }
-                opened => opened?,
-            };
+        let mut follower = match kept
+            .map_or_else(|| self.open(history, stored, after, Need::Placing(Some(after)), until), Ok)
+        {
+            Err(FeedError::History(error)) if error.is_in_the_history() => {
+                self.open_afresh(history, [after; 2], (began, until))?
+            }
+            opened => opened?,
+        };
         let more = loop {
             if stored.is_some_and(|it| it.world != after.world) {
                 return Err(HistoryError::Claimed("the store holds another world".into()).into());
@@ -235,11 +236,12 @@ impl Feed {
     fn open(
         &mut self,
         history: &History,
+        stored: Option<Stored>,
         after: Cursor,
         need: Need,
         until: Option<Instant>,
     ) -> Result<Follower, FeedError> {
-        Follower::open(history, self.lister.meet(history, need, until)?, after)
+        Follower::open(history, self.lister.meet(history, need, until)?, stored, after)
     }
 
     fn open_afresh(
@@ -248,7 +250,7 @@ impl Feed {
         [after, failed_at]: [Cursor; 2],
         turn: (Instant, Option<Instant>),
     ) -> Result<Follower, FeedError> {
-        self.open(history, after, Need::Proving(failed_at), turn.1).map_err(|error| match error {
+        self.open(history, None, after, Need::Proving(failed_at), turn.1).map_err(|error| match error {
             FeedError::History(error) => self.flaw(history, after, error, turn, Duration::ZERO),
             other => other,
         })

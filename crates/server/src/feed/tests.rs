@@ -687,3 +687,25 @@ fn a_reader_of_a_trial_is_sent_back_to_the_fork_though_the_real_generation_has_e
     open_generation(&history, Tick(900), "an upgrade");
     assert!(is_put_right(&trial, &history));
 }
+
+#[test]
+fn a_reader_of_an_abandoned_restore_or_upgrade_is_put_right_by_the_original_that_still_runs() {
+    let (_folder, original, _) = show(None);
+    let all = read(&original, None, 1000).0;
+    let stored = |generation, through| Stored {
+        world: cursor(&all[0]).world,
+        generation,
+        through,
+        ..Stored::default()
+    };
+    for (opens, sent_back_to) in [(Tick(150_000_000), Tick(300)), (Tick(600), Tick::OPENING)] {
+        let (_other, abandoned, _) = show_through(Tick(300), None);
+        open_generation(&abandoned, opens, "abandoned");
+        let after = read(&abandoned, None, 1000).0.last().map(cursor);
+        let ask = |stored| Feed::default().page(&original, Some(stored), (after, 1000), None).err();
+        let told = ask(stored(1, LAST));
+        assert!(matches!(told, Some(FeedError::Gap { next, .. }) if next.tick == sent_back_to), "{told:?}");
+        let told = ask(stored(2, LAST));
+        assert!(matches!(told, Some(FeedError::Ahead)), "its opening may be on its way: {told:?}");
+    }
+}

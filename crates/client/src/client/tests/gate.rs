@@ -12,7 +12,7 @@ const TERMS: Terms = Terms { version: 1, schedule: Schedule { tick: Tick(0), sta
 
 pub fn welcome(attempt: u32) -> Down<'static> {
     let (player, body, since, last_input) = (PlayerId(1), BodyId(1), Tick(0), InputNumber(0));
-    Down::Welcome(Welcome { attempt, player, body, since, last_input, terms: TERMS, cluster: 1 })
+    Down::Welcome(Welcome { attempt, player, body, since, last_input, terms: TERMS, cluster: 1, world: 1 })
 }
 
 pub fn pong(echo: u64) -> Down<'static> {

@@ -276,6 +276,7 @@ fn a_newcomer_whom_a_partner_covers_leaves_only_a_gate_that_has_shown_them_nothi
         last_input,
         terms,
         cluster: 1,
+        world: 1,
     };
     for (has_shown, action) in [(true, None), (false, Some(ConnectionAction::Switch))] {
         let (mut session, mut own, mut partners) = (Session::new("", SessionId(1)), Vec::new(), Vec::new());
@@ -314,6 +315,7 @@ fn a_newcomer_who_is_welcomed_twice_asks_for_no_tick_that_they_have() {
             last_input,
             terms,
             cluster: 1,
+            world: 1,
         };
         Down::Welcome(welcome).encode(Seat(0), &mut packet);
         for tick in ticks {
@@ -356,6 +358,7 @@ fn an_intent_is_made_again_after_a_long_wait_for_a_seat() {
             last_input,
             terms,
             cluster: 1,
+            world: 1,
         };
         hear(&mut session, now, Down::Welcome(welcome));
         hear(&mut session, now, pong(now));
@@ -414,6 +417,7 @@ fn whoever_has_waited_at_the_door_of_another_world_believes_the_terms_of_their_w
         last_input,
         terms,
         cluster: 1,
+        world: 1,
     };
     let mut session = Session::new("", SessionId(1));
     for (now, message) in [(ms(30), Down::Pong(pong)), (seconds(9), Down::Welcome(welcome))] {

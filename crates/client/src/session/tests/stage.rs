@@ -440,6 +440,7 @@ impl Stage {
                         last_input,
                         terms,
                         cluster: 1,
+                        world: 1,
                     })
                 }
                 (Up::Inputs { body, inputs }, None) if self.calls[call].seated => {

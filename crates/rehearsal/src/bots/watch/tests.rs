@@ -35,6 +35,7 @@ fn watched_with_stride(strangers_stride: u32, play: impl FnOnce(&mut [(Witness, 
             last_input: InputNumber(0),
             terms: Terms { version: 1, schedule: SCHEDULE, venue: 0 },
             cluster: 1,
+            world: 1,
         };
         (Witness::new(&welcome, at(0), at(0), &[], &mut watch), watch)
     });

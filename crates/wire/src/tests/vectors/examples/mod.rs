@@ -118,6 +118,7 @@ pub fn down() -> Examples {
                 last_input,
                 terms: TERMS,
                 cluster: 0x7e57_ed01_2345_6789,
+                world: 0x0123_4567_89ab_cdef,
             }),
         ),
         one(

@@ -1,0 +1,70 @@
+use quayside_wire::{
+    Close, Cue, CueDown, CueDraft, CueNumber, Down, PlayerId, Pong, Reason, Seat, SessionId, Welcome,
+};
+
+use quayside_world::InputNumber;
+
+use super::*;
+use crate::{Cloakroom, Event, Session};
+
+/// A new session is let in, is sent one cue, and is ended for this reason. Tells whether the cue came as a new one.
+fn is_told_anew(cloakroom: &'static Cloakroom, [world, cluster, player]: [u64; 3], reason: Reason) -> bool {
+    let (terms, last_input, player) = (Stage::arriving(0, usual(0)).terms, InputNumber(0), PlayerId(player));
+    let cues = vec![Cue { number: CueNumber(1), by: None, says: CueDraft::default() }];
+    let (mut session, mut told) = (Session::new("", SessionId(1)), Vec::new());
+    session.share_cues_through(cloakroom);
+    session.connected(ms(0));
+    let pong = |echo| {
+        let received = terms.schedule.starts + Duration::from_micros(echo);
+        Down::Pong(Pong { echo, received, sent: received, terms })
+    };
+    let messages = (0..8).map(|nth| pong(100_000 * nth)).chain([
+        Down::Welcome(Welcome {
+            attempt: 1,
+            player,
+            body: BODY,
+            since: Tick(1),
+            last_input,
+            terms,
+            cluster,
+            world,
+        }),
+        Down::Cue(CueDown::Cues { after: CueNumber(0), through: CueNumber(1), cues, places: Vec::new() }),
+        Down::Close(Close { attempt: 1, reason, why: "" }),
+    ]);
+    for (nth, message) in (0..).zip(messages) {
+        let mut packet = Vec::new();
+        message.encode(Seat(0), &mut packet);
+        let note = |event| match event {
+            Event::Cue(_) => told.push(true),
+            Event::CueMoved(_) => told.push(false),
+            _ => {}
+        };
+        session.receive(ms(100 * nth + 50), &packet, note).unwrap();
+    }
+    assert_eq!(told.len(), 1);
+    told[0]
+}
+
+#[test]
+fn a_players_next_session_after_a_restore_tells_no_cue_twice_and_any_other_is_a_latecomer() {
+    for (ending, next, is_new) in [
+        (Reason::ShownOut, [1, 2, 1], false),
+        (Reason::ShownOut, [1, 1, 1], true),
+        (Reason::ShownOut, [1, 2, 2], true),
+        (Reason::ShownOut, [2, 2, 1], true),
+        (Reason::Replaced, [1, 2, 1], true),
+    ] {
+        let cloakroom = Box::leak(Box::default());
+        assert!(is_told_anew(cloakroom, [1, 1, 1], ending));
+        assert_eq!(is_told_anew(cloakroom, next, Reason::Replaced), is_new, "{ending:?}, then {next:?}");
+        assert!(is_told_anew(cloakroom, next, Reason::Replaced), "a record is collected once");
+    }
+}
+
+#[test]
+fn a_record_of_cues_is_handed_on_through_two_restores() {
+    let cloakroom = Box::leak(Box::default());
+    let told = [1, 2, 3].map(|cluster| is_told_anew(cloakroom, [1, cluster, 1], Reason::ShownOut));
+    assert_eq!(told, [true, false, false]);
+}

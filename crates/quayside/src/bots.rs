@@ -52,6 +52,9 @@ pub struct Options {
     /// The gates on this machine, by their places in the configuration, from 0
     #[arg(long, value_name = "I,...", value_delimiter = ',')]
     near_gates: Vec<usize>,
+    /// With a part for each gate: where each of those listens. A newcomer who changes gate is then played by that gate's part
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    handover: Vec<String>,
     /// In place of --players-per-connection, for connections to any other gate
     #[arg(long, value_name = "K")]
     players_per_far_connection: Option<NonZero<u16>>,
@@ -122,6 +125,9 @@ impl Options {
             let gate = if is_fed { "gate with `is_feeder = true`" } else { "gate" };
             return Err(misuse!("{} has no {gate}; add one under [parts]", self.config.display()).into());
         }
+        if ![0, gates.len()].contains(&self.handover.len()) {
+            return Err(misuse!("give --handover one address for each of the {} gates", gates.len()).into());
+        }
         let transport =
             |name| if name == "websocket" { Transport::WebSocket } else { Transport::WebTransport };
         Ok(Performance {
@@ -136,6 +142,7 @@ impl Options {
             of: self.of,
             players_per_connection: self.players_per_connection,
             far_sharing: self.players_per_far_connection.map(|players| (self.near_gates.clone(), players)),
+            handover: self.handover.iter().map(|it| Ok(route(it)?.address)).collect::<anyhow::Result<_>>()?,
             transport: self.transport.as_deref().map(transport),
             witnesses,
             fed,

@@ -84,6 +84,18 @@ fn machines_of_feeders_share_out_the_players_who_are_not_connected() {
 }
 
 #[test]
+fn newcomers_whose_gate_is_dead_are_played_from_the_machine_of_their_next() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let scenario = "duration_s = 9\nfault = [{ at_s = 0, do = 'kill', target = 'gate' }]\n\
+        crowd = [{ count = 200, spawn = 'plaza', join_s = [1, 2], retry_s = 0.5 }]";
+    let (report, manifest, said) = play(folder.path(), scenario, 7, "--nodes 3 --witness-machines 0");
+    let players = &report["players"];
+    assert!(manifest.mishaps.is_empty() && manifest.strikes[0].victims.len() == 1, "{said}");
+    assert!(players["joined"] == 200 && players["handed_over"].as_u64() > Some(50), "{players}\n{said}");
+    assert!(SAFETY.iter().all(|&promise| report["violations"][promise] == 0), "{said}");
+}
+
+#[test]
 fn machines_that_share_only_a_plan_strike_each_fault_once_and_their_records_join() {
     play_on_a_fleet("");
 }

@@ -9,8 +9,10 @@ use quayside_wire::{TICK, Time};
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
+use super::handover::Handover;
 use super::inbox::Inbox;
-use super::player::{Company, Due, Player, census, moment, sampling};
+use super::line::{Line, Turn};
+use super::player::{Company, Due, Player, census, sampling};
 use super::prefetch::{prefetch, prefetch_ahead};
 use super::role::Role;
 use super::sockets::Sockets;
@@ -34,6 +36,7 @@ const MOST_READING_IN_A_TURN: Duration = Duration::from_millis(30);
 /// What a group's players share, apart from their connections.
 pub struct GroupState<'a> {
     pub performance: &'a Performance,
+    pub handover: Option<&'a Handover>,
     pub kind: BotKind,
     pub end: Time,
     /// The chance that a player takes a sample in a tick.
@@ -73,11 +76,8 @@ impl GroupState<'_> {
 
 pub struct BotGroup<'a> {
     clock: Clock,
-    /// In the order in which they act in each tick.
     players: Vec<Player>,
-    /// Theirs again, where they can be read without fetching a player.
-    first_moments: Vec<Time>,
-    next_turn: Turn,
+    line: Line,
     inbox: Inbox,
     /// The packets of a slot that go onto a socket, by their place in it.
     outgoing: Vec<(Company, ConnectionId, usize)>,
@@ -97,9 +97,11 @@ impl<'a> BotGroup<'a> {
         record_writer: Arc<RecordWriter>,
         clock: Clock,
         sockets: &'a Mutex<Sockets>,
+        handover: Option<&'a Handover>,
     ) -> BotGroup<'a> {
         let group_state = GroupState {
             performance,
+            handover,
             kind,
             end: performance.start + performance.scenario.duration,
             sampling: sampling(performance),
@@ -113,12 +115,12 @@ impl<'a> BotGroup<'a> {
         roles.sort_by_key(|role| role.phase);
         let player = |(index, role): (u32, &Role)| Player::new(index, role, &group_state);
         let players: Vec<_> = (0..).zip(roles).map(player).collect();
-        let first_moments = players.iter().map(|player| player.moment(0)).collect();
+        let mut line = Line::default();
+        players.iter().for_each(|player| line.add(player.moment(0), Time::default()));
         BotGroup {
             clock,
             players,
-            first_moments,
-            next_turn: (0, 0),
+            line,
             inbox: Inbox::default(),
             outgoing: Vec::new(),
             incoming: Vec::new(),
@@ -152,12 +154,11 @@ impl<'a> BotGroup<'a> {
     /// for it would have players repeat all their inputs, and put the thread further behind.
     fn do_what_is_due(&mut self, slot: &mut Slot<(u32, Due)>) -> io::Result<bool> {
         let present = self.clock.now().0 / 1000;
-        let (tick, index) = self.next_turn;
-        let last = moment(self.first_moments[index], tick).0 / 1000 + MOST_SCRIPT_IN_A_TURN;
+        let last = self.line.next_moment().0 / 1000 + MOST_SCRIPT_IN_A_TURN;
         while let Some(millisecond) = self.group_state.wheel.take(present, slot) {
             slot.prefetch();
             self.send(slot);
-            self.take_turns_through(millisecond.min(last));
+            self.line.take_turns_through(millisecond.min(last), &mut self.turns);
             self.play(slot, Time(millisecond * 1000 + 500))?;
         }
         Ok(present <= last)
@@ -165,9 +166,9 @@ impl<'a> BotGroup<'a> {
 
     /// Each player hears what is `due_at` this time just before its turn, when it is in the cache anyway.
     fn play(&mut self, slot: &Slot<(u32, Due)>, due_at: Time) -> io::Result<()> {
-        let BotGroup { clock, players, board, group_state, turns, incoming, .. } = self;
-        let (first, all) = (turns.first().map_or(0, |&(_, index)| index), players.len());
-        let place_in_line = |index: usize| if index < first { index + all - first } else { index - first };
+        let BotGroup { clock, players, board, group_state, turns, incoming, line, .. } = self;
+        let first = turns.first().map_or(0, |&(_, index)| index);
+        let place_in_line = |index: usize| line.turns_between(first, index);
         incoming.clear();
         let heard =
             slot.iter().enumerate().filter(|(_, ((_, due), _))| !matches!(due, Due::Up(..) | Due::Nothing));
@@ -238,15 +239,18 @@ impl<'a> BotGroup<'a> {
         }
     }
 
-    /// Takes the turns that are due by the end of this millisecond.
-    fn take_turns_through(&mut self, millisecond: u64) {
-        self.turns.clear();
-        while let (tick, index) = self.next_turn
-            && moment(self.first_moments[index], tick).0 / 1000 <= millisecond
-        {
-            self.turns.push((tick, index));
-            self.next_turn = if index + 1 < self.players.len() { (tick, index + 1) } else { (tick + 1, 0) };
+    /// One at a time, so that the groups share them.
+    fn take_a_newcomer(&mut self) -> io::Result<()> {
+        let GroupState { performance, handover: Some(handover), kind, .. } = self.group_state else {
+            return Ok(());
+        };
+        if let Some((role, newcomer)) = handover.take(|role| performance.kind_of(role) == kind)? {
+            let mut player = Player::new(self.players.len() as u32, role, &self.group_state);
+            player.take_over(self.clock.now(), newcomer, performance.part as usize);
+            self.line.add(player.moment(0), self.clock.now());
+            self.players.push(player);
         }
+        Ok(())
     }
 }
 
@@ -256,6 +260,7 @@ impl Script for BotGroup<'_> {
             return Ok(Progress::Over);
         }
         self.read_all()?;
+        self.take_a_newcomer()?;
         let mut slot = std::mem::take(&mut self.slot);
         let caught_up = self.do_what_is_due(&mut slot)?;
         self.slot = slot;
@@ -270,6 +275,3 @@ impl Script for BotGroup<'_> {
         self.group_state.watch.record().connections += self.board.most_lines as u32;
     }
 }
-
-/// A tick of the script, and the player whose turn it is.
-type Turn = (u64, usize);

@@ -13,8 +13,10 @@ mod behaviour;
 mod cues;
 mod dry_run;
 mod group;
+mod handover;
 mod huddle;
 mod inbox;
+mod line;
 mod link;
 mod player;
 mod prefetch;
@@ -32,6 +34,7 @@ mod wheel;
 mod workers;
 
 use std::io;
+use std::net::{SocketAddr, TcpListener};
 use std::num::NonZero;
 use std::sync::Mutex;
 use std::thread;
@@ -47,6 +50,7 @@ use crate::feeding::{self, Feeding};
 use crate::record::{BotKind, Record};
 use crate::scenario::Scenario;
 use group::BotGroup;
+use handover::Handover;
 use raid::Raid;
 use role::Role;
 pub use routes::Routes;
@@ -83,6 +87,8 @@ pub struct Performance {
     /// If some gates are on this machine and others are not: which are, by their places in `gates`, and how many
     /// players share a connection to any other.
     pub far_sharing: Option<(Vec<usize>, NonZero<u16>)>,
+    /// If each gate has a part of its own, where those listen for newcomers who have changed gate. Otherwise it is empty.
+    pub handover: Vec<SocketAddr>,
     /// Without one: WebTransport, or WebSocket for a shared connection, whose packets it can send together.
     pub transport: Option<Transport>,
     pub witnesses: Witnesses,
@@ -133,14 +139,17 @@ impl Performance {
         let of_kind =
             |kind| (kind, Vec::from_iter(roles.iter().filter(|it| self.kind_of(it) == kind).cloned()));
         let kinds = [BotKind::Lean, BotKind::Control].map(of_kind);
+        let listener = self.handover.get(self.part as usize).map(TcpListener::bind).transpose()?;
+        let handover = listener.map(|it| Handover::open(it, &self.handover, role::deal(&self.scenario)));
         let shares = Vec::from_iter(kinds.iter().flat_map(|(kind, roles)| {
             let each = roles.len().div_ceil(self.threads_for(*kind, roles)).max(1);
-            roles.chunks(each).map(|roles| (*kind, roles))
+            let for_newcomers = (roles.is_empty() && handover.is_some()).then_some(&roles[..]);
+            roles.chunks(each).chain(for_newcomers).map(|roles| (*kind, roles))
         }));
         let sockets = shares.iter().map(|&(kind, _)| Sockets::open(self, kind, clock).map(Mutex::new));
         let sockets = sockets.collect::<io::Result<Vec<_>>>()?;
         let post = |(&share, sockets): (&(BotKind, &[Role]), _)| {
-            let group = BotGroup::new(self, share, record_writer.clone(), clock, sockets);
+            let group = BotGroup::new(self, share, record_writer.clone(), clock, sockets, handover.as_ref());
             Post::new(group, sockets, Duration::from_millis(self.turn_ms(share.0).into()))
         };
         let posts = &Vec::from_iter(shares.iter().zip(&sockets).map(post));

@@ -23,6 +23,7 @@ pub fn players(evidence: &Evidence) -> Players {
         refused: BTreeSet::from_iter(record.refused_joins.iter().map(|join| join.player)).len(),
         fed: record.fed_players.len(),
         connections: record.connections,
+        handed_over: record.handed_over,
         sent_on: evidence.events.values().flatten().map(|recorded| sent_on(&recorded.event)).sum(),
     }
 }

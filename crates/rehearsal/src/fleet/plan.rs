@@ -24,6 +24,9 @@ const FILE: &str = "fleet.toml";
 pub struct Plan {
     /// `host:port` of each, at which it hears the others.
     pub machines: Vec<String>,
+    /// `host:port` at which the bots of each gate take newcomers over.
+    #[serde(default)]
+    pub bots: Vec<String>,
     /// So many run no part, and only play witnesses. They come after all others but the feeders'.
     pub witness_machines: u16,
     pub witnesses: u32,
@@ -62,7 +65,7 @@ impl Plan {
             .with_context(|| misuse!("cannot read {}; name a folder that `fleet plan` wrote", path.display()))
     }
 
-    /// Lays the cluster out, fills in `machines` and `secret`, and writes everything into a new folder.
+    /// Lays the cluster out, fills in `machines`, `bots` and `secret`, and writes everything into a new folder.
     pub fn write(
         mut self,
         folder: &Path,
@@ -143,6 +146,7 @@ impl Plan {
             post.public = post.public.as_ref().map(|_| address(machine));
             post.monitor = Some(address(machine));
         }
+        self.bots = size.gates().map(|gate| address(config.parts[&gate].machine.index())).collect();
         if let Some(feeding) = feeding {
             let feeder = |machine: usize| (MachineId(machine as u16), machines.zones.get(machine).cloned());
             let feeders = Vec::from_iter((first_feeder..machines.hosts.len()).map(feeder));

@@ -68,6 +68,8 @@ pub struct Record {
     /// The most, if the parts differ.
     pub players_per_connection: u32,
     pub players_wanted: u32,
+    /// How often a newcomer was passed to the bots of another gate.
+    pub handed_over: u32,
     /// The most that each thread had open at once, added up.
     pub connections: u32,
     /// Every schedule that a gate announced, by first tick.
@@ -238,6 +240,7 @@ impl Record {
         self.parts.extend(other.parts);
         self.parts_behind.extend(other.parts_behind);
         self.players_wanted += other.players_wanted;
+        self.handed_over += other.handed_over;
         self.players_per_connection = self.players_per_connection.max(other.players_per_connection);
         self.connections += other.connections;
         other.schedules.into_iter().for_each(|schedule| self.note_schedule(schedule));

@@ -143,6 +143,8 @@ pub struct Players {
     pub connections: u32,
     /// How often a gate that was hard pressed asked a player to move to another.
     pub sent_on: u64,
+    /// On a fleet, how often a newcomer changed gate, and was then played from that gate's machine.
+    pub handed_over: u32,
 }
 
 /// The players who had machines of their own, and a connection each, after warm-up. They are in every other figure too.

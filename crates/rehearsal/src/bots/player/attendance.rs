@@ -41,9 +41,11 @@ pub struct Attendance {
     /// It dials no gate, and gives up on none, before this.
     pub away_until: Time,
     pub asked_to_join: Time,
+    /// When it had asked that of another gate, if it has just been handed over.
+    pub asked_elsewhere: Option<Time>,
     /// When it asked to leave, and when it wants to be back.
     pub leaving: Option<(Time, Time)>,
-    last_body: Option<BodyId>,
+    pub last_body: Option<BodyId>,
     pub last_frame: Time,
     pub stall_ended: Time,
     pub outage: Option<Outage>,
@@ -75,6 +77,7 @@ impl Attendance {
             outside: true,
             away_until: performance.start + role.joins,
             asked_to_join: Time::NEVER,
+            asked_elsewhere: None,
             leaving: None,
             last_body: None,
             last_frame: Time::default(),

@@ -9,6 +9,7 @@ use quayside_wire::{TICK, Time, Up};
 use super::attendance::Attendance;
 use super::{Due, Player, uptime};
 use crate::bots::group::GroupState;
+use crate::bots::handover::Newcomer;
 use crate::bots::switchboard::{ConnectionSeat, Switchboard};
 use crate::bots::watch::{Watch, Witness};
 use crate::record::Outage;
@@ -20,6 +21,8 @@ const REDIAL_AFTER: Duration = Duration::from_millis(100);
 pub const SERVED_WITHIN: Duration = Duration::from_millis(100);
 /// For this long after a stall, a player may still give up on its gate because of it.
 const STALL_MISLEADS_FOR: Duration = Duration::from_secs(2);
+/// Or the other bots may have ended.
+const HANDED_OVER_WITHIN: Duration = Duration::from_secs(2);
 const LONG_OUTAGE: Duration = Duration::from_secs(10);
 /// The longest delay, one way, that the promises reckon with.
 const FARTHEST: Duration = Duration::from_millis(300);
@@ -68,14 +71,44 @@ impl Player {
             self.session.join(uptime(now));
             self.session.connected(uptime(now));
             group_state.watch.behind_script(now.since(self.attendance.away_until + TICK));
-            self.attendance.asked_to_join = now;
+            self.attendance.asked_to_join = self.attendance.asked_elsewhere.take().unwrap_or(now);
             let call = self.dial(now, self.attendance.first_gate, board, group_state)?;
             self.greet_on(now, Some(call));
         }
         while let Some(connection_action) = self.session.connection_action(uptime(now)) {
             self.run_connection_action(now, connection_action, board, group_state)?;
         }
+        self.hand_over_if_elsewhere(now, board, group_state);
         Ok(())
+    }
+
+    /// Only a newcomer has so little to take along. One who waits in the queue has a place, and an abuser has a raid.
+    fn hand_over_if_elsewhere(&mut self, now: Time, board: &mut Switchboard, group_state: &mut GroupState) {
+        let Attendance { player, gate, asked_to_join, last_body: None, sits_alone: false, .. } =
+            self.attendance
+        else {
+            return;
+        };
+        let is_elsewhere = gate != group_state.performance.part as usize && self.queueing.is_none();
+        let has_time = now + HANDED_OVER_WITHIN < group_state.end;
+        if let Some(handover) = group_state.handover.filter(|_| is_elsewhere && has_time) {
+            let attempt = self.session.attempt().into();
+            handover.send(gate, Newcomer { player: player.0, asked_to_join: asked_to_join.0, attempt });
+            self.go_outside(Time::NEVER, board);
+            self.attendance.has_vanished = true;
+            group_state.watch.record().handed_over += 1;
+        }
+    }
+
+    /// For a new player, who goes on where another process has left off.
+    pub fn take_over(&mut self, now: Time, newcomer: Newcomer, gate: usize) {
+        while u64::from(self.session.attempt()) < newcomer.attempt {
+            self.session.connected(uptime(now));
+            self.session.disconnected();
+        }
+        let attendance = &mut self.attendance;
+        (attendance.first_gate, attendance.last_picked) = (gate, gate);
+        (attendance.away_until, attendance.asked_elsewhere) = (now, Some(Time(newcomer.asked_to_join)));
     }
 
     fn run_connection_action(

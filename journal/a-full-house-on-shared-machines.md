@@ -154,3 +154,18 @@ What is left, by what it would gain:
 Reports now say who was short of time, and parts record each stall. On real shared machines, are the late ticks and missed guards the servers' doing or the bots', and how long and how frequent are the stalls of each thread?
 Shedding, the timing of rounds and the sizing of lots are about to be designed against `bad-hosts.toml`, which is only our guess at those. One computer cannot say: [the peak is void on 32 cores](feeding-a-crowd.md), and has no hosts.
 The smallest set that has carried the crowd and its bots is the usual 65.
+
+**Both, and the stalls are not as we guessed.** 4ed52995 played `peak.toml` once ([report](../benchmarks/runs/shared-machines/i1-peak-4ed52995.json), with its first 40 late ticks). The median machine lost 14% of its time, and the worst 58%.
+The run is void: 1,116 ticks were late, 547 joins were refused, and 25 guards of 41 were missed. A server's machine was short of time in 665 of the late ticks, the bots' in 11, both in 359 and neither in 81.
+
+| A gate's machine lost | Stalls of one frontend in a second: over 5 ms | over 20 | over 50 | Its frontends lost, while the venue was empty | and when it was full |
+|---|---|---|---|---|---|
+| 4% | 0.1 to 0.4 | 0 | 0 | 0% | 0.1 to 0.3% |
+| 11% | 1 to 1.5 | 0.02 | 0 | 0.1% | 0.3 to 1.6% |
+| 26% | 8 to 11 | 0.2 to 0.7 | 0 to 0.05 | 0 to 0.4% | 4 to 18% |
+| 45 to 58% | 18 to 32 | 0.9 to 2.4 | 0.01 to 0.2 | 0 to 0.8% | 11 to 35% |
+
+- **Stalls are many and short.** `bad-hosts.toml` has them at 5 to 120 ms. Here one in ten was over 20 ms at worst.
+- **A machine loses time only when it is used.** So an empty gate always looks healthy, and a slow one may be cured by giving up a part. Two machines went bad only after 30 s.
+- **The tunnel backs up before the threads do.** It takes about 0.9 of a core for 8,000 packets a second. Probes waited up to 1.7 s, and the median tick was announced at 351 ms but heard at 390. A gate must be judged by what reaches its players.
+- **Sending players on made it worse,** as their bots stayed behind. [Newcomers' bots now follow](bots-that-follow.md).

@@ -86,6 +86,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [An empty venue](an-empty-venue.md): from 51,840 files a day to 48, with no election and no hole.
 - [Branches of history](branches-of-history.md): storing every course of a world, in place of guessing which is real.
 - [A copy of history on each machine](a-copy-of-history-on-each-machine.md): surviving a lost disk without a shared store.
+- [Every copy](every-copy.md): why `restore` needs all three machines' copies, and how it tells that two have parted.
 - [One checked read](one-checked-read.md): when a file counts as lost, restoring from several copies, and giving up no tick unasked.
 - [Pruning history, and parts that come back](pruning-and-twins.md): three things that go wrong on day two.
 - [Naming a world](naming-a-world.md): why there are lineages, claims and generations.

@@ -74,8 +74,34 @@ At seed 16,185 a cluster went on from its last file in another's branch, where a
 - The audit's `generations-in-a-row` found that a world which was restored into its own folder went to a branch after its next upgrade, as it keeps a trial's name. We had dropped that case with the old rules.
 - Undoing a mistaken claim made the old branch live, but the real cluster had by then gone on in a new one, and `restore` called the short line whole. Our test stored nothing between the two claims.
   `claim --branch` now follows the cluster into a branch that begins at the old one's end. A twin from snapshots has the same name, so a branch counts only if it was opened after the claim that passed the cluster over.
-  The search does not make this kind of claim. A branch that is opened while the undo is being written is missed, until the undo is repeated.
-- A restore's first tick is reckoned from its own line alone, so restores from two branches can share tick numbers. That is still open.
+  That still missed a branch which is opened while the undo is being written. See [below](#a-claim-that-is-undone).
+- A restore's first tick was reckoned from its own line alone, so restores from two branches could share tick numbers. See [below](#restores-from-two-branches).
+
+## A claim that is undone
+
+An archive judges its new branch's standing by the claim that it has read: "aside", if its cluster has been passed over. If the undo landed between that read and the branch's record, the real cluster went on in a branch that no reader asked about.
+
+| Option | |
+|---|---|
+| The undo looks again after it has written | It narrows the race, and does not end it: the record may land later still |
+| The archive moves the claim to its branch | A twin from snapshots would do the same. Only an operator crosses a fork |
+| Readers ask about any unsettled branch of the claim's own cluster | It misses a cluster that has been upgraded meanwhile, and so has another name |
+| **A standing holds only under the choice by which it was judged** | Chosen. Claims count the operator's choices, and a branch records the count that it saw. One that a later choice has not settled is a rival |
+
+The undo also settled every branch that it saw, followed or not. That lost the real cluster in two more ways: one archive had opened a branch while another, yet to see the claim, had added to the old one; or the cluster had been upgraded.
+It now leaves in question whatever that cluster, or a later generation, has opened since it was passed over. A needless question costs one more `claim`.
+
+`search/undoing.rs` lets the undo strike between any two of an archive's requests, and archives write between the undo's read and its write. Each of the two old behaviours, planted again, is found at seed 0. It found two things in the fix:
+
+- **Seed 25.** At first a later generation's branch was left open only if it went on from the branch that the undo had chosen. But its log may never have heard of the last upload, and then it forks earlier.
+- **Seed 140.** A trial that is copied with unstored ticks stores them in its branch, and the real cluster then finds them there and writes nothing. Until its next segment they are outside the live line after an undo.
+  To keep it out of a copy's branch broke the main search, and was dropped. The store is then just as if the real cluster had died before that upload, and its next segment raises the question.
+
+## Restores from two branches
+
+A restore's first tick grows with the clock, faster than any world's ticks. But it was reckoned from the restored line's origin, and a line that holds an earlier restore has a later origin than the others. The generation was the line's own, plus one.
+Both are now the highest over every branch of every copy, so the sum is one function of the store and the clock, whichever branch is named.
+To read each branch whole would have multiplied the time of a restore by their number. The last checkpoint gives the same sum to within a second of the clock.
 
 ## Cursors
 

@@ -56,6 +56,8 @@ What can be written down is that there are three copies, and the note does that.
 | Refuse until `--accept-loss` | Safest. But a restore is needed when most machines are gone, so this is the usual case, and the command that the manual shows would always fail. People would learn to pass the option unread |
 | **Go on, warn, set `flaw`, and do not say "whole"** | Chosen. The other copies are untouched, so it can be done again with them |
 
+That was the wrong choice, and so was to trust two copies. [Every copy](every-copy.md) has the rule that replaced it.
+
 ## A checkpoint is a cache
 
 A generation's first checkpoint is a function of the generation before, and archives already computed it to check the opening. `History::state` now does so if the file is lost, which serves `replay`, the feed and the broadcast too.

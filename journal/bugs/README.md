@@ -11,7 +11,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 |---|---|---|
 | Cues come twice to a client that is not made from the last | | **None.** A new client cannot know what another has had |
 | Two restores use the same tick numbers | `server` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
-| An older backup counts as a copy; an undone claim; parted copies of an empty venue; restores of two branches | | **None.** All but the undone claim's last race were seen on real processes. The parted copies showed in two runs of four: the last segment that both stores have is equal, so they are read as one |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** A far newcomer's late ticks showed in 1 show of 66. A full house's have shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
 | A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |

@@ -41,6 +41,8 @@ pub struct Tend {
     pub wanted: Vec<FileId>,
     /// Also look for holes and rot.
     pub surveys: bool,
+    /// Where the other archives' copies are, as far as they have said.
+    pub places: BTreeMap<Address, String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -56,6 +58,8 @@ pub struct Tended {
     pub read: HistoryFiles,
     /// None until the copy has been surveyed.
     pub unbroken: Option<Unbroken>,
+    /// Where the copy is. It is passed on unread.
+    pub place: Option<String>,
 }
 
 /// The latest ticks, of which a copy lacks none, unless it has pruned them or an operator has accepted their loss.
@@ -76,6 +80,7 @@ pub(crate) struct Copies {
     lacking: Catalogue,
     /// Each archive's last offer of any files, however old.
     last_offers: BTreeMap<Address, Arc<Catalogue>>,
+    places: BTreeMap<Address, String>,
     /// Those that have nothing to fill this copy's holes with. It is worked out with `lacking`.
     no_help: Vec<ArchiveId>,
     /// Those that may have a file from before this archive started, which its copy lacks. At first that is all of them.
@@ -117,6 +122,7 @@ impl Copies {
             offers: BTreeMap::new(),
             lacking: Catalogue::default(),
             last_offers: BTreeMap::new(),
+            places: BTreeMap::new(),
             no_help: Vec::new(),
             awaited: others.clone(),
             started_at: None,
@@ -161,6 +167,7 @@ impl Copies {
                 if offer.catalogue.count_through(Tick(u64::MAX)) > 0 {
                     self.last_offers.insert(from, offer.catalogue.clone());
                 }
+                self.places.extend(offer.place.map(|place| (from, place)));
                 self.offers.insert(from, (offer.catalogue, now));
                 self.compare();
             }
@@ -191,7 +198,7 @@ impl Copies {
             self.fetch_at = now;
         }
         for peer in self.layout.archives().filter(|&peer| peer != Address::Archive(self.id)) {
-            out.send(peer, OfferHistory { catalogue: tended.catalogue.clone() });
+            out.send(peer, OfferHistory { catalogue: tended.catalogue.clone(), place: tended.place.clone() });
         }
         self.own = Some(tended);
         self.compare();
@@ -273,6 +280,7 @@ impl Copies {
             received: std::mem::take(&mut self.received),
             wanted: wanted.unwrap_or_default(),
             surveys: is_due && is_level && self.own.is_some(),
+            places: self.places.clone(),
         })));
         self.worker = Worker::Tending { for_peer, stores, track_at: None };
         Time::NEVER

@@ -291,6 +291,7 @@ impl Rig {
                     hole: None,
                     read,
                     unbroken,
+                    place: None,
                 }))
             }
             Job::TrackTending => unreachable!("it is done at once"),

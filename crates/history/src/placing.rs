@@ -168,6 +168,7 @@ impl Writer<'_> {
             generation: self.ours.generation,
             cluster: self.ours.cluster,
             standing: self.tree.standing_of(self.ours, parent, after),
+            choices: self.tree.choices(),
         })?;
         self.tree.branches.push(branch.clone());
         Ok(branch.line)

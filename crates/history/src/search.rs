@@ -3,6 +3,8 @@
 //! The decisions are the product's. The store is a model, in which another archive may act between any two requests. Each
 //! course's true history is kept beside it, and whatever is stored and read is held against that.
 
+mod undoing;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
@@ -24,6 +26,8 @@ enum Bug {
     ReadsWithoutAsking,
     UpgradeSettlesForks,
     PrunesBesideAnOpenQuestion,
+    TrustsAStandingForEver,
+    UndoingSettlesAll,
 }
 
 #[derive(Debug)]
@@ -31,6 +35,10 @@ enum Fault {
     /// A crash, or a request that has failed. The archive tries again later.
     Stopped,
     Broken(String),
+}
+
+fn broken(step: Result<(), Fault>) -> Result<(), String> {
+    if let Err(Fault::Broken(why)) = step { Err(why) } else { Ok(()) }
 }
 
 fn name_of(lineage: &Lineage) -> String {
@@ -58,6 +66,10 @@ struct World {
     random: fastrand::Rng,
     bug: Option<Bug>,
     tree: Tree,
+    /// All that it has had, oldest first.
+    pointers: Vec<Pointer>,
+    /// An operator is about to claim this branch again, between any two requests.
+    undoes_to: Option<BranchId>,
     files: BTreeMap<(BranchId, Tick), Link>,
     manifests: BTreeMap<(BranchId, Tick, [u8; 16]), Point>,
     /// What has been pruned or has rotted. No promise covers it.
@@ -80,10 +92,13 @@ impl World {
         let lineage = Lineage::of_generation(WorldId(1), 1, StartId(1));
         let first =
             Cluster { lineage, course: vec![Point::default()], logged: 0, shipped: [0; 2], is_an_heir: true };
+        let pointer = Pointer::passed_on(None, &lineage);
         World {
             random: fastrand::Rng::with_seed(seed),
             bug,
-            tree: Tree { pointer: Some(Pointer::passed_on(None, &lineage)), branches: Vec::new() },
+            tree: Tree { pointer: Some(pointer.clone()), branches: Vec::new() },
+            pointers: vec![pointer],
+            undoes_to: None,
             files: BTreeMap::new(),
             manifests: BTreeMap::new(),
             lost: BTreeSet::new(),
@@ -103,6 +118,9 @@ impl World {
 
     /// Comes before each request.
     fn request(&mut self) -> Result<(), Fault> {
+        if let Some(branch) = self.undoes_to.take_if(|_| self.random.u8(..6) == 0) {
+            self.undo(branch)?;
+        }
         if self.is_rough && !self.is_interrupted && self.random.u8(..6) == 0 {
             self.is_interrupted = true;
             let other = self.any_cluster();
@@ -125,6 +143,11 @@ impl World {
         Point { tick: last.tick + segments * SEGMENT_TICKS, link: Link(self.random.u128(1..).to_le_bytes()) }
     }
 
+    fn play(&mut self, nth: usize) {
+        let next = self.next_point(*self.clusters[nth].course.last().expect("it has a beginning"));
+        self.clusters[nth].course.push(next);
+    }
+
     fn read(&self, line: &Line) -> Vec<Point> {
         let files = self.files.iter().filter(|((branch, tick), _)| line.holder_of(*tick) == *branch);
         let mut points = Vec::from_iter(files.map(|(&(_, tick), &link)| Point { tick, link }));
@@ -139,7 +162,11 @@ impl World {
     /// As `restore`, `replay` and `prune` do when no branch is named.
     fn read_live(&self) -> Option<Vec<Point>> {
         let points = self.read(&self.tree.live());
-        let is_in_question = self.tree.in_question(points[points.len() - 1].tick).next().is_some();
+        let mut tree = self.tree.clone();
+        if self.has(Bug::TrustsAStandingForEver) {
+            tree.branches.iter_mut().for_each(|it| it.choices = self.tree.choices());
+        }
+        let is_in_question = tree.in_question(points[points.len() - 1].tick).next().is_some();
         (!is_in_question || self.has(Bug::ReadsWithoutAsking)).then_some(points)
     }
 
@@ -159,7 +186,7 @@ impl World {
             if self.tree.pointer != seen {
                 return Err(Fault::Stopped);
             }
-            self.tree.pointer = Some(match self.has(Bug::UpgradeSettlesForks) {
+            self.point(match self.has(Bug::UpgradeSettlesForks) {
                 true => self.tree.chosen(line.clone(), ours.world, (ours.generation, ours.cluster)),
                 false => Pointer::passed_on(seen.as_ref(), ours),
             });
@@ -222,6 +249,10 @@ impl World {
         Ok(())
     }
 
+    fn point(&mut self, pointer: Pointer) {
+        self.pointers.push(self.tree.pointer.insert(pointer).clone());
+    }
+
     fn pointer(&self) -> &Pointer {
         self.tree.pointer.as_ref().expect("it is claimed from the start")
     }
@@ -278,8 +309,7 @@ impl World {
         let head = course[course.len() - 1];
         let start = writer.find(self, head, None)?;
         let line = writer.go_on(self, start, head, &[])?;
-        self.tree.pointer =
-            Some(self.tree.chosen(line, lineage.world, (lineage.generation, lineage.cluster)));
+        self.point(self.tree.chosen(line, lineage.world, (lineage.generation, lineage.cluster)));
         self.story.push(format!("{} is claimed at {}", name_of(&lineage), head.tick));
         self.chosen_cluster = lineage;
         self.clusters.iter_mut().enumerate().for_each(|(other, it)| it.is_an_heir = other == nth);
@@ -308,10 +338,7 @@ impl World {
         let nth = self.any_cluster();
         let Cluster { mut lineage, course, logged, is_an_heir, .. } = self.clusters[nth].clone();
         match self.random.u8(..24) {
-            0..8 => {
-                let next = self.next_point(course[course.len() - 1]);
-                self.clusters[nth].course.push(next);
-            }
+            0..8 => self.play(nth),
             8..17 => self.ship(nth)?,
             // A copy that is known for one, or a snapshot of whole machines.
             17 | 18 => {
@@ -370,8 +397,6 @@ impl World {
     }
 
     fn run(&mut self) -> Result<(), String> {
-        let broken =
-            |step: Result<(), Fault>| if let Err(Fault::Broken(why)) = step { Err(why) } else { Ok(()) };
         for _ in 0..STEPS {
             broken(self.step())?;
             broken(self.check_reading())?;
@@ -449,10 +474,10 @@ impl Store for World {
     }
 }
 
-fn first_failure(bug: Option<Bug>) -> Option<(u64, String)> {
+fn first_failure(run: fn(&mut World) -> Result<(), String>, bug: Option<Bug>) -> Option<(u64, String)> {
     (0..SEEDS).find_map(|seed| {
         let mut world = World::new(seed, bug);
-        let why = world.run().err()?;
+        let why = run(&mut world).err()?;
         if bug.is_none() {
             println!("{}", world.story.join("\n"));
         }
@@ -462,22 +487,28 @@ fn first_failure(bug: Option<Bug>) -> Option<(u64, String)> {
 
 #[test]
 fn no_sequence_of_copies_restores_upgrades_claims_and_faults_mixes_two_courses_or_picks_one_unasked() {
-    assert_eq!(first_failure(None), None);
+    assert_eq!(first_failure(World::run, None), None);
+}
+
+fn assert_finds(run: fn(&mut World) -> Result<(), String>, bugs: &[Bug]) {
+    for &bug in bugs {
+        let found = first_failure(run, Some(bug));
+        println!("{bug:?}: {found:?}");
+        assert!(found.is_some(), "{bug:?} goes unseen");
+    }
 }
 
 #[test]
 fn the_search_finds_every_planted_bug() {
-    use Bug::*;
-    for bug in [
-        ReservesNothing,
-        AdmitsCopies,
-        TakesABadReadForAnotherCourse,
-        ReadsWithoutAsking,
-        UpgradeSettlesForks,
-        PrunesBesideAnOpenQuestion,
-    ] {
-        let found = first_failure(Some(bug));
-        println!("{bug:?}: {found:?}");
-        assert!(found.is_some(), "{bug:?} goes unseen");
-    }
+    assert_finds(
+        World::run,
+        &[
+            Bug::ReservesNothing,
+            Bug::AdmitsCopies,
+            Bug::TakesABadReadForAnotherCourse,
+            Bug::ReadsWithoutAsking,
+            Bug::UpgradeSettlesForks,
+            Bug::PrunesBesideAnOpenQuestion,
+        ],
+    );
 }

@@ -20,14 +20,19 @@ pub struct Pointer {
     /// The generation and the cluster that were chosen then.
     #[serde(default)]
     pub chosen: (u32, ClusterId),
+    /// How often an operator has chosen.
+    #[serde(default)]
+    pub choices: u64,
 }
 
 impl Pointer {
     /// Passes the live line to a cluster that goes on from its end. No operator is asked, so it settles nothing.
     pub fn passed_on(earlier: Option<&Pointer>, to: &Lineage) -> Pointer {
-        let (line, settled, chosen) =
-            earlier.map(|it| (it.line.clone(), it.settled.clone(), it.chosen)).unwrap_or_default();
-        Pointer { world: to.world, generation: to.generation, cluster: to.cluster, line, settled, chosen }
+        let (line, settled, chosen, choices) = earlier
+            .map(|it| (it.line.clone(), it.settled.clone(), it.chosen, it.choices))
+            .unwrap_or_default();
+        let Lineage { world, generation, cluster, .. } = *to;
+        Pointer { world, generation, cluster, line, settled, chosen, choices }
     }
 
     pub fn is_of(&self, lineage: &Lineage) -> bool {
@@ -51,13 +56,16 @@ pub struct Branch {
     pub generation: u32,
     pub cluster: ClusterId,
     pub standing: Standing,
+    /// The pointer's [`choices`](Pointer::choices), by which that was judged.
+    #[serde(default)]
+    pub choices: u64,
 }
 
 impl Branch {
     /// One whose record has rotted. Nothing is known against it.
     pub fn unreadable(id: BranchId) -> Branch {
-        let (after, generation, cluster) = Default::default();
-        Branch { line: Line::of_only(id), after, generation, cluster, standing: Standing::Rival }
+        let (after, generation, cluster, choices) = Default::default();
+        Branch { line: Line::of_only(id), after, generation, cluster, standing: Standing::Rival, choices }
     }
 }
 
@@ -101,21 +109,61 @@ impl Tree {
         self.lines().into_iter().find(|it| it.tip() == tip)
     }
 
+    pub(crate) fn choices(&self) -> u64 {
+        self.pointer.as_ref().map_or(0, |it| it.choices)
+    }
+
+    /// A standing holds only under the choice by which it was judged. A later one may have gone back to that very cluster.
+    fn standing(&self, branch: &Branch) -> Standing {
+        if branch.choices == self.choices() { branch.standing } else { Standing::Rival }
+    }
+
     /// The branches of which no operator has said whether they are the real history.
     pub fn unsettled(&self) -> impl Iterator<Item = &Branch> {
         let settled = self.pointer.as_ref().map_or(&[][..], |it| &it.settled);
-        self.branches.iter().filter(|it| it.standing != Standing::Aside && !settled.contains(&it.line.tip()))
+        self.branches
+            .iter()
+            .filter(|it| self.standing(it) != Standing::Aside && !settled.contains(&it.line.tip()))
     }
 
     /// Those of them that may be, if the live line ends at `end`. While there is one, no reader may take the live line for it.
     pub fn in_question(&self, end: Tick) -> impl Iterator<Item = &Branch> {
-        self.unsettled().filter(move |it| it.standing == Standing::Rival || it.after >= end)
+        self.unsettled().filter(move |it| self.standing(it) == Standing::Rival || it.after >= end)
+    }
+
+    /// The first that is in question however far the live line goes.
+    pub fn rival(&self) -> Option<&Branch> {
+        self.unsettled().find(|it| self.standing(it) == Standing::Rival)
     }
 
     /// The pointer, once an operator has said that this line is the real history, and is that cluster's.
     pub fn chosen(&self, line: Line, world: WorldId, (generation, cluster): (u32, ClusterId)) -> Pointer {
         let settled = self.branches.iter().map(|it| it.line.tip()).collect();
-        Pointer { world, generation, cluster, line, settled, chosen: (generation, cluster) }
+        let (chosen, choices) = ((generation, cluster), self.choices() + 1);
+        Pointer { world, generation, cluster, line, settled, chosen, choices }
+    }
+
+    /// The same for a line that an operator has named by its branch. If its cluster had been passed over, any branch that it or
+    /// a successor may have opened since stays in question: the operator meant that cluster's history, and may not know of those.
+    pub fn chosen_again(
+        &self,
+        line: Line,
+        world: WorldId,
+        holder: (u32, ClusterId),
+        pointers: &[Pointer],
+    ) -> Pointer {
+        let mut pointer = self.chosen(line, world, holder);
+        let line = &pointer.line;
+        let held =
+            pointers.iter().rposition(|it| (it.generation, it.cluster) == holder && line.has(it.line.tip()));
+        if let Some(since @ [passed_over, ..]) = held.map(|nth| &pointers[nth + 1..]) {
+            let is_known = |id| {
+                line.has(id) || passed_over.settled.contains(&id) || since.iter().any(|it| it.line.has(id))
+            };
+            let may_go_on = |it: &Branch| (it.generation, it.cluster) == holder || it.generation > holder.0;
+            pointer.settled.retain(|&id| is_known(id) || !self.branch(id).is_some_and(may_go_on));
+        }
+        pointer
     }
 
     /// A cluster that is passed over goes on in a new branch, from the end of the one that was live. This gives the last of

@@ -46,13 +46,19 @@ impl Options {
         let place = StorePlace::of(&config)?;
         let cannot = |error| misuse!("cannot claim {place}: {error}");
         if let Some(branch) = self.branch {
-            let claimed =
-                History::open(&place).and_then(|history| history.make_live(branch)).map_err(cannot)?;
+            let history = History::open(&place).map_err(cannot)?;
+            let claimed = history.make_live(branch).map_err(cannot)?;
             println!("Branch {branch} of {place} is now the live history.");
             if claimed.branch != branch {
                 println!("So is branch {}, in which its cluster has gone on since.", claimed.branch);
             }
             tell_of_the_other(&claimed);
+            if let Some(rival) = history.tree()?.rival().map(|it| it.line.tip()) {
+                println!(
+                    "But its cluster may have gone on in branch {rival}, so `restore` will ask. Run `quayside claim` for the real \
+                     cluster, or, if that has stopped, claim that branch. To leave the branch out, run this again."
+                );
+            }
             return Ok(ExitCode::SUCCESS);
         }
         let operator = Operator::new(config)?;

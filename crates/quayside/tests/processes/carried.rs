@@ -69,7 +69,8 @@ fn try_out_and_then_go_on(is_shared: bool) {
         let _ = fs::remove_dir_all(&behind);
         copy(&top.join(store).join("claims"), &behind.join("claims"));
     }
-    let said = succeed(top, &format!("restore --store {source} --data show --take-over"));
+    let without_that = if is_shared { "" } else { " --accept-loss 0" };
+    let said = succeed(top, &format!("restore --store {source} --data show --take-over{without_that}"));
     let summary: serde_json::Value = serde_json::from_str(said.lines().last().unwrap()).unwrap();
     let opens_after = summary["opens_after"].as_u64().unwrap();
     let new_segments = || {

@@ -107,6 +107,47 @@ fn history_replays_and_restores_from_any_machine_though_each_disk_is_lost_in_tur
 }
 
 #[test]
+fn a_copy_that_is_behind_and_an_old_backup_of_another_restore_nothing_unasked_and_all_three_bring_the_ban_back()
+ {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let folder = machines.top.path().to_owned();
+    machines.running = Default::default();
+    crate::worlds::copy(&machines.disk(1).join("history"), &folder.join("backup"));
+    crate::worlds::copy(&machines.disk(0).join("history"), &folder.join("behind"));
+    (0..3).for_each(|machine| machines.boot(machine));
+    wait_until("a ban is confirmed", || {
+        quayside(&folder, "operate --config show/cluster.toml ban 7").status.success()
+    });
+    let has_the_ban = |store: &str| {
+        String::from_utf8_lossy(&quayside(&folder, &format!("replay {store} --calls")).stdout)
+            .contains("ban player 7")
+    };
+    wait_until("it is stored", || has_the_ban("disk-1") && has_the_ban("disk-2"));
+    machines.running = Default::default();
+
+    let said = succeed(&folder, "restore --store behind --store backup --data found");
+    assert!(said.contains("disk-2/history, and has been read too") && has_the_ban("found"), "{said}");
+
+    (0..3).for_each(|machine| {
+        fs::rename(machines.disk(machine), folder.join(format!("far-{machine}"))).unwrap()
+    });
+    for stores in ["behind", "behind --store backup"] {
+        let refused = quayside(&folder, &format!("restore --store {stores} --data new"));
+        let error = String::from_utf8_lossy(&refused.stderr);
+        let host = machines.config.parts[&"archive-2".parse().unwrap()].host();
+        assert_eq!(refused.status.code(), Some(2), "{refused:?}");
+        assert!(
+            error.contains(&format!("archive-2 at {host}:/")) && !folder.join("new/parts").exists(),
+            "{error}"
+        );
+    }
+    let said = succeed(&folder, "restore --store behind --store backup --store far-2 --data new");
+    assert!(said.contains("The history is whole") && has_the_ban("new"), "{said}");
+    let said = succeed(&folder, "restore --store behind --data short --accept-loss 0");
+    assert!(!said.contains("is whole") && !has_the_ban("short"), "{said}");
+}
+
+#[test]
 fn a_replaced_disk_is_never_said_to_be_level_before_it_has_the_old_history() {
     let (_turn, mut machines) = (take_turn(), Machines::start());
     let operator = Operator::new(machines.config.clone()).unwrap();

@@ -7,6 +7,7 @@ use quayside_log::Residents;
 use quayside_server::Config;
 use quayside_server::archive::{History, Kind, Unpacked};
 use quayside_server::launcher::Signal;
+use quayside_server::membership::Stamp;
 use quayside_wire::{Reason, TicketIssuer};
 use quayside_world::Tick;
 use serde_json::Value;
@@ -123,7 +124,7 @@ fn stored_ticks_are_given_up_only_with_the_option_that_the_refusal_names() {
 }
 
 #[test]
-fn one_of_three_archives_copies_is_not_called_whole_and_two_are() {
+fn an_earlier_releases_copies_are_called_whole_only_if_all_three_are_given() {
     let top = unpacked();
     let folder = top.path();
     let mut config = Config::load(&folder.join("show/cluster.toml")).unwrap();
@@ -131,13 +132,48 @@ fn one_of_three_archives_copies_is_not_called_whole_and_two_are() {
         post.inner = post.inner.replace("127.0.0.1", &format!("127.0.0.{}", 1 + post.machine.0));
     }
     config.save().unwrap();
-    copy(&folder.join("show/history"), &folder.join("second"));
+    ["second", "third"].iter().for_each(|it| copy(&folder.join("show/history"), &folder.join(it)));
 
-    let said = succeed(folder, "restore --store show/history --store show --data one");
-    assert!(!said.contains("is whole") && said.contains("only 1 of the 3"), "{said}");
-    assert!(summary(&said)["flaw"].is_string());
-    let said = succeed(folder, "restore --store show/history --store second --data two");
+    for (count, other) in [(1, "show"), (2, "second")] {
+        let line = format!("restore --store show/history --store {other} --data new{count}");
+        let [said, error] = refused(folder, &line);
+        assert!(
+            error.contains(&format!("only {count} of the 3")) && summary(&said)["accept_loss"] == LAST,
+            "{error}"
+        );
+        let said = succeed(folder, &format!("{line} --accept-loss {LAST}"));
+        assert!(!said.contains("is whole") && said.contains(&format!("only {count} of the 3")), "{said}");
+        assert!(summary(&said)["flaw"].is_string());
+    }
+    let said = succeed(folder, "restore --store show/history --store second --store third --data all");
     assert!(said.contains("The history is whole") && summary(&said)["flaw"].is_null(), "{said}");
+}
+
+#[test]
+fn restores_from_two_branches_of_one_store_share_no_tick_and_no_generation() {
+    let top = unpacked();
+    let (folder, store) = (top.path(), top.path().join("show/history"));
+    // A copy of the cluster has opened a branch at the end of history.
+    let fields = format!(
+        r#""line":{{"first":"root","forks":[[{LAST},"00000000000000b0"]]}},"after":{LAST},"generation":1,"cluster":7,"standing":"copy"}}"#
+    );
+    let record = format!(r#"{{"sum":"{:08x}",{fields}"#, quayside_world::fnv1a(fields.as_bytes()));
+    fs::create_dir(store.join("branches")).unwrap();
+    fs::write(store.join("branches/00000000000000b0.json"), record).unwrap();
+
+    let opened = [("root", " --take-over"), ("00000000000000b0", " --take-over"), ("root", "")].map(
+        |(branch, option)| {
+            let name = format!("{branch}{}", option.trim());
+            let said = restore(folder, &name, &format!("--store show/history --branch {branch}{option}"));
+            let lineage = Stamp::lineage_in(&folder.join(name).join("parts/control-0")).unwrap();
+            (lineage.generation, summary(&said)["opens_after"].as_u64().unwrap())
+        },
+    );
+    let month = 30 * 24 * 3600 * 30;
+    assert!(
+        opened.is_sorted_by(|earlier, later| earlier.0 < later.0 && earlier.1 + month < later.1),
+        "{opened:?}"
+    );
 }
 
 #[test]

@@ -111,7 +111,7 @@ impl History {
     }
 
     /// What its last segment or opening is named for.
-    pub(super) fn end(&self) -> Result<Tick, HistoryError> {
+    pub(crate) fn end(&self) -> Result<Tick, HistoryError> {
         Ok(self.chain()?.last().map_or(Tick::OPENING, |it| it.0))
     }
 
@@ -182,7 +182,7 @@ impl History {
 pub(super) fn trouble(Writer { tree, ours, is_admitted }: &Writer, line: &Line) -> Option<String> {
     let (tip, live) = (line.tip(), tree.live().tip());
     if tip == live && *is_admitted {
-        let Branch { line, after, .. } = tree.unsettled().find(|it| it.standing == Standing::Rival)?;
+        let Branch { line, after, .. } = tree.rival()?;
         return Some(format!(
             "the history has forked after tick {after}: a copy of this cluster, or its original, has opened branch {}",
             line.tip()
@@ -196,6 +196,20 @@ pub(super) fn trouble(Writer { tree, ours, is_admitted }: &Writer, line: &Line) 
             "That is claimed by cluster {}, and this is {}; one is a copy of the other, or its folders were moved",
             it.cluster, ours.cluster
         ),
+        // A plain claim is refused, so that the disks which a restore has replaced cannot take the store back by a slip.
+        Some(it) if it.generation > ours.generation => {
+            let step = match tip == live {
+                true => "let it store a tick, as any call makes it do, and give `quayside claim --branch` the branch that \
+                         is then named here"
+                    .into(),
+                false => format!("run `quayside claim --config FILE --branch {tip}` where that store is"),
+            };
+            format!(
+                "That is claimed by generation {}, as after `restore --take-over`, and this is {ours}. Stop this cluster. If \
+                 it is the real one all the same, {step}",
+                it.generation
+            )
+        }
         Some(it) => format!("That is claimed by generation {}, and this is {ours}", it.generation),
         None => "This cluster's folders are copies".into(),
     };

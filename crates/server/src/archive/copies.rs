@@ -2,6 +2,7 @@
 
 use object_store::PutMode;
 use quayside_cluster::protocol::history::SEGMENT_TICKS;
+use quayside_history::Point;
 use quayside_world::Tick;
 
 use super::{Header, History, HistoryError, Kind, unless_lost};
@@ -44,6 +45,9 @@ impl History {
                 break;
             }
         }
+        if let Some(tick) = self.passes_by(other)? {
+            return Ok(Some(format!("went different ways before tick {tick}")));
+        }
         let their_openings = other.ticks(Kind::Opening)?;
         for (opens, _) in self.ticks(Kind::Opening)? {
             let read = self.read(Kind::Opening, opens, |file| Ok((file.header.generation, file.opening()?)));
@@ -59,6 +63,31 @@ impl History {
             };
             if their_openings.iter().all(|it| it.0 != opens) && theirs.iter().any(goes_elsewhere) {
                 return Ok(Some(format!("went different ways after tick {}", opening.after.0)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Idle ticks have no files, so two courses can part without ever using one name. But each segment says which file it follows.
+    /// Gives one for which the other copy has another file in that place, or one among the ticks that it leaves out.
+    fn passes_by(&self, other: &History) -> Result<Option<Tick>, HistoryError> {
+        let (ours, theirs) = (self.chain()?, other.chain()?);
+        let before = |chain: &[(Tick, Kind)], tick| {
+            chain[..chain.partition_point(|it| it.0 < tick)].last().map(|it| it.0)
+        };
+        let has =
+            |tick| theirs[theirs.partition_point(|it| it.0 < tick)..].first() == Some(&(tick, Kind::Segment));
+        for &(tick, _) in ours.iter().filter(|&&(tick, kind)| kind == Kind::Segment && !has(tick)) {
+            let Some(their_last) = before(&theirs, tick).filter(|&it| Some(it) >= before(&ours, tick)) else {
+                continue;
+            };
+            let Some((follows, link)) = self.predecessor_of(tick)? else { continue };
+            let differs = || match other.wait(other.find(Point { tick: follows, link }, false)) {
+                Err(HistoryError::Fork(_)) => Ok(true),
+                found => unless_lost(found).map(|_| false),
+            };
+            if their_last > follows || (their_last == follows && differs()?) {
+                return Ok(Some(tick));
             }
         }
         Ok(None)

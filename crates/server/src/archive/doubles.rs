@@ -183,7 +183,7 @@ impl History {
     }
 
     /// The name and the link of the file that a segment follows. None if the segment is lost or damaged.
-    fn predecessor_of(&self, segment: Tick) -> Result<Option<(Tick, Link)>, HistoryError> {
+    pub(super) fn predecessor_of(&self, segment: Tick) -> Result<Option<(Tick, Link)>, HistoryError> {
         let read = unless_lost(self.read(Kind::Segment, segment, Unpacked::segment))?;
         Ok(read.map(|(link, idle, _)| (idle.map_or(segment - SEGMENT_TICKS, |it| it.after), link)))
     }

@@ -101,6 +101,7 @@ impl StoreKeeper {
     }
 
     fn try_to_tend(&mut self, tend: &Tend) -> Result<Tended, HistoryError> {
+        let place = self.uploader.swap_places(&tend.places);
         self.uploader.check_has_own_name(&tend.lineage)?;
         let whole = self.open(true)?;
         self.uploader.deliver(&self.outbox, &whole, &tend.lineage)?;
@@ -121,7 +122,7 @@ impl StoreKeeper {
             self.doubler.write_some(&history);
         }
         self.reached = Some(whole);
-        Ok(Tended { fork: self.uploader.fork(), ..tended })
+        Ok(Tended { fork: self.uploader.fork(), place, ..tended })
     }
 
     /// What it knows of one line says nothing of another.

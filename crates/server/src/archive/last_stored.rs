@@ -2,15 +2,17 @@
 //! store that has lost its last files would look like one that ends there. The archive therefore notes its end after each
 //! upload, in the store and on its own disk.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use object_store::PutMode;
+use quayside_cluster::Address;
 use quayside_cluster::protocol::lineage::{Lineage, WorldId};
 use quayside_history::{BranchId, Line};
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
+use super::census::CopyPlace;
 use super::stored::{compress, damaged, decompress};
 use super::{History, HistoryError, unless_lost};
 use crate::files::Files;
@@ -34,31 +36,56 @@ pub(super) struct EndNote {
     /// The name of the archive that wrote it.
     #[serde(default)]
     pub archive: Option<String>,
+    /// Where each archive's copy is, as far as that one knew.
+    #[serde(default)]
+    pub places: BTreeMap<String, CopyPlace>,
+}
+
+impl EndNote {
+    fn of(&Lineage { world, generation, .. }: &Lineage, copies: usize) -> EndNote {
+        EndNote { world, generation, segment: Tick::OPENING, copies, archive: None, places: BTreeMap::new() }
+    }
+
+    fn json(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("it is plain data")
+    }
 }
 
 pub struct LastStored {
     path: PathBuf,
+    archive: Address,
     copies: usize,
+    places: BTreeMap<String, CopyPlace>,
 }
 
 impl LastStored {
-    pub fn of(archive_folder: &Path, copies: usize) -> LastStored {
-        LastStored { path: archive_folder.join(NAME), copies }
+    pub fn of(archive_folder: &Path, archive: Address, copies: usize) -> LastStored {
+        LastStored { path: archive_folder.join(NAME), archive, copies, places: BTreeMap::new() }
+    }
+
+    /// For an archive that keeps a copy of its own there.
+    pub(super) fn at(mut self, place: Option<CopyPlace>) -> LastStored {
+        self.places.extend(place.map(|place| (self.archive.to_string(), place)));
+        self
+    }
+
+    pub(super) fn swap_places(&mut self, others: &BTreeMap<Address, String>) -> Option<String> {
+        for (archive, place) in others {
+            self.places.extend(serde_json::from_str(place).ok().map(|place| (archive.to_string(), place)));
+        }
+        let own = self.places.get_mut(&self.archive.to_string())?;
+        own.identify();
+        serde_json::to_string(own).ok()
     }
 
     /// For a segment that is in the store. History is whole without the notes, so a failure holds nothing up.
     pub fn note(&self, history: &History, ours: &Lineage, segment: Tick) {
-        let archive = self.path.parent().and_then(Path::file_name).map(|it| it.to_string_lossy().into());
-        let note =
-            EndNote { world: ours.world, generation: ours.generation, segment, copies: self.copies, archive };
-        let json = serde_json::to_vec(&note).expect("it is plain data");
-        let put = |line| {
-            history.wait(history.put_with(&name_for(&line), &compress(&json), PutMode::Overwrite.into()))
-        };
-        if let Err(error) = history.line().and_then(put) {
+        let (archive, places) = (Some(self.archive.to_string()), self.places.clone());
+        let note = EndNote { segment, archive, places, ..EndNote::of(ours, self.copies) };
+        if let Err(error) = history.put_note(&note) {
             tracing::debug!(%error, "cannot note in the store where it ends");
         }
-        if let Err(error) = std::fs::write(&self.path, json) {
+        if let Err(error) = std::fs::write(&self.path, note.json()) {
             tracing::debug!(%error, "cannot note on the archive's disk where the store ends");
         }
     }
@@ -76,31 +103,23 @@ impl History {
     pub(super) fn end_notes(&self) -> Result<Vec<EndNote>, HistoryError> {
         let mut notes = self.witnesses.clone();
         for copy in self.copies() {
-            notes.extend(copy.end_note()?);
+            notes.extend(copy.end_note(copy.line()?.tip())?);
         }
         Ok(notes)
     }
 
-    fn end_note(&self) -> Result<Option<EndNote>, HistoryError> {
+    pub(super) fn end_note(&self, branch: BranchId) -> Result<Option<EndNote>, HistoryError> {
         let check = |bytes: &[u8]| serde_json::from_slice(&decompress(bytes)?).map_err(damaged);
-        unless_lost(self.wait(self.checked(&name_for(&self.line()?), check)))
+        unless_lost(self.wait(self.checked(&name_for(&Line::of_only(branch)), check)))
     }
 
-    /// How many copies it reads, if those that one archive has written count once.
-    pub fn distinct_copies(&self) -> Result<usize, HistoryError> {
-        let (mut named, mut others) = (BTreeSet::new(), 0);
-        for copy in self.copies() {
-            match copy.end_note()?.filter(|it| it.copies > 1).and_then(|it| it.archive) {
-                Some(archive) => _ = named.insert(archive),
-                None => others += 1,
-            }
-        }
-        Ok(named.len() + others)
+    /// For a new store that is to be carried to one of so many archives. It must not pass for the only copy, should that one
+    /// never write to it.
+    pub(crate) fn note_copies(&self, ours: &Lineage, copies: usize) -> Result<(), HistoryError> {
+        self.put_note(&EndNote::of(ours, copies))
     }
 
-    /// How many copies of this history its archives kept, as far as they have noted that.
-    pub fn copies_kept(&self) -> Result<usize, HistoryError> {
-        let newest = self.end_notes()?.into_iter().max_by_key(|it| (it.generation, it.segment));
-        Ok(newest.map_or(0, |it| it.copies))
+    fn put_note(&self, note: &EndNote) -> Result<(), HistoryError> {
+        self.wait(self.put_with(&name_for(&self.line()?), &compress(&note.json()), PutMode::Overwrite.into()))
     }
 }

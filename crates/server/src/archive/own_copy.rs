@@ -113,6 +113,7 @@ impl OwnCopy {
             fork: None,
             read,
             unbroken,
+            place: None,
         })
     }
 

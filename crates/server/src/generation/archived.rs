@@ -388,6 +388,47 @@ impl Archived {
         Ok(self.least_horizon(now).max(by_its_origin.unwrap_or_default()))
     }
 
+    /// The highest generation, and the last tick, that any branch of any copy can have used, or a restore from one. It is the same
+    /// whichever branch is restored, so a later restore starts beyond an earlier one here too.
+    fn beyond_all_branches(history: &History, now: Time) -> Result<(u32, Tick), HistoryError> {
+        let (mut generation, mut horizon) = (0, Tick::OPENING);
+        for copy in history.copies() {
+            if !copy.has_branches()? {
+                continue;
+            }
+            let tree = copy.tree()?;
+            let named = tree
+                .branches
+                .iter()
+                .map(|it| it.generation)
+                .chain(tree.pointer.iter().map(|it| it.generation));
+            generation = named.fold(generation, Ord::max);
+            for view in tree.lines().iter().map(|line| copy.along(line).passing_over_withheld_files()) {
+                horizon = horizon.max(view.end()? + SKIPPED_TICKS);
+                match Archived::at_last_checkpoint(&view).and_then(|it| Ok((it.horizon(&view, now)?, it))) {
+                    Ok((its, archived)) => {
+                        (generation, horizon) =
+                            (generation.max(archived.stretch.header.generation), horizon.max(its));
+                    }
+                    // A trial must not be able to block the restore of the real history.
+                    Err(error) if error.is_in_the_history() || matches!(error, HistoryError::Newer(..)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok((generation, horizon))
+    }
+
+    /// Enough for a horizon, without a read of every segment.
+    fn at_last_checkpoint(history: &History) -> Result<Archived, HistoryError> {
+        let mut archived = Archived::latest(history)?;
+        let ticks = checkpoints(history, archived.last, archived.stretch.last)?.rev();
+        if let Some(newest) = foothold(history, ticks, Some(&archived.stretch.header))? {
+            archived.step_to(history, newest)?;
+        }
+        Ok(archived)
+    }
+
     /// As if this generation were the first, and had never stopped. It counts if the origin is lost, or its clock was ahead.
     fn least_horizon(&self, now: Time) -> Tick {
         let Stretch { header, start, opening, last, .. } = &self.stretch;
@@ -428,6 +469,7 @@ impl Archived {
         let last_body =
             replayer.world().bodies().iter().map(|body| body.id).fold(residents.last_body, Ord::max);
         residents.last_body = BodyId(last_body.0.saturating_add(SKIPPED_BODY_IDS));
+        let (generation, horizon) = Archived::beyond_all_branches(history, now)?;
         Ok(Ending {
             derivation,
             last_ticks,
@@ -436,7 +478,8 @@ impl Archived {
             legacy,
             header: self.stretch.header.clone(),
             link: self.link,
-            horizon: self.horizon(history, now)?,
+            horizon: self.horizon(history, now)?.max(horizon),
+            highest_generation: generation,
             account: format!("restored from a history that went up to tick {last}; what came after is lost."),
         })
     }

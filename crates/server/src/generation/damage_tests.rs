@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use object_store::memory::InMemory;
+use quayside_cluster::Address;
+use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::calls::{Action, CallId, CallRecord};
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head, SEGMENT_TICKS};
@@ -20,6 +22,7 @@ use crate::archive::{Entry, Header, History, Kind, LastStored, Segment, StoredFi
 
 const SCHEDULE: Schedule = Schedule { tick: Tick(1), starts: Time(1) };
 const LAST: u64 = 1080;
+const ARCHIVE: Address = Address::Archive(ArchiveId(0));
 
 fn lineage() -> Lineage {
     Lineage::of_generation(WorldId(1), 1, StartId(1))
@@ -108,7 +111,7 @@ fn harmed_copy(
     }
     if random.f32() >= harm {
         let disk = tempfile::tempdir().unwrap();
-        LastStored::of(disk.path(), 3).note(&copy, &lineage(), end);
+        LastStored::of(disk.path(), ARCHIVE, 3).note(&copy, &lineage(), end);
         survivors.noted_end = survivors.noted_end.max(end);
     }
     if let Some(bucket) = bucket {
@@ -161,7 +164,7 @@ fn an_upload_that_the_note_of_the_end_shows_to_be_unfinished_is_no_loss_and_keep
         .into_iter()
         .filter(|(tick, file)| *tick <= Tick(840) || file.name == Kind::Checkpoint.name(Tick(900)));
     history.put(&Vec::from_iter(stored.map(|it| it.1))).unwrap();
-    LastStored::of(disk.path(), 1).note(&history, &lineage(), Tick(840));
+    LastStored::of(disk.path(), ARCHIVE, 1).note(&history, &lineage(), Tick(840));
     let mut archived = Archived::open(&history).unwrap();
     archived.read(&history).unwrap();
     let (findings, _) = archived.findings(&history).unwrap();

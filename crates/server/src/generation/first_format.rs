@@ -423,6 +423,7 @@ mod tests {
             header: Header { world: WorldId(1), generation: 1, rules: 3, build: "0b08bf4".into() },
             link: Link::default(),
             horizon: Tick(90),
+            highest_generation: 0,
             account: String::new(),
         };
         let opening = Generation::after(ending, None, false, "new").unwrap().genesis.full_checkpoint;

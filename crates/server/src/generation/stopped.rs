@@ -188,6 +188,7 @@ impl Stopped {
                 header,
                 link,
                 horizon: last,
+                highest_generation: 0,
                 account,
             },
             files,

@@ -167,8 +167,18 @@ mod tests {
         let header = Header { world: WorldId(1), generation: 1, rules: RULES_VERSION, build: String::new() };
         let (last_ticks, residents, legacy, link, account) = Default::default();
         let (replayer, derivation) = (Replayer::new(&start), Derivation::starting_at(start, None));
-        let ending =
-            Ending { derivation, last_ticks, replayer, residents, legacy, header, link, horizon, account };
+        let ending = Ending {
+            derivation,
+            last_ticks,
+            replayer,
+            residents,
+            legacy,
+            header,
+            link,
+            horizon,
+            highest_generation: 0,
+            account,
+        };
         Generation::after(ending, None, false, "").unwrap().prepare_disks(config, parts).unwrap();
         let read = |&part: &Address| {
             let (folder, view) = (parts.join(part.to_string()).join("log"), parts.with_extension("view"));

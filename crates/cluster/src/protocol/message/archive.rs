@@ -86,6 +86,8 @@ pub struct Register {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OfferHistory {
     pub catalogue: Arc<Catalogue>,
+    /// Where the copy is, in the server's own words. Each copy notes that of the others, so that `restore` can say which it lacks.
+    pub place: Option<String>,
 }
 
 /// An archive to one that has offered these files. The answer is [`HistoryFiles`], which may have only the first few.

@@ -448,13 +448,75 @@ fn a_restore_asks_about_a_moved_cluster_though_its_old_machines_have_stored_some
 
 #[test]
 fn a_backup_of_an_archives_copy_is_not_counted_as_another_archives() {
-    let copy_of = |archive: &str| {
+    let copy_of = |archive: &Option<u8>| {
         let ((folder, history, real), disk) = (stored_for(1), tempfile::tempdir().unwrap());
-        LastStored::of(&disk.path().join(archive), 3).note(&history, &real.lineage, Tick(60));
+        let archive = archive.map(|id| Address::Archive(ArchiveId(id)));
+        archive
+            .iter()
+            .for_each(|&it| LastStored::of(disk.path(), it, 3).note(&history, &real.lineage, Tick(60)));
         (folder, history)
     };
-    for (second, count) in [("archive-0", 1), ("archive-1", 2)] {
-        let [(_one, first), (_other, second)] = ["archive-0", second].map(copy_of);
-        assert_eq!(first.with_copies(vec![second]).unwrap().distinct_copies().unwrap(), count);
+    let [a, b, c] = [0, 1, 2].map(Some);
+    for (archives, count) in
+        [(&[a, a][..], 1), (&[a, b], 2), (&[a, b, b], 2), (&[a, b, None], 2), (&[c, a, b], 3)]
+    {
+        let (_folders, mut copies): (Vec<_>, Vec<_>) = archives.iter().map(copy_of).unzip();
+        let census = copies.remove(0).with_copies(copies).unwrap().census(1).unwrap();
+        assert_eq!((census.read(), census.doubt().is_none()), (count, count == 3), "{archives:?}");
     }
+}
+
+#[test]
+fn a_branch_that_the_real_cluster_opens_just_as_a_claim_is_undone_is_asked_about_until_it_is_claimed() {
+    let (folder, history, mut real) = stored_for(2);
+    let mut trial = real.copied(SHARED);
+    real.ship(&history, 2).unwrap();
+    trial.ship(&history, 3).unwrap();
+    trial.claim(&history).unwrap();
+    // The undo has read the store, and its claim is on its way.
+    history.make_live(BranchId::ROOT).unwrap();
+    let undo = history.claim().unwrap().unwrap().file();
+    fs::remove_file(folder.path().join(&undo.name)).unwrap();
+    real.ship(&history, 1).unwrap();
+    history.put(&[undo]).unwrap();
+    real.ship(&history, 1).unwrap();
+
+    let said = live_line(&history).check_is_settled().unwrap_err().to_string();
+    assert!(said.contains(&real.uploader.own_line().unwrap().tip().to_string()), "{said}");
+    history.make_live(BranchId::ROOT).unwrap();
+    real.assert_is_live(&history);
+}
+
+#[test]
+fn undoing_a_claim_does_not_settle_the_branch_of_a_real_cluster_that_has_been_upgraded_meanwhile() {
+    let ((_folder, history, mut real), disk) = (stored_for(2), tempfile::tempdir().unwrap());
+    let mut trial = real.copied(SHARED);
+    real.ship(&history, 2).unwrap();
+    trial.ship(&history, 3).unwrap();
+    trial.claim(&history).unwrap();
+    let (mut heir, outbox) = real.with_outbox(StartId(2), disk.path());
+    heir.uploader.deliver(&outbox, &history, &heir.lineage).unwrap();
+    heir.ship(&history, 1).unwrap();
+    history.make_live(BranchId::ROOT).unwrap();
+    assert!(live_line(&history).check_is_settled().is_err());
+    heir.claim(&history).unwrap();
+    heir.ship(&history, 1).unwrap();
+    heir.assert_is_live(&history);
+}
+
+#[test]
+fn a_cluster_whose_store_a_restore_has_taken_over_is_told_the_claim_that_works() {
+    let ((_folder, history, mut old), disk) = (stored_for(2), tempfile::tempdir().unwrap());
+    let (restored, opening) = old.with_outbox(StartId(2), disk.path());
+    opening.copy_to(&history).unwrap();
+    history.add_claim(&restored.lineage, old.reached.0).unwrap();
+    old.ship(&history, 2).unwrap();
+    assert!(old.claim(&history).is_err());
+
+    let said = old.uploader.fork().unwrap();
+    let (_, named) = said.split_once("`quayside claim --config FILE --branch ").expect(&said);
+    history.make_live(named[..16].parse().unwrap()).unwrap();
+    old.ship(&history, 1).unwrap();
+    old.assert_is_live(&history);
+    assert_eq!(old.uploader.fork(), None);
 }

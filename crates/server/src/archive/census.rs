@@ -1,0 +1,125 @@
+//! Which of the copies that a cluster kept of its history are at hand.
+//!
+//! No copy can show that another went no further: one whose machine was cut off has the same bytes as one whose cluster died
+//! with it, and so has a backup. So history is known to end only where all of them do.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use quayside_cluster::Address;
+use quayside_cluster::protocol::address::ArchiveId;
+use serde::{Deserialize, Serialize};
+
+use super::last_stored::EndNote;
+use super::{History, HistoryError, Uptime};
+
+/// Where an archive keeps its copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct CopyPlace {
+    host: String,
+    folder: String,
+    /// The kernel's boot, the device and the inode. Archives on one computer may keep their copies in one folder.
+    identity: Option<(String, u64, u64)>,
+}
+
+impl CopyPlace {
+    pub fn new(host: &str, folder: &Path) -> CopyPlace {
+        CopyPlace { host: host.into(), folder: folder.display().to_string(), identity: None }
+    }
+
+    /// For the archive's own.
+    pub fn identify(&mut self) {
+        let found = Uptime::now().zip(Path::new(&self.folder).metadata().ok());
+        self.identity = found.map(|(uptime, folder)| (uptime.boot, folder.dev(), folder.ino()));
+    }
+}
+
+impl EndNote {
+    /// The archives whose copy it has been written to.
+    fn keepers(&self) -> impl Iterator<Item = &String> {
+        let writer = self.archive.as_ref().filter(|_| self.copies > 1);
+        let own = writer.and_then(|it| self.places.get(it)?.identity.as_ref());
+        let sharers = self.places.iter().filter(move |(_, it)| own.is_some() && it.identity.as_ref() == own);
+        writer.into_iter().chain(sharers.map(|(archive, _)| archive))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Census {
+    /// How many copies the cluster kept.
+    pub kept: usize,
+    /// Those that are not read. A backup stands for the copy that it was made from, and no other.
+    pub unread: Vec<Unread>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Unread {
+    /// None if the copies do not say whose they are.
+    archive: Option<String>,
+    place: Option<CopyPlace>,
+}
+
+impl Census {
+    pub fn read(&self) -> usize {
+        self.kept - self.unread.len()
+    }
+
+    /// Why later ticks may have been stored, if they may.
+    pub fn doubt(&self) -> Option<String> {
+        let named =
+            Vec::from_iter(self.unread.iter().filter(|it| it.archive.is_some()).map(Unread::to_string));
+        let lacking = if named.is_empty() { "the others".into() } else { named.join(" and ") };
+        (!self.unread.is_empty()).then(|| {
+            format!(
+                "only {} of the {} archives' copies of the history could be read, and {lacking} may have later ticks",
+                self.read(),
+                self.kept
+            )
+        })
+    }
+}
+
+impl Unread {
+    /// Where it is on its own machine.
+    pub fn folder(&self) -> Option<PathBuf> {
+        self.place.as_ref().map(|it| PathBuf::from(&it.folder))
+    }
+}
+
+impl fmt::Display for Unread {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "that of {}", self.archive.as_deref().unwrap_or("another archive"))?;
+        self.place.iter().try_for_each(|it| write!(f, " at {}:{}", it.host, it.folder))
+    }
+}
+
+impl History {
+    /// By the archives' notes. Earlier releases wrote none, and then the cluster is taken to have kept `unnoted` copies.
+    pub fn census(&self, unnoted: usize) -> Result<Census, HistoryError> {
+        let own = self.copies().map(History::last_note).collect::<Result<Vec<_>, _>>()?;
+        let mut notes = Vec::from_iter(own.iter().flatten().chain(&self.witnesses));
+        notes.sort_by_key(|it| (it.generation, it.segment));
+        let kept = notes.last().map_or(unnoted, |it| it.copies).max(1);
+        if notes.is_empty() || kept == 1 {
+            let unread = vec![Unread { archive: None, place: None }; kept.saturating_sub(own.len())];
+            return Ok(Census { kept, unread });
+        }
+        let read = own.iter().flatten().flat_map(EndNote::keepers);
+        let (read, places) =
+            (BTreeSet::from_iter(read), BTreeMap::from_iter(notes.iter().flat_map(|it| &it.places)));
+        let archives = (0..=u8::MAX).take(kept).map(|id| Address::Archive(ArchiveId(id)).to_string());
+        let unread = archives.filter(|it| !read.contains(it)).map(|archive| Unread {
+            place: places.get(&archive).map(|&it| it.clone()),
+            archive: Some(archive),
+        });
+        Ok(Census { kept, unread: unread.collect() })
+    }
+
+    /// A branch has none until its first segment.
+    fn last_note(&self) -> Result<Option<EndNote>, HistoryError> {
+        let newest_first = Vec::from_iter(self.line()?.branches()).into_iter().rev();
+        newest_first.map(|branch| self.end_note(branch)).find_map(Result::transpose).transpose()
+    }
+}

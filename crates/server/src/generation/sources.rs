@@ -1,0 +1,64 @@
+//! What a restore reads: the copies of one history, and whichever of the lost cluster's disks are left.
+
+use std::path::PathBuf;
+
+use super::Request;
+use crate::Config;
+use crate::archive::{BranchId, Census, History, HistoryError, Sharing, StorePlace};
+use crate::launcher::Home;
+
+pub(super) struct Sources {
+    /// All the copies as one, with their doubles, and with the notes of any archives in `old_parts`.
+    pub history: History,
+    pub census: Census,
+    /// Those of the copies that were not named.
+    pub found: Vec<StorePlace>,
+    pub old_parts: Vec<PathBuf>,
+}
+
+impl Sources {
+    /// The copies that are not named are read too, if every one of them is on this computer, in the folder that has been noted.
+    pub fn open(request: &Request) -> Result<Sources, HistoryError> {
+        let named = Sources::with(request, Vec::new())?;
+        let folders: Option<Vec<_>> =
+            named.census.unread.iter().map(|it| it.folder().map(StorePlace::Folder)).collect();
+        // On another machine such a folder is missing, or is another archive's or another world's.
+        let all = folders.filter(|it| !it.is_empty()).and_then(|it| Sources::with(request, it).ok());
+        Ok(all.filter(|it| it.census.unread.is_empty()).unwrap_or(named))
+    }
+
+    fn with(request: &Request, found: Vec<StorePlace>) -> Result<Sources, HistoryError> {
+        let stores = [&request.stores[..], &found].concat();
+        let (mut old_parts, mut kept) = (request.old_parts.clone(), 1);
+        for owner in stores.iter().filter_map(cluster_beside) {
+            old_parts.push(Home(owner.beside("")).disks());
+            if Sharing::of(&owner, &StorePlace::of(&owner)?) == Sharing::Scattered {
+                kept = owner.layout.archives().count();
+            }
+        }
+        let history = read_as_one(&stores, request.branch)?;
+        let history =
+            old_parts.iter().fold(history, |history, parts| history.witnessed_by(parts)).with_doubles()?;
+        Ok(Sources { census: history.census(kept)?, history, found, old_parts })
+    }
+}
+
+fn read_as_one(stores: &[StorePlace], branch: Option<BranchId>) -> Result<History, HistoryError> {
+    let open = |place| History::open(place).map(History::passing_over_withheld_files);
+    let mut copies = stores.iter().map(open).collect::<Result<Vec<_>, _>>()?;
+    let forked = copies.iter().map(History::has_branches).collect::<Result<Vec<_>, _>>()?;
+    for (copy, &has_branches) in copies.iter().zip(&forked) {
+        match branch.filter(|_| has_branches || !forked.contains(&true)) {
+            None => copy.check_is_settled()?,
+            named => copy.choose(named)?,
+        }
+    }
+    copies.remove(0).with_copies(copies)
+}
+
+/// The cluster whose file lies beside this store, and names it.
+fn cluster_beside(store: &StorePlace) -> Option<Config> {
+    let StorePlace::Folder(folder) = store else { return None };
+    let config = Config::load(&Home(folder.parent()?.into()).config()).ok()?;
+    StorePlace::of(&config).ok()?.within(folder)?.as_os_str().is_empty().then_some(config)
+}

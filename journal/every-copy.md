@@ -1,0 +1,49 @@
+# Every copy
+
+## The problem
+
+With a copy of the history on each of three machines, an independent test made `restore` exit 0 without a stored ban in two ways, and give ruinous advice in a third.
+
+| It was given | It |
+|---|---|
+| One copy, whose archive had been down | Warned, and went on |
+| That, and an older backup of another machine's copy | Counted two of three, and called the history whole |
+| The real store, and a trial's that had parted from it while the venue was empty | Read them as one, found a break, and advised an `--accept-loss` that gave up the real calls |
+
+The first two have one cause. The log drops a tick once two copies have it, so any two have every such tick *at that moment*. `restore` took that for a property of any two folders.
+
+## What cannot be known
+
+Take a machine that is cut off at tick 300. In one run the other two die just then, and in another they store an hour more. Its disk has the same bytes in both, and so has a backup of it from that moment.
+No note, heartbeat or mark of a clean stop changes that: the others may have started again without it. So one copy never shows that it is complete.
+
+Nor do two. A backup of copy 1 from tick 600, with copy 0 that ends at 300, has the bytes of a cluster that lost machine 0 at 300 and the rest at 600. An inode could tell a backup from its original, but copies are brought to one machine by copying them.
+
+With all three, a tick that two had stored is read unless both of those are given as old backups and the third lacks it too. That is a store which has been rolled back as a whole, and [nothing can tell](bugs/bug-q7-a-short-list-of-calls.md#why-a-bare-store-cannot-tell).
+
+## Options
+
+These were weighed by reading. Only the last was built.
+
+| Option | Against |
+|---|---|
+| Warn, as before | A script reads the exit code. Once players have joined, the ban is lost for good |
+| Two copies, if their ends are within an upload of each other | An idle venue stores nothing for an hour, so last night's backup ends just where a copy does whose machine died at dawn |
+| One copy, if its note is only seconds old | Nobody restores within seconds, and it trusts two clocks |
+| `--take-over` counts as consent | It says that the cluster is gone, and nothing of its disks. It is also the restore that is hardest to take back |
+| Archives refuse the opening if their own copy goes further | It helps only on the same machines, and after the store has been changed |
+| **Every copy, or `--accept-loss`** | The usual disaster leaves one machine, so the first run usually refuses, and the released manual's command needs one more option |
+
+A refusal that always comes teaches people to pass the option unread. So it must at least say what to fetch. Archives tell each other where their copies are, in the offers that they already send, and each writes that into its note of the end.
+The refusal names the archive, the host and the folder of each copy that it lacks. If all of those folders are on the computer that restores, as in a trial cluster or with mounted disks, it reads them, and asks nothing.
+It does not read just some of them: a drill from a backup would then pass on the strength of the live copy beside it, and still have to ask.
+
+At first each copy stood for one archive. But `up` can run a cluster for several hosts on one computer, with all three archives in one folder, and a test of that was refused.
+Equal paths say nothing, as every machine has the same. So each archive also tells the kernel's boot and the folder's device and inode, and a copy stands for all whose are equal.
+
+A copy with no note counts for nothing once any other has one. Earlier releases wrote none, so their copies are counted as they are named, against the `cluster.toml` beside one.
+
+## Copies that part while nothing is stored
+
+Two copies were compared at the last segment that both have. An empty venue stores nothing, so two courses can part there and never use one name.
+But each segment says which file it follows, and that the ticks between were idle. So wherever one copy's segment comes next after the other's file, that must be the very file that it names. It costs two reads for each such place.

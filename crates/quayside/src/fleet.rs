@@ -78,7 +78,7 @@ struct PlanOptions {
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     players_per_connection: u16,
     /// The same, to a gate on another machine
-    #[arg(long, value_name = "K", default_value_t = 50, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, value_name = "K", default_value_t = 250, value_parser = clap::value_parser!(u16).range(1..))]
     players_per_far_connection: u16,
     /// [default: webtransport, or websocket for shared connections]
     #[arg(long, value_parser = ["webtransport", "websocket"])]

@@ -158,6 +158,9 @@ impl Link {
             self.unpack(ours, inbox)?;
             // A short read has emptied the socket, which saves asking again only to be told so.
             if count < scratch.len() && !self.closing {
+                // Where nothing is sent back, Linux acknowledges each message as it is read. This has it wait for
+                // a second one. It forgets that whenever it has waited in vain. See journal/bare-acknowledgements.md.
+                SockRef::from(&self.stream).set_tcp_quickack(false)?;
                 return Ok(false);
             } else if !self.greeted || inbox.len() + self.submits.len() > enough {
                 break;

@@ -89,6 +89,27 @@ impl Stolen {
                 onset = end + draw(&steal.gap_ms, rng);
             }
         }
+        Stolen::in_order(stalls)
+    }
+
+    /// A thread that loses this `share` of its time. A machine that loses more does so in longer stalls.
+    pub fn at_random(share: f64, during: Range<Duration>, rng: &mut SimRng) -> Stolen {
+        let usual = Duration::from_secs_f64((0.7 + 16.0 * share) / 1000.0);
+        let mut about = |mean: Duration| mean.mul_f64(-(1.0 - rng.random::<f64>()).ln());
+        let (mut stalls, mut end) = (Vec::new(), during.start);
+        while share > 0.0 && end < during.end {
+            let onset = end + about(usual.mul_f64((1.0 - share) / share));
+            end = onset + about(usual);
+            stalls.push(onset..end);
+        }
+        Stolen::in_order(stalls)
+    }
+
+    pub fn add(&mut self, stall: Range<Duration>) {
+        *self = Stolen::in_order(self.0.drain(..).chain([stall]).collect());
+    }
+
+    fn in_order(mut stalls: Vec<Range<Duration>>) -> Stolen {
         stalls.sort_by_key(|stall| stall.start);
         stalls.dedup_by(|next, last| {
             let overlaps = next.start <= last.end;
@@ -102,5 +123,17 @@ impl Stolen {
     pub fn next_free(&self, at: Duration) -> Duration {
         let stall = self.0.get(self.0.partition_point(|stall| stall.end <= at));
         stall.filter(|stall| stall.contains(&at)).map_or(at, |stall| stall.end)
+    }
+
+    /// When so much `work` ends that could begin `at`.
+    pub fn after(&self, at: Duration, work: Duration) -> Duration {
+        let mut end = at + work;
+        for stall in &self.0[self.0.partition_point(|stall| stall.end <= at)..] {
+            if stall.start > end {
+                break;
+            }
+            end += stall.end - stall.start.max(at);
+        }
+        end
     }
 }

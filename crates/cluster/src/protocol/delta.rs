@@ -138,6 +138,11 @@ impl Delta {
         self.bytes.is_empty()
     }
 
+    /// Of its base, and of what it comes to. Zero stands for no bodies.
+    pub fn checksums(&self) -> [u64; 2] {
+        [self.base, self.checksum]
+    }
+
     /// Whether it needs no earlier scene.
     pub fn stands_alone(&self) -> bool {
         self.base == 0

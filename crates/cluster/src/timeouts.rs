@@ -124,13 +124,8 @@ const _: () = {
     );
 };
 
-// Subscriptions, which a gate renews.
+// A gate's subscription to the directors.
 
-/// How often a gate asks the simulation nodes to go on sending it scenes.
-pub const RENEW_SCENES_EVERY: Duration = Duration::from_millis(400);
-/// To a simulation node, a gate that has been silent for this long is gone. One whose links are failing changes its
-/// players' partners after 1.2 s, and a far player has none for a second or two. It must not lose its scenes just then.
-pub const SCENES_SENT_FOR: Duration = Duration::from_secs(4);
 /// How often a gate asks the directors to go on announcing ticks to it, and tells them its load.
 pub const RENEW_ANNOUNCEMENTS_EVERY: Duration = Duration::from_millis(200);
 /// To a director, a gate that has been silent for this long is gone.
@@ -139,10 +134,9 @@ pub const ANNOUNCEMENTS_SENT_FOR: Duration = Duration::from_secs(2);
 pub const LOAD_FRESH_FOR: Duration = Duration::from_millis(500);
 
 const _: () = {
-    assert!(outlasts(SCENES_SENT_FOR, RENEW_SCENES_EVERY, 2), "two lost renewals would stop a gate's scenes");
     assert!(
         outlasts(ANNOUNCEMENTS_SENT_FOR, RENEW_ANNOUNCEMENTS_EVERY, 2),
-        "two lost renewals would stop a gate's announcements"
+        "two lost renewals would stop a gate's announcements and scenes"
     );
     assert!(
         outlasts(LOAD_FRESH_FOR, RENEW_ANNOUNCEMENTS_EVERY, 1),

@@ -121,10 +121,10 @@ impl FinalLane {
     /// An owner sends the gates the final ticks that it has not yet, and says whether there were any.
     pub fn show(&mut self, publisher: &mut Publisher, context: &mut LaneContext) -> bool {
         let Some(owner_state) = &mut self.owner_state else { return false };
-        let (now, assignment) = (context.now, context.cluster_state.assignment.id);
+        let assignment = context.cluster_state.assignment.id;
         let unshown = owner_state.shown.next().max(context.footprint_maps.last_final() - SHOW_BACK_TICKS);
         for Stepped { tick, bodies, sum, .. } in self.history.from(unshown) {
-            publisher.show_summed(now, self.lot, assignment, *tick, Some(*sum), bodies, context.out);
+            publisher.show_summed(self.lot, assignment, *tick, Some(*sum), bodies, context.out);
         }
         std::mem::replace(&mut owner_state.shown, self.done) != self.done
     }

@@ -367,6 +367,7 @@ impl Part for Sim {
                 self.rulings.hear(&announcement);
                 self.footprint_maps.hear(announcement)
             }
+            (_, Message::LiveGates(gates)) => self.publisher.hear(gates, self.layout.directors),
             (Address::Director(_), Message::ResendReports(request)) => {
                 self.resend_reports(now, from, request, out)
             }
@@ -380,7 +381,6 @@ impl Part for Sim {
                     out.send(from, checkpoint_part);
                 }
             }
-            (Address::Gate(gate), Message::SubscribeScenes(_)) => self.publisher.subscribe(now, gate),
             (Address::Gate(gate), Message::ResendScene(resend)) => {
                 let history = |lot, tick| Some(&**self.lanes.get(&lot)?.history.bodies(tick)?);
                 self.publisher.resend(gate, resend, history, out);
@@ -399,7 +399,6 @@ impl Part for Sim {
         let owns = self.lanes.get(&lot).is_some_and(|lane| lane.owner_state.is_some());
         if let Some(cluster_state) = self.control.cluster_state().filter(|_| owns) {
             self.publisher.show(
-                now,
                 lot,
                 cluster_state.assignment.id,
                 frame,

@@ -1,15 +1,14 @@
 //! A sim node's side of what players see. Every gate is sent every body, so each scene is encoded once,
 //! however many gates there are, and nobody needs to know where a gate's players stand.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use quayside_cluster::protocol::address::GateId;
 use quayside_cluster::protocol::delta::{Bodies, Codec, Notes};
 use quayside_cluster::protocol::ids::{AssignmentId, LotId};
-use quayside_cluster::protocol::message::{ExactQuery, ExactReply, Lane, ResendScene, Scene};
-use quayside_cluster::timeouts::SCENES_SENT_FOR;
+use quayside_cluster::protocol::message::{ExactQuery, ExactReply, Lane, LiveGates, ResendScene, Scene};
 use quayside_cluster::{Address, Outbox};
-use quayside_wire::{KEPT_TICKS, Record, Time};
+use quayside_wire::{KEPT_TICKS, Record};
 use quayside_world::{Body, StateSum, Tick};
 
 /// A body that has gone from a lot's provisional lane is still shown by it, as it was last seen, for this
@@ -18,8 +17,8 @@ const LINGER_TICKS: u64 = 10;
 
 #[derive(Debug, Default)]
 pub struct Publisher {
-    /// With when each was last heard.
-    gates: BTreeMap<GateId, Time>,
+    /// The latest, first.
+    live_gates: VecDeque<LiveGates>,
     /// The base of each lane's next scene.
     last_shown: BTreeMap<(LotId, Lane), Shown>,
     /// Final scenes, by tick, lot and whether they have a base. When an owner dies or a zone comes back, many gates ask
@@ -36,16 +35,17 @@ struct Shown {
 }
 
 impl Publisher {
-    pub fn subscribe(&mut self, now: Time, gate: GateId) {
-        self.gates.insert(gate, now);
+    /// The directors take turns to say so, and a gate may reach only one of them. So a gate is sent scenes while any of
+    /// the last turns has named it.
+    pub fn hear(&mut self, live_gates: LiveGates, directors: u8) {
+        self.live_gates.push_front(live_gates);
+        self.live_gates.truncate(directors.into());
     }
 
     /// The owner calls this for each final tick as soon as it is stepped, and after each provisional pass.
     /// `bodies` are the lot's own, by id, and may be none.
-    #[expect(clippy::too_many_arguments, reason = "they are the fields of a scene")]
     pub fn show<Job>(
         &mut self,
-        now: Time,
         lot: LotId,
         assignment: AssignmentId,
         tick: Tick,
@@ -54,14 +54,12 @@ impl Publisher {
         out: &mut Outbox<Job>,
     ) {
         let sum = (lane == Lane::Final).then(|| StateSum::of(bodies));
-        self.show_summed(now, lot, assignment, tick, sum, bodies, out);
+        self.show_summed(lot, assignment, tick, sum, bodies, out);
     }
 
     /// The same, for a caller who has the sum of a final tick's bodies. Provisional ones have none.
-    #[expect(clippy::too_many_arguments, reason = "they are the fields of a scene")]
     pub(super) fn show_summed<Job>(
         &mut self,
-        now: Time,
         lot: LotId,
         assignment: AssignmentId,
         tick: Tick,
@@ -70,9 +68,9 @@ impl Publisher {
         out: &mut Outbox<Job>,
     ) {
         let (lane, sum) = sum.map_or((Lane::Provisional, StateSum::default()), |sum| (Lane::Final, sum));
-        self.gates.retain(|_, heard| now < *heard + SCENES_SENT_FOR);
+        let gates = BTreeSet::from_iter(self.live_gates.iter().flat_map(|LiveGates(gates)| gates));
         self.last_shown.retain(|&(_, of), shown| of != lane || tick.since(shown.tick) <= LINGER_TICKS);
-        if self.gates.is_empty() {
+        if gates.is_empty() {
             return;
         }
         let base = self.last_shown.remove(&(lot, lane)).unwrap_or_default();
@@ -82,7 +80,7 @@ impl Publisher {
         });
         let scene =
             Scene { lot, assignment, tick, lane, sum, delta: self.codec.encode(&base.bodies, &bodies) };
-        self.gates.keys().for_each(|&gate| out.send(Address::Gate(gate), scene.clone()));
+        gates.into_iter().for_each(|&gate| out.send(Address::Gate(gate), scene.clone()));
         self.last_shown.insert((lot, lane), Shown { assignment, tick, bodies });
     }
 

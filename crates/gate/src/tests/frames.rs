@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::protocol::address::NodeId;
 use quayside_cluster::protocol::ids::{AssignmentId, LotId};
-use quayside_cluster::protocol::message::Lane;
+use quayside_cluster::protocol::message::{Lane, LiveGates};
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_sim::Publisher;
 use quayside_wire::{
@@ -333,7 +333,7 @@ fn a_body_in_a_handoff_is_shown_once_whether_two_lots_have_it_or_none() {
     let mut rig = small_venue();
     rig.admit([1]);
     let (mut publisher, mut out) = (Publisher::default(), Outbox::<()>::default());
-    publisher.subscribe(rig.now, Default::default());
+    publisher.hear(LiveGates(vec![Default::default()]), 1);
     rig.lose = Box::new(
         |_, message| matches!(message, Message::Scene(scene) if scene.assignment == AssignmentId(1)),
     );
@@ -343,7 +343,7 @@ fn a_body_in_a_handoff_is_shown_once_whether_two_lots_have_it_or_none() {
         let tick = rig.tick().next();
         let all = rig.crowd.at(tick);
         for (lot, bodies) in [(0, &all[usize::from(!in_giver)..]), (1, &all[..usize::from(in_taker)])] {
-            publisher.show(rig.now, LotId(lot), AssignmentId(2), tick, Lane::Provisional, bodies, &mut out);
+            publisher.show(LotId(lot), AssignmentId(2), tick, Lane::Provisional, bodies, &mut out);
             rig.tell(Address::Sim(NodeId(lot)), out.messages.pop().unwrap().1);
         }
         rig.run(SCHEDULE.start_of(tick).since(rig.now) + ms(5));

@@ -11,7 +11,7 @@ use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::finality::{Announcement, Checkpoint, FootprintMap};
 use quayside_cluster::protocol::ids::{AssignmentId, Epoch, LotId, SessionKey};
 use quayside_cluster::protocol::message::{
-    Admitted, Answers, ControlUpdate, Endings, Lane, NotLeader, People, SessionEnd, SessionReply,
+    Admitted, Answers, ControlUpdate, Endings, Lane, LiveGates, NotLeader, People, SessionEnd, SessionReply,
     SessionRequest, Submit, Submitted,
 };
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
@@ -370,7 +370,6 @@ impl Rig {
         for (lot, bodies) in (0..).zip(self.lots_at(tick)) {
             let (mut out, started) = (Outbox::<()>::default(), self.cpu_time());
             self.publishers[usize::from(lot)].show(
-                self.now,
                 LotId(lot),
                 AssignmentId(1),
                 tick,
@@ -445,13 +444,9 @@ impl Rig {
                 self.tell(to, Endings { ended, ban_messages: Vec::new() }.into());
             }
             (_, Message::Subscribe(subscribe)) => {
+                self.publishers.iter_mut().for_each(|it| it.hear(LiveGates(vec![self.id]), 1));
                 let first = subscribe.next.unwrap_or(self.next_announced);
                 first.through(self.next_announced - 1).for_each(|tick| self.announce(tick));
-            }
-            (Address::Sim(node), Message::SubscribeScenes(_)) => {
-                if let Some(publisher) = self.publishers.get_mut(node.index()) {
-                    publisher.subscribe(self.now, self.id);
-                }
             }
             (_, Message::ResendScene(resend)) => {
                 let (lot, mut out) = (resend.lot.index(), Outbox::<()>::default());

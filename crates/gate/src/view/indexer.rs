@@ -1,18 +1,17 @@
 //! Decodes the owners' scenes, and indexes each tick of each lane.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::NodeId;
-use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
+use quayside_cluster::protocol::assignment::Assignment;
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::delta::{Codec, Decoder};
 use quayside_cluster::protocol::finality::Announcement;
-use quayside_cluster::protocol::ids::{AssignmentId, LotId};
-use quayside_cluster::protocol::message::{Lane, ResendScene, Scene, SubscribeScenes};
-use quayside_cluster::timeouts::RENEW_SCENES_EVERY;
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::{Lane, ResendScene, Scene};
 use quayside_wire::{NEAREST, STEPS_PER_METRE, Time};
 use quayside_world::{StateSum, Tick};
 
@@ -25,6 +24,8 @@ use crate::Out;
 
 /// A scene that stands alone is several times as large as the rest, so one has time to come before the next is asked for.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
+/// An owner that has been silent for so long is called, and as often again.
+const CALL_AFTER: Duration = Duration::from_secs(1);
 /// So many bodies are sampled, so often, to learn how dense the crowd is.
 const DENSITY_SAMPLES: usize = 16;
 const SAMPLE_EVERY_TICKS: u64 = 15;
@@ -84,7 +85,6 @@ pub struct Indexer {
     assembled: Tick,
     /// How deep the rows of an index are, and in which tick that was measured.
     row_steps: Option<(u32, Tick)>,
-    subscribed: (AssignmentId, Time),
     reported: Progress,
     said: Out,
 }
@@ -93,6 +93,7 @@ pub struct Indexer {
 struct Stream {
     decoder: Decoder<(Origin, StateSum)>,
     may_ask: Time,
+    call_at: Time,
 }
 
 impl Indexer {
@@ -100,7 +101,10 @@ impl Indexer {
         match feed {
             Feed::Scene(node, scene) => self.hear_scene(now, node, scene),
             Feed::Announcement(announcement) => self.finals.hear_announcement(now, &announcement),
-            Feed::ClusterState(cluster_state) => self.cluster_state = Some(cluster_state),
+            Feed::ClusterState(cluster_state) => {
+                self.streams.retain(|&(lot, _), _| cluster_state.assignment.of(lot).is_some());
+                self.cluster_state = Some(cluster_state);
+            }
             Feed::Overloaded(is_overloaded) => self.is_overloaded = is_overloaded,
         }
     }
@@ -118,6 +122,7 @@ impl Indexer {
             Origin { node, assignment: scene.assignment, tick },
             self.streams.entry((lot, lane)).or_default(),
         );
+        stream.call_at = now + CALL_AFTER;
         let decoded = stream.decoder.hear(&mut self.codec, (origin, sum), delta);
         if decoded.is_empty() && now >= stream.may_ask {
             stream.may_ask = now + ASK_AGAIN_AFTER;
@@ -138,7 +143,7 @@ impl Indexer {
     pub fn wake(&mut self, now: Time, mut tell: impl FnMut(Indexed)) {
         let Some(cluster_state) = self.cluster_state.clone() else { return };
         let venue_size = cluster_state.venue.size;
-        self.subscribe(now, &cluster_state.assignment);
+        self.call_silent_owners(now, &cluster_state.assignment);
         self.finals.ask_for_overdue_scenes(now, &cluster_state.assignment, &mut self.said);
         let passed_over = self.finals.pass_over(now);
         self.report(passed_over).map(Indexed::ToBackend).into_iter().for_each(&mut tell);
@@ -171,7 +176,7 @@ impl Indexer {
     pub fn next_wake(&self) -> Time {
         let Some(cluster_state) = &self.cluster_state else { return Time::NEVER };
         let provisional = self.provisional.next_wake(cluster_state.schedule, self.stride());
-        provisional.min(self.finals.next_wake()).min(self.subscribed.1 + RENEW_SCENES_EVERY)
+        provisional.min(self.finals.next_wake())
     }
 
     fn stride(&self) -> u64 {
@@ -193,13 +198,16 @@ impl Indexer {
         })
     }
 
-    /// Understudies are told too, so that they know the gates when they become owners.
-    fn subscribe(&mut self, now: Time, assignment: &Assignment) {
-        if assignment.id != self.subscribed.0 || now >= self.subscribed.1 + RENEW_SCENES_EVERY {
-            self.subscribed = (assignment.id, now);
-            self.streams.retain(|&(lot, _), _| assignment.of(lot).is_some());
-            let nodes: BTreeSet<_> = assignment.by_lot.iter().flat_map(LotAssignment::nodes).collect();
-            nodes.into_iter().for_each(|node| self.said.send(Address::Sim(node), SubscribeScenes));
+    /// An owner dials the gates that the directors name. One whose file lacks this gate cannot, but answers on any connection.
+    fn call_silent_owners(&mut self, now: Time, assignment: &Assignment) {
+        let (tick, lane) = (self.finals.latest(), Lane::Provisional);
+        for (lot, assigned) in self.finals.peopled().filter_map(|lot| Some((lot, assignment.of(lot)?))) {
+            let stream = self.streams.entry((lot, lane)).or_default();
+            if now >= stream.call_at {
+                stream.call_at = now + CALL_AFTER;
+                self.said
+                    .send(Address::Sim(assigned.owner), ResendScene { lot, tick, lane, has_base: false });
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use quayside_world::{Body, BodyId, StateSum, Tick};
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::address::GateId;
 use crate::protocol::delta::Delta;
 use crate::protocol::ids::{AssignmentId, LotId};
 use crate::protocol::packed::Packed;
@@ -15,9 +16,9 @@ pub enum Lane {
     Final,
 }
 
-/// A gate to every node in the assignment, twice a second: send me your [`Scene`]s. It lapses unless it is sent again.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SubscribeScenes;
+/// A director to a sim node, in one write with its announcements: the gates that it hears, which are to be sent [`Scene`]s.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LiveGates(pub Vec<GateId>);
 
 /// A lot's owner to every gate, in each tick of each lane, even if it has nobody to show: that is how a gate
 /// knows that it has heard from everyone.

@@ -161,8 +161,8 @@ impl Tally {
         if self.missing(tick_events, quorum).next().is_some() {
             return Ok(None);
         }
-        let reports =
-            self.reports.range((tick, LotId(0))..(tick.next(), LotId(0))).map(|(_, (report, _))| report);
+        let heard = self.reports.range((tick, LotId(0))..(tick.next(), LotId(0))).map(|(_, heard)| heard);
+        let reports = heard.clone().map(|(report, _)| report);
         reports.clone().try_for_each(|report| check(report, tick_events))?;
         reports.clone().try_for_each(|report| check_halos(report, &self.sums))?;
         let (show_sum, show) = self.show.close(tick_events, reports.clone())?;
@@ -195,6 +195,9 @@ impl Tally {
             footprint_map,
             show,
             has_ceilings: self.venue.has_ceilings(),
+            reporters: heard
+                .flat_map(|(report, by)| by.nodes.iter().map(|&node| (report.lot, node)))
+                .collect(),
         };
         self.announced.push_back(announcement.clone());
         self.reports = self.reports.split_off(&(tick.next(), LotId(0)));

@@ -99,6 +99,7 @@ fn measure(bodies: usize) {
                 Feed::Announcement(Arc::new(Announcement {
                     show: None,
                     has_ceilings: false,
+                    reporters: Default::default(),
                     tick,
                     digest,
                     lots,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::DirectorId;
-use quayside_cluster::protocol::finality::{Announcement, Checkpoint, FootprintMap, HORIZON};
+use quayside_cluster::protocol::finality::{Announcement, Checkpoint, FootprintMap, HORIZON, Reporters};
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::ResendAnnouncements;
 use quayside_cluster::{Address, Layout, Outbox};
@@ -18,6 +18,8 @@ pub struct FootprintMaps {
     footprint_maps: BTreeMap<Tick, FootprintMap>,
     /// The last tick known to be final.
     last_final: Tick,
+    /// Of the latest announcement.
+    reporters: Reporters,
     /// The footprint map that was last asked for, and when to ask again.
     asked: Option<(Tick, Time)>,
     director: DirectorId,
@@ -28,8 +30,14 @@ impl FootprintMaps {
         self.last_final
     }
 
+    pub fn reporters(&self) -> &Reporters {
+        &self.reporters
+    }
+
     pub fn hear(&mut self, announcement: Announcement) {
-        self.last_final = self.last_final.max(announcement.tick);
+        if announcement.tick >= self.last_final {
+            (self.last_final, self.reporters) = (announcement.tick, announcement.reporters);
+        }
         self.footprint_maps.entry(announcement.tick + HORIZON).or_insert(announcement.footprint_map);
     }
 

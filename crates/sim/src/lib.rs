@@ -355,8 +355,8 @@ impl Part for Sim {
                     lane.feed.hear(now, shard, replica, inputs)
                 });
             }
-            (Address::Sim(_), Message::Halo(halo)) => {
-                self.tell_lanes(halo.needer, halo, |lane, halo| lane.halos.hear(halo, lane.done));
+            (Address::Sim(node), Message::Halo(halo)) => {
+                self.tell_lanes(halo.needer, halo, |lane, halo| lane.halos.hear(node, halo, lane.done));
             }
             (Address::Sim(asker), Message::WantHalo(want)) => {
                 if let Some(lane) = self.lane_for(now, want.holder, want.tick) {

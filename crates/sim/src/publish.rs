@@ -166,3 +166,21 @@ fn with_lingerers(bodies: &[Body], before: &[Record], ticks_ago: u64) -> Vec<Rec
     records.extend(before);
     records
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gate_is_sent_scenes_while_any_of_the_directors_names_it() {
+        let mut publisher = Publisher::default();
+        let mut shown_after = |named: &[u16]| {
+            publisher.hear(LiveGates(named.iter().copied().map(GateId).collect()), 3);
+            let mut out = Outbox::<()>::default();
+            publisher.show(LotId(0), AssignmentId(1), Tick(1), Lane::Final, &[], &mut out);
+            Vec::from_iter(out.messages.iter().map(|(gate, _)| gate.to_string())).join(" ")
+        };
+        let turns: [&[u16]; 4] = [&[0, 1], &[0], &[], &[0]];
+        assert_eq!(turns.map(&mut shown_after), ["gate-0 gate-1", "gate-0 gate-1", "gate-0 gate-1", "gate-0"]);
+    }
+}

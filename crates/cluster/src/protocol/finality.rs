@@ -6,6 +6,7 @@ use quayside_world::{Body, Bounds, Digest, MemberHash, StateSum, Terrain, Tick, 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
+use crate::protocol::address::NodeId;
 use crate::protocol::ids::LotId;
 use crate::protocol::packed::Packed;
 use crate::protocol::show::{Show, ShowNews};
@@ -47,6 +48,25 @@ pub struct Announcement {
     pub show: Option<Arc<ShowNews>>,
     /// In this tick the venue has floors over one another, so heights count for who is nearest.
     pub has_ceilings: bool,
+    /// Unlike the rest, this differs from one director to another.
+    pub reporters: Reporters,
+}
+
+/// The nodes that had reported each lot when its tick became final, and so have its state. By lot, and then the quickest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reporters(Arc<[(LotId, NodeId)]>);
+
+impl Reporters {
+    pub fn of(&self, lot: LotId) -> impl Iterator<Item = NodeId> {
+        let from_lot = &self.0[self.0.partition_point(|&(other, _)| other < lot)..];
+        from_lot.iter().take_while(move |&&(other, _)| other == lot).map(|&(_, node)| node)
+    }
+}
+
+impl FromIterator<(LotId, NodeId)> for Reporters {
+    fn from_iter<I: IntoIterator<Item = (LotId, NodeId)>>(reporters: I) -> Reporters {
+        Reporters(reporters.into_iter().collect())
+    }
 }
 
 /// What a lot came to, by an announcement's `lots`.

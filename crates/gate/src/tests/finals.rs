@@ -4,11 +4,11 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use quayside_cluster::protocol::address::{DirectorId, GateId};
+use quayside_cluster::protocol::address::{DirectorId, GateId, NodeId};
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::{Lane, Movers, Relief};
 use quayside_cluster::{Address, Message};
-use quayside_wire::{Missed, NEAREST, Seat, Up};
+use quayside_wire::{Missed, NEAREST, Seat, Tier, Up};
 use quayside_world::{BodyId, Tick};
 
 use super::crowd::Crowd;
@@ -169,4 +169,22 @@ fn the_narrowest_path_that_quic_allows_loses_no_final_tick() {
 #[should_panic(expected = "final ticks never came")]
 fn a_path_that_narrows_to_500_bytes_loses_no_final_tick() {
     assert_eq!(lost_on_a_path_of(500), 0, "final ticks never came");
+}
+
+/// It cannot dial the gate, but it can answer on the gate's own connection.
+#[test]
+fn an_owner_whose_file_lacks_the_gate_is_called_and_its_lot_is_then_shown() {
+    let (mut rig, player) = at_the_cut();
+    let (owner, was_called) = (Address::Sim(NodeId(0)), std::cell::Cell::new(false));
+    rig.lose = Box::new(move |from, message| {
+        let Message::Scene(scene) = message else { return false };
+        was_called.set(was_called.get() || from == owner && scene.lane == Lane::Provisional && scene.delta.stands_alone());
+        from == owner && !was_called.get()
+    });
+    rig.run(ms(2500));
+    rig.packets.clear();
+    rig.run(ms(500));
+
+    let own = rig.scenes(player).filter(|(_, scene)| !scene.is_final() && matches!(scene.tier, Tier::Own { .. }));
+    assert_consecutive(&Vec::from_iter(own.map(|(_, scene)| scene.tick)), 14);
 }

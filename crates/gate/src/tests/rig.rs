@@ -354,6 +354,7 @@ impl Rig {
             footprint_map: FootprintMap::default(),
             show: None,
             has_ceilings: false,
+            reporters: Default::default(),
         };
         self.tell(Address::Director(DirectorId(0)), announcement.into());
     }

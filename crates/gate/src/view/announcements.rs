@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quayside_cluster::protocol::finality::{Announcement, sum_of};
+use quayside_cluster::protocol::finality::{Announcement, Reporters, sum_of};
 use quayside_cluster::protocol::ids::LotId;
 use quayside_wire::{KEPT_TICKS, Time};
 use quayside_world::{Digest, StateSum, Tick};
@@ -13,17 +13,22 @@ pub struct Announcements {
     digests: BTreeMap<Tick, (Digest, Time)>,
     /// The lots that have bodies in each tick, and what each came to. With whether the venue had ceilings.
     lots: BTreeMap<Tick, (Vec<(LotId, StateSum)>, bool)>,
+    /// Of the latest.
+    reporters: Reporters,
 }
 
 impl Announcements {
     /// Returns whether it is news.
     pub fn hear(&mut self, now: Time, announcement: &Announcement) -> bool {
-        let Announcement { tick, digest, lots, has_ceilings, .. } = announcement;
+        let Announcement { tick, digest, lots, has_ceilings, reporters, .. } = announcement;
         if *tick < self.latest() - KEPT_TICKS || self.digests.contains_key(tick) {
             return false;
         }
         self.digests.insert(*tick, (*digest, now));
         self.lots.insert(*tick, (lots.clone(), *has_ceilings));
+        if *tick == self.latest() {
+            self.reporters = reporters.clone();
+        }
         let oldest = self.latest() - KEPT_TICKS;
         forget_before(&mut self.digests, oldest);
         forget_before(&mut self.lots, oldest);
@@ -37,6 +42,10 @@ impl Announcements {
     /// With when it was heard.
     pub fn latest_heard(&self) -> Option<(Tick, Time)> {
         self.digests.last_key_value().map(|(&tick, &(_, heard))| (tick, heard))
+    }
+
+    pub fn reporters(&self) -> &Reporters {
+        &self.reporters
     }
 
     pub fn digest(&self, tick: Tick) -> Option<Digest> {

@@ -114,6 +114,9 @@ impl Indexer {
     fn hear_scene(&mut self, now: Time, node: NodeId, scene: Scene) {
         let Some(assignment) = self.cluster_state.as_ref().map(|it| &it.assignment) else { return };
         let Scene { lot, tick, lane, sum, delta, .. } = scene;
+        if lane == Lane::Final {
+            self.finals.hear_from(node);
+        }
         let owns = |it: Origin| {
             it.assignment > assignment.id
                 || assignment.of(lot).is_some_and(|assigned| assigned.owner == it.node)

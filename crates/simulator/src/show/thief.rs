@@ -62,6 +62,7 @@ impl Show {
                     footprint_map: Default::default(),
                     show: None,
                     has_ceilings: false,
+                    reporters: Default::default(),
                 }
                 .into(),
             );

@@ -17,6 +17,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [A full house on one computer](a-full-house-on-one-computer.md): the same crowd, with cluster and bots sharing cores.
 - [A full house on shared machines](a-full-house-on-shared-machines.md): where its late ticks wait, on machines as they come.
 - [A hundred thousand, and a festival](a-hundred-thousand.md): what we expected of them, and what broke first.
+- [Towards a hundred thousand](towards-a-hundred-thousand.md): a model of any size, the cliff that retries made, and what each change gains.
 - [Spreading back](spreading-back.md): players return to a zone that is back, in waves that grow only while they arrive.
 - [A zone comes back](a-zone-comes-back.md): gates that catch up must not hold up the lanes.
 - [Seeing trouble](seeing-trouble.md): a probe from outside, and naming the slow disk, link or machine.

@@ -181,6 +181,9 @@ mod tests {
             Vec::from_iter(out.messages.iter().map(|(gate, _)| gate.to_string())).join(" ")
         };
         let turns: [&[u16]; 4] = [&[0, 1], &[0], &[], &[0]];
-        assert_eq!(turns.map(&mut shown_after), ["gate-0 gate-1", "gate-0 gate-1", "gate-0 gate-1", "gate-0"]);
+        assert_eq!(
+            turns.map(&mut shown_after),
+            ["gate-0 gate-1", "gate-0 gate-1", "gate-0 gate-1", "gate-0"]
+        );
     }
 }

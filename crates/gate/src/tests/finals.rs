@@ -178,13 +178,17 @@ fn an_owner_whose_file_lacks_the_gate_is_called_and_its_lot_is_then_shown() {
     let (owner, was_called) = (Address::Sim(NodeId(0)), std::cell::Cell::new(false));
     rig.lose = Box::new(move |from, message| {
         let Message::Scene(scene) = message else { return false };
-        was_called.set(was_called.get() || from == owner && scene.lane == Lane::Provisional && scene.delta.stands_alone());
+        was_called.set(
+            was_called.get()
+                || from == owner && scene.lane == Lane::Provisional && scene.delta.stands_alone(),
+        );
         from == owner && !was_called.get()
     });
     rig.run(ms(2500));
     rig.packets.clear();
     rig.run(ms(500));
 
-    let own = rig.scenes(player).filter(|(_, scene)| !scene.is_final() && matches!(scene.tier, Tier::Own { .. }));
+    let own =
+        rig.scenes(player).filter(|(_, scene)| !scene.is_final() && matches!(scene.tier, Tier::Own { .. }));
     assert_consecutive(&Vec::from_iter(own.map(|(_, scene)| scene.tick)), 14);
 }

@@ -125,6 +125,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [When bytes count](when-bytes-count.md): a player's budget through a stall and a slow move.
 - [The last player](the-last-player.md): final ticks, the ceiling and the whole crowd when single threads stall.
 - [A gate's last core](a-gates-last-core.md): prefetches that did not arrive, and what a player's packets are.
+- [The far crowd, with room](the-far-crowd-with-room.md): lines that only lose packets, ticks that come late, bends in place of a full line, and a district for everyone.
 - [One bucket](one-bucket.md): a token bucket for each of a player's gates in place of fourteen reserves, and one message of roles.
 - [The cost of a gate](the-cost-of-a-gate.md): waiting for memory, the longest turn, and a path that is really bad.
 - [What a player costs](what-a-player-costs.md): packets, five tries at cheaper ones, and fewer bytes between machines.

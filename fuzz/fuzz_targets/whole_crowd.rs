@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use quayside_client::WholeCrowd;
 use quayside_wire::{
-    Code, CrowdEncoder, CrowdWriter, Down, Fragment, PieceKind, Record, Seat, Slice, View, envelopes,
+    Code, CrowdEncoder, CrowdWriter, District, Down, Fragment, PieceKind, Record, Seat, Slice, View, envelopes,
 };
 use quayside_world::{BodyId, Tick};
 
@@ -28,14 +28,14 @@ static SOUND: LazyLock<(Vec<u8>, Vec<u32>)> = LazyLock::new(|| {
         else {
             continue;
         };
-        let (tick, pieces) = (coded.tick(), coded.district(0));
+        let (tick, pieces) = (coded.tick(), &coded);
         let mut writer = CrowdWriter::new(Seat(0), 0, 0, tick, 1_100, &mut packet);
         for (kind, code) in [(PieceKind::Delta, Code::Usual), (PieceKind::Key, Code::Key)] {
-            let bytes = pieces.bytes(code);
+            let bytes = &*pieces.bytes(code);
             writer.fragment(Fragment { tick, kind, offset: 0, is_last: true, bytes });
         }
-        writer.fine(tick, &pieces.fine, pieces.fine.disc([1_000, 500], 3));
-        checksums.push(Slice::decode(tick, pieces.bytes(Code::Key), None).expect("it is sound").checksum());
+        writer.fine(pieces, District::WHOLE, pieces.fine.disc([1_000, 500], 3), usize::MAX);
+        checksums.push(Slice::decode(tick, &pieces.bytes(Code::Key), None).expect("it is sound").checksum());
     }
     (packet, checksums)
 });

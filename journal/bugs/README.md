@@ -39,11 +39,10 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other`, `long_cues_are_in_time_then_at_100_kbit`, `no_long_cue_is_late_at_100_kbit_when_a_gate_dies_pauses_or_drains` |
 | Over four tabs displace each other | `gate` | `five_tabs_that_join_at_once_wait_side_by_side_as_four_do` |
 | A fan who withholds a spectator's ticket | `gate` | `a_fan_who_withholds_a_spectators_ticket_plays_no_longer_than_the_fans_lasts`. No gate alone can pass it: the venue sees only what it sees of a fan whose login service is down, who must stay in: the first case of the gate's `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` |
-| Above 48,000 bodies, some are missing | `wire` | `wherever_a_player_stands_their_district_holds_their_nearest_40_000` |
-| A wild crowd is drawn too far out | `gate` | `those_who_mosh_are_drawn_within_45_cm_however_many_they_are_and_however_sharply_they_turn` |
+| A full house that all swerves is drawn too far out | | **None.** It takes a full house: `cargo bench -p quayside-gate --bench whole_crowd swerving` |
 | The far crowd after a gate's death, with no partner | `gate` | `each_of_twelve_far_players_with_no_partner_sees_a_full_crowd_two_seconds_after_their_gate_has_died` |
 | A gate whose threads lose half their time; thousands who join a full house | | **None.** Both take a full house: `cargo bench -p quayside-gate --bench whole_crowd` has the second |
-| A gate that misses a tick | `gate` | `one_tick_that_a_gate_never_gets_spoils_no_frame` |
+| A gate that never gets a tick | `gate` | `one_tick_that_a_gate_never_gets_spoils_no_frame` |
 | A thin line is late at times | `gate` | `on_a_line_of_110_kbit_provisional_state_is_as_fresh_as_its_guard_asks` |
 | Overlap along cuts | | **None.** Some runs of `club.toml` show it. In eight trials of `placement`'s club, cuts were 0 to 0.8 cm worse, and the check allows 1 |
 | Islands are split after several faults | `placement` | `islands_in_a_crowd_that_is_cut_are_whole_as_soon_as_a_fault_is_over` |
@@ -235,7 +234,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [90](bug-90-large-crowds.md): large crowds have late ticks (open)
 - [91](bug-91-small-bodies-are-drawn-full-grown.md): a small body was drawn larger than its solid
 - [92](bug-92-stuck-in-a-pocket.md): a body could be left stuck in a pocket
-- [93](bug-93-districts.md): districts hold under 99% of some players' nearest (open)
+- [93](bug-93-districts.md): districts held under 99% of some players' nearest
 - [94](bug-94-islands-split-after-a-fault.md): islands were left split (partly open)
 - [95](bug-95-slow-answers-after-a-restart.md): answers stayed slow after everything restarted
 - [96](bug-96-the-schedule-restarts.md): the schedule restarts though no majority was lost (open)
@@ -337,7 +336,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [192](bug-192-an-invitation-loses-a-large-number.md): the page dropped an invitation's friend if their number was 2^53 or more, or 0
 - [193](bug-193-the-audit-and-a-twins-answer.md): the audit's checker crashed when a session got the answer to its twin's question
 - [194](bug-194-far-inputs-while-a-gate-fails.md): far players on lossy lines lost too many inputs while their gate failed (partly open)
-- [195](bug-195-a-whole-crowd-that-moshes.md): a crowd that all moshes was drawn too far out (partly open)
+- [195](bug-195-a-whole-crowd-that-moshes.md): a crowd that all moshes was drawn too far out
 - [196](bug-196-stale-ticks-in-fits.md): a crawling gate kept its players while its stale ticks came in fits
 - [197](bug-197-a-barrier-that-stayed.md): a client kept a barrier that had been taken away
 - [198](bug-198-status-and-a-shard-without-room.md): `status` said that all was well while a shard took no inputs for lack of room

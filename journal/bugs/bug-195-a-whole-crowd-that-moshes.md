@@ -1,4 +1,4 @@
-# Bug 195: a crowd that all moshes was drawn too far out (partly open)
+# Bug 195: a crowd that all moshes was drawn too far out
 
 **How it showed.** Found by a check of the rehearsals. In `redial-at-a-drain.toml` the whole crowd's error was 45.5 cm at p99, against 45, and 45.7 on a00f081. Every other guard held. It was much the same in all seconds, so the drains were not the cause.
 
@@ -19,7 +19,7 @@ The rehearsal was played once more, and held that guard at about 44 cm. Its comp
 
 **What failed.** Bending for everyone. From whole cells it gained 2 cm of 57 for moshers, and lost wanderers 0.7, so only those whom the fine layer has placed are bent.
 
-**Still open.** The moshers of the world's own scenes turn at once, and not as a person can. 400 are drawn 49 cm out, and 3,000, of whom the fine layer reaches few, 58.
-`those_who_mosh_are_drawn_within_45_cm_however_many_they_are_and_however_sharply_they_turn` is expected to fail. That would take more showings or finer cells, and so more traffic.
+**What was left.** The moshers of the world's own scenes turn at once, and not as a person can. 400 are drawn 49 cm out, and 3,000, of whom the fine layer reaches few, 58.
+`those_who_mosh_are_drawn_within_45_cm_however_many_they_are_and_however_sharply_they_turn` was expected to fail. We thought that it would take more showings or finer cells. It passes since [bends are sent](../the-far-crowd-with-room.md#bends-in-place-of-the-fine-layer).
 
 **Review.** Read only, in both clients. Nothing was found.

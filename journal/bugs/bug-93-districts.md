@@ -1,4 +1,4 @@
-# Bug 93: districts hold under 99% of some players' nearest (open)
+# Bug 93: districts held under 99% of some players' nearest
 
 **How it shows.** In a crowd of 72,000, 4 of 25 cameras were shown 96 to 98% of their nearest 40,000. Crowds of up to 48,000 have no districts.
 
@@ -31,4 +31,6 @@ It was not built. Gates would no longer agree on their districts, so each change
 **What is left to try.** Those centres, with three more things: holdings that name each slice's centre, so that another gate can go on from it; a delta from one district to another, which the present code can say; and districts that are coded only when they are asked for.
 Tiles that do not overlap would need a new code in both clients, and by arithmetic do not fit the line.
 
-**Test.** `wherever_a_player_stands_their_district_holds_their_nearest_40_000`, in `crates/wire`, is expected to fail.
+**Fix.** Those three things, and a code in which a district costs microseconds: see [the far crowd, with room](../the-far-crowd-with-room.md#the-nearest-40000).
+
+**Test.** `wherever_a_player_stands_or_walks_their_district_holds_their_nearest_40_000_and_any_gate_goes_on_from_it`, in `crates/gate`.

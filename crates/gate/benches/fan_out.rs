@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use quayside_gate::{Carrier, ConnectionId};
-use quayside_wire::{Holdings, Receipt, Seat, Stamped, Up, Watch};
+use quayside_wire::{Held, Holdings, Receipt, Seat, Stamped, Up, Watch};
 use quayside_world::{Body, BodyId, Input, InputNumber, Intent, act_all, units};
 use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -127,9 +127,10 @@ fn play(rig: &mut Rig, players: u32, milli: u32) {
             let receipt = Some(Receipt {
                 serial: (milli * 3 / 100).saturating_sub(6) as u16,
                 waited_ms: 0,
+                came_ms: milli as u16,
                 heard: u64::MAX,
             });
-            let holdings = Some(Holdings::of(tick - 12, (tick - 41).through(tick - 12)));
+            let holdings = Some(Holdings::of(tick - 12, (tick - 41).through(tick - 12).map(Held::in_full)));
             let watch =
                 Watch { attempt: 1, budget_kbit: 300, wants_crowd: true, camera: None, receipt, holdings };
             Up::Watch(watch).encode(Seat(0), &mut packet);

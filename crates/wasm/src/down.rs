@@ -15,7 +15,7 @@ names! {
     }
     Turnaway { Full, Overloaded, Closed, NoSuchArea, TooOften, QueueFull }
     Refusal { Late, Early, Absent }
-    PieceKind { Key, Delta, Fine }
+    PieceKind { Key, Delta, Fine, Bends }
 }
 
 /// An object of this `kind`.

@@ -1,7 +1,8 @@
 //! The bare messages of a player, as `Up` in `web/client/src/protocol.ts` describes them.
 
 use quayside_wire::{
-    CueUp, Holdings, Missed, PartnerState, Purpose, Receipt, Roles, Seat, Stub, Time, Up, Watch, WhoUp,
+    CueUp, District, Holdings, Missed, PartnerState, Purpose, Receipt, Roles, Seat, Stub, Time, Up, Watch,
+    WhoUp,
 };
 
 use crate::exports;
@@ -22,9 +23,17 @@ impl FromJs for Watch {
         let receipt = |it: Js| Receipt {
             serial: it.get("serial"),
             waited_ms: it.get("waitedMs"),
+            came_ms: it.get("cameMs"),
             heard: bigint(it, "heard"),
         };
-        let holdings = |it: Js| Holdings { newest: it.get("newest"), ages: it.get("ages") };
+        let holdings = |it: Js| Holdings {
+            newest: it.get("newest"),
+            ages: it.get("ages"),
+            young: bigint(it, "young"),
+            districts: it
+                .get::<Option<[[u32; 2]; 2]>>("districts")
+                .map(|both| both.map(|[district, slices]| (District(district), slices))),
+        };
         Watch {
             attempt: it.get("attempt"),
             budget_kbit: it.get("budgetKbit"),

@@ -29,9 +29,9 @@ pub use answer::{Answer, PlayerId, Refusal, SessionId, Turnaway};
 pub use board::{BOARD_EVERY, Board, MAX_BOARD_BYTES};
 pub use bytes::Malformed;
 pub use crowd::{
-    Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdPacket, CrowdWriter, Disc, FarView, Fine, FineLayer,
-    Fragment, Held, Holdings, Level, Member, Notes, Passage, PieceKind, Pieces, Receipt, SAMPLE_EVERY,
-    SLICES, Slice, Undecodable, Watch,
+    Bend, CROWD_OWED_AFTER, Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdPacket, CrowdWriter, Disc,
+    District, FarView, Fine, FineLayer, Fragment, Held, Holdings, Level, MOST_OWED, Member, Notes, Passage,
+    Piece, PieceKind, Receipt, SAMPLE_EVERY, SLICES, Slice, Undecodable, Watch,
 };
 pub use cue::{
     Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, CueVerdict, ListPlace, MAX_CUE_DATA_BYTES,

@@ -17,7 +17,7 @@ export interface Terms {
 /** Part of a piece of the whole crowd. Pieces are cut wherever a packet ends. */
 export interface Fragment {
   tick: number;
-  piece: "Key" | "Delta" | "Fine";
+  piece: "Key" | "Delta" | "Fine" | "Bends";
   offset: number;
   isLast: boolean;
   bytes: Uint8Array;

@@ -8,6 +8,8 @@ import type { CueDraft } from "./show.js";
 export interface Receipt {
   serial: number;
   waitedMs: number;
+  /** When it came, by any steady clock, modulo 65,536. */
+  cameMs: number;
   heard: bigint;
 }
 
@@ -15,6 +17,10 @@ export interface Receipt {
 export interface Holdings {
   newest: number;
   ages: number[];
+  /** Bits `2 n` and `2 n + 1` say how many deltas slice `n` lacks of a full history. */
+  young: bigint;
+  /** Unless all are of the whole crowd: two districts, each with a bit for each slice that is of it. */
+  districts: number[][] | null;
 }
 
 /** What a player wants to be sent, and what has reached them. */

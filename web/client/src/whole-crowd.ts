@@ -11,7 +11,7 @@ export interface Showing {
   /** East, north and up for each body, and how far it has come in the last second. */
   at: Float32Array;
   way: Float32Array;
-  /** East and north. Only where the fine layer has placed them: from whole cells, a curve would mostly show their rounding. */
+  /** East and north. Halfway, each was a quarter of this short of a straight line. */
   bend?: Float32Array;
   /** NaN for one who has been neither near nor seen to walk. Then how far it has turned. */
   facing: Float32Array;

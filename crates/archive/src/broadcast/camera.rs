@@ -8,8 +8,8 @@ use quayside_cluster::protocol::history::HISTORY_CHECKPOINT_EVERY;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::broadcast::{Aliases, Billing, Clip, Showing, VenuePlan};
 use quayside_wire::{
-    CrowdEncoder, CrowdLimits, Cue, FOLLOWED_EVERY, FarView, Fine, Held, Level, MAX_PERFORMERS, Record,
-    SAMPLE_EVERY, SLICES, Schedule, Time,
+    CrowdEncoder, CrowdLimits, Cue, District, FOLLOWED_EVERY, FarView, Fine, Held, Level, MAX_PERFORMERS,
+    Record, SAMPLE_EVERY, SLICES, Schedule, Time,
 };
 use quayside_world::{Body, Digest, Input, PlayerRole, Tick};
 
@@ -185,12 +185,13 @@ impl Camera {
         else {
             return;
         };
-        let (code, held) = coded.district(0).code_from(self.held[slice]);
+        let present = self.held[slice].map_or(District::WHOLE, |held| held.district);
+        let (code, held) = coded.code_from(self.held[slice], coded.district_for(None, present));
         self.held[slice] = Some(held);
         records.retain(|record| coded.is_whole() && FarView::slice_of_body(record.body()) == slice);
         records.sort_unstable_by_key(Record::body);
         let fine = records.iter().map(|record| Fine::of(Level::USUAL, record.view()).0).collect();
-        self.clip.showings.push(Showing { tick, piece: coded.district(0).bytes(code).to_vec(), fine });
+        self.clip.showings.push(Showing { tick, piece: coded.bytes(code).to_vec(), fine });
     }
 
     fn film_stage(&mut self) {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use quayside_wire::{CrowdPacket, FarView, Fine, Fragment, Holdings, PieceKind, SLICES, Slice, Undecodable};
+use quayside_wire::{
+    Bend, CrowdPacket, FarView, Fine, Fragment, Held, Holdings, PieceKind, SLICES, Slice, Undecodable,
+};
 use quayside_world::Tick;
 
 /// No gate sends any of a piece that is older.
@@ -15,6 +17,8 @@ pub enum Decoded<'a> {
     Slice(&'a Slice),
     /// For members of a slice that was told of before, by their index.
     Fine(&'a Slice, &'a [(usize, Fine)]),
+    /// The same, for each member.
+    Bends(&'a Slice, &'a [Bend]),
 }
 
 #[derive(Debug, Default)]
@@ -44,8 +48,8 @@ impl Partial {
 #[derive(Debug, Default)]
 pub struct CrowdDecoder {
     slices: [Option<Slice>; SLICES as usize],
-    /// By slice: a delta from what is held has failed, so it needs a key.
-    is_broken: [bool; SLICES as usize],
+    /// By slice: what a gate can go on from. None once a delta from it has failed, so that it needs a key.
+    sound: [Option<Held>; SLICES as usize],
     /// By slice, and then by tick.
     partials: BTreeMap<(usize, Tick, PieceKind), Partial>,
     newest: Tick,
@@ -67,19 +71,20 @@ impl CrowdDecoder {
     }
 
     pub fn holdings(&self) -> Holdings {
-        let sound = self.slices.iter().zip(self.is_broken).filter(|(_, is_broken)| !is_broken);
-        let held = sound.filter_map(|(slice, _)| Some(slice.as_ref()?.tick));
-        Holdings::of(held.clone().fold(self.newest, Tick::max), held)
+        let held = self.sound.iter().flatten().copied();
+        Holdings::of(held.clone().map(|it| it.tick).fold(self.newest, Tick::max), held)
     }
 
     /// Uses all the whole pieces of one slice that it can, oldest first.
     fn advance(&mut self, index: usize, tell: &mut impl FnMut(Decoded)) {
-        let (held, is_broken) = (&mut self.slices[index], &mut self.is_broken[index]);
+        let (held, sound) = (&mut self.slices[index], &mut self.sound[index]);
         let is_done = |&(_, tick, kind): &_, partial: &mut Partial| {
             let last = held.as_ref().map(|held| held.tick);
             let Some(piece) = partial.whole() else { return Some(tick) <= last };
-            if kind == PieceKind::Fine {
-                held.iter().filter(|held| held.tick == tick).for_each(|held| tell_fine(held, piece, tell));
+            if kind >= PieceKind::Fine {
+                held.iter()
+                    .filter(|held| held.tick == tick)
+                    .for_each(|held| tell_detail(held, kind, piece, tell));
                 return Some(tick) <= last;
             }
             if Some(tick) <= last {
@@ -87,11 +92,12 @@ impl CrowdDecoder {
             }
             match Slice::decode(tick, piece, held.as_ref()) {
                 Ok(slice) => {
-                    *is_broken = false;
+                    let before = sound.or(last.map(Held::in_full));
+                    *sound = Some(Held::after(before, &slice, piece));
                     tell(Decoded::Slice(held.insert(slice)));
                 }
                 Err(Undecodable::LacksBase) => return false,
-                Err(Undecodable::Damaged) => *is_broken = true,
+                Err(Undecodable::Damaged) => *sound = None,
             }
             true
         };
@@ -100,8 +106,11 @@ impl CrowdDecoder {
     }
 }
 
-fn tell_fine(slice: &Slice, piece: &[u8], tell: &mut impl FnMut(Decoded)) {
-    if let Some(fines) = Fragment::read_fine(piece, slice).and_then(|(disc, bytes)| disc.decode(slice, bytes))
+fn tell_detail(slice: &Slice, kind: PieceKind, piece: &[u8], tell: &mut impl FnMut(Decoded)) {
+    if kind == PieceKind::Bends {
+        Bend::decode(piece, slice).into_iter().for_each(|bends| tell(Decoded::Bends(slice, &bends)));
+    } else if let Some(fines) =
+        Fragment::read_fine(piece, slice).and_then(|(disc, bytes)| disc.decode(slice, bytes))
     {
         tell(Decoded::Fine(slice, &Vec::from_iter(fines)));
     }

@@ -44,11 +44,12 @@ impl WholeCrowd {
 
     pub fn receive(&mut self, packet: CrowdPacket) {
         self.decoder.receive(packet, |decoded| {
-            let (Decoded::Slice(slice) | Decoded::Fine(slice, _)) = decoded;
+            let (Decoded::Slice(slice) | Decoded::Fine(slice, _) | Decoded::Bends(slice, _)) = decoded;
             let held = &mut self.traces[FarView::slice_of_tick(slice.tick)];
             match decoded {
                 Decoded::Slice(_) => *held = Some(Trace::new(slice.clone(), held.as_ref())),
                 Decoded::Fine(_, fines) => held.iter_mut().for_each(|it| it.refine(fines.to_vec())),
+                Decoded::Bends(_, bends) => held.iter_mut().for_each(|it| it.bend(bends)),
             }
             held.iter().for_each(|it| self.drawing.add(it.showing.clone()));
         });

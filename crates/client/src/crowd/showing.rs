@@ -28,7 +28,7 @@ pub struct Track {
     pub at: [f32; 3],
     /// How far it has come in the last period.
     pub way: [f32; 3],
-    /// Only where the fine layer has placed it. From whole cells, a curve would mostly show their rounding.
+    /// Halfway, it was a quarter of this short of a straight line. That is sent, or guessed where the fine layer has placed it.
     pub bend: [f32; 2],
     /// NaN for one who has been neither near nor seen to walk.
     pub facing: f32,

@@ -9,7 +9,7 @@ fn slice_of(bodies: u32) -> Slice {
     let everyone = Vec::from_iter((1..=bodies).map(|nth| Record::new(view(nth))));
     let mut encoder = CrowdEncoder::default();
     let coded = (0..=90).map(|tick| encoder.encode(Tick(tick), everyone.iter())).last().flatten().unwrap();
-    let mut slice = Slice::decode(Tick(90), coded.district(0).bytes(Code::Key), None).unwrap();
+    let mut slice = Slice::decode(Tick(90), &coded.bytes(Code::Key), None).unwrap();
     slice.tick = Tick(30);
     slice
 }
@@ -43,7 +43,7 @@ fn a_slice_that_is_given_up_is_not_guessed_at_for_long_but_a_stream_that_stops_s
     let (mut encoder, mut crowd) = (CrowdEncoder::default(), WholeCrowd::default());
     for tick in (1..=155).map(Tick) {
         if let Some(coded) = encoder.encode(tick, everyone.iter()).filter(|_| tick != Tick(150)) {
-            let slice = Slice::decode(tick, coded.district(0).bytes(Code::Key), None).unwrap();
+            let slice = Slice::decode(tick, &coded.bytes(Code::Key), None).unwrap();
             crowd.drawing.add(Trace::new(slice, None).showing);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::f32::consts::TAU;
 
-use quayside_wire::{FarView, Fine, Member, SLICES, Size, Slice};
+use quayside_wire::{Bend, FarView, Fine, Member, SLICES, Size, Slice};
 
 use super::STALE_TICKS;
 use super::showing::{Showing, Track};
@@ -55,6 +55,15 @@ impl Trace {
         }
         let showing = Showing { tick: slice.tick, tracks, leavers: slice.notes.leavers.clone() };
         Trace { slice, fines: Vec::new(), showing, pasts }
+    }
+
+    /// Puts in how far from a straight line each member went. There is then no guessing at that.
+    pub fn bend(&mut self, bends: &[Bend]) {
+        for ((track, past), bend) in self.showing.tracks.iter_mut().zip(&mut self.pasts).zip(bends) {
+            if past.is_traced && *bend != Bend::default() {
+                (track.bend, past.earlier_way) = (bend.metres().map(|it| -4.0 * it), None);
+            }
+        }
     }
 
     /// Puts in what the fine layer says of some members: the quarter of their cell, and their facing.

@@ -74,7 +74,7 @@ impl Default for Viewing {
 
 impl Viewing {
     /// Of a `Watch`.
-    pub const MOST_BYTES: usize = 56;
+    pub const MOST_BYTES: usize = 82;
 
     pub fn set_budget(&mut self, kbit: u16) {
         (self.budget_kbit, self.has_asked, self.tellings) = (kbit, true, TELLINGS);
@@ -198,6 +198,7 @@ impl Viewing {
             receipt: self.heard.map(|(serial, came, heard)| Receipt {
                 serial,
                 waited_ms: waited_ms(came),
+                came_ms: came.as_millis() as u16,
                 heard,
             }),
             holdings: self.crowd.as_ref().map(|crowd| crowd.holdings()),

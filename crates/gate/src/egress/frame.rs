@@ -262,6 +262,11 @@ impl FrameBuilder {
 
     /// The player's next run of the coarse grid, if it is due and there is room for it.
     fn add_grid(&mut self, now: Time, player: &mut Player, coarse: &CoarseGrid) {
+        if coarse.is_all_owed && player.viewer.as_ref().is_some_and(|it| it.has_whole_crowd) {
+            // They are due most of it at once, if they come to need it.
+            player.sight.cells_due = None;
+            return;
+        }
         let (all, next) = (coarse.cells.len(), usize::from(player.sight.next_cell));
         let due = MOST_CELLS_DUE.min(cells_due(player) + self.cells);
         player.sight.cells_due = Some(due as u8);

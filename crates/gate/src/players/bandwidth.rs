@@ -42,9 +42,6 @@ const THINNEST: usize = 9_000;
 const NARROW: usize = 17_000;
 /// A pong, in a packet of its own.
 const A_REPLY: usize = 150;
-/// The layer of finer places stops at this much of the rate, in hundredths. So a player who has the whole crowd stays
-/// under their budget even if their path holds packets up for 100 ms, and delivers them together.
-const DETAIL_SHARE: i64 = 95;
 /// Tokens are millionths of a byte, so that a rate times microseconds is exact.
 const BYTE: i64 = 1_000_000;
 const SECOND: Duration = Duration::from_secs(1);
@@ -75,11 +72,10 @@ pub enum Sharing {
 
 #[derive(Debug)]
 pub struct BandwidthBudget {
-    /// What may be sent, and no more. The other two never exceed it.
+    /// What may be sent, and no more. The next never exceeds it.
     tokens: i64,
-    /// The same at the rate that the line carries, less what the path has held up. And at the rate for finer places.
+    /// The same at the rate that the line carries, less what the path has held up.
     spare: i64,
-    detail: i64,
     filled: Time,
     /// It fills at the first rate until then, and at the second after.
     lease: Time,
@@ -105,7 +101,6 @@ impl BandwidthBudget {
         let mut traffic = BandwidthBudget {
             tokens,
             spare: tokens,
-            detail: tokens,
             filled: now,
             lease: now,
             rates: [0; 2],
@@ -261,11 +256,6 @@ impl BandwidthBudget {
         self.spare(now).saturating_sub(self.depth().saturating_sub(coming + A_REPLY))
     }
 
-    /// Of that, on the layer of finer places.
-    pub fn left_for_detail(&self) -> usize {
-        bytes(self.detail)
-    }
-
     /// When there will be room for so many bytes, if nothing else is sent.
     pub fn affords_at(&mut self, now: Time, bytes: usize) -> Time {
         let lacking = bytes.saturating_sub(self.room(now));
@@ -285,7 +275,6 @@ impl BandwidthBudget {
         self.fill(now);
         let most_owed = self.pace() as i64 * BYTE;
         self.spare = (self.spare - bytes as i64 * BYTE).max(-most_owed);
-        self.detail = (self.detail - bytes as i64 * BYTE).max(-(DEPTH[1] as i64) * BYTE).min(self.spare);
     }
 
     /// The same for all that was sent in so long, less what the ceiling has to spare.
@@ -388,7 +377,6 @@ impl BandwidthBudget {
     fn add(&mut self, tokens: i64, spare: i64) {
         self.tokens = (self.tokens + tokens).min((self.depth() + self.for_stalls()) as i64 * BYTE);
         self.spare = (self.spare + spare).min(self.tokens);
-        self.detail = (self.detail + (tokens * DETAIL_SHARE / 100).min(spare)).min(self.spare);
     }
 }
 

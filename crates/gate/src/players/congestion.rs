@@ -1,7 +1,9 @@
 //! Finds out that a player's line carries less than they are sent, from their receipts.
 //!
-//! Neither sign will do alone. Radio loses packets that no thinning would save, and a path can simply get longer. So
-//! a line is too thin when its delay keeps growing, when it is both delayed and losing, or when it loses very much.
+//! Radio loses packets that no thinning would save, a path can simply get longer, and either end can stall. But all of those
+//! deliver in full between times. So a line is thin only if its delay keeps growing, or if it falls short in window after window.
+//! And a cut that changes nothing is undone. Delay is that of the way down alone: the player's clock against the gate's.
+//! See `journal/the-far-crowd-with-room.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,67 +14,118 @@ use quayside_wire::{Receipt, Time};
 const WINDOW: Duration = Duration::from_millis(400);
 const MOST_UNRECEIPTED: usize = 128;
 /// Delay beyond the empty path's: under the first there is no queue, and over the second there may be one.
-const EMPTY_MS: u32 = 35;
-const QUEUED_MS: u32 = 70;
-/// It takes this many rises, each of this much, to tell a queue from a path that has become longer. That is two rises,
-/// as the way up and the way down show it at different times, and jitter can add one.
-const RISES: u8 = 5;
-const RISE_MS: u32 = 25;
-/// Delay that has not risen for this many windows, with nothing lost, is the path's.
-const SETTLED_AFTER: u8 = 4;
-/// Shares of what was sent that arrived in the same time. A window may look slow by chance, and two in a row do when
-/// a path grows longer. So it takes two that lose packets, or twice as many that do not.
-const SLOW_WITH_A_QUEUE: f32 = 0.85;
-const SLOW: f32 = 0.7;
-const SLOW_WINDOWS: u8 = 4;
+const EMPTY_MS: u16 = 35;
+const QUEUED_MS: u16 = 70;
+/// It takes this many rises, each of this much, to tell a queue from a path that has become longer. That is one rise, and
+/// jitter and a stall can each add one.
+const RISES: u8 = 4;
+const RISE_MS: u16 = 25;
+/// Delay that has neither risen nor drained for this many windows is the path's. So is loss that outlasts a cut for as long.
+const SETTLED_AFTER: u8 = 3;
+/// Shares of what was sent that arrived in the same time, beyond the line's usual losses. Under the last, a window counts twice.
+const SHORT_ONCE_THIN: f32 = 0.9;
+const SHORT_WITH_A_QUEUE: f32 = 0.8;
+const SHORT: f32 = 0.7;
+const FAR_SHORT: f32 = 0.45;
+const SHORT_WINDOWS: u8 = 4;
 /// Of what the line has delivered. The rest drains the queue.
 const CUT_TO: f32 = 0.8;
 /// In each window without a queue, in bytes a second.
 const RAISE_BY: usize = 250;
 /// Once the rate is this much more than the line then delivered, the trouble is over, and each raise doubles what it is over by.
 const OVER_AT: f32 = 1.1;
-/// The empty path's round trip is the least of this many windows, or twice as many.
+/// The empty path's delay is the least of this many windows, or twice as many. Usual losses are a mean over as many.
 const BASE_WINDOWS: u8 = 20;
 
+/// Times here are the low bits of milliseconds.
 #[derive(Clone, Copy, Debug)]
 struct Sent {
-    serial: u16,
-    /// Low bits of the time in milliseconds.
-    at_ms: u32,
+    at_ms: u16,
     /// All that the player was sent since the message before.
     bytes: u16,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Window {
-    /// When the last message before it was sent, and when its receipt would have come with no wait.
-    sent_ms: u32,
-    echoed_ms: u32,
+    /// When the last message before it was sent, and when it came by the player's clock.
+    sent_ms: u16,
+    came_ms: u16,
     sent_bytes: u32,
     arrived_bytes: u32,
-    least_trip_ms: Option<u32>,
+    least_delay_ms: Option<u16>,
+}
+
+/// The least of some delays in the present run of windows, and in the one before. They may be off by any one amount.
+#[derive(Clone, Copy, Debug, Default)]
+struct Least([Option<u16>; 2]);
+
+impl Least {
+    fn note(&mut self, delay_ms: u16) {
+        self.0[0] = Some(earlier(self.0[0], delay_ms));
+    }
+
+    fn begin_run(&mut self) {
+        self.0 = [None, self.0[0]];
+    }
+
+    fn get(self) -> Option<u16> {
+        self.0[0].map(|present| earlier(self.0[1], present)).or(self.0[1])
+    }
+}
+
+fn earlier(one: Option<u16>, other: u16) -> u16 {
+    one.filter(|one| (one.wrapping_sub(other) as i16) < 0).unwrap_or(other)
+}
+
+/// Some windows in a row.
+#[derive(Clone, Copy, Debug, Default)]
+struct Run {
+    windows: u8,
+    sent_bytes: u32,
+    arrived_bytes: u32,
+    /// The most that any of them delivered, in bytes a second.
+    best_rate: f32,
+}
+
+impl Run {
+    fn add(&mut self, window: Window, delivered: f32, counts_for: u8) {
+        self.windows += counts_for;
+        self.sent_bytes += window.sent_bytes;
+        self.arrived_bytes += window.arrived_bytes;
+        self.best_rate = self.best_rate.max(delivered);
+    }
+
+    fn loss(self) -> f32 {
+        1.0 - self.arrived_bytes as f32 / self.sent_bytes.max(1) as f32
+    }
 }
 
 #[derive(Debug, Default)]
+#[repr(C)]
 pub struct Congestion {
+    /// The newest is the one before `next_serial`.
     sent: VecDeque<Sent>,
+    next_serial: u16,
+    /// Bytes a second, with overheads.
+    limit: Option<u16>,
     window: Option<Window>,
-    /// The least round trip in the present run of windows and in the one before, and the length of the present one.
-    bases_ms: [Option<u32>; 2],
+    trip_ms: Least,
+    path_ms: Least,
     base_windows: u8,
     /// How often the queue has risen since it was last empty, and to what.
-    rises: (u8, u32),
+    rises: (u8, u16),
     level_windows: u8,
-    slow_windows: u8,
     /// What was sent before the last cut says nothing of the rate after it.
-    cut_at_ms: Option<u32>,
-    /// Bytes a second, with overheads.
-    limit: Option<usize>,
-    over_at: usize,
+    cut_at_ms: Option<u16>,
+    over_at: u16,
+    short: Run,
+    usual_loss: f32,
+    /// After a cut for losses alone: what share was being lost, and the windows since.
+    trial: Option<(f32, Run)>,
 }
 
-fn millis(time: Time) -> u32 {
-    (time.0 / 1_000) as u32
+fn millis(time: Time) -> u16 {
+    (time.0 / 1_000) as u16
 }
 
 impl Congestion {
@@ -87,68 +140,99 @@ impl Congestion {
     }
 
     pub fn limit(&self) -> Option<usize> {
-        self.limit
+        self.limit.map(usize::from)
     }
 
     /// Whether a receipt that has `arrived` should have told of a later message than it did.
     pub fn has_overdue(&self, arrived: Time) -> bool {
-        let trip_ms = self.bases_ms.iter().flatten().min().unwrap_or(&0);
+        let longest_ms = i32::from(self.trip_ms.get().unwrap_or(0)) + i32::from(EMPTY_MS);
         self.sent
             .front()
-            .is_some_and(|sent| millis(arrived).wrapping_sub(sent.at_ms) as i32 > (trip_ms + EMPTY_MS) as i32)
+            .is_some_and(|sent| i32::from(millis(arrived).wrapping_sub(sent.at_ms) as i16) > longest_ms)
     }
 
+    /// Serials rise by one.
+    #[inline]
     pub fn note_sent(&mut self, now: Time, serial: u16, bytes: usize) {
         if self.sent.len() == MOST_UNRECEIPTED {
             self.sent.pop_front();
             self.window = None;
         }
-        self.sent.push_back(Sent { serial, at_ms: millis(now), bytes: bytes.try_into().unwrap_or(u16::MAX) });
+        self.sent.push_back(Sent { at_ms: millis(now), bytes: bytes.try_into().unwrap_or(u16::MAX) });
+        self.next_serial = serial.wrapping_add(1);
     }
 
     /// `wanted` is the rate that the player has asked for.
     pub fn hear(&mut self, arrived: Time, receipt: Receipt, wanted: usize) {
-        let age = |sent: &Sent| receipt.serial.wrapping_sub(sent.serial) as i16;
-        let (mut window, mut last) = (self.window.unwrap_or_default(), None);
-        while let Some(sent) = self.sent.pop_front_if(|sent| age(sent) >= 0) {
-            let is_lost = receipt.heard.checked_shr(age(&sent) as u32).is_some_and(|heard| heard & 1 == 0);
+        let later = usize::from(self.next_serial.wrapping_sub(receipt.serial).wrapping_sub(1));
+        let Some(last_nth) = self.sent.len().checked_sub(later + 1) else { return };
+        let (mut window, last) = (self.window.unwrap_or_default(), self.sent[last_nth]);
+        for (sent, age) in self.sent.drain(..=last_nth).rev().zip(0..) {
+            let is_lost = receipt.heard.checked_shr(age).is_some_and(|heard| heard & 1 == 0);
             window.sent_bytes += u32::from(sent.bytes);
             window.arrived_bytes += if is_lost { 0 } else { sent.bytes.into() };
-            last = Some(sent).filter(|sent| age(sent) == 0);
         }
-        let Some(last) = last else { return };
-        let echoed_ms = millis(arrived).wrapping_sub(receipt.waited_ms.into());
-        let trip_ms = (echoed_ms.wrapping_sub(last.at_ms) as i32).max(0) as u32;
-        window.least_trip_ms = Some(window.least_trip_ms.unwrap_or(trip_ms).min(trip_ms));
-        let spans = [last.at_ms.wrapping_sub(window.sent_ms), echoed_ms.wrapping_sub(window.echoed_ms)];
-        if self.window.is_some() && spans[0] < WINDOW.as_millis() as u32 {
+        let trip_ms = millis(arrived).wrapping_sub(receipt.waited_ms).wrapping_sub(last.at_ms);
+        self.trip_ms.note((trip_ms as i16).max(0) as u16);
+        window.least_delay_ms =
+            Some(earlier(window.least_delay_ms, receipt.came_ms.wrapping_sub(last.at_ms)));
+        let spans = [last.at_ms.wrapping_sub(window.sent_ms), receipt.came_ms.wrapping_sub(window.came_ms)];
+        if self.window.is_some() && spans[0] < WINDOW.as_millis() as u16 {
             self.window = Some(window);
             return;
         }
         if self.window.is_some() {
             self.judge(millis(arrived), window, spans, wanted);
         }
-        self.window = Some(Window { sent_ms: last.at_ms, echoed_ms, ..Window::default() });
+        self.window = Some(Window { sent_ms: last.at_ms, came_ms: receipt.came_ms, ..Window::default() });
     }
 
-    fn judge(&mut self, now_ms: u32, window: Window, [sending_ms, arriving_ms]: [u32; 2], wanted: usize) {
-        let queue_ms = self.queue_ms(window.least_trip_ms.unwrap_or(0));
-        if self.cut_at_ms.take_if(|cut| (window.sent_ms.wrapping_sub(*cut) as i32) >= 0).is_some() {
+    fn judge(&mut self, now_ms: u16, window: Window, [sending_ms, arriving_ms]: [u16; 2], wanted: usize) {
+        let queue_ms = self.queue_ms(window.least_delay_ms.unwrap_or(0));
+        if self.cut_at_ms.take_if(|cut| (window.sent_ms.wrapping_sub(*cut) as i16) >= 0).is_some() {
             // The queue is as long as it will get, and is held against this.
-            self.rises = (RISES - 1, queue_ms);
+            (self.rises, self.level_windows) = ((RISES - 1, queue_ms), 0);
             return;
         } else if self.cut_at_ms.is_some() {
             return;
         }
-        let rate = |bytes: u32, millis: u32| bytes as f32 * 1_000.0 / millis.clamp(1, i32::MAX as u32) as f32;
-        let (sent, delivered) =
-            (rate(window.sent_bytes, sending_ms), rate(window.arrived_bytes, arriving_ms));
-        let is_slow = delivered < sent * if queue_ms > QUEUED_MS { SLOW_WITH_A_QUEUE } else { SLOW };
-        let has_lost = window.arrived_bytes < window.sent_bytes;
-        let is_lossy = (window.arrived_bytes as f32) < window.sent_bytes as f32 * SLOW_WITH_A_QUEUE;
-        self.slow_windows = if is_slow { self.slow_windows + 1 + u8::from(is_lossy) } else { 0 };
-        self.level_windows = if has_lost { 0 } else { self.level_windows.saturating_add(1) };
-        // A queue would have drained after a cut. So that cut was for a longer path and chance losses.
+        let rate = |bytes: u32, millis: u16| bytes as f32 * 1_000.0 / f32::from(millis.max(1));
+        let sent = rate(window.sent_bytes, sending_ms);
+        let delivered = rate(window.arrived_bytes, arriving_ms).min(sent);
+        let share = delivered / sent / (1.0 - self.usual_loss);
+        let is_short = share
+            < match self.limit {
+                Some(_) => SHORT_ONCE_THIN,
+                None if queue_ms > QUEUED_MS => SHORT_WITH_A_QUEUE,
+                None => SHORT,
+            };
+        if is_short {
+            self.short.add(window, delivered, 1 + u8::from(share < FAR_SHORT));
+        } else {
+            let loss = 1.0 - window.arrived_bytes as f32 / window.sent_bytes.max(1) as f32;
+            if self.limit.is_none() {
+                self.usual_loss += (loss - self.usual_loss) / f32::from(BASE_WINDOWS);
+            }
+            self.short = Run::default();
+        }
+        self.follow_queue(queue_ms, window, is_short);
+        self.follow_trial(queue_ms, window, delivered);
+        if self.short.windows >= SHORT_WINDOWS || self.rises.0 >= RISES {
+            let short = std::mem::take(&mut self.short);
+            let carried = short.best_rate.max(delivered);
+            let is_for_losses = self.limit.is_none() && queue_ms <= QUEUED_MS;
+            self.trial = is_for_losses.then(|| (short.loss(), Run::default()));
+            (self.limit, self.over_at) = (Some((carried * CUT_TO) as u16), (carried * OVER_AT) as u16);
+            (self.cut_at_ms, self.rises.0) = (Some(now_ms), 0);
+        } else if queue_ms < EMPTY_MS && !is_short {
+            let raised = |limit: usize| limit + RAISE_BY.max(limit.saturating_sub(self.over_at.into()));
+            self.limit = self.limit().map(raised).filter(|&limit| limit < wanted).map(|limit| limit as u16);
+        }
+    }
+
+    fn follow_queue(&mut self, queue_ms: u16, window: Window, is_short: bool) {
+        self.level_windows = if is_short { 0 } else { self.level_windows.saturating_add(1) };
+        // A queue would have drained after a cut.
         let is_undrained = queue_ms > QUEUED_MS && queue_ms.saturating_add(RISE_MS) > self.rises.1;
         if queue_ms < EMPTY_MS {
             // A line that is known to be thin needs no second look.
@@ -156,25 +240,30 @@ impl Congestion {
         } else if queue_ms >= self.rises.1.saturating_add(RISE_MS) {
             (self.rises, self.level_windows) = ((self.rises.0 + 1, queue_ms), 0);
         } else if self.level_windows >= SETTLED_AFTER && (self.limit.is_none() || is_undrained) {
-            (self.rises.0, self.limit, self.bases_ms) = (0, None, [window.least_trip_ms, None]);
-        }
-        if self.slow_windows >= SLOW_WINDOWS || self.rises.0 >= RISES {
-            self.limit = Some((delivered.min(sent) * CUT_TO) as usize);
-            self.over_at = (delivered.min(sent) * OVER_AT) as usize;
-            (self.cut_at_ms, self.slow_windows, self.rises.0) = (Some(now_ms), 0, 0);
-        } else if queue_ms < EMPTY_MS && !is_slow {
-            let raised = |limit: usize| limit + RAISE_BY.max(limit.saturating_sub(self.over_at));
-            self.limit = self.limit.map(raised).filter(|&limit| limit < wanted);
+            (self.rises.0, self.limit, self.path_ms) = (0, None, Least([window.least_delay_ms, None]));
         }
     }
 
-    fn queue_ms(&mut self, trip_ms: u32) -> u32 {
+    /// A line that loses as much of less is not thin.
+    fn follow_trial(&mut self, queue_ms: u16, window: Window, delivered: f32) {
+        self.trial.iter_mut().for_each(|(_, since)| since.add(window, delivered, 1));
+        if let Some((loss, since)) = self.trial.take_if(|(_, since)| since.windows >= SETTLED_AFTER)
+            && since.loss() > loss / 3.0
+            && queue_ms <= QUEUED_MS
+        {
+            (self.limit, self.rises.0, self.short) = (None, 0, Run::default());
+            self.usual_loss = loss.midpoint(since.loss()).min(1.0 - FAR_SHORT);
+        }
+    }
+
+    fn queue_ms(&mut self, delay_ms: u16) -> u16 {
         self.base_windows = (self.base_windows + 1) % BASE_WINDOWS;
         if self.base_windows == 0 {
-            self.bases_ms = [None, self.bases_ms[0]];
+            self.path_ms.begin_run();
+            self.trip_ms.begin_run();
         }
-        self.bases_ms[0] = Some(self.bases_ms[0].unwrap_or(trip_ms).min(trip_ms));
-        trip_ms - self.bases_ms.into_iter().flatten().min().unwrap_or(trip_ms)
+        self.path_ms.note(delay_ms);
+        delay_ms.wrapping_sub(self.path_ms.get().unwrap_or(delay_ms))
     }
 }
 
@@ -182,40 +271,85 @@ impl Congestion {
 mod tests {
     use super::*;
 
-    /// Whether a line that carries everything is ever taken for a thin one. Its delay each way is a function of the time.
-    fn is_cut(seed: u64, delay_ms: impl Fn(u64) -> u64) -> bool {
-        last_limited(seed, delay_ms, |_| u64::MAX).is_some()
+    /// In bytes a second: a newcomer's, who is sent all that the budget allows.
+    const WANTED: usize = 35_000;
+
+    #[derive(Clone, Copy)]
+    struct Line<'a> {
+        /// Each way, by the time.
+        delay_ms: &'a dyn Fn(u64) -> u64,
+        /// The chance that a packet is lost, after one that came and after one that was lost.
+        loss: [f64; 2],
+        /// A receipt says this, if anything.
+        heard: &'a dyn Fn(u64) -> u64,
+        /// In bytes a second, and for how many ms it queues.
+        carries: Option<(u64, u64)>,
+        /// The gate's machine stands still for half of the time, in stalls of up to this.
+        stall_ms: u64,
     }
 
-    /// `heard` is what a receipt of that time says.
-    fn last_limited(seed: u64, delay_ms: impl Fn(u64) -> u64, heard: impl Fn(u64) -> u64) -> Option<u64> {
-        let mut limited = None;
+    const SOUND: Line =
+        Line { delay_ms: &|_| 60, loss: [0.0; 2], heard: &|_| u64::MAX, carries: None, stall_ms: 0 };
+
+    /// The limit in each millisecond.
+    fn limits(seed: u64, seconds: u64, line: Line) -> Vec<Option<usize>> {
         let (mut random, mut congestion) = (fastrand::Rng::with_seed(seed), Congestion::default());
-        let (mut down, mut up, mut latest, mut next_receipt) = (Vec::new(), Vec::new(), None, 0);
-        for now in 0..9_000 {
-            if now % 33 == 0 {
-                congestion.note_sent(Time(now * 1_000), (now / 33) as u16, 1_170);
-                down.push((now + delay_ms(now) + random.u64(..30), (now / 33) as u16));
+        let (mut down, mut up, mut came, mut next_receipt) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        let (mut serial, mut was_lost, mut line_free, mut stall, clock) =
+            (0, false, 0, 0..0, random.u64(..1 << 20));
+        let step = |now: u64| {
+            if now >= stall.end && line.stall_ms > 0 {
+                let from = now + random.u64(5..line.stall_ms);
+                stall = from..from + random.u64(5..line.stall_ms);
             }
-            latest = down.extract_if(.., |it| it.0 <= now).map(|it| (it.1, now)).chain(latest).max();
-            if let Some((serial, came)) = latest.filter(|_| now >= next_receipt) {
-                let receipt = Receipt { serial, waited_ms: (now - came) as u16, heard: heard(now) };
-                up.push((now + delay_ms(now) + random.u64(..30), receipt));
+            if now.is_multiple_of(33) && !stall.contains(&now) {
+                let bytes = congestion.limit().unwrap_or(WANTED).max(9_000) / 30;
+                congestion.note_sent(Time(now * 1_000), serial, bytes);
+                // It may stall before the packet has left.
+                let mut left = if stall.contains(&(now + 3)) { stall.end } else { now };
+                was_lost = random.f64() < line.loss[usize::from(was_lost)];
+                let is_dropped = line.carries.is_some_and(|(_, queue_ms)| line_free > now + queue_ms);
+                if let Some((rate, _)) = line.carries.filter(|_| !is_dropped) {
+                    line_free = line_free.max(left) + bytes as u64 * 1_000 / rate;
+                    left = line_free;
+                }
+                let arrives = left + (line.delay_ms)(now) + random.u64(..30);
+                down.extend((!was_lost && !is_dropped).then_some((arrives, serial)));
+                serial += 1;
+            }
+            came.extend(down.extract_if(.., |it| it.0 <= now).map(|it| (it.1, now)));
+            if let Some(&(serial, at)) =
+                Some(&came).filter(|_| now >= next_receipt).and_then(|it| it.iter().max())
+            {
+                let heard = came.iter().fold(0, |all, it| all | 1u64.unbounded_shl((serial - it.0).into()));
+                let (waited_ms, came_ms) = ((now - at) as u16, (clock + at) as u16);
+                let receipt = Receipt { serial, waited_ms, came_ms, heard: heard & (line.heard)(now) };
+                up.push((now + (line.delay_ms)(now) + random.u64(..30), receipt));
                 next_receipt = now + random.u64(200..300);
+                came.retain(|it| it.0 + 64 > serial);
             }
-            for (_, receipt) in up.extract_if(.., |it| it.0 <= now) {
+            for (_, receipt) in up.extract_if(.., |it| it.0 <= now && !stall.contains(&now)) {
                 congestion.hear(Time(now * 1_000), receipt, 37_500);
             }
-            limited = congestion.limit().map(|_| now).or(limited);
-        }
-        limited
+            congestion.limit()
+        };
+        (0..seconds * 1_000).map(step).collect()
+    }
+
+    fn is_cut(seed: u64, line: Line) -> bool {
+        limits(seed, 9, line).iter().any(Option::is_some)
+    }
+
+    fn longer_from(usual: u64, from: u64) -> impl Fn(u64) -> u64 {
+        move |now| usual + if now >= from { 150 } else { 0 }
     }
 
     #[test]
     fn a_cut_for_losses_just_as_a_path_grows_longer_is_undone() {
         let ends = Vec::from_iter((0..50).filter_map(|seed| {
-            let heard = |now| if (2_500..3_700).contains(&now) { !0b1100 } else { u64::MAX };
-            last_limited(seed, |now| if now >= 2_000 { 180 } else { 30 }, heard)
+            let heard = &|now| if (1_500..3_700).contains(&now) { !0b11_0110_1100 } else { u64::MAX };
+            let line = Line { delay_ms: &longer_from(30, 2_000), heard, ..SOUND };
+            limits(seed, 9, line).iter().rposition(Option::is_some)
         }));
         assert!(ends.len() > 25 && ends.iter().all(|&end| end < 8_500), "{ends:?}");
     }
@@ -223,8 +357,10 @@ mod tests {
     #[test]
     fn a_path_that_grows_longer_both_ways_is_never_taken_for_a_thin_line() {
         let cuts = (0..600).filter(|&seed| {
-            let (usual, from) = (15 + seed * 7 % 285, 2_000 + seed * 13 % 1_000);
-            is_cut(seed, |now| usual + if now >= from { 150 } else { 0 })
+            is_cut(
+                seed,
+                Line { delay_ms: &longer_from(15 + seed * 7 % 285, 2_000 + seed * 13 % 1_000), ..SOUND },
+            )
         });
         assert_eq!(cuts.count(), 0);
     }
@@ -232,9 +368,40 @@ mod tests {
     #[test]
     fn a_client_that_stalls_now_and_then_on_a_longer_path_is_never_taken_for_a_thin_line() {
         let cuts = (0..600).filter(|&seed| {
-            let (usual, every, stall) = (15 + seed * 7 % 285, 1_500 + seed * 11 % 1_500, 100 + seed % 101);
-            is_cut(seed, |now| usual + stall.saturating_sub(now % every) + if now >= 3_000 { 150 } else { 0 })
+            let (path, every, stall) =
+                (longer_from(15 + seed * 7 % 285, 3_000), 1_500 + seed * 11 % 1_500, 100 + seed % 101);
+            is_cut(seed, Line { delay_ms: &|now| path(now) + stall.saturating_sub(now % every), ..SOUND })
         });
         assert_eq!(cuts.count(), 0);
+    }
+
+    #[test]
+    fn a_line_that_loses_bursts_and_grows_longer_while_its_gate_stalls_is_never_taken_for_a_thin_one() {
+        let cuts = (0..600).filter(|&seed| {
+            let delay_ms = &longer_from(15 + seed * 7 % 285, 2_000 + seed * 13 % 1_000);
+            is_cut(seed, Line { delay_ms, loss: [0.02, 0.5], stall_ms: seed % 2 * 120, ..SOUND })
+        });
+        assert_eq!(cuts.count(), 0);
+    }
+
+    #[test]
+    fn a_line_that_loses_a_third_of_any_rate_is_seldom_limited() {
+        let limited = (0..20).flat_map(|seed| limits(seed, 60, Line { loss: [0.33; 2], ..SOUND })).flatten();
+        let share = limited.count() as f64 / 1_200_000.0;
+        assert!(share < 0.1, "{share}");
+    }
+
+    #[test]
+    fn a_thin_line_is_found_within_seconds_and_then_well_used_whether_it_queues_or_drops() {
+        for (seed, (rate, queue_ms)) in (0..100).zip(
+            [(12_000, 400), (20_000, 400), (30_000, 400), (20_000, 2_000), (15_000, 30)].into_iter().cycle(),
+        ) {
+            let limits =
+                limits(seed, 20, Line { carries: Some((rate, queue_ms)), loss: [0.005; 2], ..SOUND });
+            let found = limits.iter().position(Option::is_some);
+            let mean = limits[10_000..].iter().map(|it| it.unwrap_or(WANTED) as u64).sum::<u64>() / 10_000;
+            assert!(found.is_some_and(|ms| ms < 4_000), "seed {seed}: found after {found:?} ms");
+            assert!((rate * 7 / 10..rate * 12 / 10).contains(&mean), "seed {seed}: {mean} of {rate}");
+        }
     }
 }

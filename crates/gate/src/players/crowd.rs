@@ -1,12 +1,13 @@
 //! The whole crowd, for one player. It encodes nothing: it chooses which shared bytes fill the rest of each packet.
 //!
-//! The order is: what was lost, deltas, a key or a leap for a slice that the player lacks, and the fine layer around them. A newcomer
-//! is sent no deltas for the slices that they lack, and that is what pays for their keys.
+//! The order is: what was lost, deltas, a key or a leap for a slice that the player lacks, and then bends and the fine layer. A newcomer
+//! is sent no deltas for the slices that they lack, and that is what pays for their keys. Room that nothing needs is left unused.
 
 use std::collections::VecDeque;
 
 use quayside_wire::{
-    Code, CrowdWriter, Disc, FarView, Fragment, Held, Holdings, PieceKind, Receipt, SLICES, STEPS_PER_METRE,
+    Code, CodedTick, CrowdWriter, Disc, District, FarView, Fragment, Held, Holdings, PieceKind, Receipt,
+    SLICES,
 };
 use quayside_world::Tick;
 
@@ -24,8 +25,8 @@ const LONGEST_HOPELESS_WAIT: u64 = 20;
 const ROOM_OVER_FRAMES: u8 = 90;
 /// After a change of budget the old average is wrong, and so many frames have to do.
 const ROOM_AGAIN_OVER_FRAMES: u8 = 8;
-/// Another district costs a key for each slice, so its centre must be this many steps nearer.
-const DISTRICT_MARGIN: u64 = 6 * STEPS_PER_METRE as u64;
+/// A delta into another district is as dear as a key if it is so many times the usual length.
+const FAR_DISTRICT_TIMES: f32 = 3.0;
 /// A player with no room to spare gives up a slice of their old district this often. That pays for the new one's keys.
 const LEAVE_DISTRICT_EVERY: u64 = 2 * SLICES;
 /// For this many ticks after the end of a key, the player is not expected to say that they hold it.
@@ -38,26 +39,25 @@ const FAR_IN_MESSAGES: u16 = 7;
 const SECOND_COPY_AFTER: u16 = 4;
 /// A delta that has waited this many ticks leaves a far player no time to ask for it again.
 const LATE_AFTER: u64 = 6;
+/// The fine layer comes in one tick of so many, which goes round all slices. It is there for the facings of those who stand near.
+const FINE_EVERY: u64 = 7;
+/// That is a slice's share of the nearest thousand or so.
+const MOST_FINE: usize = 48;
+/// Bends and the fine layer wait for room for so many ticks.
+const DETAIL_WAITS: u64 = 10;
+/// A slice is not drawn before its first showing. So a newcomer's last keys are of the showing before the newest, which costs a delta each and gains a second.
+const LAST_KEYS: u32 = 6;
 /// About two seconds' worth. Older ones are taken to have arrived, and if they have not, the player's holdings will say so.
 const MOST_IN_FLIGHT: usize = 128;
 
 #[derive(Clone, Copy, Debug)]
 struct Span {
     tick: Tick,
-    district: u8,
     code: Code,
     from: u16,
     to: u16,
     /// Of the message that it went in.
     serial: u16,
-}
-
-/// The last showing of a slice that the player has been sent, or holds.
-#[derive(Clone, Copy, Debug)]
-struct Shown {
-    held: Held,
-    /// None if any district may go on from it: it was of the whole crowd, or another gate sent it.
-    district: Option<u8>,
 }
 
 #[derive(Debug, Default)]
@@ -69,10 +69,15 @@ pub struct CrowdSender {
     at: Option<[u32; 2]>,
     /// The first tick whose delta has not been considered.
     cursor: Tick,
+    /// The ring's, when the cursor last went back for them.
+    latecomers: u16,
     delta: Option<Span>,
     key: Option<Span>,
     /// The slices that have lately been sent a key, and when the last one ended.
     keyed: (u32, Tick),
+    /// Of a crowd that has districts: theirs, and when that is next looked at.
+    district: District,
+    next_choice: Tick,
     /// From when another slice may be given up for being of the wrong district.
     next_leaving: Tick,
     repairs: VecDeque<Span>,
@@ -91,14 +96,15 @@ pub struct CrowdSender {
     has_changed_budget: bool,
     /// It has been sending keys, and has not run out of those that there is room for.
     is_joining: bool,
-    next_fine: Tick,
+    /// The first tick whose bends and fine layer have not been considered.
+    next_detail: Tick,
     fine_radius: u8,
-    /// Last, as a frame reads only one or two.
-    shown: [Option<Shown>; SLICES as usize],
+    /// By slice, the last showing that the player has been sent, or holds. Last, as a frame reads only one.
+    shown: [Option<Held>; SLICES as usize],
 }
 
 impl CrowdSender {
-    pub const BY_SLICE_BYTES: usize = size_of::<[Option<Shown>; SLICES as usize]>();
+    pub const BY_SLICE_BYTES: usize = size_of::<[Option<Held>; SLICES as usize]>();
 
     #[inline]
     pub fn prefetch_oldest(&self) {
@@ -109,23 +115,19 @@ impl CrowdSender {
     #[inline]
     pub fn prefetch_queue(&self) {
         self.in_flight.back().into_iter().for_each(prefetch);
-        for tick in [self.cursor, self.next_fine, self.cursor - 3] {
-            prefetch(&self.shown[FarView::slice_of_tick(tick)]);
-        }
+        prefetch(&self.shown[FarView::slice_of_tick(self.cursor)]);
     }
 
     /// A player who comes from another gate goes on from what they hold.
     pub fn new(holdings: Option<Holdings>, pieces: &PieceRing) -> CrowdSender {
         let mut sender =
-            CrowdSender { cursor: pieces.newest().next(), fine_radius: 2, ..CrowdSender::default() };
-        for tick in holdings
-            .into_iter()
-            .flat_map(Holdings::ticks)
-            .filter(|tick| *tick + SLICES + LONGEST_WAIT > pieces.newest())
-        {
-            sender.follow(Shown { held: Held::in_full(tick), district: None });
-            sender.cursor = sender.cursor.min(tick + SLICES);
+            CrowdSender { cursor: pieces.newest().next(), fine_radius: 4, ..CrowdSender::default() };
+        let all = holdings.into_iter().flat_map(|it| it.ticks().map(move |tick| it.held(tick)));
+        for held in all.filter(|held| held.tick + SLICES + LONGEST_WAIT > pieces.newest()) {
+            sender.follow(held);
+            sender.cursor = sender.cursor.min(held.tick + SLICES);
         }
+        sender.district = holdings.and_then(|it| it.districts).map_or(District::WHOLE, |[(last, _), _]| last);
         sender
     }
 
@@ -136,7 +138,7 @@ impl CrowdSender {
             held |= 1 << slice;
             // What the gate before had sent may arrive after this one has begun.
             if self.shown_tick(tick) < Some(tick) {
-                self.shown[slice] = Some(Shown { held: Held::in_full(tick), district: None });
+                self.shown[slice] = Some(holdings.held(tick));
             }
         }
         let is_overtaken = |(sent, _): &mut (Tick, _)| *sent + u64::from(OVERTAKEN_BY) < holdings.newest;
@@ -166,7 +168,7 @@ impl CrowdSender {
             if is_lost && self.repairs.len() + self.second_copies.len() < MOST_IN_FLIGHT {
                 self.repairs.push_back(span);
                 let second = Span { serial: next_serial.wrapping_add(SECOND_COPY_AFTER), ..span };
-                self.second_copies.extend((is_far && span.code != Code::Key).then_some(second));
+                self.second_copies.extend((is_far && !span.code.is_key()).then_some(second));
             }
         }
     }
@@ -182,11 +184,22 @@ impl CrowdSender {
         self.follows != 0 && pieces.newest().since(self.cursor) > 2 * SLICES
     }
 
+    /// For how many ticks the oldest delta has waited, counting the present one.
+    #[inline]
+    pub fn backlog(&self, pieces: &PieceRing) -> u64 {
+        pieces.newest().next().since(self.cursor)
+    }
+
+    #[inline]
+    pub fn has_every_slice(&self) -> bool {
+        self.follows == ALL && !self.is_joining
+    }
+
     pub fn note_new_budget(&mut self) {
         (self.frames, self.has_changed_budget) = (0, true);
     }
 
-    /// Fills the message with this `serial`. Returns whether nothing is left to send, but for the fine layer.
+    /// Fills the message with this `serial`. Returns whether nothing is left to send, but for bends and the fine layer.
     pub fn fill(
         &mut self,
         pieces: &PieceRing,
@@ -195,6 +208,9 @@ impl CrowdSender {
         writer: &mut CrowdWriter,
     ) -> bool {
         self.at = at.or(self.at);
+        if std::mem::replace(&mut self.latecomers, pieces.latecomers()) != pieces.latecomers() {
+            self.go_back(pieces);
+        }
         self.shed(pieces);
         self.spares.retain(|span| pieces.newest().since(span.tick) <= LONGEST_WAIT);
         while let Some(span) =
@@ -232,14 +248,22 @@ impl CrowdSender {
         true
     }
 
-    fn follow(&mut self, shown: Shown) {
-        let slice = FarView::slice_of_tick(shown.held.tick);
+    /// To the first showing that was passed while the gate lacked it.
+    #[cold]
+    fn go_back(&mut self, pieces: &PieceRing) {
+        let followed = (0..).zip(&self.shown).filter(|(slice, _)| self.follows >> slice & 1 == 1);
+        let nexts = followed.filter_map(|(_, shown)| Some(shown.as_ref()?.tick + SLICES));
+        self.cursor = nexts.filter(|&tick| pieces.get(tick).is_some()).fold(self.cursor, Tick::min);
+    }
+
+    fn follow(&mut self, shown: Held) {
+        let slice = FarView::slice_of_tick(shown.tick);
         (self.follows, self.shown[slice]) = (self.follows | 1 << slice, Some(shown));
     }
 
     /// Of the slice that this tick shows.
     fn shown_tick(&self, tick: Tick) -> Option<Tick> {
-        self.shown[FarView::slice_of_tick(tick)].map(|shown| shown.held.tick)
+        self.shown[FarView::slice_of_tick(tick)].map(|shown| shown.tick)
     }
 
     fn give_up(&mut self, tick: Tick) {
@@ -276,32 +300,52 @@ impl CrowdSender {
             if self.follows >> FarView::slice_of_tick(tick) & 1 == 0 || self.shown_tick(tick) >= Some(tick) {
                 continue;
             }
-            // Only a player who has been sent everything can afford to change district at once.
+            let Some(planned) = self.plan(tick, pieces) else { continue };
+            let (span, shown) = self.leap_over(planned.0, pieces).unwrap_or(planned);
+            // Only a player who has been sent everything can afford a key at once, or a district that is far from their last.
             let is_up_to_date = tick == pieces.newest() && self.follows == ALL && self.key.is_none();
-            let may_change_district = is_up_to_date || tick >= self.next_leaving;
-            let Some((span, shown)) = self.plan(tick, may_change_district, pieces) else { continue };
-            // One who is behind and short of room skips to the newest showing, if that is shorter than going through each.
-            let has_room_twice = self.load(2 * SLICES as u32, pieces) < FULLEST;
-            let periods = pieces.newest().since(tick) / SLICES;
-            let leap = (periods > 0 && !has_room_twice)
-                .then(|| self.plan(tick + periods * SLICES, false, pieces))
-                .flatten();
-            let is_shorter = |(leap, _): &(Span, _)| u64::from(leap.to) < (periods + 1) * u64::from(span.to);
-            let (span, shown) = leap.filter(is_shorter).unwrap_or((span, shown));
-            if span.code == Code::Key && !is_up_to_date {
-                self.give_up(tick);
-                self.next_leaving = tick + LEAVE_DISTRICT_EVERY;
-                continue;
-            }
+            let (span, shown) = match span.code {
+                _ if is_up_to_date => (span, shown),
+                Code::District { from: Some(from), to }
+                    if from != to
+                        && from.max(to) < District::UNKNOWN
+                        && f32::from(span.to) > FAR_DISTRICT_TIMES * pieces.mean_delta() =>
+                {
+                    if tick >= self.next_leaving {
+                        self.give_up(tick);
+                        self.next_leaving = tick + LEAVE_DISTRICT_EVERY;
+                        continue;
+                    }
+                    self.plan_in(from, pieces.get(span.tick)?)
+                }
+                code if code.is_key() => {
+                    self.give_up(tick);
+                    continue;
+                }
+                _ => (span, shown),
+            };
             self.follow(shown);
-            let is_late = pieces.newest().since(span.tick) >= LATE_AFTER && !self.is_standing_in;
-            let copies = if has_room_twice { &mut self.second_copies } else { &mut self.spares };
-            if is_late && copies.len() < MOST_IN_FLIGHT {
-                copies.push_back(Span { serial: serial.wrapping_add(1), ..span });
+            if pieces.newest().since(span.tick) >= LATE_AFTER && !self.is_standing_in {
+                let has_room_twice = self.load(3 * SLICES as u32, pieces) < FULLEST;
+                let copies = if has_room_twice { &mut self.second_copies } else { &mut self.spares };
+                copies.extend(
+                    (copies.len() < MOST_IN_FLIGHT)
+                        .then_some(Span { serial: serial.wrapping_add(1), ..span }),
+                );
             }
             return Some(span);
         }
         None
+    }
+
+    /// One who is behind skips showings, if that is shorter than going through each. With room to catch up in, they skip only
+    /// those that are too old to be drawn.
+    #[inline]
+    fn leap_over(&mut self, span: Span, pieces: &PieceRing) -> Option<(Span, Held)> {
+        let behind = Some(pieces.newest().since(span.tick) / SLICES).filter(|&periods| periods > 0)?;
+        let periods = behind - u64::from(self.load(3 * SLICES as u32 / 2, pieces) < FULLEST);
+        let leap = self.plan(span.tick + periods * SLICES, pieces).filter(|_| periods > 0);
+        leap.filter(|(leap, _)| u64::from(leap.to) < (periods + 1) * u64::from(span.to))
     }
 
     /// Takes on a slice. One that was given up lately needs only a leap, and comes first.
@@ -315,29 +359,33 @@ impl CrowdSender {
             !is_followed && self.shown_tick(tick) < Some(tick) && pieces.get(tick).is_some()
         });
         let tick = lacking.min_by_key(|&tick| self.shown_tick(tick).is_none())?;
-        let (span, shown) = self.plan(tick, true, pieces)?;
+        let is_pressed =
+            self.follows.count_zeros() - ALL.count_zeros() <= LAST_KEYS && self.shown_tick(tick).is_none();
+        let earlier =
+            Some(tick - SLICES).filter(|_| is_pressed && self.load(3 * SLICES as u32 / 2, pieces) < FULLEST);
+        let (span, shown) =
+            earlier.and_then(|tick| self.plan(tick, pieces)).or_else(|| self.plan(tick, pieces))?;
         self.follow(shown);
+        self.cursor = self.cursor.min(span.tick + SLICES);
         self.keyed.0 |= 1 << FarView::slice_of_tick(tick);
         Some(span)
     }
 
-    /// The piece that would bring the player to a showing.
+    /// The piece that would bring the player to a showing, if the gate has it.
     #[inline]
-    fn plan(&self, tick: Tick, may_change_district: bool, pieces: &PieceRing) -> Option<(Span, Shown)> {
-        let (coded, shown) = (pieces.get(tick)?, self.shown[FarView::slice_of_tick(tick)]);
-        let present = shown.and_then(|shown| shown.district);
-        let district = match (self.at, present) {
-            (Some(at), _) if may_change_district || present.is_none() => {
-                coded.district_for(at, present, DISTRICT_MARGIN)
-            }
-            _ => present.unwrap_or(0),
-        };
-        let (made, base) =
-            (coded.district(district), shown.filter(|_| present.is_none_or(|it| it == district)));
-        let (code, held) = made.code_from(base.map(|shown| shown.held));
-        let to = made.bytes(code).len() as u16;
-        let span = Span { tick, district, code, from: 0, to, serial: 0 };
-        Some((span, Shown { held, district: (!coded.is_whole()).then_some(district) }))
+    fn plan(&mut self, tick: Tick, pieces: &PieceRing) -> Option<(Span, Held)> {
+        let coded = pieces.get(tick)?;
+        if !coded.is_whole() && (pieces.newest() >= self.next_choice || self.district >= District::UNKNOWN) {
+            (self.district, self.next_choice) =
+                (coded.district_for(self.at, self.district), pieces.newest() + SLICES);
+        }
+        Some(self.plan_in(self.district, coded))
+    }
+
+    #[inline]
+    fn plan_in(&self, district: District, coded: &CodedTick) -> (Span, Held) {
+        let (code, held) = coded.code_from(self.shown[FarView::slice_of_tick(coded.tick())], district);
+        (Span { tick: coded.tick(), code, from: 0, to: coded.bytes(code).len() as u16, serial: 0 }, held)
     }
 
     /// Returns what of it did not fit.
@@ -348,14 +396,14 @@ impl CrowdSender {
         serial: u16,
         writer: &mut CrowdWriter,
     ) -> Option<Span> {
-        let Span { tick, district, code, from, .. } = span;
+        let Span { tick, code, from, .. } = span;
         let Some(coded) = pieces.get(tick) else {
             self.give_up(tick);
             self.shown[FarView::slice_of_tick(tick)] = None;
             return None;
         };
-        let piece = coded.district(district).bytes(code);
-        let kind = if code == Code::Key { PieceKind::Key } else { PieceKind::Delta };
+        let piece = coded.bytes(code);
+        let kind = if code.is_key() { PieceKind::Key } else { PieceKind::Delta };
         let to = span.to.min(from.saturating_add(writer.room() as u16));
         if to > from {
             let (bytes, is_last) = (&piece[from.into()..to.into()], usize::from(to) == piece.len());
@@ -372,22 +420,34 @@ impl CrowdSender {
         (to < span.to).then_some(Span { from: to, ..span })
     }
 
-    /// Sends the widest disc that fits, of the next tick that has had none.
-    pub fn add_fine(&mut self, pieces: &PieceRing, writer: &mut CrowdWriter) {
-        self.next_fine = self.next_fine.max(pieces.newest() - 3);
-        let shown = |tick: Tick| {
-            let shown = self.shown[FarView::slice_of_tick(tick)].filter(|shown| shown.held.tick == tick)?;
-            let coded = pieces.get(tick)?;
-            Some((tick, &coded.district(shown.district.or(coded.is_whole().then_some(0))?).fine))
-        };
-        let Some((at, (tick, fine))) = self.at.zip(self.next_fine.through(pieces.newest()).find_map(shown))
-        else {
-            return;
-        };
-        if let Some(radius) =
-            writer.widest_fine(tick, fine, fine.disc(at, Disc::WIDEST.min(self.fine_radius + 1)))
-        {
-            (self.fine_radius, self.next_fine) = (radius, tick.next());
+    /// Sends what the showings that have just gone have of bends, and now and then the fine layer around the player.
+    #[inline]
+    pub fn add_detail(&mut self, pieces: &PieceRing, writer: &mut CrowdWriter) {
+        self.next_detail = self.next_detail.max(pieces.newest() - DETAIL_WAITS);
+        while self.next_detail < self.cursor {
+            let tick = self.next_detail;
+            let shown = self.shown[FarView::slice_of_tick(tick)].filter(|shown| shown.tick == tick);
+            if let Some((Held { district, .. }, coded)) = shown.zip(pieces.get(tick)) {
+                let bytes = &*coded.bends(district);
+                if bytes.len() > writer.room() {
+                    return;
+                } else if !bytes.is_empty() {
+                    writer.fragment(Fragment {
+                        tick,
+                        kind: PieceKind::Bends,
+                        offset: 0,
+                        is_last: true,
+                        bytes,
+                    });
+                }
+                if let Some(at) =
+                    self.at.filter(|_| tick.0.is_multiple_of(FINE_EVERY) && !self.is_standing_in)
+                {
+                    let widest = coded.fine.disc(at, Disc::WIDEST.min(self.fine_radius + 1));
+                    self.fine_radius = writer.fine(coded, district, widest, MOST_FINE).unwrap_or(1);
+                }
+            }
+            self.next_detail = tick.next();
         }
     }
 }
@@ -422,11 +482,14 @@ mod tests {
                 sender.note_room(writer.room());
                 sender.fill(&pieces, Some(at), 0, &mut writer);
             }
-            let nearest = pieces.get(pieces.newest()).unwrap().district_for(at, None, 0);
+            let newest = pieces.get(pieces.newest()).unwrap();
             let followed = (0..).zip(sender.shown).filter(|(slice, _)| sender.follows >> slice & 1 == 1);
             let districts = Vec::from_iter(followed.map(|(_, shown)| shown.unwrap().district));
             assert!((5..25).contains(&districts.len()), "{districts:?}");
-            assert!(districts.iter().all(|&it| it == Some(nearest)), "{districts:?} at {at:?}");
+            assert!(
+                districts.iter().all(|&it| newest.district_for(Some(at), it) == it),
+                "{districts:?} at {at:?}"
+            );
         }
     }
 }

@@ -21,6 +21,10 @@ pub struct Viewer {
     pub serial: u16,
     pub budget_kbit: u16,
     pub camera: Option<[u32; 2]>,
+    /// They are sent every slice, and are no longer new. The coarse grid would tell them nothing.
+    pub has_whole_crowd: bool,
+    /// When they began to watch through this gate.
+    pub since: Time,
     pub congestion: Congestion,
     pub stands_in_until: Option<Time>,
     /// The newest tick that the player had heard of when they began to ask.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use quayside_client::{CrowdWish, Event, Session};
 use quayside_gate::{Carrier, ConnectionId};
-use quayside_wire::{Down, FarView, PieceKind, Seat, SessionId, TICK, Tier, Time, View, envelopes};
+use quayside_wire::{Down, FarView, PieceKind, Seat, Section, SessionId, TICK, Tier, Time, View, envelopes};
 use quayside_world::{InputNumber, Intent, Tick};
 
 use super::rig::{Rig, SCHEDULE, ms, ticket};
@@ -40,8 +40,9 @@ pub struct Seen {
     pub finals: BTreeMap<Tick, Duration>,
     /// As the gate sent them, with overheads.
     pub packets: Vec<(Time, usize)>,
-    /// In frames, keys, deltas and the fine layer.
+    /// In frames, keys, deltas, and bends with the fine layer.
     pub bytes: [usize; 4],
+    pub grid_runs: usize,
     /// How many blocks each venue had.
     pub venues: Vec<usize>,
     /// When each input was given, and how long its answer took.
@@ -155,9 +156,7 @@ impl Viewer {
             match Down::decode(envelope) {
                 Ok(Some(Down::Frame(_))) => self.seen.bytes[0] += envelope.bytes.len(),
                 Ok(Some(Down::Crowd(packet))) => packet.fragments().for_each(|it| {
-                    let kinds = [PieceKind::Key, PieceKind::Delta, PieceKind::Fine];
-                    self.seen.bytes[1 + kinds.iter().position(|&kind| kind == it.kind).unwrap()] +=
-                        it.bytes.len();
+                    self.seen.bytes[1 + it.kind.min(PieceKind::Fine) as usize] += it.bytes.len();
                 }),
                 _ => {}
             }
@@ -179,6 +178,7 @@ impl Viewer {
                     self.seen.inputs.entry(input.number).and_modify(|it| it.1 = Some(now.since(it.0)));
                 }
                 let Event::Frame(frame) = event else { return };
+                self.seen.grid_runs += frame.sections().filter(|it| matches!(it, Section::Grid(_))).count();
                 for scene in frame.scenes().filter(|scene| scene.tier.is_nearest()) {
                     let ages = if matches!(scene.tier, Tier::Own { .. }) {
                         &mut self.seen.provisional
@@ -203,10 +203,9 @@ impl Viewer {
 
     /// Draws the crowd, and holds it against the truth.
     pub fn look(&mut self, rig: &Rig) {
-        let Some(tick) = self.session.crowd_tick(uptime(rig.now)).map(|tick| Tick(tick as u64)) else {
-            return;
-        };
-        let (truth, crowd, seen) = (rig.crowd.at(tick), self.session.crowd().unwrap(), &mut self.seen);
+        let tick = self.session.crowd_tick(uptime(rig.now)).map(|tick| Tick(tick as u64));
+        let Some((tick, crowd)) = tick.zip(self.session.crowd()) else { return };
+        let (truth, seen) = (rig.crowd.at(tick), &mut self.seen);
         let place = |body| {
             truth.binary_search_by_key(&body, |it| it.id.0).ok().map(|at| View::of(&truth[at]).metres())
         };

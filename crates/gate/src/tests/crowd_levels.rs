@@ -1,18 +1,28 @@
 //! Everyone who is sent a far body's tick gets the same view of it, however lively the crowd is (P5).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use quayside_wire::{Code, CodedTick, CrowdEncoder, CrowdLimits, Level, Record, Slice, View};
+use quayside_wire::{
+    Code, CodedTick, CrowdEncoder, CrowdLimits, District, Held, Holdings, Level, Record, Slice, View,
+};
 use quayside_world::scenes::{Movement, Scene};
 use quayside_world::{Body, BodyId, Bounds, Place, Tick, Venue};
+
+use super::crowd::Crowd;
 
 fn step(scene: &mut Scene) -> Vec<Record> {
     scene.step();
     scene.bodies.iter().map(|body| Record::new(View::of(body))).collect()
 }
 
-fn showing(coded: &CodedTick, district: u8) -> Slice {
-    Slice::decode(coded.tick(), coded.district(district).bytes(Code::Key), None).unwrap()
+/// As a newcomer is sent it, who stands at one of twelve places.
+fn key_at(coded: &CodedTick, place: u32) -> Vec<u8> {
+    let district = coded.district_for(Some([place % 4 * 7_000, place / 4 * 8_000]), District::WHOLE);
+    coded.bytes(coded.code_from(None, district).0).to_vec()
+}
+
+fn showing(coded: &CodedTick, place: u32) -> Slice {
+    Slice::decode(coded.tick(), &key_at(coded, place), None).unwrap()
 }
 
 /// The crowd is a tenth of a full house, and the limit on a delta is cut with it.
@@ -78,10 +88,7 @@ fn a_gate_that_starts_late_and_misses_ticks_writes_the_same_notes() {
                 continue;
             };
             for district in 0..12 {
-                let [one, other] = [one.as_ref().unwrap(), &other].map(|coded| {
-                    let key = coded.district(district).bytes(Code::Key);
-                    Slice::decode(tick, key, None).unwrap()
-                });
+                let [one, other] = [one.as_ref().unwrap(), &other].map(|coded| showing(coded, district));
                 assert!(one.notes == other.notes, "{tick:?}");
                 leavers += other.notes.leavers.len();
             }
@@ -99,14 +106,14 @@ fn a_gate_that_has_just_started_writes_the_same_notes_as_the_others() {
         let one = steady.encode(tick, everyone.iter());
         let other = (tick.0 >= 300).then(|| late.encode(tick, everyone.iter())).flatten();
         let Some((one, other)) = one.zip(other) else { continue };
-        let [one, other] = [one, other]
-            .map(|coded| Slice::decode(tick, coded.district(0).bytes(Code::Key), None).unwrap().notes);
+        let [one, other] =
+            [one, other].map(|coded| Slice::decode(tick, &coded.bytes(Code::Key), None).unwrap().notes);
         assert!(one == other, "two gates wrote different notes");
     }
 }
 
 fn key_of(coded: CodedTick) -> Vec<u8> {
-    coded.district(0).bytes(Code::Key).to_vec()
+    coded.bytes(Code::Key).to_vec()
 }
 
 /// Sixty stay. Each of the others is there for three ticks, around a turn of their slice that the second gate misses.
@@ -141,4 +148,44 @@ fn a_tick_that_comes_late_costs_no_showing_but_its_own() {
             assert!(one == other.encode(tick, comers_and_goers(tick).iter()).map(key_of), "{tick:?}");
         }
     }
+}
+
+/// One slice of 3,330 stands for a crowd of 100,000: half of them in a pit, and half walking about a plaza. Players stand up to its corners.
+#[test]
+fn wherever_a_player_stands_or_walks_their_district_holds_their_nearest_40_000_and_any_gate_goes_on_from_it()
+{
+    let mut crowd =
+        Crowd::scattered(1, 1, &[(1_665, [112.0, 10.0, 208.0, 105.0]), (1_665, [1.0, 110.0, 319.0, 259.0])]);
+    crowd.homes.iter_mut().for_each(|(id, _)| *id = BodyId(30 * id.0));
+    let (mut gates, mut districts) = ([(); 2].map(|()| CrowdEncoder::default()), BTreeSet::new());
+    let mut players = vec![(None::<Held>, None::<Slice>); 120];
+    for tick in (1..=24).map(|nth| Tick(10 * nth)) {
+        let views = Vec::from_iter(crowd.at(tick).iter().map(View::of));
+        let everyone = Vec::from_iter(views.iter().copied().map(Record::new));
+        let coded =
+            gates.each_mut().map(|gate| gate.encode(tick, everyone.iter()).filter(|_| tick.0 % 30 == 0));
+        let Some(coded) = &coded[tick.0 as usize / 30 % 2] else { continue };
+        for (nth, (held, slice)) in (0..).zip(&mut players) {
+            let at = [nth % 12 * 3_700 + 10 * tick.0 as u32, nth / 12 * 3_600];
+            let told = held.map(|held| Holdings::of(tick, [held].into_iter()).held(held.tick));
+            let (code, next) = coded.code_from(
+                told,
+                coded.district_for(Some(at), told.map_or(District::WHOLE, |it| it.district)),
+            );
+            assert_eq!(code.is_key(), held.is_none());
+            let shown = Slice::decode(tick, &coded.bytes(code), slice.as_ref()).unwrap();
+            assert_eq!(Held::after(*held, &shown, &coded.bytes(code)), next);
+
+            let mut owed = views.clone();
+            owed.sort_by_key(|it| {
+                u64::from(it.x.abs_diff(at[0])).pow(2) + u64::from(it.y.abs_diff(at[1])).pow(2)
+            });
+            let has = |it: &&View| shown.members.binary_search_by_key(&it.body, |it| it.view.body).is_ok();
+            let count = owed[..1_334].iter().filter(has).count();
+            assert!(100 * count >= 99 * 1_334, "at {at:?} a player has {count} of their nearest 1,334");
+            districts.insert(shown.district);
+            (*held, *slice) = (Some(next), Some(shown));
+        }
+    }
+    assert!(districts.len() > 30 && players.iter().all(|(held, _)| held.is_some()));
 }

@@ -454,9 +454,12 @@ fn nobody_on_a_shared_connection_is_sent_more_for_sitting_where_its_packets_end(
         receipt: None,
         holdings: None,
     };
-    players.clone().for_each(|(seat, _)| rig.say(0, seat, Up::Watch(watch)));
     rig.packets.clear();
     for number in 1..=300 {
+        // They begin again and again, so that keys fill their packets.
+        for wants_crowd in [false, true].into_iter().filter(|_| number % 30 == 1) {
+            players.clone().for_each(|(seat, _)| rig.say(0, seat, Up::Watch(Watch { wants_crowd, ..watch })));
+        }
         players.clone().for_each(|(seat, player)| rig.say(0, seat, input(player, number, rig.tick())));
         rig.run(ms(if number % 3 == 0 { 18 } else { 16 }));
     }

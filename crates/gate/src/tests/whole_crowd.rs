@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use quayside_client::CrowdWish;
 use quayside_cluster::Message;
 use quayside_cluster::protocol::message::Lane;
-use quayside_wire::{FarView, Fine, Holdings, Receipt, Seat, Up, View, Watch};
+use quayside_wire::{District, FarView, Fine, Holdings, Receipt, Seat, Up, View, Watch};
 use quayside_world::{Body, BodyId, Place, Tick};
 
 use super::audience::{Line, Seen, Viewer, quantile, watch};
@@ -38,6 +39,18 @@ fn seen_after<const N: usize>(
     viewers.each_mut().map(|viewer| std::mem::take(&mut viewer.seen))
 }
 
+/// As the viewers join.
+fn assert_keys_fill_the_budget(rig: &mut Rig, viewers: &mut [Viewer], span: Duration) {
+    watch(rig, viewers, span, 1_000);
+    for Viewer { seen, .. } in viewers {
+        assert!((200..=300).contains(&seen.most_kbit()), "{}", seen.most_kbit());
+    }
+}
+
+fn kbit(seen: &Seen) -> usize {
+    seen.packets.iter().map(|&(_, bytes)| bytes).sum::<usize>() / 125
+}
+
 fn p99_ms(ages: &BTreeMap<Tick, Duration>) -> f32 {
     quantile(&Vec::from_iter(ages.values().map(|age| age.as_millis() as f32)), 0.99)
 }
@@ -47,14 +60,15 @@ fn everyone_is_drawn_truly_through_loss_from_near_and_far_in_one_packet_a_tick()
     let mut rig = venue();
     let lossy = |delay_ms| Line { loss: 0.02, burstiness: 0.5, ..line(delay_ms) };
     let mut viewers = [(1, 15), (2, 300)].map(|(player, delay)| Viewer::new(&mut rig, player, lossy(delay)));
-    for seen in seen_after(&mut rig, &mut viewers, ms(7_000), ms(8_000)) {
+    assert_keys_fill_the_budget(&mut rig, &mut viewers, ms(7_000));
+    for seen in seen_after(&mut rig, &mut viewers, ms(0), ms(8_000)) {
         assert!(
             seen.shown_share() >= 0.99 && seen.frames.iter().all(|&(_, p99)| p99 <= 75.0),
             "{:?}",
             seen.frames
         );
         assert!(quantile(&seen.errors_cm, 0.99) <= 75.0 && quantile(&seen.errors_cm, 0.5) <= 25.0);
-        assert!((200..=300).contains(&seen.most_kbit()), "{}", seen.most_kbit());
+        assert!(seen.most_kbit() <= 300 && kbit(&seen) / 8 <= 200, "{} kbit in 8 s", kbit(&seen));
         assert_eq!(seen.packets.iter().filter(|&&(_, bytes)| bytes > 300).count(), 240);
         assert_eq!(seen.bytes[1], 0, "what was lost is sent again, and needs no key");
     }
@@ -69,9 +83,10 @@ fn everyone_is_drawn_though_provisional_state_always_comes_late() {
         let mut rig = venue();
         rig.predict_after = predict_after;
         let mut viewers = [Viewer::new(&mut rig, 1, line(50))];
-        let [seen] = seen_after(&mut rig, &mut viewers, ms(7_000), ms(3_000));
+        assert_keys_fill_the_budget(&mut rig, &mut viewers, ms(7_000));
+        let [seen] = seen_after(&mut rig, &mut viewers, ms(0), ms(3_000));
         assert!(seen.shown_share() >= 0.99, "{}", seen.shown_share());
-        assert!((200..=300).contains(&seen.most_kbit()), "{}", seen.most_kbit());
+        assert!(seen.most_kbit() <= 300, "{}", seen.most_kbit());
     }
 }
 
@@ -107,6 +122,25 @@ fn one_tick_that_a_gate_never_gets_spoils_no_frame() {
     assert!(cm <= 75.0, "{cm} cm out");
 }
 
+/// As when a lot's scene is lost, and so are the first replies to asking for it.
+#[test]
+fn ticks_that_a_gate_gets_late_spoil_no_frame_and_cost_no_showing() {
+    let mut rig = venue();
+    let (first, mut newest) = (rig.tick() + 210, Tick(0));
+    let lateness = [(first, 3), (first + 41, 12), (first + 42, 12), (first + 85, 6)];
+    rig.lose = Box::new(move |_, it| {
+        let Message::Scene(scene) = it else { return false };
+        newest = if scene.lane == Lane::Final { newest.max(scene.tick) } else { newest };
+        scene.lane == Lane::Final
+            && lateness.iter().any(|&(tick, by)| tick == scene.tick && newest < tick + by)
+    });
+    let mut viewers = [(1, 30), (2, 300)].map(|(player, delay)| Viewer::new(&mut rig, player, line(delay)));
+    for seen in seen_after(&mut rig, &mut viewers, ms(7_000), ms(6_000)) {
+        assert!(seen.finals[&(first + 41)] > ms(700), "it was not late");
+        assert!(seen.frames.iter().all(|&(shown, cm)| shown == 1.0 && cm <= 75.0), "{:?}", seen.frames);
+    }
+}
+
 #[test]
 fn a_damaged_piece_of_the_fine_layer_is_not_believed() {
     let mut rig = Rig::new(Crowd::scattered(1, 1, &[(3_000, [2.0, 2.0, 30.0, 30.0])]), 2);
@@ -136,6 +170,33 @@ fn a_player_who_changes_connection_goes_on_from_what_they_hold() {
     let [seen] = seen_after(&mut rig, &mut viewers, ms(0), ms(4_000));
     assert!(seen.frames.iter().all(|&(shown, _)| shown == 1.0), "{:?}", seen.frames);
     assert_eq!(seen.bytes[1], 0, "no key was needed");
+}
+
+/// Their slices have shorter histories than those of one who has been there for long, and the new gate must know which.
+#[test]
+fn a_newcomer_who_changes_connection_needs_no_key_twice() {
+    let mut rig = venue();
+    let mut viewers = [Viewer::new(&mut rig, 1, line(30))];
+    while viewers[0].session.crowd().unwrap().latest().count() < 30 {
+        watch(&mut rig, &mut viewers, ms(100), 1_000);
+    }
+    viewers[0].dial(&mut rig, 2);
+    let [seen] = seen_after(&mut rig, &mut viewers, ms(0), ms(4_000));
+    assert_eq!(seen.bytes[1], 0);
+    viewers[0].assert_holds_the_truth(&rig);
+}
+
+#[test]
+fn the_coarse_grid_stops_only_for_one_who_has_the_whole_crowd_on_the_whole_budget_and_is_no_longer_new() {
+    let mut rig = Rig::new(Crowd::scattered(1, 1, &[(300, [2.0, 2.0, 50.0, 40.0])]), 1);
+    let mut viewers = [1, 2, 3].map(|player| Viewer::new(&mut rig, player, line(30)));
+    viewers[1].session.set_budget(290);
+    viewers[2].session.watch_crowd(CrowdWish::None);
+    let have_grids = |seen: [Seen; 3]| seen.map(|it| it.grid_runs > 0);
+    assert_eq!(have_grids(seen_after(&mut rig, &mut viewers, ms(14_500), ms(1_000))), [true; 3]);
+    assert_eq!(have_grids(seen_after(&mut rig, &mut viewers, ms(1_000), ms(2_000))), [false, true, true]);
+    viewers[0].session.watch_crowd(CrowdWish::None);
+    assert_eq!(have_grids(seen_after(&mut rig, &mut viewers, ms(0), ms(300))), [true; 3]);
 }
 
 #[test]
@@ -198,7 +259,6 @@ fn venue_of_one_slice(count: fn(u64) -> usize, place: fn(u64) -> [f64; 2]) -> Ri
     Rig::new(Crowd { motion: Some(Rc::new(motion)), ..all }, 2)
 }
 
-/// Both places are near a district's centre. Between centres a player is shown fewer: see `docs/known-issues.md`.
 #[test]
 fn of_a_crowd_that_is_too_large_a_player_is_sent_the_nearest_as_they_move_and_as_it_grows() {
     let count = |second| if (5..17).contains(&second) { 3_300 } else { 1_500 };
@@ -207,7 +267,7 @@ fn of_a_crowd_that_is_too_large_a_player_is_sent_the_nearest_as_they_move_and_as
     viewers[0].owed = 40_000 / 30;
     // The whole crowd, a district, another district, and the whole crowd again.
     for (wait_ms, members, needs_keys) in
-        [(4_000, 1_500, true), (4_000, 1_600, false), (5_000, 1_600, true), (8_000, 1_500, false)]
+        [(4_000, 1_500, true), (4_000, 1_467, false), (5_000, 1_467, false), (8_000, 1_500, false)]
     {
         viewers[0].seen = Seen::default();
         watch(&mut rig, &mut viewers, ms(wait_ms), 1_000);
@@ -265,8 +325,20 @@ fn a_player_who_lies_in_every_watch_keeps_under_the_ceiling_and_costs_others_not
             budget_kbit: [0, u16::MAX, u16::MAX][random.usize(..3)],
             wants_crowd: random.u8(..) > 20,
             camera: Some([(); 2].map(|()| random.u32(..) >> random.u32(..32))),
-            receipt: Some(Receipt { serial, waited_ms: random.u16(..), heard: random.u64(..) }),
-            holdings: Some(Holdings { newest, ages: [(); 4].map(|()| random.u32(..)) }),
+            receipt: Some(Receipt {
+                serial,
+                waited_ms: random.u16(..),
+                came_ms: random.u16(..),
+                heard: random.u64(..),
+            }),
+            holdings: Some(Holdings {
+                newest,
+                ages: [(); 4].map(|()| random.u32(..)),
+                young: random.u64(..),
+                districts: random
+                    .bool()
+                    .then(|| [(); 2].map(|()| (District(random.u32(..)), random.u32(..)))),
+            }),
         };
         rig.say(1, Seat(0), Up::Watch(lie));
     }
@@ -293,7 +365,8 @@ fn a_player_who_asks_for_less_keeps_the_nearest_at_every_tick_and_gets_what_else
 
 #[test]
 fn a_thin_line_gets_a_thinner_stream_and_not_a_later_one() {
-    let mut rig = venue();
+    // They would fill any of these lines.
+    let mut rig = Rig::new(Crowd::scattered(1, 1, &[(30_000, [2.0, 2.0, 90.0, 70.0])]), 2);
     let rates = [110, 180, 260];
     let mut viewers = [0, 1, 2]
         .map(|nth| Viewer::new(&mut rig, nth + 1, Line { kbit: Some(rates[nth as usize]), ..line(40) }));
@@ -322,7 +395,6 @@ fn on_a_line_of_110_kbit_provisional_state_is_as_fresh_as_its_guard_asks() {
 fn neither_loss_nor_a_longer_path_is_taken_for_a_thin_line() {
     let mut rig = venue();
     let mut viewers = [1, 2].map(|player| Viewer::new(&mut rig, player, line(40)));
-    let kbit = |seen: &Seen| seen.packets.iter().map(|&(_, bytes)| bytes).sum::<usize>() / 125;
     let before = seen_after(&mut rig, &mut viewers, ms(4_000), ms(1_000));
     (viewers[0].line.loss, viewers[1].line.delay) = (0.1, ms(250));
     for (after, before) in seen_after(&mut rig, &mut viewers, ms(0), ms(8_000)).iter().zip(&before) {
@@ -336,7 +408,13 @@ fn a_line_that_was_thin_for_a_while_soon_gets_everything_again() {
     let mut viewers = [Viewer::new(&mut rig, 1, Line { kbit: Some(110), ..line(40) })];
     watch(&mut rig, &mut viewers, ms(5_000), 1_000);
     viewers[0].line.kbit = None;
-    let [seen] = seen_after(&mut rig, &mut viewers, ms(14_000), ms(1_000));
+    watch(&mut rig, &mut viewers, ms(13_700), 1_000);
+    // Keys take all that the gate will send.
+    for wish in [CrowdWish::None, CrowdWish::Decode] {
+        viewers[0].session.watch_crowd(wish);
+        watch(&mut rig, &mut viewers, ms(150), 1_000);
+    }
+    let [seen] = seen_after(&mut rig, &mut viewers, ms(0), ms(1_000));
     assert!(seen.most_kbit() >= 200, "{}", seen.most_kbit());
 }
 

@@ -137,9 +137,7 @@ fn those_who_mosh_are_drawn_on_curves() {
     assert!(cm <= 50.0, "{cm} cm out");
 }
 
-/// What is left of bug 195.
 #[test]
-#[should_panic(expected = "cm out")]
 fn those_who_mosh_are_drawn_within_45_cm_however_many_they_are_and_however_sharply_they_turn() {
     let cm = [in_a_mosh_pit(400, 40.0), in_a_mosh_pit(3_000, 150.0)];
     assert!(cm.iter().all(|&cm| cm <= 45.0), "{cm:?} cm out");

@@ -1,6 +1,6 @@
 //! The coarse grid: how many stand in each square of the venue, and which way they are going.
 
-use quayside_wire::{Cell, GridShape, Record, STEPS_PER_METRE, TICK, View};
+use quayside_wire::{Cell, GridShape, MOST_OWED, Record, STEPS_PER_METRE, TICK, View};
 use quayside_world::Place;
 
 use super::finals::FinalView;
@@ -13,6 +13,8 @@ const MOST_CELLS: usize = 168;
 pub struct CoarseGrid {
     pub shape: GridShape,
     pub cells: Vec<Cell>,
+    /// There is nobody beyond those whom each player is owed by number.
+    pub is_all_owed: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -43,8 +45,12 @@ impl CoarseGrid {
                 (0..2).for_each(|axis| sum.moved[axis] += i64::from(at[axis]) - i64::from(from[axis]));
             }
         }
-        CoarseGrid { shape, cells: sums.into_iter().map(cell).collect() }
+        CoarseGrid { shape, cells: sums.into_iter().map(cell).collect(), is_all_owed: is_all_owed(view) }
     }
+}
+
+pub fn is_all_owed(view: &FinalView) -> bool {
+    view.everyone.index.records().len() <= MOST_OWED + 1
 }
 
 fn finest_shape(venue_size: Place) -> GridShape {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{Code, CodedTick, Fragment, SLICES};
+use quayside_wire::{CodedTick, Fragment, SLICES};
 use quayside_world::Tick;
 
 /// Long enough for a key to reach a player who has little room for it.
@@ -13,27 +13,37 @@ pub struct PieceRing {
     ring: Vec<Option<(Tick, Arc<CodedTick>)>>,
     newest: Tick,
     mean_delta: f32,
+    latecomers: u16,
 }
 
 impl Default for PieceRing {
     fn default() -> PieceRing {
-        PieceRing { ring: vec![None; KEPT_TICKS as usize], newest: Tick(0), mean_delta: 0.0 }
+        PieceRing { ring: vec![None; KEPT_TICKS as usize], newest: Tick(0), mean_delta: 0.0, latecomers: 0 }
     }
 }
 
 impl PieceRing {
     pub fn add(&mut self, coded: Arc<CodedTick>) {
-        self.newest = coded.tick();
-        self.ring[(self.newest.0 % KEPT_TICKS) as usize] = Some((self.newest, coded));
+        let tick = coded.tick();
+        if self.newest.since(tick) >= KEPT_TICKS {
+            return;
+        }
+        self.latecomers = self.latecomers.wrapping_add((tick < self.newest).into());
+        self.newest = self.newest.max(tick);
+        self.ring[(tick.0 % KEPT_TICKS) as usize] = Some((tick, coded));
         let last_period = (self.newest - (SLICES - 1)).through(self.newest).filter_map(|tick| self.get(tick));
-        // Districts are held to the same size.
-        let deltas = last_period.map(|coded| coded.district(0).bytes(Code::Usual).len());
+        let deltas = last_period.map(CodedTick::usual_bytes);
         self.mean_delta =
-            deltas.map(|bytes| bytes + 2 * Fragment::HEADER_BYTES).sum::<usize>() as f32 / SLICES as f32;
+            deltas.map(|bytes| bytes + Fragment::HEADER_BYTES).sum::<usize>() as f32 / SLICES as f32;
     }
 
     pub fn newest(&self) -> Tick {
         self.newest
+    }
+
+    /// It changes whenever a showing comes after a later one.
+    pub fn latecomers(&self) -> u16 {
+        self.latecomers
     }
 
     #[inline]

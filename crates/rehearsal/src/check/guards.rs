@@ -141,7 +141,7 @@ pub fn guards(
     judge.say_when(None, |period| period.bots.kbit.max());
     let most_percent = evidence.record.total(|_, _| true).budget_percent.max();
     judge.always("traffic against a lower budget, at most", "%", AtMost(100.0), most_percent);
-    judge.shown(&walk.sightings.neighbours);
+    judge.shown(&walk.sightings.neighbours, &walk.whole_crowd.beyond);
     judge.concert(evidence, walk);
     judge.whole_crowd(&walk.whole_crowd.frames);
     judge.of(Covers::Everyone, |judge| {
@@ -253,7 +253,7 @@ impl Judge<'_> {
         self.add("final ticks skipped, over all players", "", AtMost(0.0), all, judged);
     }
 
-    fn shown(&mut self, neighbours: &[Neighbours]) {
+    fn shown(&mut self, neighbours: &[Neighbours], beyond: &[Range<Time>]) {
         self.provisional("own body shown at 30 Hz, provisional", "%", AtLeast(99.0), |it| {
             percent([it.bots.own_provisional, it.bots.player_ticks])
         });
@@ -275,8 +275,10 @@ impl Judge<'_> {
             left_out.map(|it| it as f64),
         );
         self.provisional("true next 200 shown at 5 Hz", "%", AtLeast(99.0), |it| shown(it, |n| n.next));
+        let record = &self.evidence.record;
         self.provisional("between coarse grids, at worst", "ms", AtMost(2000.0), |it| {
-            it.bots.grid_gap_ms.max()
+            let later = whole_crowd::longest_later_grid_gap(record, beyond, |span| it.has(span));
+            it.bots.grid_gap_ms.max().into_iter().chain(later).reduce(f64::max)
         });
     }
 

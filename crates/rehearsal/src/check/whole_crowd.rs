@@ -1,9 +1,12 @@
 //! The whole crowd, as a sample of bots decoded and drew it, against the replay.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
-use quayside_wire::{CrowdLimits, FarView, Fine, Level, SAMPLE_EVERY, Slice, Time, View};
+use quayside_wire::{
+    CrowdLimits, District, FINAL_WITHIN, FarView, Fine, Level, MOST_OWED, SAMPLE_EVERY, Slice, Time, View,
+};
 use quayside_world::{Body, TICKS_PER_SECOND, Tick};
 use rustc_hash::FxHashMap;
 
@@ -11,8 +14,6 @@ use super::walk::{Frame, State};
 use crate::record::{DecodedSlice, Drawing, Record, Sampler, Samples};
 use crate::report::{Spread, Violations, WholeCrowd};
 
-/// A player is owed this many of the other bodies, the nearest.
-const MOST_OWED: usize = 40_000;
 /// In metres a second.
 const MOVING: f32 = 0.5;
 const RUNNING: f32 = 1.8;
@@ -26,6 +27,8 @@ pub struct CrowdAudit<'a> {
     pub violations: Violations,
     /// Those of players whom the guard covers.
     pub frames: Vec<DrawnFrame>,
+    /// While final state had bodies beyond those whom a player is owed by number.
+    pub beyond: Vec<Range<Time>>,
 }
 
 pub struct DrawnFrame {
@@ -49,13 +52,19 @@ impl<'a> CrowdAudit<'a> {
             drawings.entry(drawing.tick).or_default().extend(drawing.is_owed.then_some(drawing));
             drawing.slices.iter().for_each(|slice| slices.entry(slice.tick).or_default().push(slice));
         }
-        let (recent, violations, frames) = Default::default();
-        CrowdAudit { drawings, slices, recent, violations, frames }
+        let (recent, violations, frames, beyond) = Default::default();
+        CrowdAudit { drawings, slices, recent, violations, frames, beyond }
     }
 
     pub fn observe(&mut self, frame: &Frame) {
         self.recent.push_front(frame.after.clone());
         self.recent.truncate(2 * SAMPLE_EVERY as usize + 1);
+        let (is_beyond, known) = (frame.after.bodies.len() > MOST_OWED + 1, frame.starts + FINAL_WITHIN);
+        match self.beyond.last_mut().filter(|span| span.end == Time::NEVER) {
+            Some(span) if !is_beyond => span.end = known,
+            None if is_beyond => self.beyond.push(known..Time::NEVER),
+            _ => {}
+        }
         for slice in self.slices.remove(&frame.tick()).unwrap_or_default() {
             let is_true = self.is_true(slice);
             self.violations.note(5, (!is_true).into(), || {
@@ -83,10 +92,11 @@ impl<'a> CrowdAudit<'a> {
             truth.body(body).is_some_and(|body| Fine::of(level, View::of(body)) == Fine(byte))
         };
         let (views, far_views): (Vec<_>, Vec<_>) = members.map(|body| (View::of(body), view(body))).unzip();
-        let checksum = |district: Vec<usize>| {
-            Slice::checksum_of(slice.tick, level, district.iter().map(|&nth| far_views[nth]))
+        let checksum = |members: Vec<u32>| {
+            Slice::checksum_of(slice.tick, level, members.iter().map(|&nth| far_views[nth as usize]))
         };
-        CrowdLimits::default().districts(&views).any(|district| checksum(district) == slice.checksum)
+        let district = slice.district.map_or(District::WHOLE, District);
+        CrowdLimits::default().members_of(district, &views).map(checksum) == Some(slice.checksum)
             && slice.fines.iter().all(is_fine)
     }
 }
@@ -150,6 +160,19 @@ pub fn joined<'a>(frames: impl Iterator<Item = &'a DrawnFrame>, of: fn(&DrawnFra
         all.join(of(frame));
         all
     })
+}
+
+/// The longest that one who was owed the whole crowd went without a grid of the bodies `beyond` it, in the spans that `count`.
+pub fn longest_later_grid_gap(
+    record: &Record,
+    beyond: &[Range<Time>],
+    counts: impl Fn(Range<Time>) -> bool,
+) -> Option<f64> {
+    let gaps = record.spans().filter(|(span, _)| counts(span.clone())).filter_map(|(span, figures)| {
+        let owed = beyond.iter().find(|owed| owed.start < span.end && span.start < owed.end)?;
+        Some(figures.later_grid_gap_ms.max()?.min(span.end.since(owed.start).as_secs_f64() * 1e3))
+    });
+    gaps.reduce(f64::max)
 }
 
 /// Faults and all.

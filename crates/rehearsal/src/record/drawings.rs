@@ -36,6 +36,9 @@ pub struct DrawnFigure {
 pub struct DecodedSlice {
     pub tick: Tick,
     pub level: u8,
+    /// Unless it was of the whole crowd.
+    #[serde(default)]
+    pub district: Option<u32>,
     /// Of all its views, computed by the bot.
     pub checksum: u32,
     pub fines: Vec<(BodyId, u8)>,

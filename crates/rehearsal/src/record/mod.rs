@@ -310,19 +310,21 @@ impl Record {
 
     /// The sum of the seconds, or their tenths, that `counts`, given when each begins and ends.
     pub fn total(&self, counts: impl Fn(Time, Time) -> bool) -> Second {
+        let mut total = Second::default();
+        self.spans()
+            .filter(|(span, _)| counts(span.start, span.end))
+            .for_each(|(_, figures)| total.join(figures));
+        total
+    }
+
+    /// Each second's figures, or its tenths' if it was split.
+    pub fn spans(&self) -> impl Iterator<Item = (std::ops::Range<Time>, &Second)> {
         let time = |tenth: usize| self.start + Duration::from_millis(100 * tenth as u64);
         let whole =
             self.seconds.iter().enumerate().filter(|(index, _)| !self.split_seconds.contains(*index as u32));
         let whole = whole.map(|(index, figures)| (10 * index, 10, figures));
-        let mut total = Second::default();
-        for (first, tenths, figures) in
-            whole.chain(self.tenths.iter().map(|(&tenth, figures)| (tenth, 1, figures)))
-        {
-            if counts(time(first), time(first + tenths)) {
-                total.join(figures);
-            }
-        }
-        total
+        let all = whole.chain(self.tenths.iter().map(|(&tenth, figures)| (tenth, 1, figures)));
+        all.map(move |(first, tenths, figures)| (time(first)..time(first + tenths), figures))
     }
 
     /// Why the run is void, if the bots fell behind their script: by a tick more than once in a hundred

@@ -35,8 +35,11 @@ pub struct Second {
     pub kbit: Samples,
     /// The same as a share of the budget, for players who have asked for less than 300 kbit.
     pub budget_percent: Samples,
-    /// Between two whole coarse grids.
+    /// Between two whole coarse grids, or from the last until the player was owed the whole crowd.
     pub grid_gap_ms: Samples,
+    /// The same of those who were owed the whole crowd. They are owed a grid only of bodies beyond it.
+    #[serde(default)]
+    pub later_grid_gap_ms: Samples,
     /// Ticks that went by for players who were in and connected, and how many ticks' provisional and final
     /// views of their own bodies they got. At 30 Hz the three are equal.
     pub player_ticks: u64,
@@ -98,6 +101,7 @@ impl Second {
         self.kbit.join(&other.kbit);
         self.budget_percent.join(&other.budget_percent);
         self.grid_gap_ms.join(&other.grid_gap_ms);
+        self.later_grid_gap_ms.join(&other.later_grid_gap_ms);
         self.player_ticks += other.player_ticks;
         self.own_provisional += other.own_provisional;
         self.own_final += other.own_final;

@@ -19,8 +19,8 @@ use crate::stalls;
 
 /// Two seconds of a full house. An indexer that is further behind loses scenes, and asks for those that it still needs.
 const MOST_QUEUED: usize = 4096;
-/// A coder that is a second behind leaves ticks out.
-const MOST_UNCODED: usize = 30;
+/// A coder that is three seconds behind leaves ticks out. Until then it catches up in time for some to be drawn, and all can be gone on from.
+const MOST_UNCODED: usize = 90;
 
 /// The backend's end.
 pub struct CrowdThreads {

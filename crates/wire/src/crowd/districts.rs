@@ -1,73 +1,313 @@
-//! A crowd that is too large for a player's line is sent as overlapping *districts*. Each is the bodies nearest to a centre, and
-//! is coded as if they were the whole crowd. A player is sent the one whose centre is nearest to them.
+//! Of a crowd that is too large for a player's line, they are sent a *district*: the bodies that are nearest to a centre near them.
 //!
-//! Centres and members follow from the showing alone, so all gates agree on them.
+//! A district's members follow from its centre and the showing alone, so any gate can go on from another's. It is a little larger than what
+//! a player is owed, so players who stand near each other share one. Each is coded when it is first asked for.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+use super::bends::Bend;
+use super::district_code::{Chosen, Codes, DISTRICT_DELTA, DISTRICT_KEY};
+use super::notes::{Notes, Passage};
+use super::slice::Slice;
 use crate::View;
 
-/// Centres lie in this many bands from south to north, and each band has so many from west to east.
+/// A centre is a whole number of 2 m, which are `2^8` steps.
+const FINEST_SHIFT: u32 = 8;
+/// The coarsest lattice of centres that is tried has them 64 m apart.
+const COARSEST_SHIFT: u32 = 13;
+/// A player is given a district that lacks no more than one in so many of those whom they are owed, and keeps it up to the second.
+const LACKS_ONE_IN: [usize; 2] = [1_000, 250];
+/// The level is chosen for districts in this many bands from south to north, and in each band so many from west to east.
 const BANDS: usize = 4;
 const COLUMNS: usize = 3;
-pub const DISTRICTS: usize = BANDS * COLUMNS;
 
-/// The middles of equal shares of the crowd, so that they are closest together where most players are.
-pub fn centres(views: &[View]) -> [[u32; 2]; DISTRICTS] {
-    let (mut places, mut centres) =
-        (Vec::from_iter(views.iter().map(|it| [it.x, it.y])), [[0; 2]; DISTRICTS]);
-    places.sort_unstable_by_key(|&[x, y]| (y, x));
-    let in_a_band = places.len().div_ceil(BANDS).max(1);
-    for (band, centres) in places.chunks_mut(in_a_band).zip(centres.chunks_mut(COLUMNS)) {
-        band.sort_unstable();
-        for (share, centre) in band.chunks(band.len().div_ceil(COLUMNS)).zip(centres) {
-            let sum = |axis: usize| share.iter().map(|at| u64::from(at[axis])).sum::<u64>();
-            *centre = [0, 1].map(|axis| (sum(axis) / share.len() as u64) as u32);
+/// Its centre: east in the low half, and north in the high.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct District(pub u32);
+
+impl Default for District {
+    fn default() -> District {
+        District::WHOLE
+    }
+}
+
+impl District {
+    /// Everyone.
+    pub const WHOLE: District = District(u32::MAX);
+    /// One that nothing can go on from.
+    pub const UNKNOWN: District = District(u32::MAX - 1);
+
+    /// That of the nearest centre, on a lattice of `2^shift` steps.
+    fn near(at: [u32; 2], shift: u32) -> District {
+        let [east, north] =
+            at.map(|steps| ((steps >> (shift - 1)).div_ceil(2) << (shift - FINEST_SHIFT)).min(1 << 15));
+        District(east | north << 16)
+    }
+
+    fn centre(self) -> [u32; 2] {
+        [self.0 & 0xffff, self.0 >> 16].map(|it| it << FINEST_SHIFT)
+    }
+}
+
+/// Where a showing's members are, by axis, in steps. Floats hold those exactly, and round their squares alike everywhere.
+#[derive(Debug)]
+pub struct Places {
+    axes: [Vec<f32>; 2],
+    /// A showing that has no more members has no districts.
+    most: usize,
+}
+
+impl Places {
+    pub fn of(views: &[View], most: usize) -> Places {
+        let axis = |of: fn(&View) -> u32| views.iter().map(|view| of(view) as f32).collect();
+        Places { axes: [axis(|it| it.x), axis(|it| it.y)], most }
+    }
+
+    pub fn fit(&self) -> bool {
+        self.axes[0].len() <= self.most
+    }
+
+    pub fn members_of(&self, district: District) -> Vec<u32> {
+        self.nearest(district.centre(), if self.fit() { usize::MAX } else { self.in_a_district() })
+    }
+
+    /// An eleventh more than those who are owed.
+    fn in_a_district(&self) -> usize {
+        (self.most * 11).div_ceil(12)
+    }
+
+    fn owed(&self) -> usize {
+        (self.most * 5).div_ceil(6)
+    }
+
+    /// The members of districts whose centres are the middles of equal shares of the crowd, or of the whole crowd if it fits.
+    pub fn samples(&self) -> Vec<Vec<u32>> {
+        if self.fit() {
+            return vec![self.members_of(District::WHOLE)];
         }
+        let mut places =
+            Vec::from_iter(self.axes[0].iter().zip(&self.axes[1]).map(|(&x, &y)| [x as u32, y as u32]));
+        places.sort_unstable_by_key(|&[x, y]| (y, x));
+        let (in_a_band, mut samples) = (places.len().div_ceil(BANDS), Vec::new());
+        for band in places.chunks_mut(in_a_band) {
+            band.sort_unstable();
+            let middles = band.chunks(band.len().div_ceil(COLUMNS)).map(|share| share[share.len() / 2]);
+            samples.extend(middles.map(|at| self.nearest(at, self.in_a_district())));
+        }
+        samples
     }
-    centres
+
+    fn middle(&self) -> [u32; 2] {
+        self.axes
+            .each_ref()
+            .map(|all| (all.iter().map(|&it| it as u64).sum::<u64>() / all.len().max(1) as u64) as u32)
+    }
+
+    /// The indices of so many, in order. Of those who are equally far, the first are taken.
+    fn nearest(&self, to: [u32; 2], most: usize) -> Vec<u32> {
+        let [xs, ys] = &self.axes;
+        if xs.len() <= most {
+            return (0..xs.len() as u32).collect();
+        }
+        let squares = Vec::from_iter(xs.iter().zip(ys).map(|(&x, &y)| square([x, y], to)));
+        let mut sorted = squares.clone();
+        let (nearer, &mut edge, _) = sorted.select_nth_unstable(most);
+        let mut ties = nearer.iter().filter(|&&square| square == edge).count();
+        // Every index is written, and stays only if it is near: a branch could not be foreseen.
+        let (mut near, mut count) = (vec![0; most + 1], 0);
+        for (nth, &square) in (0..).zip(&squares) {
+            near[count] = nth;
+            count += usize::from(square < edge);
+            if square == edge && ties > 0 {
+                (count, ties) = (count + 1, ties - 1);
+            }
+        }
+        near.truncate(count);
+        near
+    }
 }
 
-pub fn square_between(one: [u32; 2], other: [u32; 2]) -> u64 {
-    (0..2).map(|axis| u64::from(one[axis].abs_diff(other[axis])).pow(2)).sum()
+/// Of the distance, as bits that are in its order.
+#[inline]
+fn square([x, y]: [f32; 2], to: [u32; 2]) -> u32 {
+    let (east, north) = (x - to[0] as f32, y - to[1] as f32);
+    (east * east + north * north).to_bits()
 }
 
-/// The indices of the `most` views that are nearest to the centre, in order.
-pub fn nearest(views: &[View], centre: [u32; 2], most: usize) -> Vec<usize> {
-    if views.len() <= most {
-        return (0..views.len()).collect();
+/// Values that are made by whichever thread first asks for them.
+#[derive(Debug)]
+struct Cache<K, V>(Mutex<BTreeMap<K, Arc<OnceLock<V>>>>);
+
+impl<K, V> Default for Cache<K, V> {
+    fn default() -> Self {
+        Cache(Mutex::default())
     }
-    // Places have 22 bits, so a square leaves room for an index, which breaks ties.
-    let rank = |(view, nth): (&View, u64)| square_between([view.x, view.y], centre) << 19 | nth;
-    let ranks = Vec::from_iter(views.iter().zip(0..).map(rank));
-    let edge = *ranks.clone().select_nth_unstable(most).1;
-    // Every index is written, and stays only if it is near: a branch could not be foreseen.
-    let (mut near, mut count) = (vec![0; most + 1], 0);
-    for (nth, &rank) in ranks.iter().enumerate() {
-        near[count] = nth;
-        count += usize::from(rank < edge);
-    }
-    near.truncate(count);
-    near
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{CrowdLimits, SLICES, STEPS_PER_METRE};
+impl<K: Ord, V: Clone> Cache<K, V> {
+    fn get(&self, key: K, make: impl FnOnce() -> V) -> V {
+        let mut map = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let cell = map.entry(key).or_default();
+        if let Some(value) = cell.get() {
+            return value.clone();
+        }
+        let cell = cell.clone();
+        drop(map);
+        cell.get_or_init(make).clone()
+    }
+}
 
-    /// Bug 93 is open. One slice of 2,400 stands for a crowd of 72,000, spread evenly over the plaza.
-    #[test]
-    #[should_panic(expected = "of their nearest")]
-    fn wherever_a_player_stands_their_district_holds_their_nearest_40_000() {
-        let at = |x: u32, y: u32| [x, y].map(|metres| metres * STEPS_PER_METRE);
-        let place = |nth: u32| at(4 + nth % 60 * 3, 16 + nth / 60 * 7 / 2);
-        let views = Vec::from_iter((0..2_400).map(place).map(|[x, y]| View { x, y, ..View::default() }));
-        for player in (0..2_400).step_by(37).map(place) {
-            let centre =
-                centres(&views).into_iter().min_by_key(|&centre| square_between(centre, player)).unwrap();
-            let district = nearest(&views, centre, CrowdLimits::default().members);
-            let owed = nearest(&views, player, 40_000 / SLICES as usize);
-            let held = owed.iter().filter(|nth| district.binary_search(nth).is_ok()).count();
-            assert!(100 * held >= 99 * owed.len(), "a player has {held} of their nearest {}", owed.len());
+/// A whole showing, and who is in each of its districts.
+#[derive(Debug)]
+pub struct Atlas {
+    pub slice: Arc<Slice>,
+    pub places: Places,
+    members: Cache<District, Arc<Chosen>>,
+}
+
+impl Atlas {
+    pub fn new(slice: Arc<Slice>, places: Places) -> Atlas {
+        Atlas { slice, places, members: Cache::default() }
+    }
+
+    fn members(&self, district: District) -> Arc<Chosen> {
+        self.members.get(district, || Arc::new(Chosen::new(self.places.members_of(district))))
+    }
+}
+
+/// What a district's pieces share, whichever they start from.
+#[derive(Debug)]
+pub struct Shared {
+    pub checksum: u32,
+    notes: Vec<u8>,
+    pub bends: Arc<[u8]>,
+}
+
+/// All that is made of a showing that has districts, or whose last had.
+#[derive(Debug)]
+pub struct Districts {
+    pub atlas: Arc<Atlas>,
+    /// The showing of a period before, if this gate has made it, and from how many periods its moves follow.
+    pub base: Option<(Arc<Atlas>, u8)>,
+    pub depth: u8,
+    codes: Codes,
+    /// Of everyone, and where each of its leavers last was.
+    notes: Notes,
+    leavers_at: Vec<[u32; 2]>,
+    /// About how long a delta is.
+    pub usual_bytes: usize,
+    bends: Vec<Bend>,
+    /// What a checksum covers of each member.
+    words: Vec<[u8; 16]>,
+    shared: Cache<District, Arc<Shared>>,
+    pieces: Cache<(Option<District>, District), Arc<[u8]>>,
+}
+
+impl Districts {
+    pub fn new(
+        atlas: Arc<Atlas>,
+        base: Option<(Arc<Atlas>, u8)>,
+        depth: u8,
+        (notes, leavers_at): (Notes, Vec<[u32; 2]>),
+        mut bends: Vec<Bend>,
+    ) -> Districts {
+        let members = &atlas.slice.members;
+        let codes = Codes::new(base.as_ref().map_or(&[], |(base, _)| &base.slice.members), members, depth);
+        let words = members.iter().map(|member| member.view.checked_bytes()).collect();
+        // They are mostly together, and no district has a larger share of them than if it had them all.
+        let in_a_district = atlas.places.in_a_district().min(members.len());
+        if !Bend::are_needed(&bends, in_a_district) {
+            bends.clear();
+        }
+        let (shared, pieces) = Default::default();
+        // All but the moves takes about an eighth.
+        let usual_bytes = (codes.mean_bits() * in_a_district as f32 / 7.0) as usize;
+        Districts { atlas, base, depth, codes, notes, leavers_at, usual_bytes, bends, words, shared, pieces }
+    }
+
+    pub fn has_bends(&self) -> bool {
+        !self.bends.is_empty()
+    }
+
+    /// The `present` one while it will do, and otherwise that of the coarsest lattice which has one that will.
+    pub fn choose(&self, at: Option<[u32; 2]>, present: District) -> District {
+        let places = &self.atlas.places;
+        let at = at.unwrap_or_else(|| places.middle());
+        let owed = places.nearest(at, places.owed());
+        let will_do = |district: District, one_in: usize| {
+            let members = self.atlas.members(district);
+            owed.iter().filter(|&&nth| !members.has(nth)).count() * one_in <= owed.len()
+        };
+        if present < District::UNKNOWN && will_do(present, LACKS_ONE_IN[1]) {
+            return present;
+        }
+        let mut lattices = (FINEST_SHIFT + 1..=COARSEST_SHIFT).rev().map(|shift| District::near(at, shift));
+        lattices
+            .find(|&district| will_do(district, LACKS_ONE_IN[0]))
+            .unwrap_or(District::near(at, FINEST_SHIFT))
+    }
+
+    /// A key, or a delta `from` a district of the base.
+    pub fn piece(&self, from: Option<District>, to: District) -> Arc<[u8]> {
+        self.pieces.get((from, to), || {
+            let (showing, members, shared) = (&*self.atlas.slice, self.atlas.members(to), self.shared(to));
+            let (first, code) = match from.zip(self.base.as_ref()) {
+                None => (DISTRICT_KEY, self.codes.key(showing, to, &members)),
+                Some((from, (base, _))) => {
+                    let (showings, members) = ([&*base.slice, showing], [&*base.members(from), &members]);
+                    (DISTRICT_DELTA, self.codes.delta(showings, (from != to).then_some(to), members))
+                }
+            };
+            [&shared.notes[..], &[first, showing.level.0], &shared.checksum.to_le_bytes(), &code]
+                .concat()
+                .into()
+        })
+    }
+
+    pub fn shared(&self, district: District) -> Arc<Shared> {
+        self.shared.get(district, || {
+            let (whole, members) = (&self.atlas.slice, self.atlas.members(district));
+            let indices = || members.indices.iter().map(|&nth| nth as usize);
+            let words = Vec::from_iter(indices().map(|nth| self.words[nth]));
+            let checksum = Slice::checksum_of_bytes(whole.tick, whole.level, words.as_flattened());
+            if self.notes == Notes::default() && !self.has_bends() {
+                return Arc::new(Shared { checksum, notes: Vec::new(), bends: Arc::default() });
+            }
+            let slice = Slice::of(
+                whole.tick,
+                whole.level,
+                district,
+                indices().map(|nth| whole.members[nth]).collect(),
+            );
+            let bends = Vec::from_iter(indices().filter_map(|nth| self.bends.get(nth).copied()));
+            let notes = self.notes_of(district, &slice, &members).encode(&slice);
+            Arc::new(Shared { checksum, notes, bends: Bend::encode(&slice, &bends).into() })
+        })
+    }
+
+    /// Its leavers are those who were last seen no further from its centre than its members are.
+    fn notes_of(&self, district: District, slice: &Slice, members: &Chosen) -> Notes {
+        let (places, centre) = (&self.atlas.places, district.centre());
+        let squares = members
+            .indices
+            .iter()
+            .map(|&nth| square(places.axes.each_ref().map(|it| it[nth as usize]), centre));
+        let edge = squares.max().filter(|_| !places.fit()).unwrap_or(u32::MAX);
+        let leavers = self.notes.leavers.iter().zip(&self.leavers_at);
+        let leavers = leavers.filter(|(_, at)| square(at.map(|it| it as f32), centre) <= edge);
+        let is_member =
+            |it: &&Passage| slice.members.binary_search_by_key(&it.body, |it| it.view.body).is_ok();
+        let mut sizes = Vec::from_iter(
+            members.indices.iter().filter_map(|&nth| self.notes.sizes.get(nth as usize).copied()),
+        );
+        if sizes.iter().all(|&size| size == crate::Size::GROWN) {
+            sizes.clear();
+        }
+        Notes {
+            sizes,
+            newcomers: self.notes.newcomers.iter().filter(is_member).copied().collect(),
+            leavers: leavers.map(|(&leaver, _)| leaver).collect(),
         }
     }
 }

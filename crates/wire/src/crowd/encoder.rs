@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use quayside_world::{BodyId, Tick};
 
-use super::districts::{self, DISTRICTS};
+use super::bends::Bend;
+use super::coded::{CodedTick, Form};
+use super::district_code::FULL_DEPTH;
+use super::districts::{Atlas, District, Districts, Places};
 use super::fine::FineLayer;
 use super::level::{self, Past, among, each_among};
 use super::notes::{Notes, Passage};
@@ -17,59 +20,22 @@ use crate::{Record, Size, View};
 pub struct CrowdLimits {
     /// While a slice's deltas would be larger than this, its cells grow.
     pub delta_bytes: usize,
-    /// A slice that has more members is sent as districts of this many.
+    /// A slice that has more members is sent as districts, of eleven twelfths as many.
     pub members: usize,
 }
 
 impl Default for CrowdLimits {
-    /// A player's line has room for about 560 bytes a tick, and needs some of that for repairs. A district is a fifth more
-    /// than the 40,000 that a player is owed, as few stand at its centre.
+    /// A player's line has room for about 850 bytes a tick, and needs some of that to join and to catch up in.
     fn default() -> CrowdLimits {
-        CrowdLimits { delta_bytes: 490, members: 48_000 / SLICES as usize }
+        CrowdLimits { delta_bytes: 620, members: 48_000 / SLICES as usize }
     }
 }
 
 impl CrowdLimits {
-    /// What a showing of a slice with these `views`, by number, may hold: the indices of each district's members.
-    pub fn districts(self, views: &[View]) -> impl Iterator<Item = Vec<usize>> {
-        districts::centres(views)
-            .into_iter()
-            .map(move |centre| districts::nearest(views, centre, self.members))
-    }
-}
-
-/// All that is made of one tick.
-#[derive(Debug)]
-pub struct CodedTick {
-    /// Each with its centre, in a view's steps. A crowd that fits is one district.
-    districts: Vec<([u32; 2], Pieces)>,
-}
-
-impl CodedTick {
-    pub fn tick(&self) -> Tick {
-        self.district(0).tick()
-    }
-
-    #[inline]
-    pub fn district(&self, nth: u8) -> &Pieces {
-        &self.districts.get(usize::from(nth)).unwrap_or(&self.districts[0]).1
-    }
-
-    /// Whether the crowd fits, so that every district is all of it.
-    #[inline]
-    pub fn is_whole(&self) -> bool {
-        self.districts.len() == 1
-    }
-
-    /// The one whose centre is nearest to a place, unless it is less than `margin` steps nearer than the `present` one's.
-    #[inline]
-    pub fn district_for(&self, at: [u32; 2], present: Option<u8>, margin: u64) -> u8 {
-        if self.is_whole() {
-            return present.unwrap_or(0);
-        }
-        let steps = |nth: &u8| districts::square_between(self.districts[usize::from(*nth)].0, at).isqrt();
-        let nearest = (0..DISTRICTS as u8).min_by_key(steps).unwrap_or(0);
-        present.filter(|present| steps(present) <= steps(&nearest) + margin).unwrap_or(nearest)
+    /// The indices of a district's members, in a slice with these `views`, by number. None if no gate sends such a showing.
+    pub fn members_of(self, district: District, views: &[View]) -> Option<Vec<u32>> {
+        let places = Places::of(views, self.members);
+        (places.fit() == (district == District::WHOLE)).then(|| places.members_of(district))
     }
 }
 
@@ -117,8 +83,7 @@ impl Sample {
 
 #[derive(Debug, Default)]
 struct SliceEncoder {
-    /// One for each district.
-    chains: Vec<Chain>,
+    chain: Chain,
     /// 20 and 10 ticks before its next showing.
     earlier: [Sample; 2],
     /// 10 ticks before its last turn to be shown.
@@ -127,12 +92,15 @@ struct SliceEncoder {
     turns: [Sample; 2],
 }
 
-/// The showings of one slice of one district.
-#[derive(Clone, Debug, Default)]
+/// The showings of one slice.
+#[derive(Debug, Default)]
 struct Chain {
     /// Newest first.
     showings: Vec<Arc<Slice>>,
+    /// What the next delta of the whole crowd can use of the newest.
     held: Option<Held>,
+    /// The same for districts: the newest, and from how many periods its moves follow.
+    atlas: Option<(Arc<Atlas>, u8)>,
 }
 
 impl CrowdEncoder {
@@ -140,7 +108,7 @@ impl CrowdEncoder {
         CrowdEncoder { limits, ..CrowdEncoder::default() }
     }
 
-    /// Takes every body of a final tick, in any order. Ticks must rise. One that is left out costs three slices a showing.
+    /// Takes every body of a final tick, in any order. Ticks that are a multiple of [`SAMPLE_EVERY`] apart must rise. One that is left out costs three slices a showing.
     /// It costs one of them another if its members have changed, and two more in a crowd that is large and lively.
     pub fn encode<'a>(
         &mut self,
@@ -209,87 +177,84 @@ impl SliceEncoder {
         let mut finders = earlier.map(each_among);
         let poses_of = |view: &View| finders.each_mut().map(|find| find(view).map_or(0, |it| it.pose));
         let poses = Vec::from_iter(views.iter().map(poses_of));
-        // Districts begin as copies of the whole crowd and end once they are that again, so nobody needs a key for it.
-        let fits = views.len() <= limits.members;
-        let first = self.chains.first().cloned().unwrap_or_default();
-        let are_alike = || self.chains.iter().skip(1).all(|it| it.showings.first() == first.showings.first());
-        let count = if fits && are_alike() { 1 } else { DISTRICTS };
-        let centres = if count > 1 { districts::centres(views) } else { Default::default() };
-        let members = Vec::from_iter(
-            centres[..count].iter().map(|&centre| districts::nearest(views, centre, limits.members)),
-        );
-
         // One level for all districts, which overlap: that of the liveliest.
+        let places = Places::of(views, limits.members);
         let showings = before.zip(self.turns[1].taken(2 * SLICES, tick));
         let past = Past { twenty_ticks_ago: earlier[0], showings: showings.map(<[_; 2]>::from) };
-        let level = level::needed(tick, views, &members, past, limits.delta_bytes)?;
+        let level = level::needed(tick, views, &places.samples(), past, limits.delta_bytes)?;
         let far_views =
             Vec::from_iter(views.iter().zip(poses).map(|(&view, poses)| FarView::of(level, view, poses)));
-        let mut was_there = before.map(each_among);
-        let is_new = Vec::from_iter(
-            views.iter().map(|view| was_there.as_mut().is_some_and(|find| find(view).is_none())),
-        );
-        self.chains.resize(count, first);
+        // Cells that have grown say that there is no room for bends.
+        let bends = before
+            .filter(|_| level == Level::USUAL)
+            .map(|before| Bend::of_each(level, views, [before, earlier[0], earlier[1]]));
+
+        let (mut was_there, mut is_there) = (before.map(each_among), each_among(views));
+        let newcomers =
+            views.iter().filter(|view| was_there.as_mut().is_some_and(|find| find(view).is_none()));
         let was_seen = |view| self.turns[0].size_of(view) > Size::SPECK || among(earlier[0], view).is_some();
-        let mut leavers = leavers_by_district(before.unwrap_or_default(), views, limits).into_iter();
-        let chains = self.chains.iter_mut().zip(centres).zip(&members);
-        let districts = chains.map(|((chain, centre), members)| {
-            let newcomers = members.iter().filter(|&&nth| is_new[nth]).map(|&nth| &views[nth]);
-            let (views, far_views): (Vec<_>, Vec<_>) =
-                members.iter().map(|&nth| (views[nth], far_views[nth])).unzip();
-            let newcomer = |view| Passage::of(view, [earlier[1], earlier[0]], false);
-            let leaver = |view| Passage::of(view, earlier, true);
-            let notes = Notes {
-                sizes: shown.sizes_of(&views),
-                newcomers: newcomers.map(newcomer).collect(),
-                leavers: leavers
-                    .next()
-                    .into_iter()
-                    .flatten()
-                    .filter(|view| was_seen(view))
-                    .map(leaver)
-                    .collect(),
-            };
-            (centre, chain.show(tick, level, &views, &far_views, &notes))
-        });
-        Some(CodedTick { districts: districts.collect() })
+        let leavers = Vec::from_iter(
+            before.into_iter().flatten().filter(|view| is_there(view).is_none() && was_seen(view)),
+        );
+        let notes = Notes {
+            sizes: shown.sizes_of(views),
+            newcomers: newcomers.map(|view| Passage::of(view, [earlier[1], earlier[0]], false)).collect(),
+            leavers: leavers.iter().map(|view| Passage::of(view, earlier, true)).collect(),
+        };
+        let leavers_at = leavers.iter().map(|view| [view.x, view.y]).collect();
+        let showing =
+            Showing { tick, level, far_views, places, notes, leavers_at, bends: bends.unwrap_or_default() };
+        let form = self.chain.show(showing);
+        Some(CodedTick { tick, form, fine: FineLayer::new(&self.chain.showings[0], views) })
     }
 }
 
-/// Those of each district a period `before` who are no longer among the `views`, whether or not this encoder showed them then.
-fn leavers_by_district<'a>(before: &'a [View], views: &[View], limits: CrowdLimits) -> Vec<Vec<&'a View>> {
-    let has_left = |view: &&View| among(views, view).is_none();
-    let all = Vec::from_iter(before.iter().filter(has_left));
-    if all.is_empty() || before.len() <= limits.members {
-        return vec![all; DISTRICTS];
-    }
-    let leavers =
-        |members: Vec<usize>| members.into_iter().map(|nth| &before[nth]).filter(has_left).collect();
-    limits.districts(before).map(leavers).collect()
+/// All that follows from final state alone.
+struct Showing {
+    tick: Tick,
+    level: Level,
+    far_views: Vec<FarView>,
+    places: Places,
+    notes: Notes,
+    leavers_at: Vec<[u32; 2]>,
+    bends: Vec<Bend>,
 }
 
 impl Chain {
     fn show(
         &mut self,
-        tick: Tick,
-        level: Level,
-        views: &[View],
-        far_views: &[FarView],
-        notes: &Notes,
-    ) -> Pieces {
+        Showing { tick, level, far_views, places, notes, leavers_at, bends }: Showing,
+    ) -> Form {
         self.showings.retain(|old| old.tick < tick && tick.since(old.tick) <= LONGEST_LEAP as u64 * SLICES);
+        let base = self.atlas.take().filter(|(base, _)| base.slice.tick + SLICES == tick);
+        // A crowd that fits again is still one district, so that nobody needs a key for it.
+        if !places.fit() || base.as_ref().is_some_and(|(base, _)| !base.places.fit()) {
+            let (slice, depth) = match &base {
+                Some((base, depth)) => (base.slice.followed_by(level, &far_views), FULL_DEPTH.min(depth + 1)),
+                None => (Slice::first(tick, level, &far_views), 0),
+            };
+            let atlas = self.add(slice, places, Held::without_history(tick), depth);
+            return Form::Districts(Districts::new(atlas, base, depth, (notes, leavers_at), bends));
+        }
         let (slice, usual) = match self.showings.first().zip(self.held) {
             Some((base, held)) => {
-                let (slice, delta) = base.encode_next(held.forgets(tick), tick, level, far_views);
+                let (slice, delta) = base.encode_next(held.forgets(tick), tick, level, &far_views);
                 (slice, Some((held, delta)))
             }
-            None => (Slice::first(tick, level, far_views), None),
+            None => (Slice::first(tick, level, &far_views), None),
         };
-        self.held = Some(usual.as_ref().map_or(Held::without_history(tick), |(held, _)| held.next(tick)));
-        let (fine, slice, earlier) = (FineLayer::new(&slice, views), Arc::new(slice), self.showings.clone());
-        self.showings.insert(0, slice.clone());
-        let notes = notes.encode(&slice);
+        let held = usual.as_ref().map_or(Held::without_history(tick), |(held, _)| held.next(tick));
+        let earlier = self.showings.clone();
+        let slice = self.add(slice, places, held, FULL_DEPTH.min(held.history)).slice.clone();
+        let (notes, bends, checksum) = (notes.encode(&slice), Bend::encode(&slice, &bends), slice.checksum());
         let usual = usual.map(|(held, delta)| (held, [&notes[..], &delta].concat()));
-        Pieces { slice, earlier, usual, others: Default::default(), notes, fine }
+        Form::Whole(Pieces { slice, earlier, usual, others: Default::default(), notes, bends, checksum })
+    }
+
+    fn add(&mut self, slice: Slice, places: Places, held: Held, depth: u8) -> Arc<Atlas> {
+        let atlas = Arc::new(Atlas::new(Arc::new(slice), places));
+        self.showings.insert(0, atlas.slice.clone());
+        (self.held, self.atlas) = (Some(held), Some((atlas.clone(), depth)));
+        atlas
     }
 }

@@ -36,11 +36,12 @@ type Path = [FarView; 3];
 pub fn needed(
     tick: Tick,
     views: &[View],
-    districts: &[Vec<usize>],
+    districts: &[Vec<u32>],
     past: Past,
     most_bytes: usize,
 ) -> Option<Level> {
-    let total = |each: &[usize], members: &[usize]| members.iter().map(|&nth| each[nth]).sum::<usize>();
+    let total =
+        |each: &[usize], members: &[u32]| members.iter().map(|&nth| each[nth as usize]).sum::<usize>();
     let bits = most_bits_of(views, past.twenty_ticks_ago);
     let mut lively =
         Vec::from_iter(districts.iter().filter(|members| total(&bits, members) / 8 > most_bytes));
@@ -50,8 +51,8 @@ pub fn needed(
     let paths = paths_of(views, past.showings?);
     let swerves = Vec::from_iter(paths.iter().map(|path| path.as_ref().map_or(0, bits_of_swerve)));
     lively.sort_by_cached_key(|members| Reverse(total(&swerves, members)));
-    let trial = |members: &&Vec<usize>| {
-        trial_bytes(tick, &Vec::from_iter(members.iter().filter_map(|&nth| paths[nth])))
+    let trial = |members: &&Vec<u32>| {
+        trial_bytes(tick, &Vec::from_iter(members.iter().filter_map(|&nth| paths[nth as usize])))
     };
     let (bytes, most) = (100 * lively.iter().take(TRIALS).map(trial).max()?, AIM_PERCENT * most_bytes);
     if bytes <= WILD_PERCENT * most_bytes {

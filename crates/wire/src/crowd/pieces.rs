@@ -1,17 +1,19 @@
-//! The codes of one showing. Nearly everyone needs the same delta. The others are made by whoever first asks for them.
+//! The codes of a showing of the whole crowd. Nearly everyone needs the same delta. The others are made by whoever first asks for them.
 
 use std::sync::{Arc, OnceLock};
 
 use quayside_world::Tick;
 
-use super::fine::FineLayer;
-use super::slice::Slice;
+use super::district_code::{DISTRICT_DELTA, DISTRICT_KEY, depth_of};
+use super::districts::District;
+use super::notes::CodedNotes;
+use super::slice::{FORGETS, Slice};
 use super::view::SLICES;
 
 /// A delta can start from a showing that is this many periods earlier.
 pub const LONGEST_LEAP: usize = 5;
 /// After so many deltas in a row, all who hold a showing have the same history of it, however they began.
-const FULL_HISTORY: u8 = 3;
+pub(super) const FULL_HISTORY: u8 = 3;
 /// How many ways there are to send a showing.
 const CODES: usize = 1 + FULL_HISTORY as usize + LONGEST_LEAP;
 
@@ -20,17 +22,33 @@ const CODES: usize = 1 + FULL_HISTORY as usize + LONGEST_LEAP;
 pub struct Held {
     pub tick: Tick,
     /// How many deltas of one period have led to it, up to [`FULL_HISTORY`].
-    history: u8,
+    pub(super) history: u8,
+    pub district: District,
 }
 
 impl Held {
     /// For one who has been following it for some time.
     pub fn in_full(tick: Tick) -> Held {
-        Held { tick, history: FULL_HISTORY }
+        Held { tick, history: FULL_HISTORY, district: District::WHOLE }
     }
 
-    pub(super) fn without_history(tick: Tick) -> Held {
-        Held { tick, history: 0 }
+    /// What a player holds once they have decoded a key or delta. `before` is what they held of that slice.
+    pub fn after(before: Option<Held>, slice: &Slice, piece: &[u8]) -> Held {
+        let Slice { tick, district, .. } = *slice;
+        match (before, CodedNotes::split(piece).and_then(|(_, piece)| piece.split_first_chunk::<6>())) {
+            (_, Some(([DISTRICT_KEY | DISTRICT_DELTA, ..], code))) => {
+                Held { tick, history: depth_of(code), district }
+            }
+            (Some(before), Some(([1..FORGETS, ..], _))) => before.next(tick),
+            (Some(before), Some(([FORGETS..=u8::MAX, ..], _))) => {
+                Held::without_history(before.tick).next(tick)
+            }
+            _ => Held::without_history(tick),
+        }
+    }
+
+    pub fn without_history(tick: Tick) -> Held {
+        Held { tick, history: 0, district: District::WHOLE }
     }
 
     /// Whether the next delta, to `tick`, has no history to use.
@@ -40,7 +58,7 @@ impl Held {
 
     pub(super) fn next(self, tick: Tick) -> Held {
         let history = if self.tick + SLICES == tick { FULL_HISTORY.min(self.history + 1) } else { 0 };
-        Held { tick, history }
+        Held { tick, history, district: District::WHOLE }
     }
 }
 
@@ -55,12 +73,22 @@ pub enum Code {
     Early(u8),
     /// A delta over so many periods, for those who have missed some.
     Leap(u8),
+    /// Of a crowd that has districts: a delta from one of a period before, or a key.
+    District {
+        from: Option<District>,
+        to: District,
+    },
 }
 
 impl Code {
+    #[inline]
+    pub fn is_key(self) -> bool {
+        matches!(self, Code::Key | Code::District { from: None, .. })
+    }
+
     fn number(self) -> usize {
         match self {
-            Code::Key => 0,
+            Code::Key | Code::District { .. } => 0,
             Code::Early(history) => (1 + history).into(),
             Code::Leap(periods) => (FULL_HISTORY + periods - 1).into(),
             Code::Usual => CODES - 1,
@@ -68,7 +96,7 @@ impl Code {
     }
 }
 
-/// All that is made of one showing.
+/// All that is made of a showing of the whole crowd.
 #[derive(Debug)]
 pub struct Pieces {
     pub(super) slice: Arc<Slice>,
@@ -79,7 +107,9 @@ pub struct Pieces {
     pub(super) others: [OnceLock<Vec<u8>>; CODES - 1],
     /// Every code begins with these. Empty if there is nothing to note.
     pub(super) notes: Vec<u8>,
-    pub fine: FineLayer,
+    /// Empty if the showing needs none.
+    pub(super) bends: Vec<u8>,
+    pub(super) checksum: u32,
 }
 
 impl Pieces {
@@ -124,7 +154,7 @@ impl Pieces {
         let step =
             |from: &Slice, forgets, to: &Slice| from.encode_next(forgets, to.tick, to.level, &to.views());
         match code {
-            Code::Key | Code::Usual => self.slice.encode_key(),
+            Code::Key | Code::Usual | Code::District { .. } => self.slice.encode_key(),
             Code::Leap(periods) => {
                 let base =
                     self.earlier.iter().find(|it| it.tick + u64::from(periods) * SLICES == self.tick());

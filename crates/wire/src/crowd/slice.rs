@@ -2,6 +2,8 @@
 
 use quayside_world::{BodyId, Tick};
 
+use super::district_code::{self, DISTRICT_DELTA, DISTRICT_KEY};
+use super::districts::District;
 use super::entropy::{Coder, Counts, NumberCounts, Reader, Writer};
 use super::model::{MOST_MOVE, Model, Moves};
 use super::notes::{CodedNotes, Notes};
@@ -13,10 +15,10 @@ pub const MOST_MEMBERS: usize = 8192;
 const EVEN_BITS: u32 = 4;
 const MOST_LEARNT_BITS: u32 = 6;
 /// Cells have at most this many bits, even at the finest level.
-const CELL_BITS: u32 = 19;
+pub(super) const CELL_BITS: u32 = 19;
 const FINEST: Level = Level(8);
 /// In a piece's first byte, beside its periods: the base is taken to have no history.
-const FORGETS: u8 = 128;
+pub(super) const FORGETS: u8 = 128;
 /// A body is in a dense crowd if more than so many of its slice are in its square, of `2^4` cells each way.
 const DENSE_ABOVE: u16 = 10;
 
@@ -27,10 +29,19 @@ pub struct Member {
     pub moves: Option<Moves>,
 }
 
+impl Member {
+    /// The same a period later.
+    #[inline]
+    pub(super) fn after(self, moved: [i8; 2], view: FarView) -> Member {
+        Member { view, moves: Some([moved, self.moves.map_or(moved, |it| it[0])]) }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Slice {
     pub tick: Tick,
     pub level: Level,
+    pub district: District,
     /// By number.
     pub members: Vec<Member>,
     /// As they were decoded. A player who has not asked is sent none.
@@ -51,7 +62,36 @@ impl Slice {
     /// A showing with no history, as a key gives it. `views` are sorted by number.
     pub(super) fn first(tick: Tick, level: Level, views: &[FarView]) -> Slice {
         let members = views.iter().map(|&view| Member { view, moves: None }).collect();
-        Slice { tick, level, members, notes: Notes::default(), model: Model::default() }
+        Slice::of(tick, level, District::WHOLE, members)
+    }
+
+    pub(super) fn of(tick: Tick, level: Level, district: District, members: Vec<Member>) -> Slice {
+        Slice { tick, level, district, members, notes: Notes::default(), model: Model::default() }
+    }
+
+    /// The showing of a period later, as a delta would leave it but for its counts.
+    pub(super) fn followed_by(&self, level: Level, views: &[FarView]) -> Slice {
+        let mut olds = self.members.iter().peekable();
+        let mut follow = |view: FarView| {
+            while olds.next_if(|old| old.view.body < view.body).is_some() {}
+            let old = olds.next_if(|old| old.view.body == view.body)?;
+            let from = self.cell_at(level, old.view);
+            let moved =
+                Some([0, 1].map(|axis| view.cell[axis] as i32 - from[axis] as i32)).filter(is_in_reach)?;
+            Some(old.after(moved.map(|it| it as i8), view))
+        };
+        let members = views.iter().map(|&view| follow(view).unwrap_or(Member { view, moves: None }));
+        Slice::of(self.tick + SLICES, level, District::WHOLE, members.collect())
+    }
+
+    /// A member's cell, among those of a level that may be another.
+    #[inline]
+    pub(super) fn cell_at(&self, level: Level, view: FarView) -> [u32; 2] {
+        if level == self.level {
+            view.cell
+        } else {
+            level.locate(view.body, self.level.middle(view.body, view.cell)).0
+        }
     }
 
     pub(super) fn views(&self) -> Vec<FarView> {
@@ -100,17 +140,22 @@ impl Slice {
 
     fn decode_members(tick: Tick, piece: &[u8], held: Option<&Slice>) -> Result<Slice, Undecodable> {
         let (&[periods, side, a, b, c, d], code) = piece.split_first_chunk().ok_or(Undecodable::Damaged)?;
-        let (level, mut reader) = (Level(side), Reader::new(code).ok_or(Undecodable::Damaged)?);
+        let (level, reader) = (Level(side), || Reader::new(code).ok_or(Undecodable::Damaged));
+        let base = |periods: u8| {
+            let is_base =
+                |held: &&Slice| tick.0.checked_sub(held.tick.0) == Some(u64::from(periods) * SLICES);
+            held.filter(is_base).ok_or(Undecodable::LacksBase)
+        };
         let slice = match periods {
             _ if level < FINEST => None,
-            0 => code_members(&mut reader, tick, &[]).map(|views| Slice::first(tick, level, &views)),
+            0 => code_members(&mut reader()?, tick, &[]).map(|views| Slice::first(tick, level, &views)),
             FORGETS => None,
+            DISTRICT_KEY => district_code::decode(tick, level, code, None),
+            DISTRICT_DELTA => district_code::decode(tick, level, code, Some(base(1)?)),
             _ => {
-                let ticks = u64::from(periods & !FORGETS) * SLICES;
-                let base = held.filter(|held| tick.0.checked_sub(held.tick.0) == Some(ticks));
-                let base = base.ok_or(Undecodable::LacksBase)?;
+                let base = base(periods & !FORGETS)?;
                 let bare = (periods > FORGETS).then(|| base.without_history());
-                bare.as_ref().unwrap_or(base).code_delta(&mut reader, tick, level, &[])
+                bare.as_ref().unwrap_or(base).code_delta(&mut reader()?, tick, level, &[])
             }
         };
         slice.filter(|slice| slice.checksum() == u32::from_le_bytes([a, b, c, d])).ok_or(Undecodable::Damaged)
@@ -129,11 +174,18 @@ impl Slice {
     }
 
     pub fn checksum_of(tick: Tick, level: Level, views: impl Iterator<Item = FarView>) -> u32 {
-        let mut words = vec![tick.0 as u32, level.0.into()];
-        for FarView { body, cell, height, pose, onset } in views {
-            words.extend([body.0, cell[0], cell[1], u32::from_le_bytes([height, pose, onset, 0])]);
-        }
-        crc32fast::hash(&Vec::from_iter(words.into_iter().flat_map(u32::to_le_bytes)))
+        Slice::checksum_of_bytes(
+            tick,
+            level,
+            Vec::from_iter(views.map(FarView::checked_bytes)).as_flattened(),
+        )
+    }
+
+    pub(super) fn checksum_of_bytes(tick: Tick, level: Level, members: &[u8]) -> u32 {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update([tick.0 as u32, level.0.into()].map(u32::to_le_bytes).as_flattened());
+        hasher.update(members);
+        hasher.finalize()
     }
 
     /// A reader passes no views.
@@ -150,9 +202,7 @@ impl Slice {
         self.members.iter().for_each(|member| squares[square_of(member.view)] += 1);
         for &Member { view: mut old, moves } in &self.members {
             let is_dense = squares[square_of(old)] > DENSE_ABOVE;
-            if level != self.level {
-                old.cell = level.locate(old.body, self.level.middle(old.body, old.cell)).0;
-            }
+            old.cell = self.cell_at(level, old);
             let moved = |new: &FarView| [0, 1].map(|axis| new.cell[axis] as i32 - old.cell[axis] as i32);
             joined.extend(std::iter::from_fn(|| views.next_if(|new| new.body < old.body)));
             let new = views.next_if(|new| new.body == old.body && is_in_reach(&moved(new)));
@@ -163,9 +213,10 @@ impl Slice {
                     [0, 1].map(|axis| old.cell[axis].wrapping_add_signed(moved[axis]) % (1 << CELL_BITS));
                 let (view, last) =
                     (FarView { cell, ..model.code_deeds(coder, old, new) }, moved.map(|it| it as i8));
-                members.push(Member {
-                    view,
-                    moves: (!is_leap).then_some([last, moves.map_or(last, |it| it[0])]),
+                members.push(if is_leap {
+                    Member { view, moves: None }
+                } else {
+                    Member { view, moves }.after(last, view)
                 });
             }
         }
@@ -177,6 +228,7 @@ impl Slice {
         (members.len() <= MOST_MEMBERS).then_some(Slice {
             tick,
             level,
+            district: District::WHOLE,
             members,
             notes: Notes::default(),
             model,

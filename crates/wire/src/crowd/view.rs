@@ -6,6 +6,10 @@ use crate::{RISES_PER_METRE, STEPS_PER_METRE, View};
 
 /// How many slices the crowd is dealt into, which is also the ticks between two showings of a body.
 pub const SLICES: u64 = 30;
+/// A player is owed this many of the other bodies by their numbers: the nearest.
+pub const MOST_OWED: usize = 40_000;
+/// That holds from so long after they have joined. Until then they are owed the coarse grid.
+pub const CROWD_OWED_AFTER: std::time::Duration = std::time::Duration::from_secs(15);
 /// A jump lasts 13 ticks, so looking at a body this often misses none.
 pub const SAMPLE_EVERY: u64 = 10;
 
@@ -97,6 +101,13 @@ impl FarView {
 
     pub fn slice_of_tick(tick: Tick) -> usize {
         (tick.0 % SLICES) as usize
+    }
+
+    /// What a showing's checksum covers of it.
+    #[inline]
+    pub(super) fn checked_bytes(self) -> [u8; 16] {
+        let FarView { body, cell: [x, y], height, pose, onset } = self;
+        bytemuck::cast([body.0.to_le_bytes(), x.to_le_bytes(), y.to_le_bytes(), [height, pose, onset, 0]])
     }
 
     pub(super) fn is_acting(pose: u8) -> bool {

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Time, Watch};
+use quayside_wire::{CROWD_OWED_AFTER, District, Time, Watch};
 use quayside_world::Tick;
 
 use super::{Player, uptime};
 use crate::bots::group::GroupState;
 use crate::record::{DecodedSlice, Drawing, DrawnFigure};
 
-const OWED_AFTER: Duration = Duration::from_secs(15);
 const FRESH_MS: u32 = 3_000;
 const FREE_DELAY: Duration = Duration::from_millis(300);
 /// About this many frames are drawn in a run, over the whole crowd, but at most two a second by one bot.
@@ -48,7 +47,7 @@ impl Player {
             .max(LEAST_GAP);
         crowd_drawer.next = now + gap.mul_f64(0.5 + self.rng.f64());
         let has_all = scenario.crowds[self.crowd].budget_kbit == *Watch::BUDGETS_KBIT.end();
-        let is_owed = has_all && now >= crowd_drawer.steady_since + OWED_AFTER;
+        let is_owed = has_all && now >= crowd_drawer.steady_since + CROWD_OWED_AFTER;
         let drawing = self.drawing(now, is_owed);
         group_state.watch.record().drawings.extend(drawing);
     }
@@ -72,7 +71,14 @@ impl Player {
         let slices = self.rng.choose_multiple(crowd.latest(), SLICES).into_iter().map(|(slice, fines)| {
             let fines = fines.iter().map(|&(index, fine)| (slice.members[index].view.body, fine.0));
             let fines = self.rng.choose_multiple(fines, FINES);
-            DecodedSlice { tick: slice.tick, level: slice.level.0, checksum: slice.checksum(), fines }
+            let district = (slice.district != District::WHOLE).then_some(slice.district.0);
+            DecodedSlice {
+                district,
+                tick: slice.tick,
+                level: slice.level.0,
+                checksum: slice.checksum(),
+                fines,
+            }
         });
         let (slices, figures) = (slices.collect(), self.rng.choose_multiple(figures, FIGURES));
         Some(Drawing {

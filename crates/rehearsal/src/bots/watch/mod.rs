@@ -66,6 +66,7 @@ struct Samplers {
     kbit: Sampler,
     budget_percent: Sampler,
     grid_gap_ms: Sampler,
+    later_grid_gap_ms: Sampler,
     behind_script_ms: Sampler,
     read_delay_ms: Sampler,
 }
@@ -228,6 +229,7 @@ impl Watch {
             kbit: samplers.kbit.take(),
             budget_percent: samplers.budget_percent.take(),
             grid_gap_ms: samplers.grid_gap_ms.take(),
+            later_grid_gap_ms: samplers.later_grid_gap_ms.take(),
             behind_script_ms: samplers.behind_script_ms.take(),
             read_delay_ms: samplers.read_delay_ms.take(),
             ..std::mem::take(&mut self.counts)

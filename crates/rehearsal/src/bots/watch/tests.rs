@@ -353,3 +353,19 @@ fn a_bot_that_reads_its_frames_late_has_seen_no_more_ticks_in_any_second_than_it
     let counts = [1, 2].map(|nth| (record.seconds[nth].own_provisional, record.seconds[nth].player_ticks));
     assert_eq!(counts, [(30, 30), (15, 30)]);
 }
+
+#[test]
+fn a_grid_that_never_comes_counts_for_fifteen_seconds_or_on_a_lower_budget_for_ever() {
+    for (budget_kbit, longest_s, later_s) in [(300, 15.0, Some(20.0)), (200, 20.0, None)] {
+        let record = watched(|[player, _]| {
+            player.0.budget_kbit = budget_kbit;
+            show(player, 0, Tier::Others, &[view(2, 0)]);
+            (1..=20).for_each(|second| player.0.tick(at(1_000 * second), true, &mut player.1));
+        });
+        let (all, seconds) = (record.total(|_, _| true), |ms: f64| (ms / 1e3).round());
+        assert_eq!(
+            (all.grid_gap_ms.max().map(seconds), all.later_grid_gap_ms.max().map(seconds)),
+            (Some(longest_s), later_s)
+        );
+    }
+}

@@ -35,7 +35,7 @@ fn drawn() -> Show {
         is_owed: true,
         fresh: views.iter().map(|view| view.body.0).collect(),
         figures: views.iter().map(figure).collect(),
-        slices: vec![DecodedSlice { tick, level: level.0, checksum, fines }],
+        slices: vec![DecodedSlice { tick, district: None, level: level.0, checksum, fines }],
     };
     show.evidence.record.drawings = vec![drawing; 10];
     show
@@ -93,5 +93,20 @@ fn a_crowd_that_is_thin_misplaced_or_old_misses_its_guard() {
     assert_eq!(
         misses(|all| all[3].age_ms = 2_501),
         ["age of the tick at which the whole crowd is drawn, at worst"]
+    );
+}
+
+#[test]
+fn one_who_is_owed_the_whole_crowd_is_owed_a_grid_only_while_there_are_bodies_beyond_it() {
+    let mut show = Show::flawless();
+    show.figures_at(8.5).later_grid_gap_ms = [60_000.0].into_iter().collect();
+    assert_eq!(show.check().verdict, Verdict::Pass);
+    let longest = |from_s, to_s| {
+        let beyond = std::slice::from_ref(&(time(from_s)..time(to_s))).to_vec();
+        crate::check::whole_crowd::longest_later_grid_gap(&show.evidence.record, &beyond, |_| true)
+    };
+    assert_eq!(
+        [longest(1.0, 7.9), longest(8.0, 20.0), longest(6.0, 8.55)],
+        [None, Some(600.0), Some(2_600.0)]
     );
 }

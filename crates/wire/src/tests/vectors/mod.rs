@@ -30,6 +30,7 @@ fn the_published_vectors_are_what_the_codec_does() {
         "malformed": each(examples::malformed()),
         "venue": venue(&plaza_with_a_ramp()),
         "crowd": crowd::vectors(),
+        "districts": crowd::district_vectors(),
     });
     for (list, malformed) in [("up", false), ("down", false), ("malformed", true)] {
         assert!(
@@ -137,8 +138,9 @@ fn up(message: Up) -> Value {
         Up::StandBy { ticket } => json!({ "kind": "StandBy", "ticket": ticket }),
         Up::Watch(it) => json!({
             "kind": "Watch", "attempt": it.attempt, "budget_kbit": it.budget_kbit, "wants_crowd": it.wants_crowd, "camera": it.camera,
-            "receipt": it.receipt.map(|it| json!({ "serial": it.serial, "waited_ms": it.waited_ms, "heard": wide(it.heard) })),
-            "holdings": it.holdings.map(|it| json!({ "newest": wide(it.newest.0), "ages": it.ages })),
+            "receipt": it.receipt.map(|it| json!({ "serial": it.serial, "waited_ms": it.waited_ms, "came_ms": it.came_ms, "heard": wide(it.heard) })),
+            "holdings": it.holdings.map(|it| json!({ "newest": wide(it.newest.0), "ages": it.ages, "young": it.young.to_string(),
+                "districts": it.districts.map(|both| both.map(|(district, slices)| [district.0, slices])) })),
         }),
         Up::Missed(it) => {
             let lacks = match it.lacks {

@@ -5,8 +5,8 @@ use serde_json::{Value, json};
 
 use super::{hex, wide};
 use crate::{
-    Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdWriter, Down, Fragment, Held, Level, Passage, Record,
-    Seat, Size, Slice, View, envelopes,
+    Bend, Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdWriter, District, Down, Fragment, Held, Level,
+    Member, Passage, Record, Seat, Size, Slice, View, envelopes,
 };
 
 const FIRST: u64 = 9_000;
@@ -48,7 +48,7 @@ fn showings() -> Vec<CodedTick> {
     let ticks = (FIRST - 30..=FIRST + 300).filter(|&tick| tick != FIRST + 80);
     let pieces = ticks.filter_map(|tick| encoder.encode(Tick(tick), everyone(tick).iter()));
     let showings = Vec::from_iter(pieces.filter(|pieces| pieces.tick().0 % 30 == 0));
-    assert!(showings.iter().any(|coded| coded.district(0).fine.level() > Level::USUAL));
+    assert!(showings.iter().any(|coded| coded.fine.level() > Level::USUAL));
     showings
 }
 
@@ -57,7 +57,7 @@ fn coarse_showings() -> Vec<CodedTick> {
     let mut encoder = CrowdEncoder::within(CrowdLimits { delta_bytes: 5, ..CrowdLimits::default() });
     let pieces = (FIRST + 300..=FIRST + 390).filter_map(|it| encoder.encode(Tick(it), everyone(it).iter()));
     let showings = Vec::from_iter(pieces.filter(|pieces| pieces.tick().0 % 30 == 0));
-    let levels = Vec::from_iter(showings.iter().map(|coded| coded.district(0).fine.level()));
+    let levels = Vec::from_iter(showings.iter().map(|coded| coded.fine.level()));
     assert!(matches!(levels[..], [key, delta] if key == delta && delta > Level::USUAL), "{levels:?}");
     showings
 }
@@ -69,13 +69,20 @@ fn passages(all: &[Passage]) -> Value {
 pub fn vectors() -> Value {
     let mut held = None;
     let vector = |coded: CodedTick| {
-        let (tick, pieces) = (coded.tick(), coded.district(0));
-        let [key, delta] = [Code::Key, Code::Usual].map(|code| pieces.bytes(code));
+        let (tick, pieces) = (coded.tick(), &coded);
+        let both = [Code::Key, Code::Usual].map(|code| pieces.bytes(code));
+        let [key, delta] = both.each_ref().map(|piece| &**piece);
         let slice = Slice::decode(tick, if delta.is_empty() { key } else { delta }, held.as_ref()).unwrap();
         assert_eq!(Slice::decode(tick, key, None).unwrap().checksum(), slice.checksum());
         let mut packet = Vec::new();
         let disc = pieces.fine.disc([9_600, 3_200], 4);
-        assert!(CrowdWriter::new(Seat(0), 0, 0, tick, 1_000, &mut packet).fine(tick, &pieces.fine, disc));
+        let radius = CrowdWriter::new(Seat(0), 0, 0, tick, 1_000, &mut packet).fine(
+            pieces,
+            District::WHOLE,
+            disc,
+            usize::MAX,
+        );
+        assert_eq!(radius, Some(4));
         let fine = Down::crowd(envelopes(&packet).next().unwrap().unwrap())
             .unwrap()
             .fragments()
@@ -97,7 +104,8 @@ pub fn vectors() -> Value {
         let notes = Slice::decode(tick, key, None).unwrap().notes;
         let sizes = Vec::from_iter((0..slice.members.len()).map(|nth| notes.size_of(nth).eighths()));
         let vector = json!({
-            "sizes": sizes,
+            "sizes": sizes, "bends_hex": hex(&coded.bends(District::WHOLE)),
+            "bends": Bend::decode(&coded.bends(District::WHOLE), &slice).map(|all| Vec::from_iter(all.iter().map(|it| it.0))),
             "newcomers": passages(&notes.newcomers), "leavers": passages(&notes.leavers),
             "tick": wide(tick.0), "key_hex": hex(key), "delta_hex": hex(delta), "fine_hex": hex(fine),
             "side": slice.level.0, "members": members.collect::<Value>(), "fines": fines,
@@ -108,13 +116,52 @@ pub fn vectors() -> Value {
     showings().into_iter().chain(coarse_showings()).map(vector).collect()
 }
 
+/// The tick, the key and the delta of each showing of a district, for one who walks east.
+fn district_pieces() -> Vec<(Tick, [Vec<u8>; 2])> {
+    let (mut encoder, mut held) = (CrowdEncoder::within(CrowdLimits { delta_bytes: 11, members: 20 }), None);
+    let showings = (FIRST - 30..=FIRST + 300).filter_map(|it| encoder.encode(Tick(it), everyone(it).iter()));
+    let pieces = |coded: CodedTick| {
+        let at = [8_000 + 20 * (coded.tick().0 - FIRST) as u32, 3_000];
+        let district = coded.district_for(Some(at), District::WHOLE);
+        let [key, delta] = [None, held].map(|held| coded.code_from(held, district));
+        held = Some(delta.1);
+        (
+            coded.tick(),
+            [
+                coded.bytes(key.0).to_vec(),
+                if delta.0.is_key() { Vec::new() } else { coded.bytes(delta.0).to_vec() },
+            ],
+        )
+    };
+    showings.filter(|coded| coded.tick().0 % 30 == 0).map(pieces).collect()
+}
+
+pub fn district_vectors() -> Value {
+    let mut held = None;
+    let vector = |(tick, [key, delta]): (Tick, [Vec<u8>; 2])| {
+        let slice = Slice::decode(tick, if delta.is_empty() { &key } else { &delta }, held.as_ref()).unwrap();
+        assert_eq!(Slice::decode(tick, &key, None).unwrap(), slice);
+        let members = slice.members.iter().map(|&Member { view, moves }| {
+            json!([view.body, view.cell, view.height, view.pose, view.onset, moves]).to_string()
+        });
+        let vector = json!({
+            "tick": wide(tick.0), "key_hex": hex(&key), "delta_hex": hex(&delta), "side": slice.level.0,
+            "district": slice.district.0, "members": members.collect::<Value>(),
+        });
+        held = Some(slice);
+        vector
+    };
+    district_pieces().into_iter().map(vector).collect()
+}
+
 #[test]
 fn a_piece_with_any_bit_changed_or_cut_short_is_refused_or_means_the_same() {
     let (mut held, mut refused) = (None, 0);
     let views = |slice: Slice| (Vec::from_iter(slice.members.iter().map(|member| member.view)), slice.notes);
-    for coded in showings() {
-        let (tick, [key, delta]) =
-            (coded.tick(), [Code::Key, Code::Usual].map(|code| coded.district(0).bytes(code)));
+    let pieces =
+        |coded: CodedTick| (coded.tick(), [Code::Key, Code::Usual].map(|code| coded.bytes(code).to_vec()));
+    for (tick, both) in showings().into_iter().map(pieces).chain(district_pieces()) {
+        let [key, delta] = both.each_ref().map(Vec::as_slice);
         let truth = Slice::decode(tick, if delta.is_empty() { key } else { delta }, held.as_ref()).unwrap();
         for piece in [key, delta] {
             let flipped = |bit: usize| {
@@ -146,9 +193,9 @@ fn whichever_showings_a_player_misses_they_decode_the_rest_and_soon_need_only_th
             if in_a_row == 0 {
                 continue;
             }
-            let (code, next) = coded.district(0).code_from(held);
+            let (code, next) = coded.code_from(held, District::WHOLE);
             assert!(in_a_row < 5 || code == Code::Usual, "{missed:b} at {nth}: {code:?}");
-            let decoded = Slice::decode(coded.tick(), coded.district(0).bytes(code), slice.as_ref());
+            let decoded = Slice::decode(coded.tick(), &coded.bytes(code), slice.as_ref());
             (held, slice) =
                 (Some(next), Some(decoded.unwrap_or_else(|_| panic!("{missed:b} at {nth}: {code:?}"))));
         }
@@ -160,7 +207,7 @@ fn a_player_from_another_gate_needs_no_key_from_an_encoder_that_has_just_started
     let showings = showings();
     let next = |held: Option<Slice>, coded: &CodedTick| {
         let code = if held.is_some() { Code::Usual } else { Code::Key };
-        Slice::decode(coded.tick(), coded.district(0).bytes(code), held.as_ref()).ok()
+        Slice::decode(coded.tick(), &coded.bytes(code), held.as_ref()).ok()
     };
     let held = showings[..7].iter().fold(None, next).unwrap();
     for first in [0, 30, 60].map(|ago| held.tick.0 - 20 - ago) {
@@ -168,7 +215,7 @@ fn a_player_from_another_gate_needs_no_key_from_an_encoder_that_has_just_started
         let ticks = first..=held.tick.0 + 30;
         let coded =
             ticks.filter_map(|tick| encoder.encode(Tick(tick), everyone(tick).iter())).last().unwrap();
-        let (code, _) = coded.district(0).code_from(Some(Held::in_full(held.tick)));
-        Slice::decode(coded.tick(), coded.district(0).bytes(code), Some(&held)).unwrap();
+        let (code, _) = coded.code_from(Some(Held::in_full(held.tick)), District::WHOLE);
+        Slice::decode(coded.tick(), &coded.bytes(code), Some(&held)).unwrap();
     }
 }

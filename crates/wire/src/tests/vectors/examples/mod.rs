@@ -5,9 +5,10 @@ pub mod show;
 use quayside_world::{BodyId, Digest, InputNumber, Intent, Stance, Tick};
 
 use crate::{
-    Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, Holdings, PartName, Partner, PartnerState,
-    PlayerId, Pong, Purpose, Reason, Receipt, Refusal, Roles, Schedule, Seat, SessionId, Stamped, Terms,
-    Tier, Time, Turnaway, TurnedAway, Up, VERSION, VenuePart, VenueRoot, View, Watch, Welcome,
+    Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, Held, Holdings, PartName, Partner,
+    PartnerState, PlayerId, Pong, Purpose, Reason, Receipt, Refusal, Roles, Schedule, Seat, SessionId,
+    Stamped, Terms, Tier, Time, Turnaway, TurnedAway, Up, VERSION, VenuePart, VenueRoot, View, Watch,
+    Welcome,
 };
 
 type Examples = Vec<(&'static str, Vec<u8>)>;
@@ -36,6 +37,11 @@ pub fn up() -> Examples {
     };
     let (session, ticket) = (SessionId(0x8123_4567_89ab_cdef), "header.claims.signature");
     let hello = |attempt, purpose| Up::Hello { version: VERSION, attempt, session, purpose, ticket };
+    let districts = [(1, 0x0020_0030), (2, 0x0020_0028), (3, 0x0020_0028)].map(|(ago, centre)| {
+        let mut held = Held::without_history(TICK - ago);
+        held.district = crate::District(centre);
+        held
+    });
     let watch = Watch {
         attempt: 2,
         budget_kbit: 150,
@@ -54,10 +60,17 @@ pub fn up() -> Examples {
             Up::Watch(Watch {
                 wants_crowd: true,
                 camera: Some([12_800, 3_000]),
-                receipt: Some(Receipt { serial: 300, waited_ms: 12, heard: !4 }),
-                holdings: Some(Holdings::of(TICK, [TICK - 1, TICK - 35].into_iter())),
+                receipt: Some(Receipt { serial: 300, waited_ms: 12, came_ms: 40_000, heard: !4 }),
+                holdings: Some(Holdings::of(
+                    TICK,
+                    [Held::in_full(TICK - 1), Held::without_history(TICK - 35)].into_iter(),
+                )),
                 ..watch
             }),
+        ),
+        one(
+            "districts are held",
+            Up::Watch(Watch { holdings: Some(Holdings::of(TICK, districts.into_iter())), ..watch }),
         ),
         one("hello, to join", hello(1, Purpose::Join)),
         one("hello, to queue", hello(1, Purpose::Queue)),
@@ -184,9 +197,7 @@ pub fn down() -> Examples {
         ),
         (
             "the whole crowd",
-            vec![
-                141, 0, 0, 21, 0, 2, 44, 1, 0xd0, 0x8c, 1, 3, 0x90, 1, 2, 0xa0, 7, 8, 0, 0, 0, 3, 0, 1, 2, 3,
-            ],
+            vec![141, 0, 0, 18, 0, 2, 44, 1, 0xd0, 0x8c, 1, 0xf9, 9, 0x90, 1, 2, 0, 7, 8, 4, 1, 2, 3],
         ),
         one("ready", Down::Ready),
         one("close", Down::Close(Close { attempt: 1, reason: Reason::BadTicket, why })),
@@ -209,7 +220,7 @@ pub fn malformed() -> Examples {
         ("a scene of 64 views", vec![134, 0, 0, 10, 0, 2, 2, 64, 0, 0, 0, 0, 0, 0, 0]),
         ("more sizes than views", vec![134, 0, 0, 11, 0, 130, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0x13]),
         ("a size over 8", vec![134, 0, 0, 11, 0, 130, 2, 1, 0, 0, 0, 0, 0, 0, 0, 9]),
-        ("a fragment of an unknown kind", vec![141, 0, 0, 9, 0, 2, 44, 1, 2, 0, 0, 0, 0, 0x60]),
+        ("a fragment that is longer than its message", vec![141, 0, 0, 8, 0, 2, 44, 1, 2, 0x11, 2, 0, 7]),
         ("text that is not UTF-8", vec![138, 0, 0, 1, 0, 0xff]),
     ]
 }

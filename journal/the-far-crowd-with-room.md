@@ -1,0 +1,134 @@
+# The far crowd, with room
+
+## The problem
+
+On 65 shared machines a full house was shown 96% of the crowd against the guard's 99, and most runs had a frame 120 to 160 cm out. Each player was sent 277 of their 300 kbit/s whether or not they needed it,
+so any hiccup pushed somebody out of the picture, and a path that stood still for 90 ms passed the ceiling. [The whole crowd](the-whole-crowd.md) has the design that this page changes.
+
+## A line that only loses packets
+
+Two windows of 400 ms in which two packets of twelve were lost counted as a full queue, if the path had also grown longer. And delay was a round trip, in which a longer path shows twice and a stalled gate once more.
+
+- **Delay is now that of the way down.** A receipt says when its message came, by the player's clock. Only differences are used, so the clocks need not agree.
+- **It takes four short windows in a row.** A bottleneck never delivers in full, and a lossy line often does. The cut is to the best of them.
+- **A line's usual losses are learnt,** and a cut for losses alone is undone if a third of them remain.
+
+In the unit tests' model of a line, with 200 seeds of 60 s each:
+
+| The line | Ever cut: before, now | Of the time: before, now |
+|---|---|---|
+| Loses 2% in bursts, and grows 150 ms longer | 2, 0 | 0.2%, 0 |
+| The same with 4% | 34, 0 | 3.2%, 0 |
+| That, while the gate loses half its time | 40, 1 | 5.4%, 0.02% |
+| Loses 10%, and grows longer | 129, 0 | 28%, 0 |
+| Loses 20% | 190, 0 | 48%, 0 |
+| Loses 33% | 200, 119 | 95%, 3.6% |
+
+| A line that is really thin, and its queue | Found after, s: before, now | Then used, % |
+|---|---|---|
+| 96 kbit, 400 ms | 1.8, 1.8 | 91, 91 |
+| 160 kbit, 400 ms | 2.2, **2.7** | 91, 91 |
+| 240 kbit, 400 ms | 6.3, 3.2 | 96, 96 |
+| 160 kbit, 2 s | 3.6, 3.6 | 86, 86 |
+| 120 kbit, 30 ms | 1.3, 1.3 | 104, 101 |
+
+A gate's stalls alone never caused a cut, before or now: that guess was wrong. Our first try learnt usual losses while a limit held, and so took a policer's drops for the line's own, and sent it 130% of its rate.
+
+## A tick that comes late
+
+A gate passes over a tick whose scene is 60 ms late, and indexes it when it comes. The coder did not show such a tick, so one slice went two seconds without a showing. We think that this was the frame of 120 to 160 cm:
+the size fits, and slow gates pass over ticks often. The real runs' records cannot confirm it.
+
+| Option | |
+|---|---|
+| Show the slice from the next tick | Two gates would then differ on one body and tick (P5), and so would the two later showings that sample it |
+| Hold all later ticks until it comes | Built first. It makes all 30 slices late, so its patience must be short: about 8 ticks |
+| **Hold only every tenth tick** | A showing reads only ticks that are a multiple of 10 apart, so the coder is ten lanes. Waiting for up to a period costs nothing that was not lost anyway |
+| Ask a partner for the showing | It would also mend a tick that never comes. Not built: no node then has it for two seconds, and that is mostly a fault that is waived |
+
+Showings therefore reach frontends out of order, and a player's cursor goes back for them.
+
+## A change of gate
+
+A new gate took every slice that a player held to have a full history. For three seconds after a key or a leap that is false, the delta failed its checksum, and the slice needed a key. So a newcomer who was moved began again,
+and so did one who had just caught up. Holdings now carry each slice's history, in two bits.
+
+A player who was over a second behind leapt to the newest showing, which saves 18% of the bytes and skips a showing that they have yet to draw. With room, they now skip only those that are too old for that.
+
+A gate that sends a frame only in every second tick had room for 400 bytes of crowd a tick, where a full house takes 450, and gave slices up. It now has the deep bucket of a thread that stalls, and adds a packet once three deltas wait.
+
+## Bends in place of the fine layer
+
+The fine layer took all that was left: 12 to 34 kbit/s at a full house, and most of the time that filling a packet took. It bought 2 cm within 20 m. Small moshing crowds needed it for their 45 cm, and still missed that.
+We modelled other ways on 12 s of the bots' own crowds, with ideal code lengths:
+
+| `rowdy-night.toml`, 7,500 bodies | kbit/s | Error p99, cm |
+|---|---|---|
+| Cells of 62.5 cm | 25.8 | 48.4 |
+| The same with a fine layer for everyone, by arithmetic | 86 | 46, as it was rehearsed with one that filled the line |
+| Cells of 44 cm | 31.0 | 42.3 |
+| Cells of 31 cm | 36.9 | 38.9 |
+| **A bend for each who would be 45 cm out: 3.7%** | **28.8** | **41.6** |
+| For each who would be 40 cm out: 7.2% | 31.0 | 39.0 |
+
+Among 400 who all mosh, bends from 45 and 40 cm give 43.5 and 39.2 cm, from 56.9. So the threshold is 42. The error is in the straight line and not in the cells, so bends go only to those who turn, and only in a showing that has many of them.
+They are a piece of their own, and not notes, as they need the tick 30 before, and a gate that lacks that must still write the same notes.
+
+The fine layer stays for one thing: the facing of those who stand near. That lasts, so it comes in one tick of seven, for the nearest thousand or so, in under 2 kbit/s.
+
+## Fewer bytes for a full house
+
+| By itself | kbit/s |
+|---|---|
+| The fine layer as above | -10 to -32 |
+| No coarse grid for one who has the whole crowd | -5.5 |
+| A fragment's heading of one byte, from five | -1.0 |
+
+We looked again for a shorter delta, in the same model, on the bots' crowd of `peak.toml`:
+
+| | kbit/s | Error p99, cm |
+|---|---|---|
+| Squares of 62.5 cm, with a log-linear model over five predictors | 100.5 | 40.0 |
+| Squares of 66 cm; 68.75 | 97.8; 95.7 | 41.8; 43.3 |
+| Hexagons of the same area as 62.5; 68; 72 | 100.1; 95.7; 92.6 | 38.1; 40.6; 42.5 |
+| Keeping a body's cell until it is 42 cm out | 95.4 | 42.2 |
+| For one who sways, the mean of three samples | 99.7 | 42.5 |
+| Drawing a walker nearer to where its last move led | 100.5 | 40.6 |
+| Squares of 68.75 cm, and bends from 45 | 101.2 | 41.5 |
+| A showing every 1.2 s | 91.9 | 42.2 |
+
+Nearly all lie on one line, at about 2 kbit/s for a centimetre. **Only hexagons are off it,** by 2 cm or 4 kbit/s. They were not built: that is 2% of a player's bytes, for a second meaning of a cell in clients, clips, the fine layer and the audit.
+They are the next thing to try. The same model gives the middle of `full-house.toml` 79 kbit/s.
+
+## The nearest 40,000
+
+Twelve districts left the worst placed player 72% of those whom they are owed ([bug 93](bugs/bug-93-districts.md)). It takes hundreds, and each cost 0.6 ms a tick, and seven times that while anybody was joining it.
+
+| Design | |
+|---|---|
+| A dozen districts of about 66,000 | By arithmetic 255 kbit/s, joins of over 13 s, and 40 s to change district |
+| Regions that do not overlap, or tiles coded by where a body last was | Headings, and the area beyond the disc, make them cost as much as 60,000 bodies or more |
+| Rows of tiles, cut out for each player | About as many bytes as we chose, and an estimated 45 µs more for each player and second |
+| **A code in which each body's move stands alone** | Moves are coded once, and a district's delta is its members' codes end to end. So there can be as many districts as players need |
+
+The code is the move's rank among those near the expected one, in a Rice code. On the bots' crowd of `hundred-thousand.toml`, in bits for a move:
+
+| | Entropy | Rice or Golomb |
+|---|---|---|
+| One earlier move | 2.69 | 2.88 |
+| **Two** | 2.52 | **2.68** |
+| The adaptive model, for comparison | 2.41 | |
+
+Its keys carry moves, so that no district needs the three early deltas of the whole crowd's code. A player takes the centre of the coarsest lattice that holds 99.9% of their nearest, and keeps it down to 99.6%. For 2,439 players of that crowd:
+
+| Members of a district | Districts | The worst player's share of their true 40,000 |
+|---|---|---|
+| **44,000** | 389 | 99.5% |
+| 46,000 | 265 | 99.9% |
+| 48,000 | 194 | 99.6% |
+
+The smallest saves 10 kbit/s a player, which is worth far more than the gate's time that it costs. The price of all this is a second code. The first cannot go: it is a tenth shorter, its keys are two fifths shorter, and stored clips hold it.
+
+## What a player gets
+
+See `cargo bench -p quayside-gate --bench whole_crowd`.

@@ -38,12 +38,16 @@ A refusal that always comes teaches people to pass the option unread. So it must
 The refusal names the archive, the host and the folder of each copy that it lacks. If all of those folders are on the computer that restores, as in a trial cluster or with mounted disks, it reads them, and asks nothing.
 It does not read just some of them: a drill from a backup would then pass on the strength of the live copy beside it, and still have to ask.
 
+At first an archive told only its own place. One with a new disk then fetched its last file from the first that it heard, and noted no place for the other, which a test caught in one run of two. Each now passes on all that it knows, and keeps that over a restart.
+
 At first each copy stood for one archive. But `up` can run a cluster for several hosts on one computer, with all three archives in one folder, and a test of that was refused.
 Equal paths say nothing, as every machine has the same. So each archive also tells the kernel's boot and the folder's device and inode, and a copy stands for all whose are equal.
 
-A copy with no note counts for nothing once any other has one. Earlier releases wrote none, so their copies are counted as they are named, against the `cluster.toml` beside one.
+A copy with no note counts for nothing once any other has one. Earlier releases wrote none, so their copies are counted as they are named, against the `cluster.toml` beside one, or else in the new folder.
 
 ## Copies that part while nothing is stored
 
 Two copies were compared at the last segment that both have. An empty venue stores nothing, so two courses can part there and never use one name.
 But each segment says which file it follows, and that the ticks between were idle. So wherever one copy's segment comes next after the other's file, that must be the very file that it names. It costs two reads for each such place.
+
+A trial that began at the real store's very end has not parted from it by any file. The two look like a lost cluster's store and that of the world which was restored from it, and are read as one. No real tick is lost by that.

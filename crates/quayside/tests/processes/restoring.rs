@@ -145,6 +145,10 @@ fn an_earlier_releases_copies_are_called_whole_only_if_all_three_are_given() {
         assert!(!said.contains("is whole") && said.contains(&format!("only {count} of the 3")), "{said}");
         assert!(summary(&said)["flaw"].is_string());
     }
+    fs::create_dir(folder.join("carried")).unwrap();
+    fs::copy(folder.join("show/cluster.toml"), folder.join("carried/cluster.toml")).unwrap();
+    let [_, error] = refused(folder, "restore --store second --data carried");
+    assert!(error.contains("only 1 of the 3"), "{error}");
     let said = succeed(folder, "restore --store show/history --store second --store third --data all");
     assert!(said.contains("The history is whole") && summary(&said)["flaw"].is_null(), "{said}");
 }

@@ -46,6 +46,10 @@ impl EndNote {
         EndNote { world, generation, segment: Tick::OPENING, copies, archive: None, places: BTreeMap::new() }
     }
 
+    fn on_disk(path: &Path) -> Option<EndNote> {
+        serde_json::from_slice(&std::fs::read(path).ok()?).ok()
+    }
+
     fn json(&self) -> Vec<u8> {
         serde_json::to_vec(self).expect("it is plain data")
     }
@@ -65,17 +69,27 @@ impl LastStored {
 
     /// For an archive that keeps a copy of its own there.
     pub(super) fn at(mut self, place: Option<CopyPlace>) -> LastStored {
-        self.places.extend(place.map(|place| (self.archive.to_string(), place)));
+        if let Some(place) = place {
+            self.places = EndNote::on_disk(&self.path).map(|it| it.places).unwrap_or_default();
+            self.places.insert(self.archive.to_string(), place);
+        }
         self
     }
 
+    /// Each archive tells all the places that it knows, as one that has just started may fetch its last file from the first
+    /// that it hears. An archive's own word outranks another's.
     pub(super) fn swap_places(&mut self, others: &BTreeMap<Address, String>) -> Option<String> {
-        for (archive, place) in others {
-            self.places.extend(serde_json::from_str(place).ok().map(|place| (archive.to_string(), place)));
+        for (teller, told) in others {
+            for (archive, place) in
+                serde_json::from_str::<BTreeMap<String, CopyPlace>>(told).unwrap_or_default()
+            {
+                if archive == teller.to_string() || !self.places.contains_key(&archive) {
+                    self.places.insert(archive, place);
+                }
+            }
         }
-        let own = self.places.get_mut(&self.archive.to_string())?;
-        own.identify();
-        serde_json::to_string(own).ok()
+        self.places.get_mut(&self.archive.to_string())?.identify();
+        serde_json::to_string(&self.places).ok()
     }
 
     /// For a segment that is in the store. History is whole without the notes, so a failure holds nothing up.
@@ -94,7 +108,7 @@ impl LastStored {
 impl History {
     /// From now on its end is also held against the notes of any archives whose folders are in `parts`.
     pub fn witnessed_by(mut self, parts: &Path) -> History {
-        let read = |folder: PathBuf| serde_json::from_slice(&std::fs::read(folder.join(NAME)).ok()?).ok();
+        let read = |folder: PathBuf| EndNote::on_disk(&folder.join(NAME));
         self.witnesses.extend(Files::real().list(parts).unwrap_or_default().into_iter().filter_map(read));
         self
     }

@@ -29,13 +29,15 @@ impl Sources {
 
     fn with(request: &Request, found: Vec<StorePlace>) -> Result<Sources, HistoryError> {
         let stores = [&request.stores[..], &found].concat();
-        let (mut old_parts, mut kept) = (request.old_parts.clone(), 1);
-        for owner in stores.iter().filter_map(cluster_beside) {
-            old_parts.push(Home(owner.beside("")).disks());
-            if Sharing::of(&owner, &StorePlace::of(&owner)?) == Sharing::Scattered {
-                kept = owner.layout.archives().count();
-            }
-        }
+        let owners = Vec::from_iter(stores.iter().filter_map(cluster_beside));
+        let beside = owners.iter().map(|it| Home(it.beside("")).disks());
+        let old_parts = Vec::from_iter(request.old_parts.iter().cloned().chain(beside));
+        // A file that is not beside the store may be for new machines, so it counts only if none is.
+        let file = owners.first().or(request.old_config.as_ref());
+        let is_scattered = |it: &&Config| {
+            StorePlace::of(it).is_ok_and(|store| Sharing::of(it, &store) == Sharing::Scattered)
+        };
+        let kept = file.filter(is_scattered).map_or(1, |it| it.layout.archives().count());
         let history = read_as_one(&stores, request.branch)?;
         let history =
             old_parts.iter().fold(history, |history, parts| history.witnessed_by(parts)).with_doubles()?;

@@ -467,6 +467,28 @@ fn a_backup_of_an_archives_copy_is_not_counted_as_another_archives() {
 }
 
 #[test]
+fn an_archive_notes_where_every_copy_is_though_it_has_heard_only_one_other_or_has_just_been_restarted() {
+    let ((_folder, history, real), disks) = (stored_for(1), tempfile::tempdir().unwrap());
+    let archive = |id| Address::Archive(ArchiveId(id));
+    let start = |id: u8| {
+        let disk = disks.path().join(id.to_string());
+        fs::create_dir_all(&disk).unwrap();
+        LastStored::of(&disk, archive(id), 3).at(Some(census::CopyPlace::new("host", &disk)))
+    };
+    let [mut first, mut second, mut third] = [0, 1, 2].map(start);
+    let told = first.swap_places(&[].into()).unwrap();
+    let told = second.swap_places(&[(archive(0), told)].into()).unwrap();
+    third.swap_places(&[(archive(1), told)].into());
+    let assert_notes_all = |third: LastStored| {
+        third.note(&history, &real.lineage, Tick(60));
+        let folders = Vec::from_iter(history.census(1).unwrap().unread.iter().map(|it| it.folder()));
+        assert_eq!(folders, ["0", "1"].map(|it| Some(disks.path().join(it))));
+    };
+    assert_notes_all(third);
+    assert_notes_all(start(2));
+}
+
+#[test]
 fn a_branch_that_the_real_cluster_opens_just_as_a_claim_is_undone_is_asked_about_until_it_is_claimed() {
     let (folder, history, mut real) = stored_for(2);
     let mut trial = real.copied(SHARED);

@@ -149,6 +149,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Admitting against room](admitting-against-room.md): places, the median machine, and relief that stops.
 - [One failure detector for the directors](one-failure-detector.md): a vote in place of four guesses, and why eight others stay.
 - [A starved gate](a-starved-gate.md): which symptoms were the product's, and which those of frozen bots.
+- [A slow gate](a-slow-gate.md): one measure of lag against a gate's partners, which moves newcomers, partners and players.
 - [Relieving a gate](relieving-a-gate.md): moving players off a slow machine.
 - [A starved gate](a-starved-gate.md): joins that got no answer, and a loop that woke itself.
 - [Spells of slowness](spells-of-slowness.md): a gate that was three times slower sent a sixth of its frames.

@@ -88,7 +88,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 | | A client keeps about 20 bytes more for each body in each showing of the whole crowd | 195 |
 | | The control group's state is encoded and stored with each of history's checkpoints | 4 |
 | Availability | No tick is final without a second machine. While archives verify, a stolen archive's key can raise an alarm | 20 |
-| | A gate that sends only stale final ticks for 500 ms gives its players to its partners, whether or not they have room. So does one that is paused for that long just after a stale tick | 104, 196 |
+| | A gate that sends only stale final ticks for 500 ms gives its players to its partners, whether or not they have room. | 104, 196 |
 | | The doors shut after 0.4 s of slow passes that miss frames, not 1.5 s | 111 |
 | | A shard's leader whose share of a turn takes over 10 ms accepts about a twentieth fewer inputs, and its seals wait for none, and its answers wait for its seals | 81 |
 | | Whoever's only way out of a new block or zone is a full nook waits inside it | 16 |

@@ -102,27 +102,23 @@ const _: () = {
     );
 };
 
-// A gate that is behind while its partners are not (`gate::egress::staleness`).
+// A gate that is slow while its partners are not (`gate::lag`).
 
 /// From the tick's start. A tick that is sent later than this is stale.
 pub const STALE_AFTER: Duration = SENT_BY.saturating_add(TICK);
-/// A player who has been sent only stale ticks for this long is sent on. The rest of P7's 2 s is for the way.
-pub const STALE_FOR: Duration = Duration::from_millis(500);
-/// A gate is steady, and so may be sent such players, if for [`STEADY_FOR`] it has never gone this long without having
-/// sent a tick by [`SENT_BY`]. Its word for that holds as long.
-pub const LONGEST_LAPSE: Duration = Duration::from_millis(300);
-pub const STEADY_FOR: Duration = Duration::from_secs(1);
+/// From a tick's announcement, for a hop and for indexing it. Only the rest is a gate's lag.
+pub const LAG_FORGIVEN: Duration = Duration::from_millis(15);
+/// Any more counts as this much, so that an outage is forgotten within seconds.
+pub const MOST_LAG: Duration = Duration::from_millis(250);
+/// No thread is found slow sooner, and one whose ticks are all stale is then. The rest of P7's 2 s is for its players' way.
+pub const SLOW_AFTER: Duration = Duration::from_millis(500);
+/// How long a partner's word of its lag holds.
+pub const LAG_BELIEVED_FOR: Duration = Duration::from_millis(300);
 
-const _: () = {
-    assert!(
-        micros(LONGEST_LAPSE) + 2 * micros(GATE_HEARTBEAT_EVERY) < micros(STALE_FOR),
-        "as the whole venue fell behind, gates would send each other their players"
-    );
-    assert!(
-        micros(STALE_FOR) < micros(STEADY_FOR),
-        "as it caught up, the first gate to do so would be sent everyone"
-    );
-};
+const _: () = assert!(
+    micros(LAG_BELIEVED_FOR) + 2 * micros(GATE_HEARTBEAT_EVERY) < micros(SLOW_AFTER),
+    "as the whole venue fell behind, gates would send each other their players"
+);
 
 // A gate's subscription to the directors.
 

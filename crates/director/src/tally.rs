@@ -16,6 +16,7 @@ use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::{Report, VerifierReport};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_rules::HostFault;
+use quayside_wire::Time;
 use quayside_world::{Digest, StateSum, Tick, Venue};
 
 use super::quorum::{Agreeing, Quorum};
@@ -151,7 +152,12 @@ impl Tally {
     }
 
     /// Makes the next tick final, if enough lanes have reported every lot.
-    pub fn close(&mut self, control: &ControlClient, quorum: &Quorum) -> Result<Option<FinalTick>, Stop> {
+    pub fn close(
+        &mut self,
+        now: Time,
+        control: &ControlClient,
+        quorum: &Quorum,
+    ) -> Result<Option<FinalTick>, Stop> {
         let tick = self.last.next();
         let (Some(tick_events), Some(lookahead)) =
             (control.tick_events(tick), Lookahead::after(tick, control))
@@ -198,6 +204,7 @@ impl Tally {
             reporters: heard
                 .flat_map(|(report, by)| by.nodes.iter().map(|&node| (report.lot, node)))
                 .collect(),
+            at: now,
         };
         self.announced.push_back(announcement.clone());
         self.reports = self.reports.split_off(&(tick.next(), LotId(0)));
@@ -301,7 +308,7 @@ mod tests {
                 9 => tally.hear_verifier(archive, VerifierReport { machine, report }),
                 _ => tally.hear(NodeId(node), report),
             }?;
-            match tally.close(&control, &quorum) {
+            match tally.close(Time(0), &control, &quorum) {
                 Err(Stop::Alarm(alarm)) => return Err(alarm),
                 closed => _ = closed.unwrap(),
             }

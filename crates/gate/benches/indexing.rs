@@ -100,6 +100,7 @@ fn measure(bodies: usize) {
                     show: None,
                     has_ceilings: false,
                     reporters: Default::default(),
+                    at: now,
                     tick,
                     digest,
                     lots,

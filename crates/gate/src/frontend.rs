@@ -267,6 +267,7 @@ impl Frontend {
                 );
             }
             Update::Announcement(came, announcement) => {
+                self.sessions.partners.lag.note_announced(announcement.tick, announcement.at);
                 let due = self
                     .context
                     .config
@@ -491,16 +492,16 @@ impl Frontend {
             && self.ingress.is_idle()
             && self.sessions.pending.is_idle();
         let (players, sent) = (self.connections.players.served() as u32, self.egress.sent());
-        // However idle it is, it has no room for the players whom it has just sent away.
-        let is_failing = self.egress.plight().is_some_and(|it| self.sessions.partners.has_a_refuge(it));
+        let lag = &self.sessions.partners.lag;
         Status {
             players,
             silent: self.silent,
             sent,
             offered: self.egress.offered(),
-            busy_percent: self.egress.at_full_pace(self.busy_percent).max(if is_failing { 100 } else { 0 }),
+            busy_percent: self.egress.at_full_pace(self.busy_percent),
             overloaded: self.egress.is_overloaded(),
-            is_blind: self.egress.was_lately_blind(),
+            lag: lag.recent(),
+            timeliness: lag.timeliness(),
             idle,
             doubted: self.sessions.pending.doubts.latest(),
         }

@@ -3,7 +3,7 @@
 //! Each player has a second connection, to a *partner* of their gate. The player cannot be the one to ask it for
 //! help, as that costs a round trip. So the partner decides, one final tick at a time, and *covers* a tick if
 //!
-//! - the player's gate has not said that it heard of the tick, [`HEARD_WITHIN`] after the partner did; or
+//! - the player's gate has not said that it heard of the tick, [`HEARD_WITHIN`] after the partner did, or sooner near the deadline; or
 //! - it has not said that each of its threads has had a round with the tick, [`OFFERED_WITHIN`] after that; or
 //! - it has not said that it sent the tick even to those who save ticks up, by [`SENT_BY`].
 //!
@@ -19,9 +19,9 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::GateId;
 use quayside_cluster::protocol::message::{GateHeartbeat, Partners, Relief};
 use quayside_cluster::timeouts::{
-    GATE_HEARTBEAT_EVERY, LONGEST_LAPSE, LOST_AFTER, QUIET_FOR, SENT_BY, STEADY_FOR,
+    GATE_HEARTBEAT_EVERY, LAG_BELIEVED_FOR, LOST_AFTER, MOST_LAG, QUIET_FOR, SENT_BY,
 };
-use quayside_wire::{Schedule, Time};
+use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
 use quayside_world::Tick;
 
 use super::Out;
@@ -79,14 +79,20 @@ pub struct PeerState {
     /// It has told of no tick sent for a while, but not for so long that its players would have left it if that were true.
     /// It may be covered for long after.
     pub stands_still: bool,
-    /// It has just said that its own players are sent final ticks in time.
-    pub is_steady: bool,
-    /// It has said that it lacks some lot's provisional scenes.
-    pub is_blind: bool,
+    /// Its [lag](crate::lag), if it has just been heard.
+    pub lag: Option<Duration>,
+    pub has_room: bool,
     /// It has told of none for as long as its players wait.
     pub is_silent: bool,
     /// No heartbeat has come for as long as its players wait, so nobody is given it as a new partner.
     pub is_away: bool,
+}
+
+impl PeerState {
+    /// Whether its own players have lately been sent final ticks in time.
+    pub fn is_in_time(&self) -> bool {
+        self.lag.is_some_and(|lag| lag < TICK)
+    }
 }
 
 impl PeerTable {
@@ -129,7 +135,8 @@ pub struct Own<'a> {
     /// By its slowest thread, and its quickest.
     pub offered: [Tick; 2],
     pub overloaded: bool,
-    pub is_blind: bool,
+    pub lag: Duration,
+    pub has_room: bool,
     /// None while it is leaving.
     pub address: Option<&'a str>,
 }
@@ -147,8 +154,6 @@ pub struct Peers {
     /// Players may lack some of the ticks after this one. Until then, heartbeats tell of no progress.
     torn: Option<(Tick, Time)>,
     judges_from: Time,
-    /// When the gate was last in time with final ticks, and since when it has been so without a lapse.
-    in_time: (Time, Time),
     table: PeerTable,
     next_cover: Option<Time>,
 }
@@ -195,10 +200,10 @@ impl Peers {
         (peer.last, peer.heard) = (heartbeat, Some(now));
     }
 
-    /// A former one keeps its players for a while, unless it is too near: it was named only for want of a better.
-    pub fn set_regulars(&mut self, now: Time, Partners { gates, too_near }: Partners) {
+    /// A former one keeps its players for a while, unless it is unfit: it has turned slow, or was named only for want of a better.
+    pub fn set_regulars(&mut self, now: Time, Partners { gates, unfit }: Partners) {
         let former = std::mem::replace(&mut self.regulars, gates);
-        for gate in former.into_iter().filter(|gate| too_near.contains(gate)) {
+        for gate in former.into_iter().filter(|gate| unfit.contains(gate)) {
             self.peers.entry(gate).and_modify(|peer| peer.wanted_until = now);
         }
     }
@@ -217,8 +222,6 @@ impl Peers {
         self.torn.take_if(|(_, until)| now >= *until);
         own.sent = self.torn.map_or(own.sent, |(whole, _)| own.sent.min(whole));
         own.offered[0] = self.torn.map_or(own.offered[0], |(whole, _)| own.offered[0].min(whole));
-        let has_offered = own.offered[0] != std::mem::replace(&mut self.told_offered, own.offered[0]);
-        let is_steady = self.note_progress(now, schedule, own);
         self.regulars
             .iter()
             .for_each(|&gate| self.peers.entry(gate).or_default().wanted_until = now + PARTING);
@@ -237,14 +240,17 @@ impl Peers {
         if told_at > Time::default() && now >= told_at + PLAYERS_WAIT_FOR {
             self.judges_from = now + HEARD_AGAIN_WITHIN;
         }
+        // What has been sent is told with the next tick that is heard of, unless a partner might step in before then.
+        let has_gone_on = |told: Tick, latest: Tick| told != latest && told.next() < heard;
         if stepped_in
-            || has_offered
-            || (heard, own.sent) != (told_heard, told_sent)
+            || heard != told_heard
+            || has_gone_on(self.told_offered, own.offered[0])
+            || has_gone_on(told_sent, own.sent)
             || now >= told_at + GATE_HEARTBEAT_EVERY
         {
-            self.told = (heard, own.sent, now);
+            (self.told, self.told_offered) = ((heard, own.sent, now), own.offered[0]);
             for (&gate, peer) in &self.peers {
-                peer.heartbeat(now, (self.first_heard, heard), own, is_steady)
+                peer.heartbeat(now, (self.first_heard, heard), own)
                     .into_iter()
                     .for_each(|it| out.send(Address::Gate(gate), it));
             }
@@ -264,18 +270,6 @@ impl Peers {
     pub fn next_wake(&self) -> Time {
         let heartbeat = if self.peers.is_empty() { Time::NEVER } else { self.told.2 + GATE_HEARTBEAT_EVERY };
         self.next_cover.unwrap_or(Time::NEVER).min(heartbeat)
-    }
-
-    /// Returns whether the gate is steady.
-    fn note_progress(&mut self, now: Time, schedule: Schedule, own: Own) -> bool {
-        let (last, since) = &mut self.in_time;
-        if now >= *last + LONGEST_LAPSE {
-            *since = now;
-        }
-        if now <= schedule.start_of(own.sent) + SENT_BY {
-            *last = now;
-        }
-        now >= *since + STEADY_FOR && !own.overloaded
     }
 
     fn heard(&self) -> Tick {
@@ -300,8 +294,10 @@ impl Peer {
                 true => heard + OFFERED_WITHIN,
                 false => (schedule.start_of(tick) + SENT_BY).max(heard + SENT_WITHIN),
             };
-            let due =
-                if self.last.heard < tick { Some(heard + HEARD_WITHIN) } else { (!overloaded).then(unsent) };
+            // Half of the time that is left is for sending. Once the tick is late whoever sends it, there is no hurry.
+            let left = Some((schedule.start_of(tick) + FINAL_WITHIN).since(heard)).filter(|it| !it.is_zero());
+            let unheard = heard + left.map_or(HEARD_WITHIN, |left| HEARD_WITHIN.min(left / 2));
+            let due = if self.last.heard < tick { Some(unheard) } else { (!overloaded).then(unsent) };
             Some((tick, due?))
         });
         let overdue = deadlines.clone().filter(|&(_, due)| due <= now).map(|(tick, _)| tick).max();
@@ -319,7 +315,6 @@ impl Peer {
         now: Time,
         (first_heard, heard): (Option<Tick>, Tick),
         own: Own,
-        is_steady: bool,
     ) -> Option<GateHeartbeat> {
         let is_heard = self.heard.is_some_and(|heard| now < heard + LOST_AFTER);
         let wants_reply = now < self.wanted_until + PARTING;
@@ -330,8 +325,9 @@ impl Peer {
             offered: own.offered,
             covered: self.we_cover.clone(),
             is_covering: now < self.covering_until,
-            is_steady,
-            is_blind: own.is_blind,
+            // However soon it has each tick, it has no time to send it.
+            lag: if own.overloaded { MOST_LAG } else { own.lag },
+            has_room: own.has_room,
             wants_reply,
             address: own.address.filter(|_| is_heard).map(str::to_owned),
         })
@@ -351,8 +347,11 @@ impl Peer {
             quiet_until: quiet_from.map_or(Time::default(), |heard| heard + QUIET_FOR),
             covering_until: self.covering_until,
             stands_still: (self.went_on + STILL_AFTER..self.went_on + ORPHANS_MOVE_WITHIN).contains(&now),
-            is_steady: self.last.is_steady && self.heard.is_some_and(|heard| now < heard + LONGEST_LAPSE),
-            is_blind: self.last.is_blind,
+            lag: self
+                .heard
+                .filter(|&heard| now < heard + LAG_BELIEVED_FOR)
+                .map(|_| self.last.lag.min(MOST_LAG)),
+            has_room: self.last.has_room,
             is_away: self.heard.is_some_and(|heard| now >= heard + PLAYERS_WAIT_FOR),
             is_silent: now >= self.went_on + PLAYERS_WAIT_FOR,
         }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use quayside_wire::Time;
 use quayside_world::{Body, Bounds, Digest, MemberHash, StateSum, Terrain, Tick, Venue};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
@@ -48,7 +49,9 @@ pub struct Announcement {
     pub show: Option<Arc<ShowNews>>,
     /// In this tick the venue has floors over one another, so heights count for who is nearest.
     pub has_ceilings: bool,
-    /// Unlike the rest, this differs from one director to another.
+    /// When this director first said so. Gates measure their own lag from it.
+    pub at: Time,
+    /// Like `at`, and unlike the rest, this differs from one director to another.
     pub reporters: Reporters,
 }
 

@@ -88,7 +88,7 @@ impl Pairing {
 
     fn choose(&mut self, now: Time, partners: &mut Matchmaker, referrals: &mut Referrals) {
         if self.partnership.names() == 0 && now < self.held_until {
-            self.referral = referrals.refer_newcomer(now);
+            self.referral = referrals.refer_newcomer(now, partners);
             let peer = self.referral.as_ref().and_then(|relief| partners.peers.get(relief.gate));
             peer.into_iter().for_each(|peer| self.partnership.name(Some(peer), &partners.peers));
         }

@@ -78,6 +78,16 @@ impl Partnership {
         self.is_understood
     }
 
+    pub(super) fn gate(&self) -> Option<GateId> {
+        self.gate
+    }
+
+    /// The partner may have been named before its first heartbeat.
+    #[inline]
+    pub(super) fn learn_life(&mut self, peers: &PeerTable) {
+        self.life = self.life.or_else(|| self.peer(peers)?.life);
+    }
+
     /// How many names the player has been given.
     pub fn names(&self) -> u32 {
         self.serial
@@ -184,7 +194,7 @@ impl Partnership {
         self.is_ready() && tick >= self.ready_from && covered().is_some()
     }
 
-    fn holds_with(&self, peer: &PeerState) -> bool {
+    pub(super) fn holds_with(&self, peer: &PeerState) -> bool {
         let is_same = self.gate == Some(peer.gate) && (self.life.is_none() || self.life == peer.life);
         is_same && self.state != Some(PartnerState::Unreachable)
     }
@@ -196,70 +206,4 @@ impl Partnership {
     fn peer<'a>(&self, peers: &'a PeerTable) -> Option<&'a PeerState> {
         peers.get(self.gate?)
     }
-}
-
-/// Assigns a frontend's players to its gate's partners, in turn.
-#[derive(Debug)]
-pub struct Matchmaker {
-    pub me: GateId,
-    pub peers: PeerTable,
-    dealt: usize,
-}
-
-impl Matchmaker {
-    pub fn new(me: GateId) -> Matchmaker {
-        Matchmaker { me, peers: PeerTable::default(), dealt: 0 }
-    }
-
-    pub fn has_any(&self) -> bool {
-        self.peers.iter().any(is_fit)
-    }
-
-    /// Whether some gate would serve players better than one in this plight.
-    pub fn has_a_refuge(&self, plight: Plight) -> bool {
-        self.peers.iter().any(|peer| is_a_refuge(peer, plight))
-    }
-
-    /// Which of those a player is sent to: if it can be their partner, as that takes no handshake.
-    pub fn refuge_for(&mut self, partnership: &Partnership, plight: Plight) -> Option<PeerState> {
-        let mut refuges = self.peers.iter().filter(|peer| is_a_refuge(peer, plight));
-        let partner = refuges.clone().find(|peer| partnership.holds_with(peer));
-        self.dealt += usize::from(partner.is_none());
-        partner.or_else(|| refuges.nth(self.dealt % refuges.clone().count().max(1))).cloned()
-    }
-
-    /// Gives the player a partner if they need one, and if it can be helped not the same again. Returns whether it did.
-    #[inline]
-    pub fn review(&mut self, partnership: &mut Partnership) -> bool {
-        partnership.life = partnership.life.or_else(|| partnership.peer(&self.peers)?.life);
-        if !partnership.wants_another(&self.peers) {
-            return false;
-        }
-        let fit = self.peers.iter().filter(|peer| is_fit(peer));
-        let others = fit.clone().filter(|peer| Some(peer.gate) != partnership.gate);
-        self.dealt += 1;
-        let gate = others.clone().nth(self.dealt % others.count().max(1)).or(fit.clone().next());
-        let is_news = gate.is_some() || partnership.gate.is_some();
-        if is_news {
-            partnership.name(gate, &self.peers);
-        }
-        is_news
-    }
-}
-
-/// Why a gate sends its players to another.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Plight {
-    /// Its final ticks are stale.
-    Behind,
-    /// They are in time, but it lacks some lot's provisional scenes.
-    Blind,
-}
-
-fn is_a_refuge(peer: &PeerState, plight: Plight) -> bool {
-    is_fit(peer) && peer.is_steady && !(plight == Plight::Blind && peer.is_blind)
-}
-
-fn is_fit(peer: &PeerState) -> bool {
-    peer.is_regular && peer.address.is_some() && !peer.is_away
 }

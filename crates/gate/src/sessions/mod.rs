@@ -46,6 +46,7 @@ use self::untold::Untold;
 use super::connections::{Connections, Ending, Pairing, SeatEntry, SeatState};
 use super::context::Context;
 use super::outgoing::{ConnectionId, Outlet, SeatAttempt};
+use super::peers::PeerState;
 use super::players::{CueCursor, Duty, Matchmaker, Orphanhood, Partnership};
 use super::relief::Referrals;
 
@@ -438,7 +439,7 @@ impl Sessions {
         let sent = self.partners.peers.get(former).map(|peer| peer.sent.min(context.announcements.latest()));
         let mut unsent = sent.map(|sent| sent.next() - again);
         // Such a budget has no room for what a sound gate has surely sent.
-        if player.traffic.may_be_short() && self.partners.peers.get(former).is_some_and(|peer| peer.is_steady)
+        if player.traffic.may_be_short() && self.partners.peers.get(former).is_some_and(PeerState::is_in_time)
         {
             unsent = unsent.max(first_timely_tick(context));
             player.sight.own_due = context.now;
@@ -465,7 +466,7 @@ impl Sessions {
         connections.welcome(context, body);
         let player = &mut connections.players.get(body).expect("the player has just been seated");
         if may_send_on {
-            self.referrals.meet_newcomer(context.now, player, &self.partners, &mut connections.outgoing);
+            self.referrals.meet_newcomer(context.now, player, &mut self.partners, &mut connections.outgoing);
         }
         if let Duty::Serve(partnership) = &mut *player.duty {
             self.partners.review(partnership);

@@ -41,7 +41,7 @@ impl Pair {
         for (rig, other) in pair.gates.iter_mut().zip([1, 0]) {
             rig.tell(
                 Address::Director(DirectorId(0)),
-                Partners { gates: vec![GateId(other)], too_near: Vec::new() }.into(),
+                Partners { gates: vec![GateId(other)], unfit: Vec::new() }.into(),
             );
         }
         pair.run(ms(500));
@@ -218,6 +218,29 @@ fn a_thread_that_wakes_does_not_rely_on_a_partner_that_has_only_undertaken_to_co
         pair.run(ms(810));
     }
     assert!((ms(420)..ms(500)).contains(&oldest_final(&pair)), "{:?}", oldest_final(&pair));
+}
+
+/// P4 goes by when the gate that first sends a tick has heard of it.
+#[test]
+fn a_partner_that_hears_of_a_tick_just_in_time_sends_it_before_a_gate_that_hears_too_late() {
+    let mut pair = Pair::new();
+    pair.gates[0].announce_after = |tick| ms(if tick.0.is_multiple_of(10) { 401 } else { 380 });
+    pair.gates[1].announce_after = |_| ms(380);
+    pair.run(ms(1_000));
+    let first_sent = |gate: usize, tick| {
+        pair.gates[gate].scenes(1).find(|it| it.1.is_final() && it.1.tick == tick).map(|it| it.0)
+    };
+    let (late, others): (Vec<_>, Vec<_>) = (&pair.finals(0, 1) | &pair.finals(1, 1))
+        .into_iter()
+        .skip(3)
+        .partition(|tick| tick.0.is_multiple_of(10));
+    // The word that the tick before has been sent comes with the late one's.
+    let is_needless = |&tick: &Tick| !tick.next().0.is_multiple_of(10) && first_sent(1, tick).is_some();
+    let needless = Vec::from_iter(others.into_iter().filter(is_needless));
+    assert!(late.len() >= 2 && needless.is_empty(), "{needless:?} were covered too, beside {late:?}");
+    for tick in late {
+        assert!(first_sent(1, tick).is_some_and(|at| at < SCHEDULE.start_of(tick) + ms(400)), "tick {tick}");
+    }
 }
 
 /// The player's own gate leaves those ticks out, on a low budget.

@@ -355,6 +355,7 @@ impl Rig {
             show: None,
             has_ceilings: false,
             reporters: Default::default(),
+            at: self.cluster_state.schedule.start_of(tick) + (self.announce_after)(tick),
         };
         self.tell(Address::Director(DirectorId(0)), announcement.into());
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::{DirectorId, GateId};
-use quayside_cluster::protocol::message::{GateHeartbeat, Partners};
+use quayside_cluster::protocol::message::{GateHeartbeat, Partners, Timeliness};
 use quayside_cluster::{Address, Message};
 use quayside_wire::{Down, Finding, Seat, Time, Up};
 use quayside_world::BodyId;
@@ -34,13 +34,12 @@ fn run_beside_the_blind(rig: &mut Rig, steady: &[u16], blind: &[u16], span: Dura
     while rig.now < end {
         rig.tell(
             Address::Director(DirectorId(0)),
-            Partners { gates: [1, 2, 3].map(GateId).into(), too_near: Vec::new() }.into(),
+            Partners { gates: [1, 2, 3].map(GateId).into(), unfit: Vec::new() }.into(),
         );
         for gate in 1..=3 {
             let (heard, address) = (rig.tick(), Some(format!("gate:{gate}")));
-            let (is_steady, is_blind) = (steady.contains(&gate), blind.contains(&gate));
-            let heartbeat =
-                GateHeartbeat { heard, sent: heard, address, is_steady, is_blind, ..Default::default() };
+            let lag = ms(if steady.contains(&gate) { 60 * u64::from(blind.contains(&gate)) } else { 250 });
+            let heartbeat = GateHeartbeat { heard, sent: heard, address, lag, ..Default::default() };
             rig.tell(Address::Gate(GateId(gate)), heartbeat.into());
         }
         rig.run(ms(30));
@@ -63,7 +62,7 @@ fn a_gate_that_is_behind_sends_all_of_its_players_to_steady_partners_within_a_se
         let to = first_move(&rig, player).map(|(_, address)| address);
         assert!(matches!(to, Some("gate:1" | "gate:2")), "player {player} was sent to {to:?}");
     }
-    assert_eq!(rig.gate.frontends[0].status().busy_percent, 100);
+    assert_eq!(rig.gate.frontends[0].status().timeliness, Timeliness::Slow);
 
     // One who comes to it now has used up much of their 2 s on the way.
     let came = rig.now;
@@ -125,12 +124,12 @@ fn nobody_is_sent_on_for_a_pause_or_while_every_gate_is_behind() {
 }
 
 #[test]
-fn a_gate_says_that_it_is_steady_only_once_it_has_been_in_time_for_a_second() {
+fn a_gate_that_has_been_behind_does_not_say_for_a_second_that_it_is_in_time() {
     let mut rig = gate_with_players();
     let mut says_after = |announce_after, span| {
         rig.announce_after = announce_after;
         run_beside(&mut rig, &[], span);
-        matches!(rig.to_gates.last(), Some(Message::GateHeartbeat(it)) if it.is_steady)
+        matches!(rig.to_gates.last(), Some(Message::GateHeartbeat(it)) if it.lag < ms(20))
     };
     assert!(says_after(|_| ms(320), ms(500)));
     assert!(!says_after(|_| ms(600), ms(500)));
@@ -254,13 +253,14 @@ fn a_gate_that_gets_final_scenes_but_no_provisional_ones_sends_its_players_on() 
     assert_eq!(PLAYERS.filter_map(|player| first_move(&rig, player)).count(), 0);
     run_beside(&mut rig, &[1, 2], ms(500));
     assert_eq!(PLAYERS.filter(|&player| first_move(&rig, player).is_none()).count(), 0, "players were kept");
-    assert_eq!(rig.gate.frontends[0].status().busy_percent, 100);
+    assert_eq!(rig.gate.frontends[0].status().timeliness, Timeliness::Slow);
 }
 
 #[test]
 fn a_gate_that_lacks_provisional_scenes_says_so_and_is_a_refuge_only_from_stale_ticks() {
     let mut rig = gate_with_players();
-    let says_so = |rig: &Rig| matches!(rig.to_gates.last(), Some(Message::GateHeartbeat(it)) if it.is_blind);
+    let says_so =
+        |rig: &Rig| matches!(rig.to_gates.last(), Some(Message::GateHeartbeat(it)) if it.lag >= ms(30));
     rig.predict_after = |_| ms(60_000);
     run_beside_the_blind(&mut rig, &[1, 2], &[1, 2], ms(500));
     assert!(says_so(&rig));

@@ -63,6 +63,7 @@ impl Show {
                     show: None,
                     has_ceilings: false,
                     reporters: Default::default(),
+                    at: Default::default(),
                 }
                 .into(),
             );

@@ -1,0 +1,70 @@
+//! Gates whose hosts keep taking their time away, while others' do not.
+
+use std::ops::Range;
+
+use quayside_cluster::Address;
+use quayside_wire::FINAL_WITHIN;
+
+use super::gates::{assert_none_late, gate, ms, shows, sum};
+use crate::{Script, Steal, Summary, Tenant};
+
+fn losing(part: Address, stall_ms: Range<u64>, gap_ms: Range<u64>) -> Steal {
+    Steal { from: Tenant::Part(part), stall_ms, gap_ms }
+}
+
+/// Six gates, with eight players each from 15 to 300 ms away.
+fn show(seed: u64, weather: Vec<Steal>) -> Script {
+    let mut script =
+        Script { players: 48, nodes: 6, length: ms(18_000), ..Script::in_weather(6, weather, seed) };
+    script.sizing.usual_lot = 60;
+    script.habits.line = Some((ms(15)..ms(300), ms(15), 0.005));
+    script
+}
+
+fn assert_in_time(shows: &[Summary]) {
+    assert_none_late("slow gates", shows);
+    let worst = shows.iter().map(|show| show.received.worst_finality).max().unwrap();
+    assert!(worst <= FINAL_WITHIN, "a tick was final after {worst:?}");
+    assert!(shows.iter().all(|show| show.received.most_bits_in_a_second <= 300_000));
+}
+
+#[test]
+fn two_gates_that_lose_half_their_time_give_up_every_player_and_cost_none_a_tick_after_three_seconds() {
+    let shows = shows(0..3, |seed| show(seed, Vec::from([0, 2].map(|id| losing(gate(id), 5..120, 1..125)))));
+    for Summary { players_at, .. } in &shows {
+        assert_eq!([players_at[&gate(0)], players_at[&gate(2)]], [0, 0], "{players_at:?}");
+    }
+    assert_none_late("slow gates", &shows);
+    // Some players have one of them for the other's partner, until that is noticed and they have shaken hands with a third.
+    for Summary { received, passages, .. } in &shows {
+        let late = &received.heard_late;
+        assert!(late.iter().all(|&(tick, _)| tick < passages[0].tick + 90), "{late:?} were late");
+    }
+    let (refused, accepted) = (sum(&shows, |it| it.refused_in_time), sum(&shows, |it| it.accepted));
+    assert!(refused * 1000 <= accepted, "{refused} refused in their window, {accepted} accepted");
+}
+
+#[test]
+fn nobody_is_moved_while_all_gates_lose_as_much_time() {
+    let shows = shows(0..3, |seed| {
+        let (stall_ms, gap_ms) = [(5..120, 1..250), (5..120, 1..1100), (2..25, 1..27)][seed as usize].clone();
+        show(seed, Vec::from_iter((0..6).map(|id| losing(gate(id), stall_ms.clone(), gap_ms.clone()))))
+    });
+    assert_eq!(sum(&shows, |it| it.sent_on), 0);
+}
+
+#[test]
+fn newcomers_to_a_gate_that_is_behind_join_at_another() {
+    let shows = shows(0..2, |seed| {
+        let mut script = Script { length: ms(16_000), ..show(seed, vec![losing(gate(2), 40..60, 40..70)]) };
+        script.habits.come_every = Some(ms(280));
+        script
+    });
+    // It is never so late that it would move those who are in. Of its eight, three come before it has lagged for long.
+    assert!(
+        shows.iter().all(|show| (1..=4).contains(&show.players_at[&gate(2)])),
+        "{:?}",
+        shows[0].players_at
+    );
+    assert_in_time(&shows);
+}

@@ -1,0 +1,63 @@
+# A slow gate
+
+## The problem
+
+On shared machines nearly every late tick waited for one gate, though it had partners, and a few gates held most of the players whose guards were missed.
+[Relief](relieving-a-gate.md) moved players only off a gate that was 85% busy, or whose ticks had all been stale for half a second. A gate that loses half its time in stalls is neither.
+
+## Why partners did not save the tick
+
+P4 goes by the gate that first sends a tick to a player. So a tick is late if the player's own gate hears of it after 400 ms, and no partner has sent it by then. There were two ways to that.
+
+- **The partner was a bad gate too.** Partners were dealt round a ring, whatever their state. With two bad gates of six, a quarter of each one's players had the other.
+- **The partner waited 25 ms, however late it was.** If it heard at 380 ms it sent at 405, and a gate that heard at 401 was first. On the fleet one tick in a hundred was announced after 430 ms, and half after 351.
+
+A partner now waits for half of the time that is left, if that is less.
+
+## What to measure
+
+| Option | |
+|---|---|
+| How late each thread is woken | Not built. [On the fleet](a-full-house-on-shared-machines.md) the machine's network backed up before its threads did |
+| The age of final ticks, against the other gates' | Not built. Telling chance from a bad host takes a ratio, and so a zero, and the venue's own delays would count in it |
+| When the last player is sent the tick | Not built. It grows with the players, so an empty gate would always seem better than a full one |
+| **From the director's announcement until a thread has the tick in hand** | Chosen. It costs a time in each announcement |
+
+In that fleet's record, over 4 s at a time and beyond 8 ms, the backends of 24 gates of 36 had a mean lag of 0 to 3 ms throughout, and the worst four reached 18 to 114. Two of those kept 5 to 114 ms with next to no players, as their bots stayed.
+
+The same figure replaced two rules and their state: a gate whose ticks are stale, and one that lacks provisional scenes. Their tests pass with their times unchanged.
+
+## Who judges
+
+Each thread judges itself, against the lower median of its gate's partners. That needs no director, which a gate with a slow line hears late, and its players already have a connection there.
+The directors only keep a slow gate out of others' partners. A gate whose partners are mostly bad is thus judged late, or never: with four bad gates of six, 17 of about 96 players a thread were still on them after 20 s.
+
+A debt that adds up tick by tick was chosen over a mean and a threshold. A grave lag is then found in half a second and a mild one in many, with one rule.
+In a model of five gates of three threads, an hour each of equally bad hosts (3 to 50% lost, in stalls of 2 to 120 ms, starting together 36 times) finds no gate slow. That is a test.
+
+The first version sent all players away within a second. The fleet showed that a machine loses time mostly when it is used, so giving up a part may cure it, and that a mild lag is common. The pace now follows the lag, and newcomers go first.
+
+## What each change gains
+
+`cargo run --example slow_gates 4 two`: 48 players on six gates, of which two neighbours lose half their time in stalls of 5 to 120 ms, for 20 s. Four shows, or 2,400 ticks, for each cell.
+
+| | Late ticks; of those, after the first 5 s | The same with hops of 7 ms | Refused in time, of 31,000 |
+|---|---|---|---|
+| Neither | 49; 39 | 250; 185 | 16, 24 |
+| Waiting half of the time that is left | 35; 29 | 190; 140 | 16, 15 |
+| And lag moves players and partners | **5; 0** | 58; 12 | 3, 5 |
+
+Both bad gates were empty at the end of every show, after 68 requests to 64 players. No tick was late at a player in any row.
+Replacing a partner that is behind, for the players of a thread that is too, is in the last row. Without it there were 6 late ticks and not 5, which shows nothing.
+
+## Heartbeats
+
+On the fleet, gates sent each other 9,000 heartbeats a second when all was well, and 26,000 when some were slow. A pressed gate was told to send players to every other gate in turn, and each pair then exchanged heartbeats for 20 s.
+
+- The director now names a gate's own partners first, for newcomers too.
+- What a gate has sent is told with the next tick that it hears of, unless it is two behind. That is one heartbeat a tick in place of two. A partner that steps in may send one more tick for it.
+
+## What is left
+
+- **Two gates that stall together.** If all six lose a tenth in stalls of up to 120 ms, nobody moves, and 10 ticks of 2,400 are late. The same holds for the two or three seconds before two bad gates are told apart. Only a third gate for each player would help.
+- **Nothing here has been timed on real processes.** The computer at hand lost a fifth of its time to other work, and every rehearsal was void.

@@ -124,8 +124,7 @@ BUGS = {
     ],
     # A spare takes over on the word of one replica, which need not be trusted or have a leader.
     "hasty-spare": [
-        ("cluster/src/vacancy.rs", "2 * witnesses.count() > layout.replicas.into()", "2 * witnesses.count() > if BUG { 0 } else { layout.replicas.into() }"),
-        ("log/src/consensus/leadership/eviction.rs", "&& self.raft.recovery().does_without(*other)\n                && self.has_leader(now)", "&& (BUG || self.raft.recovery().does_without(*other) && self.has_leader(now))"),
+        ("cluster/src/repair.rs", "let health = reports.health(replica);", "if BUG && reports.0.iter().flatten().any(|it| it.verdicts.dead.contains(&replica)) { return Step::Take; }\nlet health = reports.health(replica);"),
     ],
     # A broadcast takes the first shard's inputs for all.
     "broadcast-misses-a-shard": [

@@ -33,7 +33,7 @@ fn entry(index: u64) -> Entry {
 }
 
 fn hard_state(commit: u64) -> HardState {
-    HardState { term: 1, vote: 1, commit, recovered: true, eviction: None }
+    HardState { term: 1, vote: 1, commit, recovered: true, ..HardState::default() }
 }
 
 libfuzzer_sys::fuzz_target!(|damage: &[u8]| {

@@ -49,7 +49,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd_that_no_node_could_step` |
 | A switch costs players more than its stop | `simulator` | `a_switch_costs_players_no_final_tick_once_its_stop_is_over` |
 | The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
-| A repair's new machine displaces running replicas | `-p quayside` | `the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` |
 | A switch's vote can split | `server` | `two_voters_decide_without_a_dead_third_though_one_has_given_up_by_itself` |
 | A ticket's seats, and a stolen gate key | `log` | `one_ticket_is_given_no_more_than_six_seats_before_the_roll`. **None** for the key |
 | Pruned history stays in `doubles/` | `server` | `a_double_whose_archive_is_killed_before_it_has_looked_for_a_cut_keeps_nothing_that_a_prune_has_deleted` |
@@ -441,7 +440,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [A cut-off director](bug-change-asks-a-cut-off-director.md) made `change` blame the store
 - [One part that could not start](bug-one-part-ends-its-machine.md) ended its machine's replicas
 - [A spare and a mount point](bug-a-spare-and-a-mount-point.md): it could not set its old folder aside
-- [A late repair](bug-a-late-repair-stops-the-show.md) shut out replicas that their groups needed (partly open)
+- [A late repair](bug-a-late-repair-stops-the-show.md) shut out replicas that their groups needed
 - [A machine that dies after a switch's vote](bug-a-machine-dies-after-the-vote.md) made the venue wait
 - [`change` split its own vote](bug-a-split-vote.md) when a machine died (partly open)
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect

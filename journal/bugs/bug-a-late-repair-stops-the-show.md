@@ -14,6 +14,6 @@
 
 **Test.** `a_repairs_new_machine_does_not_shut_out_replicas_that_their_groups_need`.
 
-**What is left.** A running holder is still displaced, and its group has two replicas for about 10 s. If one of them restarts then, it waits for the displaced one, which may not come back.
-To mend that, a pending move would have to be taken back, which is a change to consensus. A pending replica that is started by itself, with `run PART`, is not held back.
-`the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` shows the stop on real processes, and is expected to fail.
+**Second fix.** A running holder was still displaced, and its group had two replicas for about 10 s. If one of them restarted then, it waited for the displaced one, which could not come back.
+We had thought that a pending move would have to be taken back. Instead the group now [evicts the holder first](../one-rule-for-a-bad-replica.md), which can be undone, and the new machine starts only after that.
+`the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` was an expected failure, and passes. A pending replica that is started by itself, with `run PART`, is not held back.

@@ -24,6 +24,9 @@ pub struct HardState {
     pub commit: u64,
     /// Its replica has been trusted on this disk. If not, the disk is new, or is still being refilled.
     pub recovered: bool,
+    /// That of its crash vector, below which no later incarnation starts.
+    #[serde(default)]
+    pub era: u32,
     /// It is stored apart, as an earlier format has none.
     #[serde(skip)]
     pub eviction: Option<Eviction>,

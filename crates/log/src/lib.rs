@@ -340,6 +340,7 @@ impl Part for Replica {
                 self.log.hailed_by(now, from, hail);
                 out.send(from, HailReply);
             }
+            Message::Excuse(excuse) => self.log.excuse(excuse),
             Message::AskOpened(ask) => out.send(from, self.log.answer_roll_call(ask)),
             Message::TellOpened(tell) => self.log.hear_roll_call(from, tell),
             Message::Marks(marks) => self.marks.hear(from, marks),

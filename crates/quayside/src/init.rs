@@ -3,6 +3,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quayside_cluster::protocol::address::MachineId;
 use quayside_rehearsal::scenario::Scenario;
 use quayside_server::archive::StorePlace;
@@ -25,9 +26,12 @@ pub struct Options {
     /// The failure zone of each host and then of each spare, in the same order, as in a,a,b,b,c,c. With three, the show outlives any one
     #[arg(long, value_name = "ZONE,...", value_delimiter = ',')]
     zones: Vec<String>,
-    /// Machines that take over a dead one's log replicas by themselves
+    /// Machines that take over the log replicas of a dead, stuck or slow one by themselves
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = address::read_host)]
     spares: Vec<String>,
+    /// How many replicas each group of the log has. Five go on by themselves after a power cut that one machine does not survive [default: 5 if the hosts and zones allow it, else 3]
+    #[arg(long, value_name = "3|5", value_parser = PossibleValuesParser::new(["3", "5"]).try_map(|it| it.parse::<u8>()))]
+    replicas: Option<u8>,
     /// The folder for cluster.toml, keys/, and a bundle for each machine in machines/
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -76,6 +80,20 @@ impl Options {
         Ok(ExitCode::SUCCESS)
     }
 
+    /// `zones` has each host's, or is empty.
+    fn replicas_in(&self, zones: &[String]) -> Result<u8, Misuse> {
+        // With three zones or more, none may have a majority.
+        let names = BTreeSet::from_iter(zones);
+        let room_in = |name| zones.iter().filter(|&zone| zone == name).count().min(2);
+        let room = if names.len() < 3 { self.hosts.len() } else { names.into_iter().map(room_in).sum() };
+        match self.replicas {
+            Some(5) if room < 5 => Err(misuse!(
+                "five replicas need five machines, at most two of them in any one zone; add to --hosts"
+            )),
+            asked => Ok(asked.unwrap_or(if room < 5 { 3 } else { 5 })),
+        }
+    }
+
     fn plan(&self) -> Result<Config, Misuse> {
         let machines = u16::try_from(self.hosts.len()).ok().filter(|&machines| machines >= 3);
         let machines =
@@ -100,6 +118,7 @@ impl Options {
             ));
         }
         let zones = zone_of_each(&hosts, &self.zones)?;
+        config.layout.replicas = self.replicas_in(&zones[..zones.len().min(machines.into())])?;
         config.place_in_zones(size, Ports::on_hosts(&self.hosts, self.first_port), &zones)?;
         for (host, number) in self.spares.iter().cloned().zip(machines..) {
             let (machine, zone) = (MachineId(number), zones.get(usize::from(number)).cloned());
@@ -137,6 +156,29 @@ fn shared_store(typed: &str) -> Result<String, Misuse> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_log_has_five_replicas_wherever_five_can_fail_apart() {
+        use clap::{Args, FromArgMatches};
+        let replicas = |words: &str| {
+            let out = tempfile::tempdir().unwrap();
+            let line = format!("init --out {} {words}", out.path().display());
+            let matches = Options::augment_args(clap::Command::new("init")).get_matches_from(line.split(' '));
+            let config = Options::from_arg_matches(&matches).unwrap().plan().ok()?;
+            config.save().unwrap();
+            Some(config.layout.replicas)
+        };
+        for (words, expected) in [
+            ("--hosts a,b,c,d --spares e", Some(3)),
+            ("--hosts a,b,c,d,e", Some(5)),
+            ("--hosts a,b,c,d,e --replicas 3", Some(3)),
+            ("--hosts a,b,c,d,e,f --zones x,x,x,y,y,z", Some(5)),
+            ("--hosts a,b,c,d,e --spares f --zones x,x,x,y,z,z", Some(3)),
+            ("--hosts a,b,c,d --replicas 5", None),
+        ] {
+            assert_eq!(replicas(words), expected, "{words}");
+        }
+    }
 
     #[test]
     fn a_store_is_the_folder_that_its_name_means_here_and_not_one_in_each_bundle() {

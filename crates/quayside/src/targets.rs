@@ -7,7 +7,7 @@ use quayside_cluster::protocol::address::Group;
 use quayside_server::Config;
 use serde_json::{Value, json};
 
-/// Prints every part's monitor address and labels, as a file for Prometheus's `file_sd_configs`.
+/// Prints the address and labels of every part's monitor and every spare, as a file for Prometheus's `file_sd_configs`.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  quayside targets --config show/cluster.toml > /etc/prometheus/targets.json"
@@ -27,7 +27,12 @@ impl Options {
             let labels = json!({ "part": name, "role": role(part), "team": team, "machine": machine });
             Some(json!({ "targets": [post.monitor.as_ref()?], "labels": labels }))
         });
-        writeln!(stdout(), "{:#}", Value::from_iter(targets))?;
+        let spares = config.spares.iter().filter_map(|spare| {
+            let machine = spare.machine.0.to_string();
+            let labels = json!({ "part": format!("spare-{machine}"), "role": "spare", "team": "spare", "machine": machine });
+            Some(json!({ "targets": [config.supervisors.get(&spare.machine)?], "labels": labels }))
+        });
+        writeln!(stdout(), "{:#}", Value::from_iter(targets.chain(spares)))?;
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -7,7 +7,7 @@ use quayside_wire::{Answer, Refusal};
 use quayside_world::{Digest, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::address::{ArchiveId, NodeId, ReplicaId};
+use crate::protocol::address::{ArchiveId, NodeId};
 use crate::protocol::assignment::Assignment;
 use crate::protocol::ids::{LotId, PlanId};
 use crate::protocol::lineage::Lineage;
@@ -100,8 +100,8 @@ pub enum Event {
     Queue { waiting: u32, rate: Option<u32> },
     /// A director, each second while the show has rules of its own, and once when it has them no more.
     Ruled(Option<ShowHealth>),
-    /// Those of its group whom a log replica now takes for dead, and goes on without.
-    Misses(Vec<ReplicaId>),
+    /// What a log replica now says of the others in its group.
+    Judges(crate::repair::Verdicts),
     /// An archive has long been unable to add to the broadcast, and says why; or it is able again.
     BroadcastFails(Option<String>),
     /// A director, as it announces its first tick and each that changes the number: the venue has this many bodies.

@@ -9,7 +9,7 @@ mod space;
 
 use std::time::Duration;
 
-use leadership::{Callers, Election, HoldOff, LagMeter, LeaderTerm, RoundTrips};
+use leadership::{Callers, Election, HoldOff, Judge, LagMeter, LeaderTerm, RoundTrips};
 use overlap::Overlap;
 use quayside_cluster::protocol::address::{Group, ReplicaId};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
@@ -70,8 +70,7 @@ pub struct Consensus {
     /// Who has a receipt for an entry that this log lacks.
     pub contradicted_by: Option<Holder>,
     stopped_heartbeats: u64,
-    /// As it last told.
-    misses: Vec<ReplicaId>,
+    judge: Judge,
     /// What it last told the operator about why it cannot commit.
     complaint: Option<String>,
 }
@@ -100,7 +99,7 @@ impl Consensus {
             is_commit_awaited: true,
             contradicted_by: None,
             stopped_heartbeats: 0,
-            misses: Vec::new(),
+            judge: Judge::default(),
             complaint: None,
         }
     }

@@ -10,6 +10,7 @@ mod faults;
 mod forgetting;
 mod full_disks;
 mod generations;
+mod giving_up;
 mod history;
 mod lane;
 mod liveness;

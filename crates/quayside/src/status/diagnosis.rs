@@ -77,8 +77,9 @@ impl Diagnosis<'_> {
 
     fn disks(&self) -> impl Iterator<Item = String> {
         let refused = self.running(|_| true).filter(|(_, status)| status.disk_refuses);
-        by_words(refused.map(|(part, _)| ((), part)))
-            .map(|((), parts)| format!("the disk is full or failing at {parts}; free some space"))
+        by_words(refused.map(|(part, _)| ((), part))).map(|((), parts)| {
+            format!("the disk is full or failing at {parts}; free some space, or see if it hangs")
+        })
     }
 
     /// A shard that needs a disk which is down to its reserve goes on sealing empty ticks, which become final. The control
@@ -259,10 +260,29 @@ impl Diagnosis<'_> {
             return None;
         };
         let waits = self.running(is_member).filter_map(|(part, status)| Some((status.waits.as_ref()?, part)));
-        Some(
-            by_words(waits)
-                .fold(problem, |problem, (words, parts)| format!("{problem}; from {parts}: {words}")),
-        )
+        let problem = by_words(waits)
+            .fold(problem, |problem, (words, parts)| format!("{problem}; from {parts}: {words}"));
+        let waits_for_witnesses =
+            2 * running > size && 2 * trusted <= size && !problem.contains(STOPPED_FOR_LOSS);
+        Some(problem + &self.way_on(group).filter(|_| waits_for_witnesses).unwrap_or_default())
+    }
+
+    /// For a group of which most run, and wait to hear from the rest.
+    fn way_on(&self, group: Group) -> Option<String> {
+        let is_absent =
+            |part: &Address| self.parts.get(part).is_some_and(|it| !it.is_some_and(|it| it.healthy));
+        let absent = Vec::from_iter(self.config.layout.replicas_of(group).filter(is_absent));
+        let (machine, file) = (self.config.parts[absent.first()?].machine.0, self.config.path.display());
+        Some(if absent.len() == 1 && self.config.layout.replicas == 5 {
+            format!(
+                ". They go on without machine {machine} after 10 s, unless more than one of their disks is seen to be old"
+            )
+        } else {
+            format!(
+                ". If machine {machine} is gone for good, and no other's disk has been emptied or put back from a backup, run \
+                 `quayside repair --config {file} --machine {machine} --host NEW_HOST --no-disk-is-old`"
+            )
+        })
     }
 
     fn none_runs(&self, kind: &str, is_one: impl Fn(Address) -> bool + Copy) -> Option<String> {
@@ -473,6 +493,17 @@ mod tests {
         assert!(problems(&[awaits]).contains("at archive-0 has yet to be compared"));
         assert_eq!(problems(&[awaits, gone("archive-2")]), "");
         assert_eq!(problems(&[awaits, ("archive-0", |it| it.copy_covers = vec![ArchiveId(2)])]), "");
+    }
+
+    #[test]
+    fn a_group_of_three_that_waits_for_a_machine_gives_the_command_that_replaces_it() {
+        let (waiting, command): (Change, _) =
+            (("control", |it| it.unproven = true), "--machine 2 --host NEW_HOST --no-disk-is-old");
+        assert!(problems(&[STOPPED, waiting, gone("control-2")]).contains(command));
+        let lost: Change = ("control", |it| it.waits = Some(STOPPED_FOR_LOSS.into()));
+        for other in [lost, gone("control-1")] {
+            assert!(!problems(&[STOPPED, waiting, gone("control-2"), other]).contains("quayside repair"));
+        }
     }
 
     #[test]

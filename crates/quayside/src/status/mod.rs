@@ -3,6 +3,7 @@ mod hardware;
 mod headroom;
 mod knocking;
 mod losses;
+mod spares;
 mod stops;
 
 use std::collections::BTreeMap;
@@ -54,6 +55,9 @@ impl Options {
                     config.parts[part].zone.as_ref().map(|zone| format!("in {zone}  ")).unwrap_or_default();
                 writeln!(stdout(), "{name:<12} machine {machine:<4} {zone}{}", answer.describe())?;
             }
+            for (machine, state) in &survey.spares {
+                writeln!(stdout(), "{:<12} machine {machine:<4} {state}", "spare")?;
+            }
             survey
                 .rules
                 .iter()
@@ -75,7 +79,10 @@ impl Options {
             let operator = Operator::new(Config::load(&self.config)?)?;
             Ok((
                 operator.config.clone(),
-                Survey::take(&operator).with_last_change(&operator).with_a_knock(&operator.config),
+                Survey::take(&operator)
+                    .with_last_change(&operator)
+                    .with_spares(&operator)
+                    .with_a_knock(&operator.config),
             ))
         };
         loop {
@@ -112,6 +119,8 @@ pub struct Survey {
     last_change: Option<quayside_server::change::Account>,
     #[serde(with = "by_name")]
     parts: BTreeMap<Address, Answer>,
+    /// By machine: `ready`, or why it could take no replica now.
+    spares: BTreeMap<u16, String>,
 }
 
 #[derive(Serialize)]
@@ -141,6 +150,7 @@ impl Survey {
             warnings: [hardware::warnings(config, &answers), old_keys(config, &answers)].concat(),
             worst_loss: headroom::worst(losses::each(config), &usage.collect()),
             last_change: None,
+            spares: BTreeMap::new(),
             fatal_losses: losses::fatal(config, &config.parts.keys().copied().filter(is_ready).collect()),
             problems: Diagnosis { config, parts: statuses, wall }.problems(),
             rules: directors().filter_map(|status| status.rules.clone()).max_by_key(|it| it.usage.calls),

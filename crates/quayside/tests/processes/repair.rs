@@ -254,6 +254,49 @@ fn dead_machines_are_replaced_by_spares_and_by_one_command_though_each_step_is_c
 }
 
 #[test]
+fn status_and_targets_name_each_spare_and_status_warns_of_one_that_is_dead() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    machines.boot(3);
+    let top = machines.top.path().to_owned();
+    let said = |command| {
+        String::from_utf8(quayside(&top, &format!("{command} --config show/cluster.toml")).stdout).unwrap()
+    };
+    wait_until("the spare is ready", || said("status").contains("spare        machine 3    ready"));
+    let uncovered =
+        |status: &str| status.lines().find(|it| it.contains("no spare is left")).unwrap().to_owned();
+    let status = said("status");
+    assert!(status.contains("WARNING: the spare machine 4 can take over nothing (unreachable"), "{status}");
+    assert!(
+        uncovered(&status).contains("control-1") && !uncovered(&status).contains("control-2"),
+        "{status}"
+    );
+    machines.kill(3);
+    assert!(uncovered(&said("status")).contains("control-2"));
+    assert!(said("targets").contains(&format!("{}:12399", machines.hosts[3])));
+}
+
+/// A folder where the lock should be stands in for a disk that is full to the last byte.
+#[test]
+fn a_spare_shuts_out_no_replica_while_another_machine_could_not_note_the_move() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let lock = machines.disk(1).join("moves.lock");
+    let _ = fs::remove_file(&lock);
+    fs::create_dir(&lock).unwrap();
+    machines.boot(3);
+    machines.kill(2);
+    wait_until("the move is due", || {
+        let log = fs::read_to_string(Home(machines.disk(1)).log("control-1")).unwrap();
+        log.contains("no spare can take over") || machines.has_said(3, "has moved")
+    });
+    machines.boot(2);
+    wait_until("the old replicas are back", || {
+        assert!(!machines.has_said(3, "control-2 has moved"), "the move cannot be finished");
+        String::from_utf8_lossy(&quayside(machines.top.path(), "status --config show/cluster.toml").stdout)
+            .contains("17 of 17")
+    });
+}
+
+#[test]
 fn an_edit_to_a_repaired_replica_takes_effect() {
     let (_turn, mut machines) = (take_turn(), Machines::start_with(|config, _| config.spares.clear()));
     machines.kill(2);
@@ -360,9 +403,7 @@ fn a_repairs_new_machine_does_not_shut_out_replicas_that_their_groups_need() {
     machines.become_whole();
 }
 
-/// An open bug: see `journal/bugs/bug-a-late-repair-stops-the-show.md`.
 #[test]
-#[should_panic(expected = "the venue has stopped")]
 fn the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas() {
     let (_turn, mut machines) = (take_turn(), Machines::start());
     let old = machines.config();

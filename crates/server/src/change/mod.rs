@@ -16,7 +16,7 @@ mod programs;
 mod staging;
 
 pub(crate) use self::agent::stand_while_halted;
-pub use self::agent::{Agent, SWITCHED, Turn};
+pub use self::agent::{Agent, SWITCHED, Turn, ask_spares};
 pub use self::conductor::{Conductor, LONGEST_STOP_S, Step, Wish, finish_earlier_change};
 pub use self::decision::Outcome;
 pub use self::draft::{check_has_no_draft, has_unfinished_draft};

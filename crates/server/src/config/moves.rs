@@ -19,6 +19,8 @@ use crate::{Misuse, misuse};
 
 /// In a machine's data folder.
 const FILE: &str = "moves.json";
+/// Room for the posts of two hundred parts.
+const TRIAL_BYTES: usize = 64 << 10;
 /// In a part's environment: the `inner` at which its launcher means it to run.
 pub const OWN_POST: &str = "QUAYSIDE_POST";
 
@@ -83,6 +85,13 @@ impl Moves {
             true => Files::real().sync_name(&home.join(FILE)),
             false => Files::real().replace(&home.join(FILE), &all.to_json()),
         }
+    }
+
+    /// Does all that [`Moves::save`] would, to another file.
+    pub fn try_saving(home: &Path) -> io::Result<()> {
+        let (_lock, trial) = (lock(home)?, home.join(FILE).with_extension("trial"));
+        Files::real().replace(&trial, &[b' '; TRIAL_BYTES])?;
+        std::fs::remove_file(trial)
     }
 }
 
@@ -173,8 +182,15 @@ impl Config {
         self.parts_on(machine).chain(teams(self.layout).concat().into_iter().filter(|_| is_spare)).collect()
     }
 
-    /// It fails, and changes nothing, if the part would then fail together with too many of its team.
-    pub fn move_to(&mut self, part: Address, spare: &Spare) -> Result<(), Misuse> {
+    /// The spares to which it may move, as the file lists them.
+    pub fn spares_for(&self, part: Address) -> Vec<&Spare> {
+        let fits = |spare: &&Spare| {
+            spare.machine != self.parts[&part].machine && self.check_move(part, spare).is_ok()
+        };
+        self.spares.iter().filter(fits).collect()
+    }
+
+    fn check_move(&self, part: Address, spare: &Spare) -> Result<(), Misuse> {
         let old = self.post(part)?;
         let team = teams(self.layout).into_iter().find(|team| team.contains(&part)).unwrap_or_default();
         let mates = || team.iter().filter(|&&mate| mate != part).map(|mate| (mate, &self.parts[mate]));
@@ -187,6 +203,13 @@ impl Config {
                 "with `{part}` that zone would have a majority; choose a machine in another"
             ));
         }
+        Ok(())
+    }
+
+    /// It fails, and changes nothing, if the part would then fail together with too many of its team.
+    pub fn move_to(&mut self, part: Address, spare: &Spare) -> Result<(), Misuse> {
+        self.check_move(part, spare)?;
+        let old = self.post(part)?;
         let addresses = |post: &Post| [Some(post.inner.clone()), post.public.clone(), post.monitor.clone()];
         let taken =
             Vec::from_iter(self.parts.values().flat_map(addresses).flatten().chain(old.replaces.clone()));

@@ -11,6 +11,7 @@ use quayside_cluster::protocol::message::Moved;
 use quayside_cluster::{Address, Message};
 
 use super::Mesh;
+use super::excuses::Excuses;
 use super::frame::{self, Flaw, fingerprint};
 use super::herald::NO_POST;
 use super::link::Breakage;
@@ -24,6 +25,7 @@ pub struct KnownMoves {
     saved: Arc<Mutex<Moves>>,
     home: Option<PathBuf>,
     have_changed: bool,
+    excuses: Excuses,
     /// What follows this part's hello.
     pub told: Vec<u8>,
 }
@@ -35,6 +37,7 @@ impl KnownMoves {
             saved: Arc::default(),
             home: config.home.clone(),
             have_changed: false,
+            excuses: Excuses::default(),
             told: Vec::new(),
         };
         if !moves.known.0.is_empty() {
@@ -83,6 +86,12 @@ impl Mesh {
         is_news.then(|| moves.known.clone())
     }
 
+    /// As messages from this replica to itself.
+    pub(super) fn take_excuses(&mut self) -> impl Iterator<Item = (Address, Message)> + use<> {
+        let me = self.hello.from;
+        self.moves.excuses.take_news(me, &self.moves.known).into_iter().map(move |it| (me, it.into()))
+    }
+
     /// Takes in what a replica has told.
     pub fn hear_of_moves(&mut self, json: &[u8]) {
         let (me, Ok(Moves(mut theirs))) = (self.hello.from, serde_json::from_slice(json)) else { return };
@@ -124,7 +133,12 @@ impl Mesh {
     pub(super) fn refuse_the_moved(&mut self, slot: usize) -> bool {
         let peer = self.links[slot].route.expect("a greeted link has a route").peer;
         let told = std::mem::take(&mut self.links[slot].told);
-        if matches!(peer, Address::Log(..)) && !told.is_empty() {
+        if let Address::Log(_, replica) = peer
+            && are_of_one_group(self.hello.from, peer)
+            && let Ok(ask) = serde_json::from_slice(&told)
+        {
+            self.moves.excuses.ask(replica, ask, self.moves.home.clone());
+        } else if matches!(peer, Address::Log(..)) && !told.is_empty() {
             self.hear_of_moves(&told);
         }
         let Some(link) = self.links.get_mut(slot) else { return true };

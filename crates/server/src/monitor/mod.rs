@@ -282,8 +282,8 @@ impl Monitor {
             vitals.claims.drain(..ended);
         }
         for event in events {
-            if let Event::Misses(misses) = event {
-                self.whereabouts().misses.clone_from(misses);
+            if let Event::Judges(verdicts) = event {
+                self.whereabouts().report.verdicts.clone_from(verdicts);
             }
             vitals.console_cache.note(now.unwrap_or_default(), event);
             let lag = vitals.note(now.unwrap_or_default(), event);

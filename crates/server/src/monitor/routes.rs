@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 
 use quayside_cluster::Address;
+use quayside_cluster::repair::Report;
 use quayside_wire::Time;
 use quayside_world::Tick;
 use serde::Serialize;
@@ -50,7 +51,9 @@ impl Route for Routes {
                 let own = self.monitor.vitals().broadcast.clone();
                 let state = self.monitor.with_console_cache(|it| it.cluster_state.clone());
                 let airs = state.filter(|_| !status.out_of_touch).and_then(|it| Airs::of(&it.airing, own));
-                Reply::json(&Whereabouts { is_ready: status.ready, silent, covers, airs, ..told })
+                let is_trusted = status.healthy && !status.unproven;
+                let report = Report { is_trusted, is_stuck: status.disk_refuses, ..told.report };
+                Reply::json(&Whereabouts { is_ready: status.ready, report, silent, covers, airs, ..told })
             }
             "/challenge" => Reply::text(200, &self.challenge.lock().expect("no holder panics").to_string()),
             path if path.starts_with(api::PREFIX) => match &self.api {

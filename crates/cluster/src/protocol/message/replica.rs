@@ -22,6 +22,14 @@ pub struct PeerEnvelope {
     pub message: PeerMessage,
 }
 
+/// A replica's process to itself, for a spare, once its machine has shown that it could note a move: the group is to do without
+/// this replica for a few seconds. Or not any more, as a new process has its post.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Excuse {
+    pub replica: ReplicaId,
+    pub is_excused: bool,
+}
+
 /// Lets the receiver time a round trip.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Timestamps {
@@ -40,6 +48,8 @@ pub struct Echo {
 /// One run of a replica, from its start to its death. A later one is made to compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
+    /// Raised, for all five of a group at once, when four go on without the fifth. It is the same throughout a crash vector.
+    pub era: u32,
     pub count: u32,
     pub nonce: u64,
 }
@@ -120,6 +130,8 @@ pub struct RecoveryReport {
     pub suffices: bool,
     /// Its disk may say that this replica has been evicted, and has not come back.
     pub keeps_out: Option<ReplicaId>,
+    /// It has synced the era of its crash vector.
+    pub has_era: bool,
 }
 
 /// How well a replica would lead.
@@ -133,8 +145,10 @@ pub struct Fitness {
     pub may_seal: Tick,
     /// It lately led, and did not hear gates or directors that a follower did.
     pub missed_callers: bool,
-    /// The replica that it takes for dead, and would evict.
+    /// The replica that it takes for dead, or has excused, and would evict.
     pub misses: Option<ReplicaId>,
+    /// The one of five that it would give up for dead.
+    pub gives_up: Option<ReplicaId>,
     /// Its disk has only a reserve left.
     pub is_nearly_full: bool,
     /// It leads a shard, and is sent more than it can decide.

@@ -17,6 +17,7 @@ use quayside_world::Tick;
 use super::eviction::Silence;
 use super::recent_elections::RecentElections;
 use super::transfer::LeaderTerm;
+use super::verdicts::Marked;
 use crate::Job;
 use crate::consensus::Consensus;
 
@@ -55,6 +56,7 @@ pub struct PeerReplica {
     /// When it last answered us as a follower.
     pub last_answer: Time,
     pub silence: Silence,
+    pub marked: Marked,
     /// When we last sent it an append.
     pub append_sent: Time,
     /// When we last sent it a snapshot.
@@ -195,7 +197,7 @@ impl Consensus {
             }
             self.callers.forget_old(now);
             self.watch_for_death(now);
-            out.events.extend(self.news_of_the_missed(now));
+            out.events.extend(self.judge(now));
             self.lead(now);
         }
         if now >= self.heartbeat_due() {
@@ -285,7 +287,8 @@ impl Consensus {
     /// This replica's lag, if it is able and willing to lead.
     pub(super) fn offered_lag(&self, now: Time) -> Option<Duration> {
         let writes = !self.raft.is_disk_failing() && self.raft.writing_for(now) < WRITE_STUCK_AFTER;
-        (self.is_trusted() && writes && !self.election.draining && !self.is_short_alone())
+        let is_leaving = self.election.draining || self.is_unwanted();
+        (self.is_trusted() && writes && !is_leaving && !self.is_short_alone())
             .then(|| self.lag.lag_at_worst())
     }
 

@@ -2,9 +2,12 @@
 //!
 //! An evicted replica needs both of the others to come back. One that has died needs them anyway. One that is only paused or
 //! cut off would not have, so mere silence is borne for much longer.
+//!
+//! And when four of five give the fifth up (rule 13). It then counts as a lost disk, so they always wait that long.
 
+use quayside_cluster::Address;
 use quayside_cluster::protocol::address::ReplicaId;
-use quayside_cluster::{Address, Event};
+use quayside_cluster::protocol::message::Fitness;
 use quayside_wire::Time;
 
 use crate::consensus::Consensus;
@@ -24,7 +27,7 @@ pub struct Silence {
 }
 
 impl Silence {
-    fn means_death(self) -> bool {
+    pub(super) fn means_death(self) -> bool {
         self.heartbeats >= if self.is_refusing { REFUSING_FOR } else { SILENT_FOR }
     }
 }
@@ -39,33 +42,50 @@ impl Consensus {
     }
 
     pub(super) fn missed(&self) -> Option<ReplicaId> {
-        self.raft.others().find(|other| self.election.peers[other.index()].silence.means_death())
+        let dead = self.raft.others().find(|other| self.election.peers[other.index()].silence.means_death());
+        dead.or_else(|| self.raft.others().find(|&other| self.is_excused(other)))
     }
 
-    pub(super) fn news_of_the_missed(&mut self, now: Time) -> Option<Event> {
-        let is_missed = |other: &ReplicaId| {
-            self.election.peers[other.index()].silence.means_death()
-                && self.raft.recovery().does_without(*other)
-                && self.has_leader(now)
-        };
-        let misses = Vec::from_iter(self.raft.others().filter(is_missed));
-        (std::mem::replace(&mut self.misses, misses.clone()) != misses).then_some(Event::Misses(misses))
+    /// One that has just started takes another's word for how long the absence has lasted.
+    pub(super) fn long_absent(&self) -> Option<ReplicaId> {
+        let peers = &self.election.peers;
+        self.raft.others().find(|&other| match peers[other.index()].silence.heartbeats {
+            SILENT_FOR.. => true,
+            REFUSING_FOR.. => self
+                .raft
+                .others()
+                .any(|it| self.fresh_fitness(it).is_some_and(|it| it.gives_up == Some(other))),
+            _ => false,
+        })
     }
 
-    /// Called in every heartbeat. Both must miss the third, or one broken link would keep it out.
+    pub(super) fn fresh_fitness(&self, other: ReplicaId) -> Option<Fitness> {
+        let peer = &self.election.peers[other.index()];
+        peer.fitness.filter(|_| peer.silence.heartbeats <= HEARD_WITHIN)
+    }
+
+    /// Called in every heartbeat. All the others must miss a replica, or one broken link would keep it out.
     pub(super) fn watch_for_death(&mut self, now: Time) {
         for other in self.raft.others() {
             let silence = &mut self.election.peers[other.index()].silence;
             silence.heartbeats = silence.heartbeats.saturating_add(1);
         }
-        let Some(missed) = self.missed() else { return };
-        let agrees = |other: ReplicaId| {
-            let peer = &self.election.peers[other.index()];
-            peer.silence.heartbeats <= HEARD_WITHIN
-                && peer.fitness.is_some_and(|it| it.misses == Some(missed))
+        let all_agree = |&absent: &ReplicaId| {
+            let mut present = self.raft.others().filter(|&other| other != absent);
+            present.all(|other| self.fresh_fitness(other).is_some_and(|it| it.gives_up == Some(absent)))
         };
-        if self.raft.others().any(agrees) {
+        self.give_up(now, self.long_absent().filter(all_agree));
+        let Some(missed) = self.missed() else { return };
+        let agrees = |other| self.fresh_fitness(other).is_some_and(|it| it.misses == Some(missed));
+        let still_leads = self.leader() == Some(missed) && self.has_leader(now);
+        if self.raft.others().any(agrees) && !still_leads {
             self.evict(now, missed);
+        }
+    }
+
+    pub fn give_up(&mut self, now: Time, absent: Option<ReplicaId>) {
+        if self.raft.give_up(absent) {
+            self.tell_status(now);
         }
     }
 

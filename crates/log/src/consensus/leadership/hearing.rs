@@ -28,6 +28,9 @@ impl Consensus {
             return;
         }
         self.election.peers[from.index()].silence = Default::default();
+        if self.turns_away(from) {
+            return;
+        }
         let restarted = self.raft.merge(from, &envelope.vector);
         for &other in restarted.iter().filter(|&&other| other != self.me) {
             self.round_trips.forget(other);
@@ -110,6 +113,7 @@ impl Consensus {
             may_seal: self.election.may_seal,
             missed_callers: self.callers.was_cut_off(now),
             misses: self.missed(),
+            gives_up: self.long_absent(),
             is_nearly_full: self.space.is_nearly_full(),
             is_overloaded: self.election.is_overloaded,
         };

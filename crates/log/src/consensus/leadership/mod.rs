@@ -11,6 +11,7 @@ mod leading;
 mod recent_elections;
 mod round_trips;
 mod transfer;
+mod verdicts;
 
 pub use callers::Callers;
 pub use election::Election;
@@ -18,3 +19,4 @@ pub use hold_off::HoldOff;
 pub use lag::LagMeter;
 pub use round_trips::RoundTrips;
 pub use transfer::LeaderTerm;
+pub use verdicts::Judge;

@@ -77,7 +77,7 @@ impl RaftNode {
     pub fn new(settings: &Settings, nonce: u64, store: Store) -> RaftNode {
         let (me, replicas) = (settings.replica, settings.layout.replicas);
         assert!(replicas >= 3, "a group needs at least three replicas");
-        let HardState { commit, recovered, eviction, .. } = store.first_hard_state();
+        let on_disk @ HardState { commit, eviction, .. } = store.first_hard_state();
         let config = raft::Config {
             applied: commit,
             pre_vote: true,
@@ -90,7 +90,7 @@ impl RaftNode {
             me,
             node: RawNode::new(&config, store, &logger).expect("the configuration is fixed"),
             writes: WriteQueue::default(),
-            recovery: Recovery::new(me, replicas, nonce, recovered, eviction),
+            recovery: Recovery::new(me, replicas, nonce, on_disk),
             acknowledged: Acknowledged::new(replicas),
             transfer: StateTransfer::default(),
             longest_stride: settings.longest_stride,
@@ -150,6 +150,18 @@ impl RaftNode {
     /// The last entry that is both committed and on this replica's disk.
     pub fn applied(&self) -> u64 {
         self.node.raft.raft_log.applied
+    }
+
+    /// The last entry that is on this replica's disk.
+    pub fn synced(&self) -> u64 {
+        self.node.raft.raft_log.persisted
+    }
+
+    /// Rule 11. Of three it also waits until the eviction is on the disk, so that two can go on after a power cut in mid-move.
+    pub fn does_without(&self, other: ReplicaId) -> bool {
+        let is_lasting =
+            self.recovery.vector().len() > 3 || self.synced_eviction.is_some_and(|it| it.replica == other);
+        self.recovery.does_without(other) && is_lasting
     }
 
     /// For a leader: how much of its log a follower has acknowledged.
@@ -218,6 +230,15 @@ impl RaftNode {
             self.disregard_past_of(other);
         }
         is_news
+    }
+
+    /// Rule 13. Returns whether a new era has begun.
+    pub fn give_up(&mut self, absent: Option<ReplicaId>) -> bool {
+        let begins = self.recovery.give_up(absent);
+        if begins {
+            self.others().chain([self.me]).for_each(|replica| self.disregard_past_of(replica));
+        }
+        begins
     }
 
     /// Forgets what a restarted replica promised. Its new incarnation may not hold what the old one acknowledged, nor
@@ -419,7 +440,7 @@ impl RaftNode {
     fn hard_state(&self) -> HardState {
         let (raft, recovered) = (&self.node.raft, self.recovery.is_recovered_once_synced());
         let (commit, eviction) = (self.committed(), self.recovery.eviction());
-        HardState { term: raft.term, vote: raft.vote, commit, recovered, eviction }
+        HardState { term: raft.term, vote: raft.vote, commit, recovered, era: self.recovery.era(), eviction }
     }
 
     pub fn written(&mut self, out: &mut Outbox<Job>) {
@@ -427,6 +448,7 @@ impl RaftNode {
         self.make_promises(after);
         self.synced_eviction = self.eviction;
         self.recovery.saved(self.eviction);
+        self.recovery.era_saved(self.writes.last_hard_state().era);
         if recovers.is_some_and(|incarnation| self.recovery.synced(incarnation)) {
             out.note(Event::Trusted);
         }
@@ -487,7 +509,8 @@ impl RaftNode {
         // An eviction that no write has had takes none to forget, which a full disk could not make.
         self.recovery.saved(self.eviction.or(self.synced_eviction));
         let hard_state @ HardState { commit, eviction, .. } = self.hard_state();
-        if self.writes.is_idle() && (eviction != self.eviction || self.recovery.must_forget_eviction()) {
+        let is_eviction_unsaved = eviction != self.eviction || self.recovery.must_forget_eviction();
+        if self.writes.is_idle() && (is_eviction_unsaved || !self.recovery.has_era()) {
             self.writes.next_write();
         }
         if self.writes.begin(now, hard_state, self.last(), out) {

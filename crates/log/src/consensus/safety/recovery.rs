@@ -9,7 +9,7 @@ use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::protocol::message::{Course, Incarnation, LogEnd, RecoveryReport};
 
 use super::courses::{Courses, Standing};
-use crate::Eviction;
+use crate::{Eviction, HardState};
 
 /// No start draws this nonce. In a crash vector it stands for a replica that has been evicted, and outranks every start with
 /// the same count.
@@ -39,6 +39,12 @@ pub struct Recovery {
     keeps_out: Option<Eviction>,
     /// That replica has been heard of since. To evict it again does not make up for what it may have committed meanwhile.
     is_back: bool,
+    /// The last era that this process has synced.
+    saved_era: u32,
+    /// The one of five that the other four have not heard for long.
+    given_up: Option<ReplicaId>,
+    /// No promise of an earlier process of this replica can be counted with any of the present era, unless it is known here.
+    is_past_closed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,16 +63,10 @@ pub enum Phase {
 
 impl Recovery {
     /// `nonce` must be different at every start.
-    pub fn new(
-        me: ReplicaId,
-        replicas: u8,
-        nonce: u64,
-        recovered: bool,
-        keeps_out: Option<Eviction>,
-    ) -> Recovery {
-        let replicas = usize::from(replicas);
-        let mut vector = vec![Incarnation::default(); replicas];
-        vector[me.index()] = Incarnation { count: 1, nonce: nonce.min(EVICTED - 1) };
+    pub fn new(me: ReplicaId, replicas: u8, nonce: u64, on_disk: HardState) -> Recovery {
+        let (replicas, HardState { recovered, era, eviction: keeps_out, .. }) = (replicas.into(), on_disk);
+        let mut vector = vec![Incarnation { era, ..Incarnation::default() }; replicas];
+        vector[me.index()] = Incarnation { era, count: 1, nonce: nonce.min(EVICTED - 1) };
         Recovery {
             me,
             vector,
@@ -80,13 +80,17 @@ impl Recovery {
             suffices_without: None,
             keeps_out,
             is_back: false,
+            saved_era: 0,
+            given_up: None,
+            is_past_closed: false,
         }
     }
 
     /// Rule 12. No process has been this replica before, so it has no promise to forget. Its count is below that of every
     /// other start, and an eviction by those who have never heard of it outranks it too.
     pub fn be_the_first(&mut self) {
-        self.vector[self.me.index()] = Incarnation { count: 0, nonce: self.incarnation().nonce.max(1) };
+        self.vector[self.me.index()] =
+            Incarnation { era: 0, count: 0, nonce: self.incarnation().nonce.max(1) };
         self.phase = Phase::CatchingUp { bar: LogEnd::default() };
     }
 
@@ -107,7 +111,67 @@ impl Recovery {
         let (trusted, suffices) = (self.phase == Phase::Trusted, self.suffices_without.is_some());
         let is_known = self.replicas().all(|other| other == self.me || self.knows_me[other.index()]);
         let keeps_out = self.keeps_out.map(|it| it.replica);
-        RecoveryReport { term, last, trusted, recovered: self.recovered, is_known, suffices, keeps_out }
+        let (recovered, has_era) = (self.recovered, self.has_era());
+        RecoveryReport { term, last, trusted, recovered, is_known, suffices, keeps_out, has_era }
+    }
+
+    /// Rule 13. For the hard state.
+    pub fn era(&self) -> u32 {
+        self.incarnation().era
+    }
+
+    /// If not, the caller must write the hard state, and then call [`Recovery::era_saved`].
+    pub fn has_era(&self) -> bool {
+        self.saved_era == self.era()
+    }
+
+    pub fn era_saved(&mut self, era: u32) {
+        self.saved_era = era;
+    }
+
+    /// Rule 13. Takes in which one of five, if any, counts as a lost disk for now. Returns whether that has begun a new era.
+    /// Nothing that any replica has promised may then be counted any more.
+    pub fn give_up(&mut self, absent: Option<ReplicaId>) -> bool {
+        self.given_up = absent.filter(|&absent| self.vector.len() == 5 && absent != self.me);
+        let begins = !self.is_past_closed && self.are_four_enough() && self.witnesses().is_none();
+        if begins {
+            let (era, nonce) = (self.era() + 1, self.incarnation().nonce);
+            self.vector.fill(Incarnation { era, ..Incarnation::default() });
+            self.vector[self.me.index()] = Incarnation { era, count: 1, nonce };
+            (self.phase, self.is_past_closed) = (Phase::Suspect, true);
+            self.knows_me.fill(false);
+            self.forget_reports();
+            self.replicas().for_each(|replica| self.courses.note_restart(replica));
+        }
+        begins
+    }
+
+    #[cfg(test)]
+    pub fn given_up(&self) -> Option<ReplicaId> {
+        self.given_up
+    }
+
+    /// For the model, to show what goes wrong without a new era.
+    #[cfg(test)]
+    pub fn take_the_past_for_closed(&mut self) {
+        self.is_past_closed = true;
+    }
+
+    /// Rule 13. Whether this replica has no better way on than to take all but the one that has been given up for witnesses, and
+    /// nothing shows that more than one of their disks is old.
+    fn are_four_enough(&self) -> bool {
+        let best = self.reports().map(|other| other.last).max();
+        let is_stuck = match self.phase {
+            Phase::Suspect => true,
+            Phase::CatchingUp { bar } => best < Some(bar),
+            Phase::Syncing | Phase::Trusted => false,
+        };
+        is_stuck
+            && self.given_up.is_some_and(|absent| self.unheard().eq([absent]))
+            && self.blank().count() <= 1
+            && self.mark.is_some_and(|mark| best >= Some(mark))
+            && self.dispute().is_none()
+            && !self.courses.is_foreign(self.me)
     }
 
     /// Rule 10. The eviction for the hard state. It ends once the evicted replica has been heard of again.
@@ -132,14 +196,14 @@ impl Recovery {
     /// old disk's, and must not put a living replica out.
     fn resume_eviction(&mut self, from: ReplicaId, report: RecoveryReport) {
         let Some(Eviction { replica, count }) = self.eviction() else { return };
-        let evicted = Incarnation { count, nonce: EVICTED };
+        let evicted = Incarnation { era: 0, count, nonce: EVICTED };
         if report.keeps_out == Some(replica) && from != replica && self.vector[replica.index()] < evicted {
             self.vector[replica.index()] = evicted;
             self.forget_reports();
         }
     }
 
-    fn is_evicted(&self, replica: ReplicaId) -> bool {
+    pub fn is_evicted(&self, replica: ReplicaId) -> bool {
         self.vector[replica.index()].nonce == EVICTED
     }
 
@@ -154,6 +218,7 @@ impl Recovery {
         if !self.is_well_formed(from, theirs) {
             return Vec::new();
         }
+        self.given_up.take_if(|&mut absent| absent == from);
         let restarted: Vec<_> =
             self.replicas().filter(|it| theirs[it.index()] > self.vector[it.index()]).collect();
         for &replica in &restarted {
@@ -161,7 +226,7 @@ impl Recovery {
             if replica == self.me {
                 // An earlier run of this replica had a greater incarnation. Take a greater one still, and recover
                 // again, since no witness knows it yet.
-                known.count = told.count + 1;
+                (known.era, known.count) = (told.era, told.count + 1);
                 self.phase = Phase::Suspect;
                 self.knows_me.fill(false);
             } else {
@@ -315,7 +380,7 @@ impl Recovery {
     pub fn synced(&mut self, incarnation: Incarnation) -> bool {
         let is_awaited = self.phase == Phase::Syncing && incarnation == self.incarnation();
         if is_awaited {
-            (self.phase, self.recovered) = (Phase::Trusted, true);
+            (self.phase, self.recovered, self.is_past_closed) = (Phase::Trusted, true, true);
         }
         is_awaited
     }
@@ -343,12 +408,14 @@ impl Recovery {
     /// Rule 6. The replicas that have never been trusted on their disks, if they are a majority. Such a group knows
     /// nothing: it is new, or it may have lost entries.
     pub fn blank_majority(&self) -> Option<Vec<ReplicaId>> {
-        let is_blank = |&replica: &ReplicaId| match replica == self.me {
+        (self.blank().count() > self.vector.len() / 2).then(|| self.blank().collect())
+    }
+
+    fn blank(&self) -> impl Iterator<Item = ReplicaId> {
+        self.replicas().filter(|&replica| match replica == self.me {
             true => !self.recovered,
             false => self.report_of(replica).is_some_and(|it| !it.recovered),
-        };
-        let blank: Vec<_> = self.replicas().filter(is_blank).collect();
-        (blank.len() > self.vector.len() / 2).then_some(blank)
+        })
     }
 
     pub fn set_first_boot(&mut self, is_first_boot: bool) {
@@ -368,15 +435,15 @@ impl Recovery {
 
     /// Rule 10. Whether this replica's disk and another's both keep the third out. One of the two is not old, and so is right.
     fn is_paired(&self) -> bool {
-        let evicted = self
-            .eviction()
-            .filter(|it| self.vector[it.replica.index()] == Incarnation { count: it.count, nonce: EVICTED });
+        let evicted = self.eviction().filter(|it| {
+            self.vector[it.replica.index()] == Incarnation { era: 0, count: it.count, nonce: EVICTED }
+        });
         evicted.is_some_and(|evicted| self.reports().any(|other| other.keeps_out == Some(evicted.replica)))
     }
 
     /// Rule 3. Reports from enough other replicas that one of them must still hold whatever a majority once held:
     /// from a majority of the group who are trusted, or from one that suffices, or else from all the others
-    /// that are not kept out.
+    /// that are not kept out, or given up.
     fn witnesses(&self) -> Option<Vec<RecoveryReport>> {
         if self.courses.is_foreign(self.me) {
             return None;
@@ -387,6 +454,15 @@ impl Recovery {
             let counts = |it| it == self.me || self.report_of(it).is_some_and(|it| it.trusted);
             return self.dispute_among(counts).is_none().then(|| trusted.collect());
         }
+        // Rule 13. No promise is made in an era that a majority could forget.
+        if heard.clone().filter(|other| other.has_era).count() + usize::from(self.has_era())
+            <= self.vector.len() / 2
+        {
+            return None;
+        }
+        if self.is_past_closed && self.are_four_enough() {
+            return Some(heard.collect());
+        }
         // Of three, a replica may recover with one witness, and then outranks only those of its past that the witness knew.
         let counts = |other: RecoveryReport| other.trusted || other.is_known || self.vector.len() > 3;
         let is_everyone = self.unheard().next().is_none() && heard.clone().all(counts);
@@ -396,7 +472,10 @@ impl Recovery {
     }
 
     fn is_well_formed(&self, from: ReplicaId, theirs: &[Incarnation]) -> bool {
-        theirs.len() == self.vector.len() && from.index() < theirs.len() && from != self.me
+        theirs.len() == self.vector.len()
+            && from.index() < theirs.len()
+            && from != self.me
+            && theirs.iter().all(|it| it.era == theirs[0].era)
     }
 
     fn replicas(&self) -> impl Iterator<Item = ReplicaId> + Clone + use<> {

@@ -79,6 +79,11 @@ impl WriteQueue {
         }
     }
 
+    /// That of the last write to be begun.
+    pub fn last_hard_state(&self) -> HardState {
+        self.leaves.0
+    }
+
     pub fn reset(&mut self, snapshot: LogSnapshot) {
         *self.next_write() = Write { clear: true, snapshot: Some(snapshot), ..Write::default() };
     }

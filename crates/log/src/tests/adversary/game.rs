@@ -59,6 +59,8 @@ pub struct Game {
     pub mischief: f64,
     /// Replicas evict each other at any time, and for no reason.
     pub evicts: bool,
+    /// The others give this one of five up whenever they can. So it counts as old throughout.
+    pub given_up: Option<usize>,
     compacts: bool,
     /// Each with the latest term that anyone had when it was first learnt.
     pub committed: Vec<(Entry, u64)>,
@@ -125,6 +127,7 @@ impl Game {
     pub fn end(&mut self) {
         trace!(self, "every fault ends");
         (self.slowness, self.mischief) = (0.0, 0.0);
+        self.given_up = None;
         self.nodes.iter_mut().for_each(|node| node.disk.full = false);
         self.must_go_on(2, |_| true, "with every fault ended");
         if self.rng.u8(..16) == 0 {
@@ -213,6 +216,7 @@ impl Game {
         let node = &mut self.nodes[nth];
         let (log, now) = (&mut node.log, node.now);
         log.wake(now, &mut out);
+        self.given_up.inspect(|&absent| log.give_up(now, Some(ReplicaId(absent as u8))));
         let mut to_apply = log.flush(now, &mut out);
         if mover == Mover::Proposer(nth) && log.may_propose() {
             // Now and then more than a replica keeps in memory.
@@ -308,7 +312,8 @@ impl Game {
     /// Wipes or rewinds its disk too, if it `ages` and the promise allows that now.
     pub fn restart(&mut self, nth: usize, ages: bool, nonce: u64) {
         let all = self.nodes.len();
-        let old = self.nodes.iter().enumerate().filter(|&(other, node)| other != nth && node.is_old).count();
+        let is_old = |&other: &usize| self.nodes[other].is_old || self.given_up == Some(other);
+        let old = (0..all).filter(|&other| other != nth).filter(is_old).count();
         let (node, mut applied) = (&mut self.nodes[nth], Vec::new());
         if let Some(job) = node.jobs.drain(..).next().filter(|_| self.rng.bool()) {
             Worker::<Replica>::work(&mut node.disk, job);

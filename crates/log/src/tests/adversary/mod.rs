@@ -71,6 +71,19 @@ fn a_group_of_five_withstands_the_adversary() {
 }
 
 #[test]
+fn a_group_of_five_withstands_the_adversary_though_one_is_given_up_at_any_time() {
+    search(1000, 5, |game| {
+        game.given_up = Some(game.rng.usize(..5));
+        game.scramble();
+    });
+}
+
+#[test]
+fn four_of_five_withstand_power_cuts_that_their_leader_outlives() {
+    search(1000, 5, Game::stage_power_cuts);
+}
+
+#[test]
 fn a_group_of_three_withstands_any_run_of_scenes() {
     search(10_000, 3, Game::stage_scenes);
 }

@@ -50,6 +50,35 @@ impl Game {
         self.play_out(&stage);
     }
 
+    /// The leader of five, with what one follower has promised it, outlives a power cut of all the others, who give it up. Then
+    /// they come over to it one by one.
+    pub fn stage_power_cuts(&mut self) {
+        let mut stage = Stage { sides: vec![false; 5], has_elections: true, ..Stage::default() };
+        for _ in 0..self.rng.u8(1..4) {
+            stage.sides.fill(false);
+            self.given_up = None;
+            self.must_go_on(1, |_| true, "between two power cuts");
+            self.play_out(&stage);
+            let Some(leader) = self.nodes.iter().position(|node| node.log.term_led().is_some()) else {
+                return;
+            };
+            stage.victim = (leader + self.rng.usize(1..5)) % 5;
+            [leader, stage.victim].into_iter().for_each(|nth| stage.sides[nth] = true);
+            self.step(Mover::Proposer(leader));
+            self.play_out(&Stage { sides: stage.sides.clone(), ..Stage::default() });
+
+            (self.given_up, stage.sides[stage.victim]) = (Some(leader), false);
+            for nth in (0..5).filter(|&nth| nth != leader) {
+                let nonce = self.rng.u64(..);
+                self.restart(nth, nth == stage.victim, nonce);
+            }
+            for _ in 0..self.rng.u8(2..5) {
+                self.play_out(&Stage { sides: stage.sides.clone(), ..Stage::default() });
+                stage.sides[(leader + self.rng.usize(1..5)) % 5] ^= true;
+            }
+        }
+    }
+
     /// The leader is apart from the rest, and the victim goes to and fro.
     fn cross_over(&mut self, stage: &mut Stage) {
         let mover = if self.rng.u8(..8) > 0 { stage.victim } else { self.rng.usize(..self.nodes.len()) };

@@ -57,6 +57,8 @@ pub struct Bounds {
     pub replicas: u8,
     /// Instead a generation opens. Each replica is in its first start, and has heard of no other.
     pub opens: bool,
+    /// In which they begin. A disk that is rewound goes back to era 0.
+    pub era: u32,
     /// So many replicas begin with an entry on their disks. If they are a majority it is committed.
     pub holders: u8,
     /// Or they begin with these logs, and not in term 1 but in that of the first log's end, up to which that is committed.
@@ -65,6 +67,10 @@ pub struct Bounds {
     pub restarts: Vec<Restart>,
     /// So often, at any step, a trusted replica may evict one of these.
     pub evictions: (u8, &'static [u8]),
+    /// At any step, a replica of five may give up one of these, which counts as an old disk for as long as any has.
+    pub may_be_given_up: &'static [u8],
+    /// Those who may, unless there are `gatherings`.
+    pub may_give_up: &'static [u8],
     pub most_old_disks: usize,
     pub terms: u8,
     pub proposals: u8,
@@ -77,6 +83,9 @@ pub struct Bounds {
     pub delays_statuses: bool,
     /// Two replicas swap statuses until neither has news, in one step.
     pub meets: bool,
+    /// If there are any, statuses pass only within these sets of replicas. Each set swaps them until none has news, in one
+    /// step. A set of four gives up the fifth for as long as that lasts, if it may.
+    pub gatherings: &'static [&'static [u8]],
     /// Any write may be lost to a crash. Otherwise only a leader's new entry may.
     pub slow_disks: bool,
     /// Pairs that never talk, the lower number first.
@@ -112,6 +121,8 @@ pub enum Step {
     Delay(u8, u8, Body),
     Arrive(usize),
     Meet(u8, u8),
+    Gather(&'static [u8]),
+    GiveUp(u8, Option<u8>),
     Sync(u8),
     EndEviction(u8),
     Learn(u8),
@@ -154,6 +165,12 @@ impl<R: Rules> State<R> {
         nodes.map(|node| node.me.into())
     }
 
+    /// How many disks would count as old, with that one.
+    fn old_disks_with(&self, replica: u8) -> usize {
+        let is_given_up = |me| self.members().any(|node| node.rules.given_up() == Some(ReplicaId(me)));
+        self.members().filter(|node| node.is_old || node.me == replica || is_given_up(node.me)).count()
+    }
+
     /// Without the process that was replaced.
     fn members(&self) -> impl Iterator<Item = &Shared<Node<R>>> {
         let all = self.nodes.iter().zip(self.tenures).chain(self.aside.iter().map(|it| (&it.0, it.1)));
@@ -170,7 +187,7 @@ impl<R: Rules> Group<R> {
         let log = Log([u8::from(replica < self.0.holders), 0, 0, 0]);
         let commit =
             self.0.compares.then_some(if self.0.holders > self.0.replicas / 2 { log.0[0] } else { 0 });
-        Disk { term: 1, vote: Some(replica), log, recovered: true, eviction: None, commit }
+        Disk { term: 1, vote: Some(replica), log, recovered: true, era: self.0.era, eviction: None, commit }
     }
 
     fn opening_disk(&self, replica: u8) -> Disk {
@@ -255,6 +272,27 @@ impl<R: Rules> Group<R> {
         }
     }
 
+    fn may_give_up(&self, state: &State<R>, absent: u8) -> bool {
+        self.0.may_be_given_up.contains(&absent) && state.old_disks_with(absent) <= self.0.most_old_disks
+    }
+
+    fn gather(&self, state: &mut State<R>, present: &[u8]) {
+        let absent = (0..self.0.replicas).find(|it| !present.contains(it));
+        let absent = absent.filter(|&absent| present.len() == 4 && self.may_give_up(state, absent));
+        loop {
+            let before = state.nodes.clone();
+            for &one in present {
+                present.iter().filter(|&&other| other > one).for_each(|&other| self.meet(state, one, other));
+                self.change(state, one, |node| node.give_up(absent, self.0.flaw));
+            }
+            if state.nodes == before {
+                return present
+                    .iter()
+                    .for_each(|&one| self.change(state, one, |node| node.give_up(None, None)));
+            }
+        }
+    }
+
     fn messages(&self, state: &State<R>, from: &Node<R>, to: &Node<R>, steps: &mut Vec<Step>) {
         let bounds = &self.0;
         let may_delay = state.delays < bounds.delays
@@ -267,7 +305,7 @@ impl<R: Rules> Group<R> {
                 Body::Acknowledge { .. } => to.role == Role::Leader || bounds.counting.contains(&to.me),
                 _ => true,
             };
-            if is_within_bounds && !(is_status && bounds.meets) {
+            if is_within_bounds && !(is_status && (bounds.meets || !bounds.gatherings.is_empty())) {
                 steps.push(Step::Send(from.me, to.me, body));
             }
             if is_within_bounds && may_delay && (!is_status || bounds.delays_statuses) {
@@ -288,7 +326,7 @@ impl<R: Rules> Group<R> {
             let parts = (1..=log.len()).map(|len| log.prefix(len)).filter(is_taken);
             parts.for_each(|part| offer(Body::NewState { end: log.end(), log: part }));
         }
-        if bounds.meets && from.me < to.me {
+        if bounds.meets && bounds.gatherings.is_empty() && from.me < to.me {
             steps.push(Step::Meet(from.me, to.me));
         }
     }
@@ -303,9 +341,8 @@ impl<R: Rules> Group<R> {
             Nonce::Higher => FIRST_NONCE + nth,
         });
         for &replica in victims.iter().filter(|&&victim| victim < self.0.replicas) {
-            let old = state.members().filter(|node| node.is_old && node.me != replica).count();
-            for &fault in faults.iter().filter(|&&fault| fault == Fault::Crash || old < self.0.most_old_disks)
-            {
+            let may_be_old = state.old_disks_with(replica) <= self.0.most_old_disks;
+            for &fault in faults.iter().filter(|&&fault| fault == Fault::Crash || may_be_old) {
                 let is_vacant = || state.doing_without(replica).count() > state.nodes.len() / 2;
                 if fault == Fault::Move && !is_vacant() && self.0.flaw != Some(Flaw::MovesAnyReplica) {
                     continue;
@@ -376,12 +413,18 @@ impl<R: Rules> Model for Group<R> {
             steps.extend((!node.is_synced()).then_some(Step::Sync(node.me)));
             steps.extend(node.rules.eviction().1.then_some(Step::EndEviction(node.me)));
             steps.extend(bounds.compares.then_some(Step::Learn(node.me)));
+            if bounds.gatherings.is_empty() && bounds.may_give_up.contains(&node.me) {
+                let absent = (0..bounds.replicas).filter(|&it| it != node.me && self.may_give_up(state, it));
+                let choices = absent.map(Some).chain(node.rules.given_up().map(|_| None));
+                steps.extend(choices.map(|absent| Step::GiveUp(node.me, absent)));
+            }
             if state.evictions < bounds.evictions.0 {
                 let others =
                     bounds.evictions.1.iter().filter(|&&other| other != node.me && other < bounds.replicas);
                 steps.extend(others.map(|&other| Step::Evict(node.me, other)));
             }
         }
+        steps.extend(bounds.gatherings.iter().copied().map(Step::Gather));
         steps.extend((0..state.delayed.len()).map(Step::Arrive));
         steps.extend(state.aside.is_some().then_some(Step::Swap));
         self.restarts(state, steps);
@@ -401,6 +444,10 @@ impl<R: Rules> Model for Group<R> {
                 self.deliver(&mut state, packet);
             }
             Step::Meet(one, other) => self.meet(&mut state, one, other),
+            Step::Gather(present) => self.gather(&mut state, present),
+            Step::GiveUp(replica, absent) => {
+                self.change(&mut state, replica, |node| node.give_up(absent, self.0.flaw))
+            }
             Step::Sync(replica) => self.change(&mut state, replica, Node::sync),
             Step::EndEviction(replica) => self.change(&mut state, replica, Node::end_eviction),
             Step::Learn(replica) => self.change(&mut state, replica, |node| {
@@ -439,7 +486,9 @@ impl<R: Rules> Model for Group<R> {
                     let disk = match fault {
                         Fault::Crash => node.disk,
                         Fault::Wipe | Fault::Move => Disk { commit, ..Disk::default() },
-                        Fault::Rewind => Disk { log: Log::default(), commit, ..self.first_disk(replica) },
+                        Fault::Rewind => {
+                            Disk { log: Log::default(), commit, era: 0, ..self.first_disk(replica) }
+                        }
                         Fault::RewindToEviction(evicted) => {
                             let eviction = (evicted != replica)
                                 .then_some(Eviction { replica: ReplicaId(evicted), count: 1 });
@@ -452,7 +501,8 @@ impl<R: Rules> Model for Group<R> {
                     };
                     let assumed = (self.0.flaw == Some(Flaw::PairGoesOnByMarks) && replica != 2)
                         .then_some(Eviction { replica: ReplicaId(2), count: 1 });
-                    let disk = Disk { eviction: assumed.or(disk.eviction), ..disk };
+                    let era = if self.0.flaw == Some(Flaw::ErasAreNotSynced) { 0 } else { disk.era };
+                    let disk = Disk { eviction: assumed.or(disk.eviction), era, ..disk };
                     let is_old = node.is_old || fault != Fault::Crash;
                     *node = Node::start(replica, self.0.replicas, nonce, disk, is_old);
                     if fault == Fault::Rewind && self.0.flaw == Some(Flaw::AnyOpeningIsAFirstStart) {

@@ -6,6 +6,7 @@
 //! bounds: `cargo test --release -p quayside-log --lib model:: -- --ignored --nocapture`.
 
 mod first_starts;
+mod giving_up;
 mod group;
 mod mark_slots;
 mod marks;
@@ -39,10 +40,13 @@ fn group_of(replicas: u8) -> Bounds {
     Bounds {
         replicas,
         opens: false,
+        era: 0,
         holders: 0,
         logs: &[],
         restarts: Vec::new(),
         evictions: (0, &[]),
+        may_be_given_up: &[],
+        may_give_up: ANYONE,
         most_old_disks: usize::from(replicas / 2),
         terms: 1,
         proposals: 0,
@@ -53,6 +57,7 @@ fn group_of(replicas: u8) -> Bounds {
         delayed_to: ANYONE,
         delays_statuses: false,
         meets: replicas > 3,
+        gatherings: &[],
         slow_disks: false,
         cut: &[],
         is_marked: false,
@@ -94,9 +99,14 @@ fn assert_safe(bounds: Bounds) {
 }
 
 /// Walks at random, for so many steps in all.
+fn sample(bounds: Bounds, steps: usize) -> impl Checker<Group<Recovery>> {
+    let depth = if bounds.may_be_given_up.is_empty() { 300 } else { 600 };
+    let checker = checker::<Recovery>(bounds.clone()).target_state_count(steps).target_max_depth(depth);
+    checker.spawn_simulation(0, Weighted(bounds)).join()
+}
+
 fn assert_safe_in_samples(bounds: Bounds, steps: usize) {
-    let checker = checker::<Recovery>(bounds.clone()).target_state_count(steps).target_max_depth(300);
-    let checker = checker.spawn_simulation(0, Weighted(bounds)).join();
+    let checker = sample(bounds, steps);
     assert_eq!(first_breach(&checker), None);
     assert!(checker.discovery(RECOVERS).is_some());
 }

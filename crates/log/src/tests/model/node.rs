@@ -4,8 +4,8 @@ use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::protocol::message::{Course, Incarnation, LogEnd, RecoveryReport};
 
 use super::rules::Rules;
-use crate::Eviction;
 use crate::consensus::safety::{Acknowledged, Phase};
+use crate::{Eviction, HardState};
 
 pub const MOST_ENTRIES: usize = 4;
 /// The term in which a copy of the group has gone on. The group itself strides over it.
@@ -47,6 +47,7 @@ pub struct Disk {
     pub vote: Option<u8>,
     pub log: Log,
     pub recovered: bool,
+    pub era: u32,
     pub eviction: Option<Eviction>,
     /// How much of the log it knows to be committed. None in a group that does not compare courses.
     pub commit: Option<u8>,
@@ -109,6 +110,12 @@ pub enum Flaw {
     AnyOpeningIsAFirstStart,
     /// Two of three that have restarted evict the third, and go on if a log reaches the mark.
     PairGoesOnByMarks,
+    /// Four of five are each other's witnesses with no more ado.
+    FourBeginNoEra,
+    /// A start takes no era from its disk.
+    ErasAreNotSynced,
+    /// One that has restarted takes three witnesses in an era that was begun before it started.
+    AnyEraButTheFirstWillDo,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -129,10 +136,10 @@ pub struct Node<R> {
 
 impl<R: Rules> Node<R> {
     pub fn start(me: u8, replicas: u8, nonce: u64, disk: Disk, is_old: bool) -> Self {
-        let (rules, acknowledged) = (
-            R::start(ReplicaId(me), replicas, nonce, disk.recovered, disk.eviction),
-            Acknowledged::new(replicas),
-        );
+        let Disk { recovered, era, eviction, .. } = disk;
+        let on_disk = HardState { recovered, era, eviction, ..HardState::default() };
+        let (rules, acknowledged) =
+            (R::start(ReplicaId(me), replicas, nonce, on_disk), Acknowledged::new(replicas));
         let role = Role::Follower;
         Node { me, rules, memory: disk, disk, is_old, role, matched: 0, has_granted: false, acknowledged }
     }
@@ -152,7 +159,10 @@ impl<R: Rules> Node<R> {
     }
 
     pub fn is_synced(&self) -> bool {
-        self.memory == self.disk && self.rules.phase() != Phase::Syncing && !self.rules.eviction().1
+        self.memory == self.disk
+            && self.rules.phase() != Phase::Syncing
+            && !self.rules.eviction().1
+            && self.rules.report(0, LogEnd::default()).has_era
     }
 
     pub fn sync(&mut self) {
@@ -170,7 +180,7 @@ impl<R: Rules> Node<R> {
 
     pub fn settle(&mut self) {
         self.rules.holds(self.memory.log.end(), self.disk.log.end());
-        self.memory.eviction = self.rules.eviction().0;
+        (self.memory.eviction, self.memory.era) = (self.rules.eviction().0, self.rules.vector()[0].era);
         self.is_old &= !self.is_trusted();
     }
 
@@ -224,6 +234,15 @@ impl<R: Rules> Node<R> {
     pub fn evict(&mut self, other: u8) {
         if self.rules.evict(ReplicaId(other)) {
             self.disregard_past_of(ReplicaId(other));
+        }
+    }
+
+    pub fn give_up(&mut self, absent: Option<u8>, flaw: Option<Flaw>) {
+        let begins_no_era = flaw == Some(Flaw::FourBeginNoEra)
+            || (flaw == Some(Flaw::AnyEraButTheFirstWillDo) && self.memory.era > 0);
+        if self.rules.give_up(absent.map(ReplicaId), begins_no_era) {
+            (0..self.rules.vector().len() as u8)
+                .for_each(|replica| self.disregard_past_of(ReplicaId(replica)));
         }
     }
 

@@ -6,11 +6,11 @@ use std::hash::Hash;
 use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::protocol::message::{Course, Incarnation, LogEnd, RecoveryReport};
 
-use crate::Eviction;
 use crate::consensus::safety::{Phase, Recovery};
+use crate::{Eviction, HardState};
 
 pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
-    fn start(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool, eviction: Option<Eviction>) -> Self;
+    fn start(me: ReplicaId, replicas: u8, nonce: u64, on_disk: HardState) -> Self;
     fn vector(&self) -> &[Incarnation];
     fn phase(&self) -> Phase;
     fn merge(&mut self, from: ReplicaId, theirs: &[Incarnation]) -> Vec<ReplicaId>;
@@ -47,14 +47,20 @@ pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     fn does_without(&self, _: ReplicaId) -> bool {
         false
     }
+    fn give_up(&mut self, _: Option<ReplicaId>, _begins_no_era: bool) -> bool {
+        false
+    }
+    fn given_up(&self) -> Option<ReplicaId> {
+        None
+    }
     const TRANSFERS_STATE: bool;
 }
 
 impl Rules for Recovery {
     const TRANSFERS_STATE: bool = true;
 
-    fn start(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool, eviction: Option<Eviction>) -> Self {
-        Recovery::new(me, replicas, nonce, recovered, eviction)
+    fn start(me: ReplicaId, replicas: u8, nonce: u64, on_disk: HardState) -> Self {
+        Recovery::new(me, replicas, nonce, on_disk)
     }
     fn vector(&self) -> &[Incarnation] {
         self.vector()
@@ -91,6 +97,16 @@ impl Rules for Recovery {
     fn synced(&mut self) {
         self.synced(self.incarnation());
         self.saved(self.eviction());
+        self.era_saved(self.era());
+    }
+    fn give_up(&mut self, absent: Option<ReplicaId>, begins_no_era: bool) -> bool {
+        if begins_no_era {
+            self.take_the_past_for_closed();
+        }
+        self.give_up(absent)
+    }
+    fn given_up(&self) -> Option<ReplicaId> {
+        self.given_up()
     }
     fn be_the_first(&mut self) {
         self.be_the_first();
@@ -139,9 +155,9 @@ pub struct OldRules {
 impl Rules for OldRules {
     const TRANSFERS_STATE: bool = false;
 
-    fn start(me: ReplicaId, replicas: u8, nonce: u64, _: bool, _: Option<Eviction>) -> Self {
+    fn start(me: ReplicaId, replicas: u8, nonce: u64, _: HardState) -> Self {
         let mut vector = vec![Incarnation::default(); replicas.into()];
-        vector[me.index()] = Incarnation { count: 1, nonce };
+        vector[me.index()] = Incarnation { era: 0, count: 1, nonce };
         OldRules { me, vector, recovery_reports: vec![None; replicas.into()], phase: Phase::Suspect }
     }
     fn vector(&self) -> &[Incarnation] {
@@ -184,6 +200,7 @@ impl Rules for OldRules {
             is_known: true,
             suffices: false,
             keeps_out: None,
+            has_era: true,
         }
     }
     fn hear(&mut self, from: ReplicaId, _: &[Incarnation], recovery_report: RecoveryReport) -> Option<u64> {

@@ -85,7 +85,7 @@ fn conduct(
 #[test]
 fn a_show_goes_on_through_other_shards_five_replicas_a_new_authority_and_a_new_program() {
     story(|| {
-        let (mut cluster, program) = (Deployment::open(5, ""), Path::new(PROGRAM));
+        let (mut cluster, program) = (Deployment::open(5, "--replicas 3"), Path::new(PROGRAM));
         assert!(cluster.change(program, "").contains("is as its file says"));
         let before = cluster.config();
         assert!(cluster.change(program, "--shards 3 --dry-run").contains("shards from 1 to 3"));

@@ -14,6 +14,7 @@ use quayside_formats::Format;
 use serde::Serialize;
 
 use super::outdated::Outdated;
+use super::readiness;
 use crate::archive::{History, StorePlace, unless_lost};
 use crate::change::decision::{Ballot, tally};
 use crate::change::ledger::{Entry, Ledger, ask_voters, ballot_path};
@@ -430,6 +431,10 @@ impl Route for Desk {
                 Reply::json(&self.ledger().entries().find(|it| Some(it.change.id) == id).map(|it| it.ballot))
             }
             "/change" if self.verifier.is_viewer(request.bearer()) => Reply::json(&self.ledger().account()),
+            "/trouble" if self.verifier.is_viewer(request.bearer()) => {
+                Reply::json(&readiness::trouble(&self.home.0))
+            }
+            "/metrics" if self.verifier.is_viewer(request.bearer()) => readiness::metrics(&self.home.0),
             "/order" if request.credentials("Signature").is_some_and(is_signed) => {
                 match self.obey(&challenge, &request.body) {
                     Ok(bytes) => Reply::content("application/octet-stream", bytes),

@@ -2,6 +2,7 @@
 
 mod desk;
 mod outdated;
+mod readiness;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +16,7 @@ use anyhow::{Context, ensure};
 use quayside_cluster::protocol::address::MachineId;
 
 use self::desk::{Desk, HaltRequest};
+pub use self::readiness::ask_spares;
 use super::decision::Outcome;
 use super::draft::Draft;
 use super::ledger::{Entry, Ledger};

@@ -1,0 +1,105 @@
+//! Rebuilding a bad machine's replicas, directors and archives on a spare (`docs/repair.md`).
+//!
+//! A spare decides for itself, by what the replicas' monitors say. So one that is dead or cut off is never chosen.
+
+mod folders;
+mod mover;
+mod roster;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::thread;
+
+use anyhow::Context;
+use quayside_cluster::Address;
+use quayside_cluster::protocol::address::{ArchiveId, Group};
+use quayside_cluster::protocol::airing::{Airing, Channel};
+use quayside_cluster::repair::Report;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::folders::check_disk;
+pub use self::roster::Roster;
+use crate::Config;
+use crate::archive::broadcast::Broadcast;
+use crate::config::{Moves, teams};
+use crate::mesh::tell_of_moves;
+use crate::monitor::Monitors;
+use crate::process::at_once;
+
+/// A part's answer to `GET /moves`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub moves: Moves,
+    #[serde(default)]
+    pub report: Report,
+    pub is_ready: bool,
+    /// A control replica's: the directors and archives that it no longer hears.
+    #[serde(default)]
+    pub silent: Vec<String>,
+    /// An archive's: the others that it knows to have no history that its own copy lacks.
+    #[serde(default)]
+    pub covers: Vec<ArchiveId>,
+    #[serde(default)]
+    pub airs: Option<Airs>,
+}
+
+/// The broadcast, as the log has it. An archive's file counts as the operator's word on that, so a new archive's must agree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Airs {
+    /// None if it has been switched off.
+    pub broadcast: Option<Broadcast>,
+}
+
+impl Airs {
+    /// `own` is what the part's file has. None if there has never been a broadcast, or it is not that one.
+    pub(crate) fn of(airing: &Airing, own: Option<Broadcast>) -> Option<Airs> {
+        let broadcast = own.filter(|it| airing.on_after(Channel::of(&it.to)).is_some());
+        (broadcast.is_some() || airing.is_switched_off).then_some(Airs { broadcast })
+    }
+
+    /// What the running archives tell of, if `config` has something else. Of those that differ, one that says off is believed.
+    pub fn unlike(config: &Config, answers: &Answers) -> Option<Airs> {
+        let told = config.layout.archives().filter_map(|it| answers.get(&it)?.airs.as_ref());
+        let believed = told.min_by_key(|it| (it.broadcast.is_some(), it.broadcast != config.broadcast));
+        believed.filter(|it| it.broadcast != config.broadcast).cloned()
+    }
+}
+
+impl Whereabouts {
+    pub fn knows(&self, moves: &Moves) -> bool {
+        self.moves.clone().merge(moves.clone()).is_empty()
+    }
+}
+
+pub type Answers = BTreeMap<Address, Whereabouts>;
+
+/// Brings `config` up to date with a running cluster. Returns what the replicas, directors and archives that answer have said.
+pub fn catch_up(config: &mut Config) -> anyhow::Result<Answers> {
+    loop {
+        let (monitors, before) = (&Monitors::new(config)?, config.moves());
+        let ask =
+            |part| Some((part, serde_json::from_slice(&monitors.ask(part, "", "GET /moves").ok()?).ok()?));
+        let answers: Answers = thread::scope(|scope| {
+            let askers = Vec::from_iter(
+                teams(config.layout).concat().into_iter().map(|part| scope.spawn(move || ask(part))),
+            );
+            askers.into_iter().filter_map(|asker| asker.join().expect("asking does not panic")).collect()
+        });
+        let believed = answers.iter().filter(|(part, _)| matches!(part, Address::Log(..)));
+        believed.for_each(|(_, answer)| config.follow(&answer.moves));
+        if config.moves() == before {
+            return Ok(answers);
+        }
+    }
+}
+
+/// Tells the control replicas that answer of those `moves` that they lack. A replica that has moved must tell of that itself.
+pub fn announce(config: &Config, moves: &Moves, answers: &Answers) -> anyhow::Result<()> {
+    let lacks = |replica: &Address| answers.get(replica).is_some_and(|it| !it.knows(moves));
+    let tell = |replica| {
+        tell_of_moves(config, replica, moves)
+            .with_context(|| format!("cannot tell {replica} at {}", config.parts[&replica].inner))
+    };
+    at_once(config.layout.replicas_of(Group::Control).filter(lacks), tell).into_iter().collect()
+}

@@ -51,7 +51,7 @@ async def as_a_standby(venue, stranger, victim_player, victim):
 def frames_for(body, heard, final):
     """How many of a body's frames hold final state, or else provisional state, which is what a hush stops."""
     frames = (wire.read_frame(contents) for kind, contents in heard if kind == wire.FRAME)
-    own = (f for f in frames if any(s.section in (wire.OWN, wire.FINAL) and s.count and s.lead.body == body for s in f))
+    own = (f for f in frames if any(s.section in (wire.OWN, wire.FINAL) and s.packed and s.lead.body == body for s in f))
     return sum(any((scene.section == wire.FINAL) == final for scene in frame) for frame in own)
 
 

@@ -185,7 +185,7 @@ class Player:
     def hear(self, kind, contents):
         if kind == wire.FRAME:
             for scene in wire.read_frame(contents):
-                if scene.section == wire.FINAL and scene.count:
+                if scene.section == wire.FINAL and scene.packed:
                     self.heard, self.served, self.patience = now(), True, PATIENCE
                     self.sights.append(scene)
                     self.place = scene.lead.x, scene.lead.y

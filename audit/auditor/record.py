@@ -66,6 +66,7 @@ class TapeReader:
         self.record, self.bodies, self.asked, self.seen = Record(), {}, {}, defaultdict(set)
         self.record.finals, self.record.provisionals = defaultdict(numbers), defaultdict(numbers)
         self.record.traffic, self.cues_heard, self.partnered, self.attempts = Counter(), Counter(), set(), {}
+        self.kept = {}
 
     def sent(self, time, player, gate, kind, contents):
         record, body = self.record, int.from_bytes(contents[:4], "little")
@@ -94,7 +95,7 @@ class TapeReader:
     def heard(self, time, player, gate, kind, contents):
         record = self.record
         if kind == wire.FRAME:
-            for scene in wire.read_frame(contents):
+            for scene in wire.read_frame(contents, self.kept.setdefault((player, gate), {})):
                 self.scene(time, player, scene)
         elif kind == wire.ANSWERS:
             body, entries = wire.read_answers(contents)

@@ -5,6 +5,8 @@ import struct
 import time
 from collections import namedtuple
 
+from .frames import EARLIER, KEPT, Bits, Scene, View, signed
+
 HELLO, PING, INPUTS, LEAVE, ASK_EXACT, ASK_VENUE, BYE, STAND_BY, ROLES = range(1, 10)
 CUES_HEARD, GIVE_CUE, PARTNER, CUES, CUE_VERDICT, PLACED_CUES = 32, 33, 140, 160, 161, 164
 WATCH, VENUE_ROOT = 11, 142
@@ -14,7 +16,6 @@ CLOSE, WELCOME, TURNED_AWAY, PONG, ANSWERS, SLOW_DOWN, FRAME, LEFT, EXACT, VENUE
 ACCEPTED, LATE, EARLY, NO_BODY, TOO_OLD = range(5)
 FOUND, ABSENT, NOT_FINAL_YET, NO_LONGER_KEPT, TRY_AGAIN = range(5)
 OWN, OTHERS, FINAL, GRID, FARTHER = range(1, 6)
-SIZED = 128
 FULL, OVERLOADED = 1, 2
 REPLACED, FLOOD, BANNED = 5, 8, 12
 DIALLING, WELCOMED, GIVEN_UP = range(3)
@@ -23,10 +24,6 @@ MS, SECOND = 1_000, 1_000_000
 INPUT = struct.Struct("<IQ4s")
 Terms = namedtuple("Terms", "version tick starts venue")
 Welcome = namedtuple("Welcome", "attempt player body since last_input terms cluster")
-View = namedtuple("View", "body x y z facing pose")
-# `note` is the last input of an Own section, and the digest of a Final one. `base` is the scene that its list is written against.
-# `sizes` has one for each view, in eighths, or none.
-Scene = namedtuple("Scene", "section note tick count lead list base sizes")
 Cue = namedtuple("Cue", "number by tick lasts elapsed topic data")
 State = namedtuple("State", "view intent last_input trail age")
 
@@ -146,12 +143,17 @@ def take_cues(kind, contents, heard, had=None):
 
 
 def _step(contents, at):
+    z, at = _count(contents, at)
+    return signed(z), at
+
+
+def _count(contents, at):
     z = shift = 0
     while True:
         byte = contents[at]
         z, shift, at = z | (byte & 127) << shift, shift + 7, at + 1
         if byte < 128:
-            return (-(z + 1) // 2 if z & 1 else z // 2), at
+            return z, at
 
 
 def read_answers(contents):
@@ -169,35 +171,34 @@ def read_answers(contents):
     return struct.unpack_from("<I", contents)[0], entries
 
 
-def read_frame(contents):
-    """A frame's scenes. The grid is stepped over."""
-    at, scenes, tick, lead, base = 0, [], 0, None, None
+def read_frame(contents, kept=None):
+    """A frame's scenes. The grid is stepped over. For a player who sends receipts, `kept` holds the Own scenes of one gate's earlier frames."""
+    at, scenes, near = 1, [], None
     while at < len(contents):
-        section, is_sized, note = contents[at] % SIZED, contents[at] > SIZED, None
+        tag, note, at = contents[at], None, at + 1
+        section, later = tag % 8, -(tag >> 4)
         if section == GRID:
-            at += 10 + 4 * contents[at + 9]
+            at += 9 + 4 * contents[at + 8]
             continue
         if section == OWN:
-            note, at = _step(contents, at + 1)
+            note, at = _count(contents, at)
         elif section == FINAL:
-            note, at = int.from_bytes(contents[at + 1 : at + 9], "little"), at + 9
-        else:
-            at += {OTHERS: 1, FARTHER: 1}[section]
-        later, at = _step(contents, at)
-        tick, count, at = tick + later, contents[at], at + 1
-        has_lead = count > 0 and (section in (OWN, FINAL) or lead is None)
-        if has_lead:
-            numbers = []
-            for old in (lead or (0, 0, 0, 0))[:4]:
-                change, at = _step(contents, at)
-                numbers.append(old + change)
-            lead, at = View(*numbers, contents[at], contents[at + 1]), at + 2
-        length, at = _step(contents, at)
-        views, sizes, at = contents[at : at + length], [], at + length
-        while is_sized and len(sizes) < count:
-            sizes, at = sizes + [contents[at] % 16] * (1 + contents[at] // 16), at + 1
-        scenes.append(Scene(section, note, tick, count, lead if has_lead else None, views, base, tuple(sizes)))
-        base = scenes[-1] if section in (OWN, FINAL) else base
+            note, at = int.from_bytes(contents[at : at + 8], "little"), at + 8
+        elif section not in (OTHERS, FARTHER):
+            raise ValueError("an unknown section")
+        if later == -15:
+            later, at = _step(contents, at)
+        length, at = _count(contents, at)
+        tick, packed, at = (scenes[0].tick if scenes else 0) + later, contents[at : at + length], at + length
+        source, ticks = Bits(packed[:1]).source()
+        base = near if source == EARLIER else kept.get((contents[0], tick - ticks)) if kept and source == KEPT else None
+        scenes.append(Scene(section, note, tick, packed, base))
+        near = scenes[-1] if packed and section in (OWN, FINAL) else near
+        if section == OWN and tag & 8 and kept is not None:
+            scenes[-1].lanes()
+            kept[contents[0], tick] = scenes[-1]
+            if len(kept) > 64:
+                del kept[next(iter(kept))]
     if at != len(contents):
         raise ValueError("a section is longer than its frame")
     return scenes
@@ -205,54 +206,7 @@ def read_frame(contents):
 
 def read_views(scene):
     """Those of an Own or a Final scene."""
-    if not scene.count:
-        return []
-    bits = int.from_bytes(scene.list, "little")
-
-    def take(count):
-        nonlocal bits
-        value, bits = bits & (1 << count) - 1, bits >> count
-        return value
-
-    def column(count, width):
-        values = [0] * count
-        for shift in range(0, width, 8):
-            values = [value | take(min(8, width - shift)) << shift for value in values]
-        return values
-
-    def field(count, width_bits):
-        width = take(width_bits)
-        if not width or not take(1):
-            return column(count, width)
-        flags = column(count, 1)
-        given = iter(column(sum(flags), width))
-        return [next(given) if flag else 0 for flag in flags]
-
-    def changed(olds, are_strangers):
-        ground, views = take(take(4)), []
-        fields = [field(len(olds), width_bits) for width_bits in (5, 5, 4, 3, 4, 4)]
-        for old, x, y, facing, low, high, pose in zip(olds, *fields, strict=True):
-            z = ground + low + high if are_strangers else old.z + signed(low + high)
-            facing, pose = (old.facing + signed(facing)) % 256, (old.pose & ~2 | 2 * (z > ground)) ^ pose
-            views.append(View(old.body, old.x + signed(x), old.y + signed(y), z, facing, pose))
-        return views
-
-    def signed(value):
-        return value >> 1 ^ -(value & 1)
-
-    views = [scene.lead]
-    if kept := [view for view in (read_views(scene.base)[1:] if scene.base else []) if take(1)]:
-        views += changed(kept[: scene.count - 1], False)
-    if len(views) == scene.count:
-        return views
-    stride, turn = (6, take(3)) if take(1) else (1, 0)
-    k, high = take(5), take(take(5) + 1)
-    strangers: list[View] = []
-    for low in column(scene.count - len(views), k):
-        while strangers and take(1):
-            high += 1
-        strangers.append(scene.lead._replace(body=(high << k | low) * stride + turn, pose=0))
-    return views + changed(strangers, True)
+    return [View(*lane[:6]) for lane in scene.lanes().values()]
 
 
 def read_exact(contents):

@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use quayside_gate::{Carrier, ConnectionId};
-use quayside_wire::{Held, Holdings, Receipt, Seat, Stamped, Up, Watch};
+use quayside_wire::{FrameReceipt, Held, Holdings, Receipt, Seat, Stamped, Up, Watch};
 use quayside_world::{Body, BodyId, Input, InputNumber, Intent, act_all, units};
 use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -113,7 +113,7 @@ fn lively(plain: Crowd) -> Crowd {
     crowd
 }
 
-/// Each player sends an input every 100 ms, and repeats the one before. Every second one has a receipt for the whole crowd.
+/// Each player sends an input every 100 ms, repeats the one before, and confirms frames. Every second one has a receipt for the whole crowd.
 fn play(rig: &mut Rig, players: u32, milli: u32) {
     let (number, tick) = (2 + milli / 100, rig.tick() - 2);
     let (mut packets, first) = (Vec::new(), 1 + milli % 100 / READ_EVERY_MS);
@@ -123,6 +123,9 @@ fn play(rig: &mut Rig, players: u32, milli: u32) {
         let inputs =
             [number - 1, number].map(|n| Stamped { number: InputNumber(n), tick, intent: Intent::default() });
         Up::encode_inputs(Seat(0), BodyId(player), inputs.into_iter(), &mut packet);
+        let newest = (tick - 2).0 as u32;
+        Up::FramesHeard(FrameReceipt { attempt: 1, newest, own: !0, farther: !0 })
+            .encode(Seat(0), &mut packet);
         if number % 2 == 0 {
             let receipt = Some(Receipt {
                 serial: (milli * 3 / 100).saturating_sub(6) as u16,

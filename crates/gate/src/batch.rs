@@ -39,7 +39,9 @@ impl Batch {
     pub fn prefetch(&mut self, players: &Players) {
         self.senders.clear();
         for Queued { connection, bytes, .. } in &self.packets {
-            for envelope in envelopes(&self.bytes[bytes.clone()]).flatten() {
+            for envelope in
+                envelopes(&self.bytes[bytes.clone()]).flatten().filter(|&it| Up::frames_heard(it).is_none())
+            {
                 let slot = players.slot_at(*connection, envelope.seat);
                 self.senders.extend(slot.map(|slot| (slot, Up::inputs(envelope).is_none())));
             }

@@ -152,6 +152,9 @@ impl Frontend {
                 let Some(config) = &context.config else { return };
                 return ingress.take_inputs(now, arrived, slot, inputs, config.terms.schedule, connections);
             }
+            if let Some(receipt) = Up::frames_heard(envelope) {
+                return player.receipt = receipt;
+            }
             (own, outlet) = (Some(player.body), Some(player.outlet));
         }
         let accept = || connections.accept(now, connection, paid.cover(envelope), envelope.bytes.len());
@@ -246,7 +249,8 @@ impl Frontend {
                     .for_each(|config| lookups::send_venue(now, name, config, player, outgoing));
             }
             Up::Cue(message) => cues.hear(now, message, &egress.snapshots().cues, player, outgoing),
-            Up::Hello { .. } | Up::StandBy { .. } | Up::Ping { .. } | Up::Bye { .. } => {}
+            Up::Hello { .. } | Up::StandBy { .. } | Up::Ping { .. } | Up::Bye { .. } | Up::FramesHeard(_) => {
+            }
         }
     }
 

@@ -1,8 +1,8 @@
 //! The bare messages of a gate, as `Down` in `web/client/src/protocol.ts` describes them.
 
 use quayside_wire::{
-    Answer, CueDown, Down, Fragment, Malformed, PieceKind, Reason, Refusal, Terms, Turnaway, WhoDown,
-    envelopes,
+    Answer, CueDown, Down, Fragment, FrameReader, Malformed, PieceKind, Reason, Refusal, Terms, Turnaway,
+    WhoDown, envelopes,
 };
 use quayside_world::InputNumber;
 
@@ -85,7 +85,7 @@ impl ToJs for Down<'_> {
             }
             Down::SlowDown { retry_ms } => tagged!("SlowDown", retryMs: retry_ms),
             Down::Backlogged { for_ms } => tagged!("Backlogged", forMs: for_ms),
-            Down::Frame(frame) => tagged!("Frame", sections: frame),
+            Down::Frame(_) => unreachable!("frames need a reader"),
             Down::Crowd(it) => tagged! {
                 "Crowd", attempt: it.attempt, serial: it.serial, newest: it.newest, fragments: Js::list(it.fragments())
             },
@@ -123,10 +123,14 @@ impl ToJs for Down<'_> {
 }
 
 fn messages(packet: &[u8]) -> Result<Js, Malformed> {
-    let messages = Js::empty_list();
+    let (messages, mut frames) = (Js::empty_list(), FrameReader::default());
     for envelope in envelopes(packet) {
         let envelope = envelope?;
-        if let Some(message) = Down::decode(envelope)? {
+        if let Some(frame) = Down::frame(envelope) {
+            let sections =
+                frames.read(frame).ok_or(Malformed("a frame is written against one of another packet"))?;
+            messages.push(object! { tagged!("Frame", sections: sections); seat: envelope.seat.0 });
+        } else if let Some(message) = Down::decode(envelope)? {
             messages.push(object! { message; seat: envelope.seat.0 });
         }
     }

@@ -13,7 +13,7 @@ impl ToJs for Frame<'_> {
     }
 }
 
-impl ToJs for Scene<'_> {
+impl ToJs for Scene {
     fn to_js(&self) -> Js {
         let head = match self.tier {
             Tier::Own { last_input } => object! { section: Js::word("Own"), lastInput: last_input },
@@ -21,8 +21,7 @@ impl ToJs for Scene<'_> {
             Tier::Farther => object! { section: Js::word("Farther") },
             Tier::Final { digest } => object! { section: Js::word("Final"), digest: digest },
         };
-        let (mut views, mut sizes) = (Vec::with_capacity(self.count()), self.sizes());
-        self.for_each_view(|&view| views.push(numbers_of(view, sizes.next().unwrap_or(Size::GROWN))));
+        let views = Vec::from_iter(self.views().zip(self.sizes()).map(|(view, size)| numbers_of(view, size)));
         object! { head; tick: self.tick, views: Js::views(&views) }
     }
 }

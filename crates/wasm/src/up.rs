@@ -1,8 +1,8 @@
 //! The bare messages of a player, as `Up` in `web/client/src/protocol.ts` describes them.
 
 use quayside_wire::{
-    CueUp, District, Holdings, Missed, PartnerState, Purpose, Receipt, Roles, Seat, Stub, Time, Up, Watch,
-    WhoUp,
+    CueUp, District, FrameReceipt, Holdings, Missed, PartnerState, Purpose, Receipt, Roles, Seat, Stub, Time,
+    Up, Watch, WhoUp,
 };
 
 use crate::exports;
@@ -90,6 +90,12 @@ fn write(it: Js, out: &mut Vec<u8>) -> Option<()> {
                 lacks: std::array::from_fn(|nth| lacks.word_of_bigint(nth)),
             })
         }
+        "FramesHeard" => Up::FramesHeard(FrameReceipt {
+            attempt: it.get("attempt"),
+            newest: it.get("newest"),
+            own: it.get("own"),
+            farther: it.get("farther"),
+        }),
         "Watch" => Up::Watch(Watch::from_js(it)),
         "CuesHeard" => Up::Cue(CueUp::Heard(it.get("through"))),
         "GiveCue" => {

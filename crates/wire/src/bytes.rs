@@ -180,13 +180,28 @@ impl<A: Field, B: Field> Field for (A, B) {
     }
 }
 
-/// A signed difference that is usually small: zigzag, then seven bits to a byte, low bits first.
+/// A signed difference that is usually small: a [`Count`] of its zigzag.
 pub(crate) struct Step(pub i64);
 
 impl Field for Step {
     #[inline]
     fn put(&self, out: &mut Vec<u8>) {
-        let mut rest = ((self.0 << 1) ^ (self.0 >> 63)) as u64;
+        Count(((self.0 << 1) ^ (self.0 >> 63)) as u64).put(out);
+    }
+
+    #[inline]
+    fn get(from: &mut Reader) -> Result<Step, Malformed> {
+        from.get().map(|Count(zigzag)| Step((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)))
+    }
+}
+
+/// A number that is usually small: seven bits to a byte, low bits first.
+pub(crate) struct Count(pub u64);
+
+impl Field for Count {
+    #[inline]
+    fn put(&self, out: &mut Vec<u8>) {
+        let mut rest = self.0;
         while rest >= 0x80 {
             out.push(rest as u8 | 0x80);
             rest >>= 7;
@@ -195,13 +210,13 @@ impl Field for Step {
     }
 
     #[inline]
-    fn get(from: &mut Reader) -> Result<Step, Malformed> {
-        let mut zigzag = 0;
+    fn get(from: &mut Reader) -> Result<Count, Malformed> {
+        let mut count = 0;
         for shift in (0..64).step_by(7) {
             let byte: u8 = from.get()?;
-            zigzag |= u64::from(byte & 0x7f) << shift;
+            count |= u64::from(byte & 0x7f) << shift;
             if byte < 0x80 {
-                return Ok(Step((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)));
+                return Ok(Count(count));
             }
         }
         Err(Malformed("a step is longer than ten bytes"))

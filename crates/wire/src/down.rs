@@ -5,7 +5,7 @@ use quayside_world::{Body, BodyId, Digest, InputNumber, Tick};
 use crate::bytes::{Field, Reader, Step, codes, fields};
 use crate::packet::enclose;
 use crate::{
-    Answer, Board, CrowdPacket, CueDown, Envelope, Frame, Malformed, PlayerId, Refusal, Schedule, Seat,
+    Answer, Board, CrowdPacket, CueDown, Envelope, Malformed, PackedFrame, PlayerId, Refusal, Schedule, Seat,
     Standing, Stub, Time, Turnaway, VenuePart, VenueRoot, WhoDown,
 };
 
@@ -43,7 +43,7 @@ pub enum Down<'a> {
     Backlogged {
         for_ms: u16,
     },
-    Frame(Frame<'a>),
+    Frame(PackedFrame<'a>),
     Crowd(CrowdPacket<'a>),
     /// The leaving is committed.
     Left {
@@ -309,8 +309,8 @@ impl<'a> Down<'a> {
 
     /// Reads a sound `Frame` message, and no other. Nearly all that a player hears is this or answers.
     #[inline]
-    pub fn frame(envelope: Envelope<'a>) -> Option<Frame<'a>> {
-        (envelope.kind == FRAME).then(|| Frame::read(envelope.contents().rest()).ok())?
+    pub fn frame(envelope: Envelope<'a>) -> Option<PackedFrame<'a>> {
+        (envelope.kind == FRAME).then(|| PackedFrame::read(envelope.contents().rest()).ok())?
     }
 
     /// Reads a sound `Crowd` message, and no other.
@@ -332,7 +332,7 @@ impl<'a> Down<'a> {
             ANSWERS => Down::Answers(from.get()?, answers(from.rest()).collect::<Result<_, _>>()?),
             SLOW_DOWN => Down::SlowDown { retry_ms: from.get()? },
             BACKLOGGED => Down::Backlogged { for_ms: from.get()? },
-            FRAME => Down::Frame(Frame::read(from.rest())?),
+            FRAME => Down::Frame(PackedFrame::read(from.rest())?),
             CROWD => Down::Crowd(CrowdPacket::read(&mut from)?),
             LEFT => Down::Left { body: from.get()? },
             EXACT => Down::Exact { tick: from.get()?, body: from.get()?, finding: from.get()? },

@@ -41,7 +41,8 @@ pub use down::{
     Close, Down, Finding, MAX_ANSWERS, NO_BODY, Partner, Pong, Reason, Terms, TurnedAway, Welcome,
 };
 pub use frame::{
-    Cell, FAR_EVERY, FARTHER, Frame, FrameWriter, Grid, GridShape, MOST_VIEWS, NEAREST, Scene, Section, Tier,
+    Cell, FAR_EVERY, FARTHER, Frame, FrameReader, FrameReceipt, FrameWriter, Grid, GridShape, Heading,
+    History, MOST_VIEWS, NEAREST, PackedFrame, Scene, Section, Tier,
 };
 pub use login::{BadId, LoginId, MAX_ID_BYTES, Numbering};
 pub use missed::Missed;

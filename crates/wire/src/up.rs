@@ -5,7 +5,9 @@ use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 use crate::bytes::{Field, Reader, codes, fields};
 use crate::packet::enclose;
-use crate::{CueUp, Envelope, Malformed, Missed, PartName, Seat, SessionId, Stub, Watch, WhoUp};
+use crate::{
+    CueUp, Envelope, FrameReceipt, Malformed, Missed, PartName, Seat, SessionId, Stub, Watch, WhoUp,
+};
 
 /// The most inputs in one message. A client that has more unanswered sends several messages.
 pub const MAX_INPUTS: usize = 64;
@@ -57,6 +59,8 @@ pub enum Up<'a> {
     Roles(Roles),
     /// Asks for these final ticks, in place of any that were asked for before. They come with the next frames.
     Missed(Missed),
+    /// No reply, but shorter frames.
+    FramesHeard(FrameReceipt),
     Cue(CueUp),
     Who(WhoUp),
     /// What the player wants to be sent, and what has come. No reply.
@@ -230,6 +234,7 @@ const STAND_BY: u8 = 8;
 const ROLES: u8 = 9;
 const WATCH: u8 = 11;
 const MISSED: u8 = 12;
+const FRAMES_HEARD: u8 = 13;
 
 impl<'a> Up<'a> {
     /// Appends this message to a packet.
@@ -254,6 +259,7 @@ impl<'a> Up<'a> {
             Up::StandBy { ticket } => enclose(STAND_BY, seat, out, |out| out.extend(ticket.bytes())),
             Up::Watch(watch) => enclose(WATCH, seat, out, |out| watch.put(out)),
             Up::Missed(missed) => enclose(MISSED, seat, out, |out| missed.put(out)),
+            Up::FramesHeard(receipt) => enclose(FRAMES_HEARD, seat, out, |out| receipt.put(out)),
             Up::Roles(roles) => enclose(ROLES, seat, out, |out| roles.put(out)),
             Up::Cue(message) => message.encode(seat, out),
             Up::Who(message) => message.encode(seat, out),
@@ -280,6 +286,13 @@ impl<'a> Up<'a> {
         (inputs.len() <= MAX_INPUTS).then(|| (body, inputs.iter().map(read)))
     }
 
+    /// Reads a sound `FramesHeard` message, and no other. One rides with nearly all inputs.
+    #[inline]
+    pub fn frames_heard(envelope: Envelope) -> Option<FrameReceipt> {
+        let mut from = envelope.contents();
+        (envelope.kind == FRAMES_HEARD).then(|| from.get().and_then(|receipt| from.end(receipt)).ok())?
+    }
+
     pub fn decode(envelope: Envelope<'a>) -> Result<Up<'a>, Malformed> {
         let mut from = envelope.contents();
         let message = match envelope.kind {
@@ -293,6 +306,7 @@ impl<'a> Up<'a> {
             STAND_BY => Up::StandBy { ticket: from.text()? },
             WATCH => Up::Watch(from.get()?),
             MISSED => Up::Missed(from.get()?),
+            FRAMES_HEARD => Up::FramesHeard(from.get()?),
             ROLES => Up::Roles(from.get()?),
             kind if CueUp::KINDS.contains(&kind) => Up::Cue(CueUp::read(kind, &mut from)?),
             kind if WhoUp::KINDS.contains(&kind) => Up::Who(WhoUp::read(kind, &mut from)?),

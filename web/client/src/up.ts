@@ -82,6 +82,8 @@ export type Up =
   | ({ kind: "Roles" } & Roles)
   /** Bit `n` of `lacks` stands for the final tick `newest - 1 - n`. */
   | { kind: "Missed"; newest: number; lacks: bigint }
+  /** Bit `n` of `own` and of `farther` stands for that scene of the tick `newest - n`. `Client` sends these by itself. */
+  | { kind: "FramesHeard"; attempt: number; newest: number; own: number; farther: number }
   | ({ kind: "Watch" } & Watch)
   | { kind: "StandBy"; ticket: string };
 

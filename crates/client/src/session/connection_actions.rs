@@ -275,7 +275,8 @@ impl Session {
     fn hear_cover<'a>(&mut self, now: Duration, message: Down<'a>, tell: &mut impl FnMut(Event<'a>)) {
         match message {
             Down::Frame(frame) => {
-                self.finals.on_frame(now, frame);
+                let Some(frame) = self.frames.read(now, self.attempt, frame) else { return };
+                self.finals.on_frame(now, &frame);
                 if self.inputs.is_some() {
                     tell(Event::Frame(frame));
                 }

@@ -30,7 +30,7 @@ impl Finals {
     }
 
     /// Only a frame leads to a question, so a venue that has stopped is not asked over and over.
-    pub fn on_frame(&mut self, now: Duration, frame: Frame) {
+    pub fn on_frame(&mut self, now: Duration, frame: &Frame) {
         let newest = self.missed.newest;
         frame.scenes().filter(|scene| scene.is_final()).for_each(|scene| self.missed.receive(scene.tick));
         if self.missed.count() == 0 {

@@ -1,7 +1,10 @@
 //! Asks memory for what the next frames of a round will read. Between two frames of one player, all that is theirs
 //! leaves the core's cache, and a tick's indexes have never been in it.
 
+use quayside_world::Tick;
+
 use crate::players::Players;
+use crate::prefetch::prefetch;
 use crate::view::SpatialIndex;
 
 /// How far a round has got through each index.
@@ -13,10 +16,11 @@ pub struct LookAhead {
 impl LookAhead {
     /// Each step reads only what the step before asked for, a frame earlier. `next` is a place in the order of frames.
     #[inline]
-    pub fn step(&mut self, players: &Players, next: usize, indexes: [&SpatialIndex; 3]) {
+    pub fn step(&mut self, players: &Players, next: usize, indexes: [&SpatialIndex; 3], ticks: [Tick; 2]) {
         players.prefetch_in_order(next + 2);
         if let Some(row) = players.in_order(next + 1) {
             row.viewer.iter().for_each(|viewer| viewer.prefetch());
+            row.sight.history.foresee(ticks, prefetch);
             let ranges = [row.sight.near, row.sight.far, row.sight.finals];
             for nth in 0..indexes.len() {
                 if let Some([_, y]) = ranges[nth].at {

@@ -3,7 +3,9 @@
 //! The places of all who share a connection go together, in frames for its first seat. That is all that a bot steers by.
 
 use quayside_cluster::protocol::delta::Notes;
-use quayside_wire::{FrameWriter, MAX_DATAGRAM, MOST_VIEWS, Record, Schedule, Seat, TICK, Tier, Time};
+use quayside_wire::{
+    FrameWriter, History, MAX_DATAGRAM, MOST_VIEWS, Record, Schedule, Seat, TICK, Tier, Time,
+};
 use quayside_world::Tick;
 
 use super::SORT_PLAYERS_EVERY;
@@ -74,10 +76,10 @@ impl FeederRounds {
         for records in self.records.chunk_by(|a, b| a.age() == b.age()).flat_map(|it| it.chunks(MOST_VIEWS)) {
             self.writer.records_within(
                 usize::MAX,
-                tick - records[0].age().into(),
-                Tier::Others,
+                (tick - records[0].age().into(), Tier::Others),
                 records,
                 false,
+                &mut History::default(),
             );
             outgoing.write(to, |out| self.writer.finish(Seat(0), out));
         }

@@ -4,26 +4,26 @@ use std::ops::Range;
 
 use quayside_cluster::protocol::delta::Notes;
 use quayside_wire::{
-    FOLLOWED_EVERY, FrameWriter, MAX_DATAGRAM, MAX_FRIENDS, MOST_VIEWS, NEAREST, Record, Seat, TICK, Tier,
-    Time,
+    FOLLOWED_EVERY, FrameWriter, History, MAX_DATAGRAM, MAX_FRIENDS, MOST_VIEWS, NEAREST, Record, Seat, TICK,
+    Tier, Time,
 };
 use quayside_world::{BodyId, Tick};
 
 use super::overload::Pace;
 use super::resends::ResendBudget;
 use crate::outgoing::Outgoing;
-use crate::players::Player;
+use crate::players::{Duty, Player};
 use crate::view::{CELLS_PER_FRAME, CoarseGrid, Neighbours, SpatialIndex};
 
 /// Room for the few answers that usually go with a frame.
 const ANSWER_BYTES: usize = 32;
-/// About what a view costs that is not a change from another, in a scene of the nearest and in one of the farther.
-const NEAR_VIEW_BYTES: usize = 6;
-const FARTHER_VIEW_BYTES: usize = 5;
+/// About what a view costs in a scene of the nearest and in one of the farther: by itself, and as a change from one that is confirmed.
+const NEW_VIEW_BYTES: [usize; 2] = [6, 5];
+const CHANGED_VIEW_BYTES: [usize; 2] = [3, 2];
 /// And in a scene of bodies that may be anywhere.
 const FOLLOWED_VIEW_BYTES: usize = 9;
 const SCENE_HEAD_BYTES: usize = 24;
-const NEAREST_BYTES: usize = SCENE_HEAD_BYTES + NEAREST * NEAR_VIEW_BYTES;
+const NEAREST_BYTES: usize = SCENE_HEAD_BYTES + NEAREST * NEW_VIEW_BYTES[0];
 /// Each run of the coarse grid has a heading, so its cells are saved up until there are this many.
 const CELLS_IN_A_RUN: usize = 24;
 /// Most of the grid. A player who is new to this gate is due so many at once, as they may have had none for a while.
@@ -38,6 +38,7 @@ pub struct FrameBuilder {
     /// The records of the last scene of the nearest, and of the last provisional one.
     records: Vec<Record>,
     provisional: Vec<Record>,
+    view_bytes: [usize; 2],
     /// How many bytes the player's traffic allows.
     allowed: usize,
     /// How many it allows if some go on final ticks that are behind.
@@ -53,9 +54,16 @@ pub struct FrameBuilder {
 }
 
 impl FrameBuilder {
-    pub fn begin(&mut self, now: Time, player: &mut Player, pace: Pace) {
+    pub fn begin(&mut self, now: Time, round: Tick, player: &mut Player, pace: Pace) {
         self.resends.count_frame(now);
-        self.writer.clear();
+        let (attempt, receipt, history) = (player.attempt, player.receipt, &mut player.sight.history);
+        self.writer.begin(attempt, round, history);
+        // Receipts go only to the player's own gate.
+        match player.duty {
+            Duty::Serve(_) | Duty::Spectate => history.confirm(receipt),
+            Duty::Cover(_) | Duty::Hushed { .. } => history.forget(),
+        }
+        self.view_bytes = if history.is_confirmed() { CHANGED_VIEW_BYTES } else { NEW_VIEW_BYTES };
         self.full.clear();
         (self.seat, self.is_only_finals, self.is_last_call, self.shows_own) =
             (player.seat, false, false, false);
@@ -112,16 +120,16 @@ impl FrameBuilder {
     /// Adds the player's own body, first, and its nearest. Their ages count back from `tick`.
     pub fn add_nearest(
         &mut self,
-        tick: Tick,
-        tier: Tier,
+        (tick, tier): (Tick, Tier),
         own: Record,
         nearest: &Neighbours,
         index: &SpatialIndex,
+        history: &mut History,
     ) {
         self.records.clear();
         self.records.push(own);
         self.gather(nearest, index);
-        self.write_records(tick, tier);
+        self.write_records(tick, tier, history);
         if matches!(tier, Tier::Own { .. }) {
             std::mem::swap(&mut self.records, &mut self.provisional);
             self.shows_own = true;
@@ -136,7 +144,7 @@ impl FrameBuilder {
                 self.records.push(record);
             }
         }
-        self.write_records(tick, Tier::Others);
+        self.write_records(tick, Tier::Others, &mut History::default());
     }
 
     /// The same in a frame that has no provisional scene of the nearest.
@@ -153,14 +161,20 @@ impl FrameBuilder {
 
     /// How many more bodies the player's traffic allows.
     pub fn spare_room(&self) -> usize {
-        (self.allowed.saturating_sub(self.bytes() + SCENE_HEAD_BYTES) / FARTHER_VIEW_BYTES).min(MOST_VIEWS)
+        (self.allowed.saturating_sub(self.bytes() + SCENE_HEAD_BYTES) / self.view_bytes[1]).min(MOST_VIEWS)
     }
 
     /// Adds some of those who come after the nearest.
-    pub fn add_farther(&mut self, tick: Tick, found: &Neighbours, index: &SpatialIndex) {
+    pub fn add_farther(
+        &mut self,
+        tick: Tick,
+        found: &Neighbours,
+        index: &SpatialIndex,
+        history: &mut History,
+    ) {
         self.records.clear();
         self.gather(found, index);
-        self.write_records(tick, Tier::Farther);
+        self.write_records(tick, Tier::Farther, history);
     }
 
     fn gather(&mut self, found: &Neighbours, index: &SpatialIndex) {
@@ -169,29 +183,29 @@ impl FrameBuilder {
     }
 
     /// Lots that are at different ticks get a scene each, so that no body is passed off as newer than it is.
-    fn write_records(&mut self, tick: Tick, mut tier: Tier) {
+    fn write_records(&mut self, tick: Tick, mut tier: Tier, history: &mut History) {
         let Some(age) = self.records.first().map(Record::age) else { return };
         if self.records.iter().fold(0, |bits, record| bits | (record.age() ^ age)) == 0 {
-            return self.write_scene(tick, tier, 0..self.records.len());
+            return self.write_scene(tick, tier, 0..self.records.len(), history);
         }
         // The sort is stable, and keeps the first body first.
         self.records.sort_by_key(|record| (record.age() != age, record.age()));
         let mut start = 0;
         while let Some(age) = self.records.get(start).map(Record::age) {
             let end = start + self.records[start..].iter().take_while(|record| record.age() == age).count();
-            self.write_scene(tick, tier, start..end);
+            self.write_scene(tick, tier, start..end, history);
             (start, tier) = (end, if tier.is_nearest() { Tier::Others } else { tier });
         }
     }
 
-    fn write_scene(&mut self, tick: Tick, tier: Tier, records: Range<usize>) {
+    fn write_scene(&mut self, tick: Tick, tier: Tier, records: Range<usize>, history: &mut History) {
         let records = &self.records[records];
         // Final state is not what is drawn, and its bytes come before all others (P4).
         let with_sizes = !matches!(tier, Tier::Final { .. });
-        let tick = tick - records[0].age().into();
-        if !self.writer.records_within(MAX_DATAGRAM - ANSWER_BYTES, tick, tier, records, with_sizes) {
+        let heading = (tick - records[0].age().into(), tier);
+        if !self.writer.records_within(MAX_DATAGRAM - ANSWER_BYTES, heading, records, with_sizes, history) {
             self.writer.finish(self.seat, &mut self.full);
-            self.writer.records_within(usize::MAX, tick, tier, records, with_sizes);
+            self.writer.records_within(usize::MAX, heading, records, with_sizes, history);
         }
     }
 

@@ -3,7 +3,7 @@
 use quayside_cluster::protocol::ids::{Epoch, SessionKey};
 use quayside_cluster::protocol::message::Admitted;
 use quayside_cluster::token_bucket::TokenBucket;
-use quayside_wire::{Seat, Time, Watch};
+use quayside_wire::{FrameReceipt, Seat, Time, Watch};
 use quayside_world::{BodyId, PlayerRole, Tick};
 
 use super::answers::RecentAnswers;
@@ -40,6 +40,8 @@ pub struct Link {
     pub owed_by: Time,
     /// In the last round, its traffic had nothing to spare.
     pub over_pace: bool,
+    /// The last that has come. It waits here for the next frame, as an input reads this row anyway.
+    pub receipt: FrameReceipt,
 }
 
 impl Link {
@@ -58,6 +60,7 @@ impl Link {
             next_frame: Time::default(),
             owed_by: Time::NEVER,
             over_pace: false,
+            receipt: FrameReceipt::default(),
         }
     }
 

@@ -203,7 +203,7 @@ fn a_hushed_player_gets_answers_and_final_ticks_and_nothing_else() {
     rig.say(2, Seat(0), moved_on(1, None));
     rig.say(1, Seat(0), input(1, 1, rig.tick()));
     assert!(gets_frames(&mut rig, 1, Seat(0)));
-    let is_final = |section| matches!(section, Section::Scene(scene) if scene.is_final());
+    let is_final = |section: Section<quayside_wire::Heading>| matches!(section, Section::Scene(scene) if scene.is_final());
     assert!(rig.heard(1).all(|(_, message)| match message {
         Down::Frame(frame) => frame.sections().all(is_final),
         other => matches!(other, Down::Answers(..)),

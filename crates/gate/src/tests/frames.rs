@@ -350,7 +350,7 @@ fn a_body_in_a_handoff_is_shown_once_whether_two_lots_have_it_or_none() {
         let own = rig
             .scenes(1)
             .filter(|(_, scene)| !scene.is_final())
-            .flat_map(|(_, scene)| scene.views().filter(|view| view.body.0 == 1).map(move |_| scene.tick));
+            .flat_map(|(_, scene)| vec![scene.tick; scene.views().filter(|view| view.body.0 == 1).count()]);
         let own: Vec<_> = own.collect();
         assert_eq!(own.len(), 1);
         assert_eq!(own[0] == tick, in_giver || in_taker);

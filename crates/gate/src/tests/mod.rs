@@ -4,6 +4,7 @@ mod abuse;
 mod allowances;
 mod audience;
 mod ceiling;
+mod confirmed;
 mod crowd;
 mod crowd_levels;
 mod door;
@@ -50,9 +51,12 @@ impl Rig {
         self.heard_on(player, Seat(0))
     }
 
-    fn scenes(&self, player: u32) -> impl Iterator<Item = (Time, Scene<'_>)> {
-        let frames = self.heard(player).filter_map(|(at, message)| match message {
-            Down::Frame(frame) => Some(frame.scenes().map(move |scene| (at, scene))),
+    fn scenes(&self, player: u32) -> impl Iterator<Item = (Time, Scene)> {
+        let mut reader = quayside_wire::FrameReader::default();
+        let frames = self.heard(player).filter_map(move |(at, message)| match message {
+            Down::Frame(frame) => {
+                Some(reader.read(frame).unwrap().into_scenes().map(move |scene| (at, scene)))
+            }
             _ => None,
         });
         frames.flatten()

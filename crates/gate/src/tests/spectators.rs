@@ -76,7 +76,9 @@ fn a_spectator_is_shown_who_is_near_their_camera_wherever_it_goes() {
         rig.packets.clear();
         rig.run(ms(200));
         let views = Vec::from_iter(
-            rig.scenes(1).filter(|(_, it)| it.tier == Tier::Farther).flat_map(|(_, it)| it.views()),
+            rig.scenes(1)
+                .filter(|(_, it)| it.tier == Tier::Farther)
+                .flat_map(|(_, it)| Vec::from_iter(it.views())),
         );
         assert!(
             views.len() >= 150

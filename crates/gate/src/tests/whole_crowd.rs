@@ -232,10 +232,10 @@ fn a_player_who_was_cut_off_for_seconds_leaps_to_the_present_without_keys() {
 
 #[test]
 fn a_slice_that_no_longer_fits_is_not_left_frozen() {
-    let mut rig = venue();
+    let mut rig = Rig::new(Crowd::scattered(1, 1, &[(12_000, [2.0, 2.0, 50.0, 40.0])]), 2);
     let mut viewers = [Viewer::new(&mut rig, 1, line(60))];
     watch(&mut rig, &mut viewers, ms(5_000), 1_000);
-    viewers[0].session.set_budget(140);
+    viewers[0].session.set_budget(100);
     let [seen] = seen_after(&mut rig, &mut viewers, ms(5_000), ms(3_000));
     assert!((0.05..0.9).contains(&seen.shown_share()), "{}", seen.shown_share());
     assert!(quantile(&seen.ages_ms, 1.0) <= 4_000.0, "{}", quantile(&seen.ages_ms, 1.0));

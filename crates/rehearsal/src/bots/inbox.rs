@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use quayside_wire::{Down, Envelope, Time, View, envelopes};
+use quayside_wire::{Down, Envelope, Frame, FrameReader, Time, View, envelopes};
 
 use super::group::GroupState;
 use super::player::Player;
@@ -101,9 +101,11 @@ fn deal_places(
     group_state: &mut GroupState,
 ) {
     let GroupState { watch, fed_bodies, .. } = group_state;
-    for scene in envelopes(packet).flatten().filter_map(Down::frame).flat_map(|frame| frame.scenes()) {
+    let mut reader = FrameReader::default();
+    let frames = envelopes(packet).flatten().filter_map(|envelope| reader.read(Down::frame(envelope)?));
+    for scene in frames.flat_map(Frame::into_scenes) {
         places.clear();
-        scene.for_each_view(|view| places.extend(fed_bodies.get(&view.body).map(|&player| (player, *view))));
+        places.extend(scene.views().filter_map(|view| Some((*fed_bodies.get(&view.body)?, view))));
         watch.places_came(now, scene.tick);
         for (nth, &(player, view)) in places.iter().enumerate() {
             let seer = |nth: usize| Some(&players[places.get(nth)?.0 as usize]);

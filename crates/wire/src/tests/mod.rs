@@ -1,4 +1,3 @@
 //! Tests of the crate as a whole.
 
-mod frames;
 mod vectors;

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use quayside_client::{CrowdWish, Session};
-use quayside_wire::{Area, SessionId, Ticket, Time};
+use quayside_wire::{Area, FrameReader, SessionId, Ticket, Time};
 use quayside_world::{PlayerRole, TICKS_PER_SECOND};
 
 use super::behaviour::Behaviour;
@@ -86,6 +86,8 @@ pub struct Player {
     old_call: Option<Call>,
     /// What a stall is holding back.
     held: Option<Box<Slot<Due>>>,
+    /// It reads each frame as it comes off the socket, for the witness.
+    frames: FrameReader,
     witness: Option<Witness>,
     /// Unless the scenario has no performers, friends or calls.
     attention: Option<Box<Attention>>,
@@ -152,6 +154,7 @@ impl Player {
             standby: None,
             old_call: None,
             held: None,
+            frames: FrameReader::default(),
             witness: None,
             attention: (!role.is_fed && (looks || !performance.scenario.calls.is_empty()))
                 .then(|| Attention::new(looks).into()),

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use quayside_client::transport::Transport;
 use quayside_client::{Event, Session};
-use quayside_wire::{
-    Answer, Down, Finding, Frame, FrameWriter, MAX_DATAGRAM, Malformed, Seat, Time, Up, envelopes,
-};
+use quayside_wire::{Answer, Down, Finding, FrameWriter, MAX_DATAGRAM, Malformed, Time, Up, envelopes};
 use quayside_world::{BodyId, InputNumber, StateSum};
 
 use super::dialling::{Call, is_on};
@@ -28,11 +26,6 @@ fn overhead_bytes(transport: Transport) -> usize {
         // IPv4 20, TCP with timestamps 32, TLS 22, the WebSocket's framing 4.
         Transport::WebSocket => 78,
     }
-}
-
-fn write_empty_copy(frame: Frame, seat: Seat, out: &mut Vec<u8>) {
-    let heeded = frame.scenes().enumerate().filter(|(nth, scene)| *nth == 0 || scene.is_final());
-    FrameWriter::write_blank(seat, heeded.map(|(_, scene)| (scene.tick, scene.tier)), out);
 }
 
 impl Player {
@@ -138,12 +131,17 @@ impl Player {
         group_state.packet.clear();
         for envelope in envelopes(packet).flatten() {
             if let Some(frame) = Down::frame(envelope) {
-                write_empty_copy(frame, connection_seat.seat, &mut group_state.packet);
+                FrameWriter::write_emptied(connection_seat.seat, frame, &mut group_state.packet);
+                let Some(frame) = self.frames.read(frame) else {
+                    let why = || "a frame is written against one that has not come".into();
+                    group_state.watch.breach(BreachKind::Unreadable, now, why);
+                    continue;
+                };
                 self.note_frame(now, connection_seat, &group_state.watch);
                 self.note_served(arrived, &group_state.watch);
-                self.attention.iter_mut().for_each(|attention| attention.frame(frame));
+                self.attention.iter_mut().for_each(|attention| attention.frame(&frame));
                 if let Some(witness) = &mut self.witness {
-                    witness.frame(now, connection_seat.gate, frame, known_from, &mut group_state.watch);
+                    witness.frame(now, connection_seat.gate, &frame, known_from, &mut group_state.watch);
                 }
                 continue;
             }

@@ -39,11 +39,11 @@ impl Attention {
         Attention { looks, ..Attention::default() }
     }
 
-    pub fn frame(&mut self, frame: Frame) {
+    pub fn frame(&mut self, frame: &Frame) {
         let first = Tick(self.second * TICKS_PER_SECOND);
-        // The farther bodies are not worth unpacking: they come at 5 Hz, so no performer may depend on being among them.
+        // The farther bodies come at 5 Hz, so no performer may depend on being among them.
         let counts =
-            |scene: &Scene| matches!(scene.tier, Tier::Own { .. } | Tier::Others) && scene.tick >= first;
+            |scene: &&Scene| matches!(scene.tier, Tier::Own { .. } | Tier::Others) && scene.tick >= first;
         for scene in frame.scenes().take_while(|_| self.looks).filter(counts) {
             let bit = u32::try_from(scene.tick.since(first))
                 .ok()

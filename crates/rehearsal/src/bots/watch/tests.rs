@@ -70,7 +70,13 @@ fn show_from(
     let Ok(Some(Down::Frame(frame))) = Down::decode(envelopes(&packet).next().unwrap().unwrap()) else {
         panic!("a frame was written");
     };
-    witness.frame(at(millis), gate, frame, at(millis + 50), watch);
+    witness.frame(
+        at(millis),
+        gate,
+        &quayside_wire::FrameReader::default().read(frame).unwrap(),
+        at(millis + 50),
+        watch,
+    );
 }
 
 fn breaches(record: &Record) -> Vec<BreachKind> {

@@ -8,8 +8,8 @@ use quayside_world::{Body, Bounds, Footing, Place, Slab, Terrain, Venue};
 use serde_json::{Value, json};
 
 use crate::{
-    Answer, Down, Finding, Malformed, Section, Size, Terms, Tier, Up, View, describe_venue, envelopes,
-    venue_tag,
+    Answer, Down, Finding, FrameReader, Malformed, Section, Size, Terms, Tier, Up, View, describe_venue,
+    envelopes, venue_tag,
 };
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/protocol-vectors.json");
@@ -85,13 +85,13 @@ fn whatever_is_read_is_written_back_to_mean_the_same_and_no_bytes_panic() {
 }
 
 fn read(packet: &[u8]) -> Result<Vec<Value>, Malformed> {
-    let mut messages = Vec::new();
+    let (mut messages, mut frames) = (Vec::new(), FrameReader::default());
     for envelope in envelopes(packet) {
         let envelope = envelope?;
         let message = if envelope.kind < 128 {
             Some(up(Up::decode(envelope)?))
         } else {
-            Down::decode(envelope)?.map(down)
+            Down::decode(envelope)?.map(|message| down(message, &mut frames))
         };
         messages.extend(message.map(|mut message| {
             message["seat"] = envelope.seat.0.into();
@@ -142,6 +142,9 @@ fn up(message: Up) -> Value {
             "holdings": it.holdings.map(|it| json!({ "newest": wide(it.newest.0), "ages": it.ages, "young": it.young.to_string(),
                 "districts": it.districts.map(|both| both.map(|(district, slices)| [district.0, slices])) })),
         }),
+        Up::FramesHeard(it) => {
+            json!({ "kind": "FramesHeard", "attempt": it.attempt, "newest": it.newest, "own": it.own, "farther": it.farther })
+        }
         Up::Missed(it) => {
             let lacks = match it.lacks {
                 [word, 0, 0, 0] => word.to_string(),
@@ -158,7 +161,7 @@ fn up(message: Up) -> Value {
     }
 }
 
-fn down(message: Down) -> Value {
+fn down(message: Down, frames: &mut FrameReader) -> Value {
     match message {
         Down::Welcome(it) => json!({
             "kind": "Welcome", "attempt": it.attempt, "player": wide(it.player.0), "body": it.body,
@@ -190,7 +193,8 @@ fn down(message: Down) -> Value {
         }),
         Down::SlowDown { retry_ms } => json!({ "kind": "SlowDown", "retry_ms": retry_ms }),
         Down::Frame(frame) => {
-            json!({ "kind": "Frame", "sections": frame.sections().map(section).collect::<Value>() })
+            let sections = frames.read(frame).map(|frame| frame.sections().map(section).collect::<Value>());
+            json!({ "kind": "Frame", "sections": sections })
         }
         Down::Cue(it) => examples::show::cue_down(it),
         Down::Who(it) => examples::show::who_down(it),
@@ -231,7 +235,7 @@ fn down(message: Down) -> Value {
     }
 }
 
-fn section(section: Section) -> Value {
+fn section(section: &Section) -> Value {
     match section {
         Section::Scene(scene) => {
             let mut described = match scene.tier {

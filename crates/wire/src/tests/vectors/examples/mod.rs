@@ -5,10 +5,10 @@ pub mod show;
 use quayside_world::{BodyId, Digest, InputNumber, Intent, Stance, Tick};
 
 use crate::{
-    Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, Held, Holdings, PartName, Partner,
-    PartnerState, PlayerId, Pong, Purpose, Reason, Receipt, Refusal, Roles, Schedule, Seat, SessionId,
-    Stamped, Terms, Tier, Time, Turnaway, TurnedAway, Up, VERSION, VenuePart, VenueRoot, View, Watch,
-    Welcome,
+    Answer, Cell, Close, Down, Finding, FrameReceipt, FrameWriter, GridShape, Held, History, Holdings,
+    PartName, Partner, PartnerState, PlayerId, Pong, Purpose, Reason, Receipt, Refusal, Roles, Schedule,
+    Seat, SessionId, Stamped, Terms, Tier, Time, Turnaway, TurnedAway, Up, VERSION, VenuePart, VenueRoot,
+    View, Watch, Welcome,
 };
 
 type Examples = Vec<(&'static str, Vec<u8>)>;
@@ -85,6 +85,10 @@ pub fn up() -> Examples {
         one("ask for the venue", Up::AskVenue { name: PartName(0x8123_4567_89ab_cdef) }),
         one("bye", Up::Bye { attempt: 2 }),
         one("stand by", Up::StandBy { ticket: "header.claims.signature" }),
+        one(
+            "frames have come",
+            Up::FramesHeard(FrameReceipt { attempt: 2, newest: 9_000, own: !2, farther: 1 << 31 | 5 }),
+        ),
         one("missed", Up::Missed(crate::Missed::of(TICK, 1 << 63 | 6))),
         one("missed long ago", Up::Missed(crate::Missed { newest: TICK, lacks: [6, 0, 1, 1 << 63] })),
         one(
@@ -199,6 +203,7 @@ pub fn down() -> Examples {
             "the whole crowd",
             vec![141, 0, 0, 18, 0, 2, 44, 1, 0xd0, 0x8c, 1, 0xf9, 9, 0x90, 1, 2, 0, 7, 8, 4, 1, 2, 3],
         ),
+        ("frames that are written against those before them", confirmed_frames()),
         one("ready", Down::Ready),
         one("close", Down::Close(Close { attempt: 1, reason: Reason::BadTicket, why })),
         ("an unknown kind is skipped", vec![200, 0, 0, 2, 0, 1, 2, 135, 0, 0, 4, 0, 7, 0, 0, 0]),
@@ -216,10 +221,10 @@ pub fn malformed() -> Examples {
         ("too long for its kind", vec![135, 0, 0, 5, 0, 7, 0, 0, 0, 0]),
         ("part of an input", vec![3, 0, 0, 5, 0, 7, 0, 0, 0, 1]),
         ("an unknown answer", vec![132, 0, 0, 6, 0, 7, 0, 0, 0, 2, 9]),
-        ("an unknown section", vec![134, 0, 0, 1, 0, 9]),
-        ("a scene of 64 views", vec![134, 0, 0, 10, 0, 2, 2, 64, 0, 0, 0, 0, 0, 0, 0]),
-        ("more sizes than views", vec![134, 0, 0, 11, 0, 130, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0x13]),
-        ("a size over 8", vec![134, 0, 0, 11, 0, 130, 2, 1, 0, 0, 0, 0, 0, 0, 0, 9]),
+        ("an unknown section", vec![134, 0, 0, 3, 0, 1, 6, 0]),
+        ("a frame with no attempt", vec![134, 0, 0, 0, 0]),
+        ("a list that is longer than its frame", vec![134, 0, 0, 4, 0, 1, 2, 2, 0]),
+        ("a scene of others that is to be kept", vec![134, 0, 0, 3, 0, 1, 10, 0]),
         ("a fragment that is longer than its message", vec![141, 0, 0, 8, 0, 2, 44, 1, 2, 0x11, 2, 0, 7]),
         ("text that is not UTF-8", vec![138, 0, 0, 1, 0, 0xff]),
     ]
@@ -251,16 +256,46 @@ fn frame(bodies: &[(u32, u32, u32)]) -> Vec<u8> {
     packet
 }
 
-/// One run of sizes is too long for a byte. In the last scene all are grown.
+/// In the last scene all are grown.
 fn frame_with_sizes() -> Vec<u8> {
     let view = |nth: u32| View { body: BodyId(40 - nth), x: 900 + 50 * nth, y: 700, ..View::default() };
     let (views, mut sizes) = (Vec::from_iter((0..21).map(view)), [crate::Size::GROWN; 21]);
     sizes[..3].copy_from_slice(&[3, 0, 7].map(crate::Size));
     let (mut packet, mut frame) = (Vec::new(), FrameWriter::default());
-    frame.scene_within(usize::MAX, TICK + 9, Tier::Own { last_input: InputNumber(42) }, &views, &sizes);
-    frame.scene_within(usize::MAX, TICK + 7, Tier::Others, &views[..3], &sizes[..3]);
-    frame.scene_within(usize::MAX, TICK + 8, Tier::Others, &views[3..5], &sizes[3..5]);
+    let (own, history) = (Tier::Own { last_input: InputNumber(42) }, &mut History::default());
+    frame.scene_within(usize::MAX, (TICK + 9, own), &views, &sizes, history);
+    frame.scene_within(usize::MAX, (TICK + 7, Tier::Others), &views[..3], &sizes[..3], history);
+    frame.scene_within(usize::MAX, (TICK + 8, Tier::Others), &views[3..5], &sizes[3..5], history);
     frame.finish(Seat(0), &mut packet);
+    packet
+}
+
+/// Each is written against the one before, of people who walk, turn, jump, come and go.
+fn confirmed_frames() -> Vec<u8> {
+    let (mut packet, mut frame, history) = (Vec::new(), FrameWriter::default(), &mut History::default());
+    let views = |ticks: u32, first: u32, stride: u32| {
+        let view = |body: u32| View {
+            body: BodyId(body * stride),
+            x: 9_000 + 50 * body + ticks * (body % 5),
+            y: 700 + 31 * body % 200 - ticks * ticks * (body % 3) / 20,
+            z: (40 + body % 2 * ticks) as u16,
+            facing: (body * body * (ticks / 12) / 7) as u8,
+            pose: (body % 2 * ticks.min(2)) as u8 | u8::from(body == ticks) << 2,
+        };
+        Vec::from_iter([7].into_iter().chain(first..first + 8).map(view))
+    };
+    for (ticks, first) in [(0, 10), (6, 11), (12, 11), (18, 17)] {
+        let (tick, own) = (TICK + ticks.into(), Tier::Own { last_input: InputNumber(42 + ticks) });
+        frame.begin(2, tick, history);
+        history.confirm(FrameReceipt { attempt: 2, newest: (tick - 6).0 as u32, own: !0, farther: !0 });
+        frame.scene_within(usize::MAX, (tick, own), &views(ticks, first, 1), &[], history);
+        let mut corrected = views(ticks.saturating_sub(6), 11, 1);
+        corrected[3].x += 5;
+        frame.scene_within(usize::MAX, (tick - 6, Tier::Final { digest: DIGEST }), &corrected, &[], history);
+        let farther = Vec::from_iter(views(ticks, first, 60).into_iter().map(View::coarse));
+        frame.scene_within(usize::MAX, (tick, Tier::Farther), &farther, &[], history);
+        frame.finish(Seat(0), &mut packet);
+    }
     packet
 }
 

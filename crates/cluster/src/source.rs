@@ -44,6 +44,11 @@ impl Source {
         }
     }
 
+    /// As the last answer said.
+    pub fn leader(&self) -> ReplicaId {
+        self.leader
+    }
+
     /// `leader` is who the replica that answered believes leads.
     pub fn answered(&mut self, now: Time, by: ReplicaId, leader: Option<ReplicaId>) {
         self.leader = leader.unwrap_or(self.leader);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayside_cluster::protocol::address::{GateId, Group};
 use quayside_cluster::protocol::control::ClusterState;
-use quayside_cluster::protocol::event::Verdicts;
+use quayside_cluster::protocol::event::{RoundTiming, Verdicts};
 use quayside_cluster::protocol::message::{Endings, NotLeader, SessionReply, UntoldHellos};
 use quayside_cluster::timeouts::LAPSE_AFTER;
 use quayside_cluster::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
@@ -408,6 +408,10 @@ impl Frontend {
         if let players @ 1.. = sessions.take_sent_on() + std::mem::take(&mut egress.sent_on) {
             out.note(Event::SentOn { players });
         }
+        if let Some((tick, timing)) = egress.ended.take() {
+            let timing = RoundTiming { slowest_answer: ingress.take_slowest_answer(), ..timing };
+            out.note(Event::SentFrames { tick, timing });
+        }
         ingress.expect_owed_by(std::mem::replace(&mut egress.owed_by, Time::NEVER));
         match egress.feeder {
             None => ingress.send_due_answers(now, egress.most_lone_answers(), connections),
@@ -444,6 +448,11 @@ impl Frontend {
         };
         let look = super::batcher::next_look(last, schedule);
         look.min(self.ingress.next_answer_due()).min(self.egress.next_wake(schedule))
+    }
+
+    /// Whether an answer that came before the next `look` might be overdue by then.
+    pub fn is_impatient_for_answers(&self, look: Time) -> bool {
+        self.egress.feeder.is_none() && self.ingress.awaits_an_answer_by(look)
     }
 
     pub fn next_wake(&self) -> Time {
@@ -503,6 +512,7 @@ impl Frontend {
             sent,
             offered: self.egress.offered(),
             busy_percent: self.egress.at_full_pace(self.busy_percent),
+            is_short_of_time: self.egress.is_short_of_time(),
             overloaded: self.egress.is_overloaded(),
             lag: lag.recent(),
             timeliness: lag.timeliness(),

@@ -131,6 +131,8 @@ struct Peer {
 /// How the gate itself is doing.
 #[derive(Clone, Copy, Debug)]
 pub struct Own<'a> {
+    /// All of its threads are.
+    pub is_short_of_time: bool,
     pub sent: Tick,
     /// By its slowest thread, and its quickest.
     pub offered: [Tick; 2],
@@ -232,7 +234,7 @@ impl Peers {
         self.next_cover = None;
         for peer in self.peers.values_mut().filter(|peer| peer.heard.is_some()) {
             let was_covering = now < peer.covering_until;
-            let next = peer.cover(now, schedule, &self.recent, own.overloaded);
+            let next = peer.cover(now, schedule, &self.recent, own.overloaded || own.is_short_of_time);
             self.next_cover = self.next_cover.into_iter().chain(next).min();
             stepped_in |= !was_covering && now < peer.covering_until;
         }
@@ -278,14 +280,14 @@ impl Peers {
 }
 
 impl Peer {
-    /// Takes on each tick that is overdue at this peer, and returns when the next will be. An `overloaded` gate
+    /// Takes on each tick that is overdue at this peer, and returns when the next will be. A gate that is short of time
     /// steps in only for one that seems to have stopped: if all are slow, more frames would make each slower.
     fn cover(
         &mut self,
         now: Time,
         schedule: Schedule,
         recent: &VecDeque<(Tick, Time)>,
-        overloaded: bool,
+        is_short_of_time: bool,
     ) -> Option<Time> {
         let covered = self.we_cover.clone().filter(|run| *run.end() >= self.last.sent);
         let done = covered.as_ref().map_or(self.last.sent, |run| *run.end());
@@ -296,8 +298,9 @@ impl Peer {
             };
             // Half of the time that is left is for sending. Once the tick is late whoever sends it, there is no hurry.
             let left = Some((schedule.start_of(tick) + FINAL_WITHIN).since(heard)).filter(|it| !it.is_zero());
-            let unheard = heard + left.map_or(HEARD_WITHIN, |left| HEARD_WITHIN.min(left / 2));
-            let due = if self.last.heard < tick { Some(unheard) } else { (!overloaded).then(unsent) };
+            let patience = if is_short_of_time { OFFERED_WITHIN } else { HEARD_WITHIN };
+            let unheard = heard + left.map_or(patience, |left| patience.min(left / 2));
+            let due = if self.last.heard < tick { Some(unheard) } else { (!is_short_of_time).then(unsent) };
             Some((tick, due?))
         });
         let overdue = deadlines.clone().filter(|&(_, due)| due <= now).map(|(tick, _)| tick).max();

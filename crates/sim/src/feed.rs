@@ -1,17 +1,17 @@
 //! One lane's inputs. It pulls each shard once a tick; the answer is the seal that the final lane waits
 //! for, and brings all that the provisional lane has not seen.
 //!
-//! Where seals are usually slow to come, an owner also asks for a *preview* as each frame begins: what has been logged so far.
+//! When a seal is slow to come, an owner asks for a *preview*: all that each shard's leader has accepted so far.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
 use quayside_cluster::protocol::ids::LotId;
-use quayside_cluster::protocol::message::{Inputs, LogEnd, PullInputs, Whose};
+use quayside_cluster::protocol::message::{Inputs, LogEnd, Preview, PullInputs, PullPreview, Whose};
 use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::source::Source;
-use quayside_cluster::timeouts::GRACE;
+use quayside_cluster::timeouts::{GATHER_FOR, GRACE};
 use quayside_cluster::{Address, Layout};
 use quayside_wire::{TICK, Time};
 use quayside_world::{BodyId, Digest, Input, MemberHash, StateSum, Tick};
@@ -20,6 +20,8 @@ use super::LaneContext;
 
 /// A seal that takes longer than this after its grace is never taken for usual.
 const SLOWEST_USUAL: Duration = Duration::from_millis(40);
+/// One that usually comes within this long of its grace is waited for. Its final tick is then in time to share a frame with the pass.
+const QUICK_SEAL: Duration = Duration::from_millis(6);
 /// Each seal moves what is usual this far towards itself, so that settles on the median.
 const LEARNING_STEP: Duration = Duration::from_micros(250);
 /// How long each further replica gets. It grows with every try, since by then the log is probably waiting.
@@ -41,7 +43,7 @@ pub struct Feed {
     /// The tick that the final lane needs next.
     aim: Option<Tick>,
     batches: Batches,
-    /// The same, and the previews. No mark vouches for those, so the final lane never reads them.
+    /// The same, and the previews. Nothing vouches for those, so the final lane never reads them.
     seen: Batches,
     /// The last frame for which a preview was asked for.
     previewed: Tick,
@@ -77,7 +79,7 @@ impl Feed {
     pub fn new(lot: LotId, layout: Layout) -> Feed {
         let by_shard = layout.shards().map(|_| ShardInputs::new(Source::new(layout, lot.index()))).collect();
         let (batches, seen, previewed) = Default::default();
-        Feed { lot, by_shard, aim: None, batches, seen, previewed, usual: GRACE }
+        Feed { lot, by_shard, aim: None, batches, seen, previewed, usual: QUICK_SEAL }
     }
 
     /// `rank` is this lane's place in its lot's list of nodes, so that no two of its lanes wait on the same replica.
@@ -85,8 +87,8 @@ impl Feed {
         self.by_shard.iter_mut().for_each(|shard_inputs| shard_inputs.source.spread(self.lot.index() + rank));
     }
 
-    pub fn lot_of(inputs: &Inputs) -> LotId {
-        LotId((inputs.tag >> LOT_SHIFT) as u16)
+    pub fn lot_of(tag: u64) -> LotId {
+        LotId((tag >> LOT_SHIFT) as u16)
     }
 
     pub fn is_aimed_at(&self, tick: Tick) -> bool {
@@ -149,7 +151,7 @@ impl Feed {
 
     /// When to ask for the preview of a frame that `starts` then, or to ask another replica.
     ///
-    /// A preview lacks the entry that holds the seal, which is a grace newer. So it pays only if it is more than that sooner.
+    /// A quick seal spares the leaders that work.
     pub fn preview_due(&self, frame: Tick, starts: Time) -> Time {
         if self.previewed == frame {
             self.by_shard
@@ -157,11 +159,11 @@ impl Feed {
                 .filter_map(|it| Some(it.preview.as_ref()?.again))
                 .min()
                 .unwrap_or(Time::NEVER)
-        } else if self.usual > GRACE {
-            // A shard logs an entry as the frame starts. Its commit takes about this much of what a seal's whole way does.
-            starts + self.usual * 3 / 5
+        } else if self.usual > QUICK_SEAL {
+            // Gates send a batch as each window closes, which is as a frame starts. This follows those to the leader.
+            starts + 2 * GATHER_FOR
         } else {
-            Time::NEVER
+            starts + 2 * GRACE
         }
     }
 
@@ -174,11 +176,15 @@ impl Feed {
                 shard_inputs.preview = shard_inputs.index.filter(|_| !covers.is_empty()).map(pull);
             }
             if let Some(pull) = shard_inputs.preview.as_mut().filter(|pull| context.now >= pull.again) {
-                let replica = shard_inputs.source.replica(pull.tries);
-                context.out.send(Address::Log(Group::Shard(shard), replica), pull.message.clone());
-                pull.tries += 1;
-                let has_another_follower = pull.tries + 1 < context.layout.replicas.into();
-                pull.again = if has_another_follower { context.now + ASK_ANOTHER } else { Time::NEVER };
+                // If the leader has stalled, a follower still has most of a tick's inputs.
+                let (replica, again) = match std::mem::replace(&mut pull.tries, 1) {
+                    0 => (shard_inputs.source.leader(), context.now + ASK_ANOTHER),
+                    _ => (shard_inputs.source.replica(0), Time::NEVER),
+                };
+                context
+                    .out
+                    .send(Address::Log(Group::Shard(shard), replica), PullPreview(pull.message.clone()));
+                pull.again = again;
             }
         }
     }
@@ -188,14 +194,16 @@ impl Feed {
         self.previewed == frame && self.by_shard.iter().all(|it| it.preview.is_none())
     }
 
+    pub fn hear_preview(&mut self, shard: ShardId, preview: Preview) {
+        let Some(shard_inputs) = self.by_shard.get_mut(shard.index()) else { return };
+        if shard_inputs.preview.take_if(|pull| pull.message.tag == preview.tag).is_some() {
+            add(&mut self.seen, &preview.inputs);
+        }
+    }
+
     pub fn hear(&mut self, now: Time, shard: ShardId, replica: ReplicaId, answer: Inputs) {
         let Some(shard_inputs) = self.by_shard.get_mut(shard.index()) else { return };
-        let Some(pull) = shard_inputs.pull.take_if(|pull| pull.message.tag == answer.tag) else {
-            if shard_inputs.preview.take_if(|pull| pull.message.tag == answer.tag).is_some() {
-                add(&mut self.seen, &answer);
-            }
-            return;
-        };
+        let Some(pull) = shard_inputs.pull.take_if(|pull| pull.message.tag == answer.tag) else { return };
         shard_inputs.preview = None;
         assert!(answer.sealed >= pull.message.from, "the log answered a pull before its seal");
         let whole = matches!(pull.message.bodies, Whose::These { .. });
@@ -203,8 +211,8 @@ impl Feed {
         shard_inputs.source.answered(now, replica, answer.leader);
         (shard_inputs.covered, shard_inputs.sealed) = (pull.covers, answer.sealed);
         shard_inputs.index = whole.then_some(answer.index);
-        add(&mut self.batches, &answer);
-        add(&mut self.seen, &answer);
+        add(&mut self.batches, &answer.inputs);
+        add(&mut self.seen, &answer.inputs);
         if self.awaited().is_none() {
             learn(&mut self.usual, now.since(pull.seal_due));
         }
@@ -239,8 +247,8 @@ impl Feed {
     }
 }
 
-fn add(batches: &mut Batches, answer: &Inputs) {
-    answer.inputs.iter().for_each(|(tick, inputs)| batches.entry(*tick).or_default().push(inputs.clone()));
+fn add(batches: &mut Batches, by_tick: &[(Tick, Packed<Input>)]) {
+    by_tick.iter().for_each(|(tick, inputs)| batches.entry(*tick).or_default().push(inputs.clone()));
 }
 
 fn learn(usual: &mut Duration, took: Duration) {

@@ -351,9 +351,14 @@ impl Part for Sim {
                 self.control.hear(from, control_update)
             }
             (Address::Log(Group::Shard(shard), replica), Message::Inputs(inputs)) => {
-                self.tell_lanes(Feed::lot_of(&inputs), inputs, |lane, inputs| {
+                self.tell_lanes(Feed::lot_of(inputs.tag), inputs, |lane, inputs| {
                     lane.feed.hear(now, shard, replica, inputs)
                 });
+            }
+            (Address::Log(Group::Shard(shard), _), Message::Preview(preview)) => {
+                if let Some(lane) = self.lanes.get_mut(&Feed::lot_of(preview.tag)) {
+                    lane.feed.hear_preview(shard, preview);
+                }
             }
             (Address::Sim(node), Message::Halo(halo)) => {
                 self.tell_lanes(halo.needer, halo, |lane, halo| lane.halos.hear(node, halo, lane.done));

@@ -9,6 +9,8 @@ use quayside_cluster::timeouts::LOAD_TOLD_EVERY;
 /// The default costs nothing.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Costs {
+    /// Until then all is free.
+    pub from: Duration,
     /// To a gate, for each packet that it sends a player. It does nothing else meanwhile.
     pub packet: Duration,
     /// The first gate takes this much longer for each.

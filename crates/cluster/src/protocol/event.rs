@@ -112,6 +112,8 @@ pub enum Event {
     CopyAwaits(Vec<ArchiveId>),
     /// A part's machine cannot run the show's own rules, so the part reports no result; or it can again.
     CannotRunRules(Option<String>),
+    /// A gate's thread has sent its players their frames of a tick.
+    SentFrames { tick: Tick, timing: RoundTiming },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +130,17 @@ impl Event {
         const EVERY_TICKS: u64 = 8;
         (before.0 / EVERY_TICKS < tick.0 / EVERY_TICKS).then_some(Event::Followed { tick })
     }
+}
+
+/// The first three count from the start of the round's tick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundTiming {
+    /// When it had its provisional view, or stopped waiting for one.
+    pub ready: Duration,
+    pub began: Duration,
+    pub ended: Duration,
+    /// Since the last round: the longest from an input's arrival until the thread had the log's answer.
+    pub slowest_answer: Duration,
 }
 
 /// The longest of each kind of wait.

@@ -51,6 +51,12 @@ impl RoundCost {
         self.turn.1 += frames as u32;
     }
 
+    /// What a round of so many `frames` will take, if it goes on like this.
+    pub fn projected(&self, frames: usize) -> Option<Duration> {
+        let is_telling = self.all.1 > self.longest.1;
+        is_telling.then(|| self.so_far() * (frames as u32).max(self.all.1) / self.all.1)
+    }
+
     pub fn so_far(&self) -> Duration {
         let (took, frames) = self.all;
         ((took - self.longest.0) * frames).checked_div(frames - self.longest.1).unwrap_or(took).min(took)
@@ -86,10 +92,6 @@ impl Pace {
         let unhurried = TICK * (1 + u32::from(self.overloaded));
         if self.is_slow() { self.round.max(unhurried) } else { unhurried }
     }
-
-    pub fn allows_lone_answers(self) -> bool {
-        self.round <= TOO_SLOW_FOR_LONE_ANSWERS
-    }
 }
 
 impl OverloadDetector {
@@ -106,6 +108,16 @@ impl OverloadDetector {
             longest: so_far.max(one).max(other),
             overloaded: self.overloaded,
         }
+    }
+
+    /// These two go by what the round under way is `projected` to take, or the last one took. By the time that a whole round has
+    /// shown a thread to be slow, whatever else it has sent meanwhile has made final ticks late.
+    pub fn allows_lone_answers(&self, projected: Option<Duration>) -> bool {
+        projected.unwrap_or(self.last_rounds[1]) <= TOO_SLOW_FOR_LONE_ANSWERS
+    }
+
+    pub fn is_short_of_time(&self, projected: Option<Duration>) -> bool {
+        self.overloaded || self.last_rounds[1].max(projected.unwrap_or_default()) > SLOW
     }
 
     pub fn note_round(&mut self, took: Duration) {

@@ -70,6 +70,8 @@ pub struct Relay {
     /// Since when there has been something to answer, and no answer.
     waiting_since: Time,
     last_answer: Time,
+    /// Inputs are answered in order, but for those that are sent again. So those that came before this have been.
+    answered_through: Time,
     usual_answer_us: u64,
     next_check: Time,
     resends: Resends,
@@ -88,6 +90,7 @@ impl Relay {
             batch: Vec::new(),
             waiting_since: Time::default(),
             last_answer: Time::default(),
+            answered_through: Time::default(),
             usual_answer_us: 0,
             next_check: Time::default(),
             resends: Resends::default(),
@@ -113,6 +116,11 @@ impl Relay {
         self.unanswered.is_empty()
     }
 
+    /// About when the next input to be answered arrived.
+    pub fn awaited_since(&self) -> Option<Time> {
+        (!self.is_idle()).then_some(self.answered_through)
+    }
+
     pub fn submit(&mut self, arrived: Time, window_closes: Time, submitted: Submitted) {
         // A run is one retry.
         let is_absorbed = self.batch.last_mut().is_some_and(|last| last.absorb(&submitted));
@@ -121,6 +129,7 @@ impl Relay {
         self.backpressure.spend(is_retry.into());
         if self.is_idle() {
             (self.waiting_since, self.next_check) = (arrived, arrived + SUSPECT_AFTER);
+            self.answered_through = arrived;
         }
         let key = (submitted.input.body, submitted.input.number);
         if self
@@ -157,6 +166,7 @@ impl Relay {
         let input = self.unanswered.remove(&(body, number))?;
         release(&mut self.shares, body);
         self.backpressure.earn(input.is_retry);
+        self.answered_through = self.answered_through.max(input.arrived);
         let took = now.since(input.arrived).min(SLOWEST_USUAL_ANSWER).as_micros() as u64;
         self.usual_answer_us = (self.usual_answer_us * (ANSWERS_AVERAGED - 1) + took) / ANSWERS_AVERAGED;
         Some((input.arrived, input.submitted))

@@ -55,22 +55,22 @@ fn final_ages(rig: &Rig, player: u32) -> Vec<Duration> {
     finals.map(|(at, scene)| at.since(SCHEDULE.start_of(scene.tick))).collect()
 }
 
-/// At 7.5 packets a second, of three scenes each, no gate could show every final tick.
 #[test]
-fn a_gate_too_slow_to_carry_every_final_tick_sends_the_newest() {
+fn a_gate_with_time_for_a_packet_in_every_fourth_tick_still_sends_every_final_tick() {
     let rig = overloaded_and_stalled(ms(4) / 3);
     for player in [70_000, 70_051, 70_099] {
         let (ticks, ages) = (final_ticks(&rig, player), final_ages(&rig, player));
-        assert!(ticks.len() >= 60 && ticks.is_sorted_by(|a, b| a < b), "{ticks:?}");
+        assert_consecutive(&ticks, 88);
         assert!(ages.iter().all(|&age| age < ms(850)), "{ages:?}");
-        assert!(ages[9..].iter().all(|&age| age < ms(450)), "{ages:?}");
+        // From the fifth frame on. Announcements take 320 ms, and a round 133.
+        assert!(ages[24..].iter().all(|&age| age < ms(455)), "{ages:?}");
         assert_within_the_traffic(&rig, player);
     }
 }
 
 #[test]
 fn a_gate_that_stays_overloaded_still_catches_up_on_final_ticks() {
-    // Even thinned, a player gets a packet only every 2.3 or 2.5 ticks, and one holds three scenes.
+    // Even thinned, a player gets a packet only every 2.3 or 2.5 ticks.
     for packet_cost in [ms(76) / 100, ms(5) / 6] {
         let rig = overloaded_and_stalled(packet_cost);
         for player in [70_000, 70_051, 70_099] {

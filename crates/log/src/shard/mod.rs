@@ -8,6 +8,7 @@ mod held;
 mod intake;
 mod liveness;
 mod pace;
+mod previews;
 mod pull_queue;
 mod quotas;
 mod recent;
@@ -31,7 +32,7 @@ use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::ids::Epoch;
 use quayside_cluster::protocol::message::{
-    Answers, Backlogged, Findings, Inquiry, LogEnd, NotLeader, Progress, Run, Submit, Submitted,
+    Answers, Backlogged, Findings, Inquiry, LogEnd, NotLeader, Progress, PullPreview, Run, Submit, Submitted,
 };
 use quayside_cluster::{Address, Event, Layout, Message, Outbox};
 use quayside_wire::{Answer, Refusal, Schedule, TICK, Time};
@@ -44,6 +45,7 @@ pub use batch::{Batch, OldInputs};
 use intake::Intake;
 use liveness::{Liveness, OpenTicks};
 use pace::Pace;
+use previews::Previews;
 use pull_queue::PullQueue;
 use quayside_cluster::timeouts::{BACKLOGGED_AFTER, GRACE};
 use quotas::Quotas;
@@ -89,6 +91,7 @@ pub struct Shard {
     quotas: Quotas,
     repeats: Repeats,
     pull_queue: PullQueue,
+    previews: Previews,
     liveness: Liveness,
     waits: Waits,
     control: ControlClient,
@@ -116,6 +119,7 @@ impl Shard {
             quotas: Quotas::default(),
             repeats: Repeats::default(),
             pull_queue: PullQueue::default(),
+            previews: Previews::default(),
             liveness: Liveness::default(),
             waits: Waits::default(),
             control: ControlClient::new(layout, id.index() + replica.index()),
@@ -503,6 +507,7 @@ impl Machine for Shard {
             Message::PullInputs(pull) => {
                 self.pull_queue.take(now, from, self.is_an_owner(from), pull, &self.state)
             }
+            Message::PullPreview(PullPreview(pull)) => self.previews.take(from, pull),
             Message::Heard(heard) => self.liveness.hear(now, from, heard),
             Message::Inquiry(inquiry) => self.inquire(now, from, inquiry, log, out),
             Message::Findings(findings @ Findings { cut_off: Some(asker), .. })
@@ -568,6 +573,12 @@ impl Machine for Shard {
         }
         if log.is_trusted() {
             due = due.min(self.pull_queue.serve(now, &self.state, log, out));
+        }
+        // A leader that is short of time spends it on inputs and seals.
+        if log.is_trusted() && !self.pace.is_slow(now) && !self.intake.is_overloaded(now) {
+            self.previews.serve(&self.state, self.uncommitted.as_ref(), out);
+        } else {
+            self.previews.refuse();
         }
         // The world opens once every shard has told its progress.
         if log.is_founded() || (log.is_trusted() && self.knows_of_world()) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use quayside_cluster::protocol::ids::Epoch;
 use quayside_cluster::protocol::message::{Answers, Findings, Inquiry, Run, Submitted};
+use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::{Address, Outbox};
 use quayside_wire::{Answer, Refusal, Time};
 use quayside_world::{BodyId, Input, InputNumber, Tick};
@@ -21,6 +22,8 @@ use crate::Job;
 /// A table that grew past this during a stall is shrunk again, so that it fits the processor's cache.
 const ROOM_KEPT: usize = 1 << 14;
 const PAGES_OF_A_RUN: usize = 2;
+/// Two ticks' worth. An owner has had the older ones in earlier previews.
+const ENTRIES_PREVIEWED: usize = 8;
 
 /// The replies to send once an entry is committed.
 #[derive(Debug, Default)]
@@ -30,6 +33,8 @@ struct Replies {
     runs: Vec<Run>,
     inquiries: Vec<(Address, Inquiry)>,
     lapses: Vec<BodyId>,
+    /// For previews, once it has been proposed.
+    accepted: Vec<(Tick, Packed<Input>)>,
 }
 
 impl Replies {
@@ -264,6 +269,14 @@ impl Uncommitted {
             || !self.replies.lapses.is_empty()
     }
 
+    /// The newest inputs that it has accepted, by tick. While disks stall, those between them and the last commit are left out,
+    /// or every preview would take longer than the last.
+    pub fn accepted(&self) -> impl Iterator<Item = (Tick, &[Input])> {
+        let proposed = self.proposed.iter().rev().take(ENTRIES_PREVIEWED).flat_map(|(.., it)| &it.accepted);
+        let draft = (1..).map(|nth| self.sealed + nth).zip(self.accepted.iter().map(Vec::as_slice));
+        proposed.map(|(tick, inputs)| (*tick, &inputs[..])).chain(draft)
+    }
+
     pub fn owed(&self) -> usize {
         self.owed
     }
@@ -293,7 +306,9 @@ impl Uncommitted {
         self.sealed = self.sealed.max(sealed);
         self.words.forget_through(self.sealed);
         let batch = Batch { accepted, sealed: self.sealed, waited, ..std::mem::take(&mut self.draft) };
-        self.proposed.push_back((propose(&batch), now, std::mem::take(&mut self.replies)));
+        let index = propose(&batch);
+        let replies = Replies { accepted: batch.accepted, ..std::mem::take(&mut self.replies) };
+        self.proposed.push_back((index, now, replies));
     }
 
     /// Sends the replies that waited for the entry that `state` has just applied.

@@ -14,6 +14,7 @@ mod exercised;
 mod faults;
 mod fed;
 mod finality;
+mod frames;
 mod gaps;
 mod guards;
 mod inputs;

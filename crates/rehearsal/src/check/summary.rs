@@ -91,6 +91,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         worst_ticks: worst_ticks(evidence, &passages, &stages_ms),
         late_ticks: passages.iter().filter(|passage| passage.is_late()).map(late_tick).collect(),
         stages_ms,
+        frames_ms: super::frames::stages(evidence, measured),
         schedule_restarts: troubles.restarts(&walk.calendar, &mut violations),
         stops: super::stops::figures(evidence),
         overloaded_s: overloads

@@ -76,6 +76,7 @@ pub struct Report {
     pub run: Run,
     /// When each stage of a tick was over, counted from the tick's start.
     pub stages_ms: BTreeMap<Stage, Spread>,
+    pub frames_ms: FrameStages,
     pub worst_ticks: Vec<SlowTick>,
     pub late_ticks: Vec<LateTick>,
     pub schedule_restarts: Vec<Restart>,
@@ -87,6 +88,21 @@ pub struct Report {
     pub archive_bytes_per_input: Option<f64>,
     #[serde(skip)]
     pub series: Series,
+}
+
+/// When each stage of a provisional frame was over, counted from its tick's start.
+#[derive(Clone, Debug, Serialize)]
+pub struct FrameStages {
+    /// A lot's pass, and the last lot's.
+    pub predicted: Spread,
+    pub all_predicted: Spread,
+    /// A gate's thread had the view of all lots, or stopped waiting for it.
+    pub ready: Spread,
+    /// Its round of frames.
+    pub began: Spread,
+    pub ended: Spread,
+    /// Not from the tick's start: of a thread's inputs between two rounds, the longest wait for the log's answer.
+    pub slowest_answer: Spread,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -72,7 +72,7 @@ impl Reports {
 /// The way to one frontend.
 pub struct Mailbox {
     updates: Sender<Update>,
-    is_woken: Arc<AtomicBool>,
+    signals: Arc<Signals>,
     waker: Waker,
     thread: Thread,
 }
@@ -80,7 +80,16 @@ pub struct Mailbox {
 /// The frontend's end.
 pub struct Mail {
     updates: Receiver<Update>,
-    is_woken: Arc<AtomicBool>,
+    signals: Arc<Signals>,
+}
+
+#[derive(Default)]
+struct Signals {
+    is_woken: AtomicBool,
+    /// Some have come since the mail was last taken.
+    has_answers: AtomicBool,
+    /// They are too late to wait for the frontend's next look.
+    wants_answers: AtomicBool,
 }
 
 /// What a frontend must be woken for.
@@ -89,14 +98,16 @@ pub enum Haste {
     None,
     /// A thread that waits for packets is woken, and one that looks for them at set times is not.
     LikeAPacket,
+    /// The same, unless the frontend has said that it is impatient for them.
+    Answers,
     AtOnce,
 }
 
 /// Gives the frontend's end, and what makes the other once its thread has started.
 pub fn to_frontend(waker: Waker) -> (Mail, impl FnOnce(Thread) -> Mailbox) {
-    let ((sender, updates), is_woken) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
-    let mail = Mail { updates, is_woken: is_woken.clone() };
-    (mail, move |thread| Mailbox { updates: sender, is_woken, waker, thread })
+    let ((sender, updates), signals) = (mpsc::channel(), Arc::<Signals>::default());
+    let mail = Mail { updates, signals: signals.clone() };
+    (mail, move |thread| Mailbox { updates: sender, signals, waker, thread })
 }
 
 /// All have their mail before any is woken, as one that is woken may take this thread's core.
@@ -114,6 +125,7 @@ impl Mailbox {
         updates.try_fold(Haste::None, |haste, update| {
             let own = match () {
                 _ if update.starts_a_round() => Haste::AtOnce,
+                _ if update.has_answers() => Haste::Answers,
                 _ if update.can_wait() => Haste::None,
                 _ => Haste::LikeAPacket,
             };
@@ -125,10 +137,14 @@ impl Mailbox {
     }
 
     fn wake(&self, haste: Haste) -> io::Result<()> {
-        if haste == Haste::AtOnce {
+        let Signals { is_woken, has_answers, wants_answers } = &*self.signals;
+        if haste == Haste::Answers {
+            has_answers.store(true, SeqCst);
+        }
+        if haste == Haste::AtOnce || (haste == Haste::Answers && wants_answers.load(SeqCst)) {
             self.thread.unpark();
         }
-        if haste > Haste::None && !self.is_woken.swap(true, SeqCst) { self.waker.wake() } else { Ok(()) }
+        if haste > Haste::None && !is_woken.swap(true, SeqCst) { self.waker.wake() } else { Ok(()) }
     }
 
     /// The frontend ends at its next turn.
@@ -139,9 +155,18 @@ impl Mailbox {
 }
 
 impl Mail {
+    /// Before a rest: whether answers are to end it.
+    pub fn wake_for_answers(&self, is_wanted: bool) {
+        self.signals.wants_answers.store(is_wanted, SeqCst);
+        if is_wanted && self.signals.has_answers.load(SeqCst) {
+            std::thread::current().unpark();
+        }
+    }
+
     /// Hands over all that has come. Returns whether more can.
     pub fn take(&self, mut hear: impl FnMut(Update)) -> bool {
-        self.is_woken.swap(false, SeqCst);
+        self.signals.is_woken.swap(false, SeqCst);
+        self.signals.has_answers.store(false, SeqCst);
         loop {
             match self.updates.try_recv() {
                 Ok(update) => hear(update),

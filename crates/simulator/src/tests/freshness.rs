@@ -55,6 +55,19 @@ fn where_seals_are_slow_to_come_a_pass_does_not_wait_for_them() {
     assert!(median(&show, |it| it.announced) > ms(322) && began < ms(20), "{began:?}");
 }
 
+/// An input must be on two disks, and its mark on two more, before it is answered. That takes 50 ms here.
+#[test]
+fn a_pass_has_the_inputs_that_slow_disks_have_yet_to_sync() {
+    let harmless =
+        Steal { from: Tenant::Part(Address::Archive(ArchiveId(0))), stall_ms: 1..2, gap_ms: 100..200 };
+    let script = Script::in_weather(6, vec![harmless], 1);
+    let habits = Habits { line: Some((ms(15)..ms(100), ms(5), 0.0)), ..script.habits.clone() };
+    let show = play(&Script { syncs: ms(20)..ms(25), habits, length: ms(7000), ..script.clone() }).unwrap();
+    assert!(median(&show, |it| it.sealed) > ms(328) && show.accepted > 200);
+    let predicted = median(&show, |it| it.predicted) - script.slow_passes.1;
+    assert!(predicted < ms(15) && show.longest_missing < ms(30), "{predicted:?}, {:?}", show.longest_missing);
+}
+
 /// One gate of three stalls again and again.
 fn with_a_stalling_gate(delay_ms: Range<u64>, stall_ms: u64, gap_ms: u64) -> Vec<Summary> {
     let steal =

@@ -50,6 +50,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [What has lasted a second](what-has-lasted-a-second.md): the guard on islands, whose reading was changed after it was missed.
 - [Halos and understudies](halos-and-understudies.md): what lanes send each other, and why a lot is stepped twice.
 - [What a sim node costs](what-a-sim-node-costs.md): halos as differences, fewer wakes, larger lots, and when to ask twice.
+- [Lots by time](lots-by-time.md): sizing lots by what they take, what fits a node, and moving lanes off slow machines.
 - [Rollback](rollback.md): one pass a frame, why it skips nothing, and its rim.
 - [A pass before the seal](a-pass-before-the-seal.md): previews on shared machines, cheaper resends, and copies to a dead partner.
 - [Busy, hung or dead](busy-hung-or-dead.md): one slow tick that froze the venue, and a wait that never ended.

@@ -26,6 +26,9 @@ pub trait Part {
         0
     }
 
+    /// The job that came to `done` used this much of a processor. It is called on the worker's thread.
+    fn note_job_time(_done: &mut Self::Done, _: Duration) {}
+
     /// A job has ended. One worker's jobs end in the order in which they began.
     fn finish(&mut self, now: Time, done: Self::Done, out: &mut Outbox<Self::Job>);
 

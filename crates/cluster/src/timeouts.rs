@@ -146,9 +146,16 @@ const _: () = {
 pub const LOAD_TOLD_EVERY: Duration = RENEW_ANNOUNCEMENTS_EVERY;
 /// Of a tick's 33 ms, for one provisional pass over each of a node's lots. The rest is for hiccups.
 pub const FRAME_BUDGET: Duration = Duration::from_millis(24);
+/// The processor time that a lot's owner should spend on it in a tick, in both lanes. Lots are added before their mean is more. So a
+/// crowd can become twice as dear at once, or a machine lose half its time, and no frame is missed.
+pub const LOT_TIME: Duration = Duration::from_millis(12);
+/// One is also added for any single lot that takes longer.
+pub const HEAVIEST_LOT_TIME: Duration = Duration::from_millis(20);
 /// How long the control group goes by a director's count of the places.
 pub const PLACES_BELIEVED_FOR: Duration = Duration::from_secs(1);
 
+const _: () =
+    assert!(micros(HEAVIEST_LOT_TIME) < micros(FRAME_BUDGET), "a lot would be strained before it was cut");
 const _: () = assert!(
     outlasts(PLACES_BELIEVED_FOR, FATAL_SILENCE, 2),
     "a change of director would let in everyone who is waiting"

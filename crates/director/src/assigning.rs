@@ -30,6 +30,8 @@ pub struct Candidate<'a> {
     pub busy: bool,
     /// Some node on its machine has lately been unhealthy.
     pub avoided: bool,
+    /// Its machine [keeps losing time](super::slow_machines). It gives up its lanes to nodes that have no more to do.
+    pub slow: bool,
     /// It is heard from so seldom that it may have been dead for a second.
     pub dormant: bool,
     /// The lots for which it has a lane that has caught up.
@@ -44,10 +46,10 @@ pub fn reassign(
     in_use: usize,
     nodes: &BTreeMap<NodeId, Candidate>,
 ) -> Option<Assignment> {
-    let (owned, loads, machine_loads) = Default::default();
+    let (owned, loads, machine_loads, machine_owns) = Default::default();
     let work = in_use as u32 * (OWNING + (LANES as u32 - 1) * UNDERSTUDYING);
     let fair_load = work.div_ceil(nodes.values().filter(|node| node.fit).count().max(1) as u32) + OWNING;
-    let mut assigner = Assigner { nodes, in_use, fair_load, owned, loads, machine_loads };
+    let mut assigner = Assigner { nodes, in_use, fair_load, owned, loads, machine_loads, machine_owns };
     assignment.lots().for_each(|(lot, assigned)| assigner.count_load(lot, assigned, 1));
     // Evening out the load can wait for a quiet moment, and goes a lot at a time so that loads hold still.
     let mut may_even_out = assignment.lots().all(|(lot, assigned)| assigner.is_settled(lot, assigned));
@@ -73,11 +75,13 @@ struct Assigner<'a> {
     in_use: usize,
     /// The most that a node has when the load is even: the mean, and one lot that it owns.
     fair_load: u32,
-    /// These three counts leave out the lot that is being decided. Owners are evened out first, and understudies then
+    /// These counts leave out the lot that is being decided. Owners are evened out first, and understudies then
     /// fill the gaps.
     owned: BTreeMap<NodeId, u32>,
     loads: BTreeMap<NodeId, u32>,
     machine_loads: BTreeMap<MachineId, u32>,
+    /// An owner sends every gate two scenes a tick, which is most of what a machine's network has to carry.
+    machine_owns: BTreeMap<MachineId, u32>,
 }
 
 impl Assigner<'_> {
@@ -93,7 +97,10 @@ impl Assigner<'_> {
         }
 
         let old_owner = old.map(|assigned| assigned.owner);
-        let burden = |node| (self.owned(node), Some(node) != old_owner, self.load(node));
+        let beside = |node| self.machine_owns.get(&self.machine(node)).copied().unwrap_or(0);
+        let burden = |node| {
+            (self.owned(node), self.is_slow(node), Some(node) != old_owner, beside(node), self.load(node))
+        };
         // Lanes that start together catch up together. A change of owner costs frames, and the order of their
         // heartbeats is no reason for one.
         let is_starting = |node| {
@@ -115,7 +122,8 @@ impl Assigner<'_> {
             let others = chosen.iter().copied().filter(|node| !best.contains(node));
             let others = others.filter(|&node| best.len() == 1 || may_be_third(node));
             let merit = |node| (is_beside(node), self.rank(lot, node), self.shares_a_zone(node, &best));
-            let Some(next) = others.min_by_key(|&node| (merit(node), self.load(node))) else {
+            let Some(next) = others.min_by_key(|&node| (merit(node), self.load(node), self.is_slow(node)))
+            else {
                 break;
             };
             best.push(next);
@@ -163,21 +171,21 @@ impl Assigner<'_> {
             && let Some(afar) = self.idlest(others.clone().filter(|&node| self.would_spread(node, &lanes)))
         {
             return Some(afar);
-        } else if assigned.nodes().all(|node| self.load(node) == 0) {
+        } else if assigned.nodes().all(|node| self.load(node) == 0 && !self.is_slow(node)) {
             return None;
         }
         let may_replace = |node, understudy| {
-            self.load(node) < self.load(understudy)
+            (self.load(node), false) < (self.load(understudy), self.is_slow(understudy))
                 && assigned
                     .nodes()
                     .all(|other| other == understudy || self.machine(other) != self.machine(node))
                 && zones(&mut assigned.nodes().map(|it| if it == understudy { node } else { it })) >= spread
         };
         let helps = |&node: &NodeId| {
-            self.owned(node) < self.owned(assigned.owner)
+            (self.owned(node), false) < (self.owned(assigned.owner), self.is_slow(assigned.owner))
                 || assigned.understudies.iter().any(|&understudy| may_replace(node, understudy))
         };
-        self.idlest(others.filter(helps))
+        self.idlest(others.filter(|&node| !self.is_slow(node)).filter(helps))
     }
 
     /// Whether it is in a zone that these lack, and has room. A zone of few nodes is not given a lane of every lot.
@@ -195,7 +203,7 @@ impl Assigner<'_> {
 
     fn idlest(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
         let machine_load = |node| self.machine_loads.get(&self.machine(node)).copied().unwrap_or(0);
-        let doubts = |node| (self.nodes[&node].dormant, self.nodes[&node].avoided);
+        let doubts = |node| (self.is_slow(node), self.nodes[&node].dormant, self.nodes[&node].avoided);
         // A lot takes only one node of a machine, so the last idle ones must not all be on the same.
         let mut idle = BTreeMap::<MachineId, u32>::new();
         let free = Vec::from_iter(nodes.filter(|node| !self.nodes[node].busy));
@@ -209,6 +217,10 @@ impl Assigner<'_> {
     /// Lower is better. A slow lane that has caught up is of more use than a quick one that has not.
     fn rank(&self, lot: LotId, node: NodeId) -> (bool, bool) {
         (!self.is_ready(lot, node), !self.nodes[&node].fit)
+    }
+
+    fn is_slow(&self, node: NodeId) -> bool {
+        self.nodes[&node].slow
     }
 
     fn is_ready(&self, lot: LotId, node: NodeId) -> bool {
@@ -235,8 +247,11 @@ impl Assigner<'_> {
     fn count_load(&mut self, lot: LotId, assigned: &LotAssignment, times: i32) {
         for node in assigned.nodes().filter(|_| lot.index() < self.in_use) {
             let Some(candidate) = self.nodes.get(&node) else { continue };
-            let owned = self.owned.entry(node).or_default();
-            *owned = owned.strict_add_signed(if node == assigned.owner { times } else { 0 });
+            for owned in
+                [self.owned.entry(node).or_default(), self.machine_owns.entry(candidate.machine).or_default()]
+            {
+                *owned = owned.strict_add_signed(if node == assigned.owner { times } else { 0 });
+            }
             let cost = times * if node == assigned.owner { OWNING } else { UNDERSTUDYING } as i32;
             for load in [
                 self.loads.entry(node).or_default(),
@@ -260,7 +275,8 @@ mod tests {
         lots: usize,
         alive: BTreeSet<u16>,
         unfit: BTreeSet<u16>,
-        /// By machine.
+        /// These two are by machine.
+        slow: BTreeSet<u16>,
         zone_of: fn(u16) -> u16,
     }
 
@@ -270,8 +286,9 @@ mod tests {
         }
 
         fn in_zones(nodes: u16, lots: usize, zone_of: fn(u16) -> u16) -> TestCluster {
-            let (assignment, unfit) = Default::default();
-            let mut cluster = TestCluster { assignment, lots, alive: (0..nodes).collect(), unfit, zone_of };
+            let (assignment, unfit, slow) = Default::default();
+            let mut cluster =
+                TestCluster { assignment, lots, alive: (0..nodes).collect(), unfit, slow, zone_of };
             cluster.settle();
             cluster
         }
@@ -294,6 +311,7 @@ mod tests {
                             fit,
                             busy: false,
                             avoided,
+                            slow: self.slow.contains(&machine.0),
                             dormant: node >= DORMANT_FROM,
                             ready,
                             due: ready.clone(),
@@ -425,6 +443,39 @@ mod tests {
         cluster.alive.insert(1);
         cluster.settle();
         assert_eq!([0, 1].map(|node| cluster.owned(node)), [1, 1]);
+    }
+
+    #[test]
+    fn lanes_leave_slow_machines_for_idle_nodes_and_do_not_go_back() {
+        for zone_of in [|_| 0, |machine| machine % 3] {
+            let mut cluster = TestCluster::in_zones(48, 8, zone_of);
+            cluster.slow =
+                cluster.assignment.by_lot[..2].iter().flat_map(|it| it.nodes()).map(|it| it.0 / 2).collect();
+            cluster.settle();
+            cluster.assert_sound();
+            let moved = cluster.assignment.clone();
+            assert!(
+                moved
+                    .by_lot
+                    .iter()
+                    .flat_map(LotAssignment::nodes)
+                    .all(|it| !cluster.slow.contains(&(it.0 / 2)))
+            );
+            cluster.slow.clear();
+            cluster.settle();
+            assert_eq!(cluster.assignment, moved);
+        }
+    }
+
+    #[test]
+    fn with_no_idle_node_a_slow_machine_keeps_its_understudies_and_owns_only_what_no_other_can() {
+        for (lots, left) in [(3, 0), (4, 0), (6, 2)] {
+            let mut cluster = TestCluster::of(6, lots);
+            cluster.slow.insert(0);
+            cluster.settle();
+            cluster.assert_sound();
+            assert_eq!(cluster.owned(0) + cluster.owned(1), left, "{:?}", cluster.assignment);
+        }
     }
 
     #[test]

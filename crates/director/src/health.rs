@@ -16,6 +16,7 @@ use quayside_world::Tick;
 
 use super::assigning::{Candidate, LANES};
 use super::detector::{Detector, Member};
+use super::slow_machines::SlowMachines;
 
 /// A lane this many ticks behind the last final one is not keeping up.
 const BEHIND_TICKS: u64 = 4;
@@ -47,7 +48,7 @@ const TRY_ANOTHER_EVERY: Duration = Duration::from_secs(30);
 const REMEMBERED: Duration = Duration::from_secs(10);
 /// A node counts as kept from running for this long after its stalls were last grave.
 const STALLING_FOR: Duration = Duration::from_secs(3);
-/// While nearly all are, one may be silent for this much longer before it is taken for dead.
+/// While most are, one may be silent for this much longer before it is taken for dead.
 const STARVED_PATIENCE: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
@@ -55,12 +56,13 @@ pub struct Health {
     nodes: BTreeMap<NodeId, Node>,
     /// Kept apart from `nodes`, which forgets a node that is silent for long, as the least healthy ones are.
     avoided_until: BTreeMap<MachineId, Time>,
+    slow_machines: SlowMachines,
     /// When each lot may next be taken from an owner that is strained.
     next_try: BTreeMap<LotId, Time>,
     /// The last final tick, and since when.
     progress: (Tick, Time),
-    /// Nearly every node is kept from running, as on a computer that has no room. No other would do better, and each
-    /// new lane must step its lot again from the checkpoint. So stalls are then no reason to move work.
+    /// Most machines' nodes are kept from running, as on a computer that has no room. No other would do better, and each
+    /// new lane must step its lot again from the checkpoint. So stalls and lag are then no reason to move work.
     starved: bool,
 }
 
@@ -134,8 +136,15 @@ impl Health {
             node.stalling_until = now + STALLING_FOR;
         }
         let stalled = if self.starved { Duration::ZERO } else { heartbeat.stalled };
-        let lost = stalled.max(node.lag(now, show, deaf).min(since_the_last));
+        let lag = if self.starved && !deaf { Duration::ZERO } else { node.lag(now, show, deaf) };
+        let lost = stalled.max(lag.min(since_the_last));
         self.charge(now, id, lost);
+    }
+
+    pub fn hear_report(&mut self, now: Time, id: NodeId, lot: LotId, tick: Tick, last_final: Tick) {
+        if let Some(node) = self.nodes.get(&id).filter(|node| node.ready.contains(&lot)) {
+            self.slow_machines.hear(now, node.machine, lot, tick, last_final);
+        }
     }
 
     /// Learns which nodes have failed, and tells the detector how patient to be.
@@ -146,13 +155,17 @@ impl Health {
             .for_each(|(&id, node)| node.has_failed = detector.has_failed(now, Member::Node(id)));
     }
 
-    /// Decides whether the nodes are starved: from when three in four stall until under half do.
-    pub fn review(&mut self, now: Time) {
-        let awake = self.nodes.values().filter(|node| !node.dormant && now.since(node.heard) < STALLING_FOR);
-        let stalling = awake.clone().filter(|node| now < node.stalling_until);
-        let machines = BTreeSet::from_iter(stalling.clone().map(|node| node.machine));
-        let quarters = if self.starved { 2 } else { 3 };
-        let starved = machines.len() >= LANES && 4 * stalling.count() >= quarters * awake.count();
+    /// Decides which machines are slow, and whether the nodes are starved: from when over half of the machines that have
+    /// lanes stall, until a third or fewer do. Idle nodes say nothing of that, as they are woken in time on any machine.
+    pub fn review(&mut self, now: Time, last_final: Tick) {
+        let alive = self.nodes.values().filter(|node| !node.has_failed);
+        self.slow_machines.review(now, last_final, || BTreeSet::from_iter(alive.map(|it| it.machine)).len());
+        let at_work = |node: &&Node| !node.assigned_since.is_empty() || now < node.stalling_until;
+        let at_work = self.nodes.values().filter(at_work).filter(|node| now.since(node.heard) < STALLING_FOR);
+        let stalling = at_work.clone().filter(|node| now < node.stalling_until).map(|node| node.machine);
+        let [stalling, all] =
+            [BTreeSet::from_iter(stalling), at_work.map(|it| it.machine).collect()].map(|it| it.len());
+        let starved = stalling >= LANES && stalling * if self.starved { 3 } else { 2 } > all;
         if starved && !self.starved {
             for node in self.nodes.values_mut() {
                 (node.trouble, node.quarantined_until) =
@@ -201,6 +214,10 @@ impl Health {
         }
     }
 
+    pub fn is_starved(&self) -> bool {
+        self.starved
+    }
+
     /// Whether some other machine has a fit node, and has had no trouble lately.
     pub fn is_there_a_sound_machine_but(&self, now: Time, machine: MachineId) -> bool {
         let is_sound = |it: &Candidate| it.machine != machine && it.fit && !it.avoided;
@@ -234,6 +251,7 @@ impl Health {
                         fit: fit(node),
                         busy,
                         avoided: avoided(machine),
+                        slow: !self.starved && self.slow_machines.is_slow(now, machine),
                         dormant,
                         ready,
                         due,

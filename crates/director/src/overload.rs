@@ -26,15 +26,22 @@ const ONE_IN: u32 = 4;
 /// turn anyone away.
 const TO_CLOSE: u32 = 3;
 const TO_OPEN: u32 = 3;
-/// It is declared at once if so many frames of a strained period are missed by strained nodes. Each of those has had ten
+/// It is declared at once if so many frames of a strained period are missed by strained nodes that no idle one can help. Each of those has had ten
 /// slow passes, so it is no passing stall, and players are going without frames that they are promised.
 const FAILED_FRAMES: u32 = 2;
 /// A slow node keeps its lots until so many of a period's fifteen frames are strained.
 const FRAMES_TO_TELL: u32 = 8;
 /// So far into a period every node has told of its frames.
 const ALL_HEARD_AFTER: Duration = NODE_HEARTBEAT_EVERY.saturating_mul(2);
-/// After an overload in which sim nodes had too much to do, the crowd is shared out evenly for this long.
-const SHARED_OUT_FOR: Duration = Duration::from_secs(60);
+
+/// What idle nodes can do for an owner that is short of time.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Remedy {
+    /// Its passes wait for a processor, and another machine could take its lots.
+    Move,
+    /// They could take a part of its lots. That takes under a second, so it is done before a strain has lasted.
+    Cut,
+}
 
 #[derive(Default)]
 pub struct Overload {
@@ -54,12 +61,12 @@ pub struct Overload {
     /// The ticks that were not tight: its own since it last told of them, and each other director's in this period.
     timely: u32,
     timely_at: BTreeMap<DirectorId, u32>,
-    /// A shard, the gates, the lanes or the doors have told of one in this period.
+    /// A shard, the gates or the doors have told of one in this period, or the final lanes have.
     heard_strain: bool,
+    heard_full_lanes: bool,
     overloaded: bool,
     /// How many periods in a row have disagreed with `overloaded`.
     against: u32,
-    shared_out_until: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -81,19 +88,22 @@ impl Share {
 }
 
 impl Overload {
-    /// A node `is_slow` if its passes wait for a processor, and another machine could take its lots.
-    pub fn hear(&mut self, node: NodeId, heartbeat: &NodeHeartbeat, is_slow: bool) {
+    pub fn hear(&mut self, node: NodeId, heartbeat: &NodeHeartbeat, remedy: Option<Remedy>) {
         let share = Share { bad: heartbeat.frames_strained, all: heartbeat.frames };
-        if is_slow {
+        if remedy == Some(Remedy::Move) {
             *self.excused.entry(node).or_default() += share;
         } else if heartbeat.frames > 0 {
             *self.frames.entry((heartbeat.machine, node)).or_default() += share;
-            self.frames_failed += heartbeat.frames_failed;
+            self.frames_failed += if remedy.is_none() { heartbeat.frames_failed } else { 0 };
         }
     }
 
     pub fn hear_strain(&mut self) {
         self.heard_strain = true;
+    }
+
+    pub fn hear_full_lanes(&mut self) {
+        self.heard_full_lanes = true;
     }
 
     pub fn declare(&mut self) {
@@ -123,16 +133,6 @@ impl Overload {
     pub fn hear_timely(&mut self, director: DirectorId, ticks: u32) {
         let timely = self.timely_at.entry(director).or_default();
         *timely = timely.saturating_add(ticks);
-    }
-
-    /// Whether even lots matter more than whole islands, because the doors have lately been closed while a lot was too heavy. If the
-    /// venue is not full, that takes a lasting strain, as a node that catches up after a fault has too much to do too.
-    pub fn wants_even_lots(&mut self, now: Time, has_a_heavy_lot: bool, is_full: bool) -> bool {
-        let has_lasted = self.strained_for.values().any(|&periods| periods > TO_CLOSE);
-        if self.overloaded && has_a_heavy_lot && (is_full || has_lasted) {
-            self.shared_out_until = now + SHARED_OUT_FOR;
-        }
-        now < self.shared_out_until
     }
 
     pub fn take_suspects(&mut self) -> Vec<(NodeId, bool)> {
@@ -182,10 +182,14 @@ impl Overload {
             // A tick is final once any director has announced it. This one may only be slow to hear.
             let timely = std::mem::take(&mut self.timely_at).into_values().max().unwrap_or(0);
             ticks.bad = ticks.bad.min(ticks.all.saturating_sub(timely));
+            // Lanes that gain on the schedule have time to spare, and the backlog of a fault is no reason to turn anyone away.
+            let is_gaining =
+                !self.overloaded && TICK * ticks.all > now.since(self.period_ends - PERIOD) + 2 * TICK;
+            let are_lanes_short = std::mem::take(&mut self.heard_full_lanes) || ticks.is_high();
             let has_lasted = self.follow_strained_lots(assignment);
             let strained = std::mem::take(&mut self.heard_strain)
                 || frames.is_high()
-                || ticks.is_high()
+                || are_lanes_short && !is_gaining
                 || ticks.all == 0
                 || has_lasted
                 || self.overloaded && !self.strained_for.is_empty();
@@ -211,21 +215,6 @@ mod tests {
             overload.announced(now, tick, FINAL_WITHIN);
             overload.judge(now, &Assignment::default())
         })
-    }
-
-    #[test]
-    fn lots_are_even_for_a_minute_after_an_overload_but_only_if_one_was_too_heavy() {
-        let (mut overload, now) = (Overload::default(), Time(1 << 40));
-        assert!(!overload.wants_even_lots(now, true, true));
-        overload.declare();
-        overload.strained_for.insert(LotId(0), 1);
-        assert!(!overload.wants_even_lots(now, true, false), "a crash strains a lot for as long");
-        overload.strained_for.insert(LotId(0), TO_CLOSE + 1);
-        assert_eq!([false, true].map(|heavy| overload.wants_even_lots(now, heavy, false)), [false, true]);
-        overload.strained_for.clear();
-        let end = now + SHARED_OUT_FOR;
-        assert_eq!([end - TICK, end].map(|at| overload.wants_even_lots(at, false, false)), [true, false]);
-        assert!(overload.wants_even_lots(end, true, true));
     }
 
     #[test]

@@ -213,16 +213,6 @@ impl Room {
         self.lanes_percent(now) as f32 > FULL_PERCENT
     }
 
-    /// Whether some node's frames leave little room, though it is not kept waiting. If it is, to share out its work would
-    /// only add halos to a computer that has no time for them.
-    pub fn has_a_heavy_lot(&self, now: Time) -> bool {
-        self.nodes.values().any(|&Node { frame, running_percent: (percent, told), .. }| {
-            let least = frame.div_duration_f32(TICK).min(1.0) * LEAST_RUNNING;
-            let is_running = now.since(told) <= WINDOW && f32::from(percent) / 100.0 >= least;
-            is_running && frame.div_duration_f32(FULL_FRAME) > STILL_FULL
-        })
-    }
-
     /// Newcomers begin to act up to half a second after they are counted, so a shard's typical reading is of a smaller crowd.
     fn shards_percent(&self, now: Time) -> u32 {
         median_of_the_worst::<ShardId>(self.turns.iter().filter_map(|(part, turns)| match part {
@@ -379,15 +369,5 @@ mod tests {
             assert!(came - inside[7] < 3333, "{} of {came} are in at {now:?}", inside[7]);
         }
         assert_eq!(inside[7], 40_000);
-    }
-
-    #[test]
-    fn a_lot_is_heavy_if_its_frames_are_slow_and_its_node_is_not_kept_waiting() {
-        let is_heavy = |(frame_ms, percent)| {
-            let (now, frame) = (Time(1 << 40), Duration::from_millis(frame_ms));
-            let node = Node { frame, running_percent: (percent, now), ..Node::default() };
-            Room { nodes: [(NodeId(0), node)].into(), ..Room::default() }.has_a_heavy_lot(now)
-        };
-        assert_eq!([(10, 90), (31, 47), (25, 80), (40, 70)].map(is_heavy), [false, false, true, true]);
     }
 }

@@ -7,11 +7,15 @@ mod shows;
 #[path = "../src/tests/trial.rs"]
 mod trial;
 
+use std::time::Duration;
+
 use quayside_world::scenes::quantile;
 use shows::Show;
 use trial::Trial;
 
 const MEASURED_S: u64 = 36;
+/// What a body takes of its owner's tick, and what each of its pairs adds, as measured on rented machines.
+const PRICES: (Duration, Duration) = (Duration::from_nanos(1_500), Duration::from_nanos(300));
 
 fn main() {
     let mut arguments = std::env::args().skip(1);
@@ -20,9 +24,9 @@ fn main() {
     let mut shows = shows::all();
     shows.retain(|show| names.is_empty() || names.iter().any(|name| name == show.name));
     println!(
-        "| Crowd | Bodies | Whole, % | By heir, % | Counted | Merges/s | Handoffs/s | Most in a tick: joining, later | Largest lot p50, p99 | Halo | Plan, ms |"
+        "| Crowd | Bodies | Whole, % | By heir, % | Counted | Merges/s | Handoffs/s | Most in a tick: joining, later | Lots | Heaviest lot p50, worst, ms | Halo | Plan, ms |"
     );
-    println!("|---|---|---|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|---|---|---|");
     std::thread::scope(|scope| {
         let rows: Vec<_> = shows.iter().map(|show| scope.spawn(move || row(show, seed))).collect();
         rows.into_iter().for_each(|row| println!("{}", row.join().expect("the trial ends")));
@@ -31,10 +35,28 @@ fn main() {
 
 fn row(show: &Show, seed: u64) -> String {
     let (mut trial, mut cues) = (Trial::new(show.scene(seed), show.nodes), show.cues(seed));
+    (trial.price, trial.pair_price) = PRICES;
+    if std::env::var("TRACE").is_ok() {
+        for s in 0..42 {
+            let f = trial.run(1, &mut cues);
+            let h = f.sizes.iter().map(|it| it.1).max().unwrap();
+            println!(
+                "{} {s}: lots {} heaviest {h:.1?} fits {} counted {} lost {} handoffs {} largest {:.0}",
+                show.name,
+                f.sizes[29].0,
+                f.sizes[29].2,
+                f.wholeness.by_heir.counted / 30,
+                (f.wholeness.by_heir.counted - f.wholeness.by_heir.whole) / 30,
+                f.handoffs,
+                f.wholeness.most_pieces
+            );
+        }
+        return String::new();
+    }
     let joining = trial.run(shows::JOINING_S + 2, &mut cues);
     let figures = trial.run(MEASURED_S, &mut cues);
     format!(
-        "| {} | {} | {:.1} | {:.1} | {} | {:.0} | {:.0} | {}, {} | {:.2}, {:.2} | {:.2} | {:.2} |",
+        "| {} | {} | {:.1} | {:.1} | {} | {:.0} | {:.0} | {}, {} | {} | {:.0}, {:.0} | {:.2} | {:.2} |",
         show.name,
         trial.lots.len(),
         figures.wholeness.by_contact.share().unwrap_or(f64::NAN) * 100.0,
@@ -44,8 +66,9 @@ fn row(show: &Show, seed: u64) -> String {
         figures.per_second(figures.handoffs as u64),
         joining.most_handoffs,
         figures.most_handoffs,
-        quantile(figures.imbalances.iter().copied(), 0.5),
-        quantile(figures.imbalances.iter().copied(), 0.99),
+        figures.sizes.iter().map(|it| it.0).max().unwrap_or(0),
+        quantile(figures.sizes.iter().map(|it| it.1.as_secs_f64() * 1e3), 0.5),
+        quantile(figures.sizes.iter().map(|it| it.1.as_secs_f64() * 1e3), 1.0),
         figures.halos.iter().sum::<f64>() / figures.ticks as f64,
         quantile(figures.plan_times.iter().map(|time| time.as_secs_f64() * 1e3), 0.5),
     )

@@ -6,9 +6,10 @@
 
 use std::cmp::Reverse;
 
-use quayside_world::{Axis, Bounds, Groups, Place, metres, units};
+use quayside_world::{Axis, Bounds, Place, metres, units};
 
 use super::census::Person;
+use super::kept::Kept;
 
 /// From a survey until its plan is replaced by the next.
 const TICKS_AHEAD: i32 = 15;
@@ -31,11 +32,11 @@ struct WholeIsland {
     velocity: [i64; 2],
 }
 
-/// Groups each island with the bodies that may soon touch it, the largest island first. No group grows past `most`.
+/// Kept each island with the bodies that may soon touch it, the largest island first. No group grows past `most`.
 ///
 /// An island is *submerged* if it is a chance cluster in a thick crowd. It will have other members by the time that a
 /// plan takes effect, so no bodies are added to it. It is still kept whole, since some of its contacts will last.
-pub fn gather(people: &[Person], mut islands: Groups, most: u32) -> Groups {
+pub fn gather(people: &[Person], mut islands: Kept, most: u32) -> Kept {
     let rows = Rows::of(people);
     let mut approaches = Vec::new();
     for island in whole_islands(people, &mut islands) {
@@ -54,7 +55,7 @@ pub fn gather(people: &[Person], mut islands: Groups, most: u32) -> Groups {
     islands
 }
 
-fn whole_islands(people: &[Person], groups: &mut Groups) -> Vec<WholeIsland> {
+fn whole_islands(people: &[Person], groups: &mut Kept) -> Vec<WholeIsland> {
     let (mut whole_islands, mut island_of_root) = (Vec::new(), vec![None; people.len()]);
     for (index, person) in (0..).zip(people) {
         let (root, size, bounds) = (groups.root(index), groups.size(index), Bounds::at(person.place));

@@ -1,9 +1,13 @@
 //! The whole crowd and its islands, put together from its lots' surveys.
 
+use std::time::Duration;
+
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::{Sighting, Survey};
 use quayside_cluster::protocol::tick_events::Handoff;
 use quayside_world::{BodyId, Groups, Place, Tick};
+
+use super::survey::prices;
 
 /// Bodies are known by their index here: survey after survey, and by id within each.
 pub struct Census<'a> {
@@ -22,6 +26,8 @@ pub struct Person {
     pub velocity: [i16; 2],
     /// Once the handoffs under way are done.
     pub lot: LotId,
+    /// What it takes of its owner's time in a tick, in nanoseconds.
+    pub price: u32,
 }
 
 impl<'a> Census<'a> {
@@ -49,12 +55,23 @@ impl<'a> Census<'a> {
         }
     }
 
+    /// The time that all of the crowd takes.
+    pub fn time(&self) -> Duration {
+        Duration::from_nanos(self.people.iter().map(|person| u64::from(person.price)).sum())
+    }
+
     fn add(&mut self, survey: &'a Survey) {
         let first = self.people.len();
         self.surveys.push((first, survey));
-        for (index, sighting) in (first as u32..).zip(&*survey.sightings) {
+        for ((index, sighting), (price, _)) in (first as u32..).zip(&*survey.sightings).zip(prices(survey)) {
             let Sighting { body, velocity, island, .. } = *sighting;
-            self.people.push(Person { body, place: survey.place(sighting), velocity, lot: survey.lot });
+            self.people.push(Person {
+                body,
+                place: survey.place(sighting),
+                velocity,
+                lot: survey.lot,
+                price,
+            });
             if (island as usize) < survey.sightings.len() {
                 self.islands.join(first as u32 + island, index);
             }

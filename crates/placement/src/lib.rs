@@ -10,6 +10,7 @@ extern crate self as quayside_placement;
 
 mod approaching;
 mod census;
+mod kept;
 mod overstay;
 mod placement_units;
 mod planner;
@@ -21,7 +22,7 @@ mod tests;
 mod throngs;
 
 pub use planner::{PlanInput, Planner};
-pub use sizing::Sizing;
+pub use sizing::{Sizer, Sizing};
 pub use survey::survey;
 
 /// A survey is taken of every tick that is a multiple of this.

@@ -1,9 +1,13 @@
 //! What the cutter must keep together: each island that fits a node, with the bodies that are approaching it.
 
-use quayside_cluster::protocol::ids::LotId;
-use quayside_world::{Bounds, Groups, Place, PlacementUnit};
+use std::time::Duration;
 
+use quayside_cluster::protocol::ids::LotId;
+use quayside_world::{Bounds, Place, PlacementUnit};
+
+use super::Sizing;
 use super::census::{Census, Person};
+use super::kept::Kept;
 
 pub struct PlacementUnits {
     /// Each is labelled with its index, as it is at first.
@@ -12,10 +16,11 @@ pub struct PlacementUnits {
     pub labels: Vec<u32>,
     /// By label.
     pub bounds: Vec<Bounds>,
+    pub bodies: Vec<u32>,
 }
 
 impl PlacementUnits {
-    pub fn of(census: &Census, mut groups: Groups) -> PlacementUnits {
+    pub fn of(census: &Census, mut groups: Kept, sizing: Sizing) -> PlacementUnits {
         let mut label_of_root = vec![None; census.people.len()];
         let mut all_totals = Vec::with_capacity(census.people.len());
         let mut bounds = Vec::with_capacity(census.people.len());
@@ -25,12 +30,13 @@ impl PlacementUnits {
                 bounds.push(Bounds::at(person.place));
                 all_totals.len() as u32 - 1
             });
-            all_totals[label as usize].count(person);
+            all_totals[label as usize].count(person, sizing);
             bounds[label as usize] = bounds[label as usize].union(Bounds::at(person.place));
             label
         });
         let labels = labels.collect();
         PlacementUnits {
+            bodies: all_totals.iter().map(|totals| totals.bodies).collect(),
             list: (0..).zip(all_totals).map(|(label, totals)| totals.placement_unit(label)).collect(),
             labels,
             bounds,
@@ -40,14 +46,20 @@ impl PlacementUnits {
 
 /// Each body of a larger island is left on its own. A pit that jumps loses a quarter of its members and has them back
 /// several times a second, so one that a survey finds a quarter past the budget may fit it in the next tick.
-pub fn islands_that_fit(census: &mut Census, budget: u32) -> Groups {
-    let mut groups = Groups::new(census.people.len());
+pub fn islands_that_fit(census: &mut Census, budget: u32, heaviest: Duration) -> Kept {
+    let (mut kept, mut nanos) = (Kept::new(&census.people, heaviest), vec![0; census.people.len()]);
+    for (index, person) in (0..).zip(&census.people) {
+        nanos[census.islands.root(index) as usize] += u64::from(person.price);
+    }
     for index in 0..census.people.len() as u32 {
-        if census.islands.size(index) <= budget + budget / 4 {
-            groups.join(census.islands.root(index), index);
+        let (root, size) = (census.islands.root(index), census.islands.size(index));
+        if size <= budget + budget / 4
+            && Duration::from_nanos(nanos[root as usize]) <= heaviest + heaviest / 4
+        {
+            kept.join(root, index);
         }
     }
-    groups
+    kept
 }
 
 /// Sums over the bodies of one placement unit.
@@ -55,15 +67,17 @@ pub fn islands_that_fit(census: &mut Census, budget: u32) -> Groups {
 struct Totals {
     sum: [i64; 2],
     bodies: u32,
+    weight: u32,
     /// The lot that has most of them, if one has more than half (Boyer and Moore's vote), and its lead.
     lot: LotId,
     lead: u32,
 }
 
 impl Totals {
-    fn count(&mut self, person: &Person) {
+    fn count(&mut self, person: &Person, sizing: Sizing) {
         self.sum = [self.sum[0] + i64::from(person.place.x), self.sum[1] + i64::from(person.place.y)];
         self.bodies += 1;
+        self.weight += sizing.weight(person.price);
         if self.lead == 0 {
             self.lot = person.lot;
         }
@@ -72,6 +86,6 @@ impl Totals {
 
     fn placement_unit(self, label: u32) -> PlacementUnit {
         let [x, y] = self.sum.map(|sum| (sum / i64::from(self.bodies)) as i32);
-        PlacementUnit { centre: Place { x, y }, weight: self.bodies, piece: self.lot.0, label }
+        PlacementUnit { centre: Place { x, y }, weight: self.weight, piece: self.lot.0, label }
     }
 }

@@ -35,8 +35,8 @@ pub struct PlanInput {
     /// How many lots to spread the crowd over. Any lot beyond them is emptied.
     pub lots: usize,
     pub sizing: Sizing,
-    /// A lot has lately been too much for its nodes, so none is given more than its islands need.
-    pub is_strained: bool,
+    /// The largest island that fits a node.
+    pub fits: usize,
 }
 
 /// Turns surveys into handoffs. It remembers its cuts and islands only so as to move few bodies, so a new one can take over at
@@ -61,10 +61,11 @@ impl Planner {
         let mut placement_units = self.placement_units(&mut census, &plan_input);
         let before = placement_units.list.clone();
         self.cutter.cut(&mut placement_units.list, plan_input.lots);
-        let share = (census.people.len() / plan_input.lots.max(1)) as u32;
+        let weight: u64 = before.iter().map(|it| u64::from(it.weight)).sum();
+        let share = (weight / plan_input.lots.max(1) as u64) as u32;
         self.leave_the_heavy_in_place(&mut placement_units.list, &before, plan_input.lots, share);
         let most = MOST_MOVED.max(census.people.len() / MOVED_ONE_IN);
-        put_off_moves(&mut placement_units.list, &before, plan_input.lots, most);
+        put_off_moves(&mut placement_units, &before, plan_input.lots, most);
         // What is heavy overhangs its cell. Of the landings that hold a place, the first counts.
         let heavy = placement_units.list.iter().filter(|it| before[it.label as usize].weight > share);
         let overhangs = heavy.map(|it| (it.piece, placement_units.bounds[it.label as usize]));
@@ -81,15 +82,12 @@ impl Planner {
     }
 
     fn placement_units(&mut self, census: &mut Census, plan_input: &PlanInput) -> PlacementUnits {
-        let (sizing, bodies) = (plan_input.sizing, census.people.len());
-        let budget = sizing.budget(bodies, plan_input.lots) as u32;
-        let mut kept = islands_that_fit(census, budget);
+        let &PlanInput { sizing, fits, lots, .. } = plan_input;
+        let (budget, heaviest) = (fits as u32, Sizing::heaviest(census.time(), lots));
+        let mut kept = islands_that_fit(census, budget, heaviest);
         self.lately_whole.keep_together(census, budget, &mut kept);
-        if !plan_input.is_strained {
-            let most = sizing.largest_throng(bodies, plan_input.lots) as u32;
-            self.throngs.keep_together(census, budget, most, &mut kept);
-        }
-        PlacementUnits::of(census, approaching::gather(&census.people, kept, budget * 3 / 2))
+        self.throngs.keep_together(census, budget, sizing.largest_throng(fits) as u32, &mut kept);
+        PlacementUnits::of(census, approaching::gather(&census.people, kept, budget * 3 / 2), sizing)
     }
 
     /// To the cutter nothing weighs more than a share, so it would as soon move a throng as those around it. Where it has, the
@@ -131,17 +129,17 @@ impl Planner {
 
 /// Leaves placement units where they were `before`, once `most` bodies have been moved. Each is still made whole there.
 /// Nothing is left in a lot that is overfull, or no longer wanted.
-fn put_off_moves(after: &mut [PlacementUnit], before: &[PlacementUnit], lots: usize, most: usize) {
+fn put_off_moves(after: &mut PlacementUnits, before: &[PlacementUnit], lots: usize, most: usize) {
     let mut held = vec![0; lots + 1];
     before.iter().for_each(|was| held[usize::from(was.piece).min(lots)] += was.weight as usize);
     let everyone: usize = held.iter().sum();
     let can_wait = |lot: usize| lot < lots && held[lot] * lots <= OVERFULL_SHARES * everyone;
     let mut moved = 0;
-    for placement_unit in after {
+    for placement_unit in &mut after.list {
         let was = before[placement_unit.label as usize];
         if was.piece != placement_unit.piece && can_wait(was.piece.into()) {
             placement_unit.piece = if moved < most { placement_unit.piece } else { was.piece };
-            moved += was.weight as usize;
+            moved += after.bodies[was.label as usize] as usize;
         }
     }
 }

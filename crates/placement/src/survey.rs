@@ -7,17 +7,25 @@ use quayside_world::{Axis, Body, Bounds, Groups, Place, TICKS_PER_SECOND, Tick, 
 /// At a metre a second.
 const UNITS_A_TICK: f32 = UNITS_PER_METRE as f32 / TICKS_PER_SECOND as f32;
 
+/// A body that is near nobody costs as much as so many of a body's pairs.
+const ALONE: u32 = 5;
+
 /// From what the solver was given and what it found. `bodies[..own]` are sorted by id. Two of them are in one
-/// island also if both touch the same body of another lot.
+/// island also if both touch the same body of another lot. Those of the `near` pairs that do not touch have a negative depth.
 pub fn survey(
     lot: LotId,
     tick: Tick,
     bodies: &[Body],
     own: usize,
-    touches: impl IntoIterator<Item = Touch>,
+    near: impl IntoIterator<Item = Touch>,
 ) -> Survey {
     let (mut islands, mut contacts) = (Groups::new(bodies.len()), Vec::new());
-    for Touch { a, b, .. } in touches.into_iter().filter(|touch| (touch.a.min(touch.b) as usize) < own) {
+    let mut pairs = vec![0_u16; bodies.len()];
+    for Touch { a, b, depth } in near.into_iter().filter(|touch| (touch.a.min(touch.b) as usize) < own) {
+        [a, b].into_iter().for_each(|it| pairs[it as usize] = pairs[it as usize].saturating_add(1));
+        if depth < 0 {
+            continue;
+        }
         islands.join(a, b);
         let other = a.max(b) as usize;
         contacts.extend((other >= own).then(|| Contact { ours: a.min(b), theirs: bodies[other].id }));
@@ -35,5 +43,16 @@ pub fn survey(
     };
     let sightings = (0..).zip(&bodies[..own]).map(sight).collect();
     let (origin, step, contacts) = (bounds.min, step as u16, contacts.into());
-    Survey { tick, lot, origin, step, sightings, contacts, ..Survey::default() }
+    pairs.truncate(own);
+    Survey { tick, lot, origin, step, sightings, contacts, pairs: pairs.into(), ..Survey::default() }
+}
+
+/// What each sighting takes of its owner's time, in nanoseconds: the lot's time, shared out by their pairs. With each is their number.
+pub(crate) fn prices(survey: &Survey) -> impl Iterator<Item = (u32, u32)> {
+    let pairs = survey.pairs.iter().map(|&pairs| u32::from(pairs)).chain(std::iter::repeat(0));
+    let pairs = pairs.take(survey.sightings.len());
+    let work: u64 = pairs.clone().map(|pairs| u64::from(ALONE + pairs)).sum();
+    let each =
+        survey.price.unwrap_or_default().as_nanos() as f32 * survey.sightings.len() as f32 / work as f32;
+    pairs.map(move |pairs| ((each * (ALONE + pairs) as f32) as u32, pairs))
 }

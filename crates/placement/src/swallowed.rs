@@ -3,10 +3,11 @@
 //! A pit that a mosh brushes against is twice its size in one survey, and itself again a tick later. Had it been cut
 //! for that, it would be divided until the next plan. So it stays together for a while, within the larger island.
 
-use quayside_world::{BodyId, Groups, TICKS_PER_SECOND, Tick};
+use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use rustc_hash::FxHashMap;
 
 use super::census::Census;
+use super::kept::Kept;
 
 const REMEMBERED_TICKS: u64 = 2 * TICKS_PER_SECOND;
 /// Of the budget. Smaller islands come and go in their hundreds, and to cut one divides few bodies.
@@ -21,7 +22,7 @@ pub struct LatelyWhole {
 
 impl LatelyWhole {
     /// `kept` groups the islands that are kept whole now. Adds to it those that lately were, and are part of one that is not.
-    pub fn keep_together(&mut self, census: &mut Census, budget: u32, kept: &mut Groups) {
+    pub fn keep_together(&mut self, census: &mut Census, budget: u32, kept: &mut Kept) {
         let now = census.tick;
         self.by_body.retain(|_, &mut (tick, _)| tick <= now && now.since(tick) <= REMEMBERED_TICKS);
         let is_cut =
@@ -31,7 +32,7 @@ impl LatelyWhole {
             let (root, size) = (census.islands.root(index), census.islands.size(index));
             if is_cut {
                 if let Some(&was) = self.by_body.get(&person.body) {
-                    kept.join(*firsts.entry((root, was)).or_insert(index), index);
+                    kept.join_up_to(u32::MAX, *firsts.entry((root, was)).or_insert(index), index);
                 }
             } else if size > budget / SMALLEST_ONE_IN {
                 self.by_body.insert(person.body, (now, root));

@@ -3,10 +3,11 @@
 //! A large island there gains strangers in nearly every tick, often with their own islands, and a plan takes nine ticks.
 //! So wherever a cut runs, an island is soon across it. See `journal/bugs/bug-islands-in-a-thick-crowd.md`.
 
-use quayside_world::{BodyId, Groups, TICKS_PER_SECOND, Tick, units};
+use quayside_world::{BodyId, TICKS_PER_SECOND, Tick, units};
 use rustc_hash::FxHashMap;
 
 use super::census::Census;
+use super::kept::Kept;
 
 const SQUARE: i32 = units(2.0);
 /// A square is thick if it and the eight around it hold so many, which is 2.5 to the square metre.
@@ -14,12 +15,16 @@ const THICK: u32 = 90;
 /// Smaller islands are kept whole by [those who approach them](super::approaching).
 const LARGE_ISLAND: u32 = 20;
 const REMEMBERED_TICKS: u64 = 2 * TICKS_PER_SECOND;
+/// For this long after one has taken too long, a throng must take a quarter less. So none is gathered and cut by turns.
+const WARY_TICKS: u64 = 10 * TICKS_PER_SECOND;
 
 /// A *throng* is everyone on a connected stretch of thick squares and on those around them, with their islands.
 #[derive(Debug, Default)]
 pub struct Throngs {
     /// When each body was last in a large island that fitted a node.
     in_large_island: FxHashMap<BodyId, Tick>,
+    /// When one was last cut for the time that it took.
+    too_heavy_at: Option<Tick>,
 }
 
 #[derive(Default)]
@@ -33,8 +38,8 @@ struct Square {
 
 impl Throngs {
     /// `kept` groups the islands that are kept whole. Joins each throng that has a large one, unless that makes a group of
-    /// more than `most`.
-    pub fn keep_together(&mut self, census: &mut Census, budget: u32, most: u32, kept: &mut Groups) {
+    /// more than `most` bodies, or takes too long.
+    pub fn keep_together(&mut self, census: &mut Census, budget: u32, most: u32, kept: &mut Kept) {
         self.note_large_islands(census, budget);
         if self.in_large_island.is_empty() {
             return;
@@ -61,8 +66,16 @@ impl Throngs {
         }
 
         let mut is_kept = vec![false; census.people.len()];
+        let is_wary =
+            (self.too_heavy_at).is_some_and(|at| at <= census.tick && census.tick.since(at) < WARY_TICKS);
+        let heaviest = if is_wary { kept.heaviest * 3 / 4 } else { kept.heaviest };
         for square in squares.iter().filter(|square| square.has_large_island) {
-            is_kept[throngs.root(square.first) as usize] = throngs.size(square.first) <= most;
+            let root = throngs.root(square.first);
+            let is_small = throngs.size(root) <= most;
+            is_kept[root as usize] = is_small && throngs.time(root) <= heaviest;
+            if is_small && !is_kept[root as usize] {
+                self.too_heavy_at = Some(census.tick);
+            }
         }
         for index in 0..census.people.len() as u32 {
             let root = throngs.root(index);

@@ -7,7 +7,7 @@ use std::{io, thread};
 use quayside_cluster::timeouts::GRACE;
 use quayside_cluster::{Outbox, Part, Worker};
 
-use crate::busy_reporter::BusyReporter;
+use crate::busy_reporter::{BusyReporter, processor_time};
 use crate::process::Priority;
 use crate::sabotage::throttled;
 use crate::{Shell, stalls};
@@ -95,7 +95,9 @@ impl<P: Part> WorkerThreads<P> {
             priority.assume();
             for job in begun {
                 stalls::after_rest(None);
-                let done = throttled(|| worker.work(job));
+                let began = processor_time();
+                let mut done = throttled(|| worker.work(job));
+                P::note_job_time(&mut done, processor_time().saturating_sub(began));
                 stalls::before_rest(may_block);
                 if finish.send(done).is_err() || waker.wake().is_err() {
                     break;

@@ -42,7 +42,8 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
 
         Address::Director(id) => {
             let lot = shell.launch.config.bodies_per_node;
-            let sizing = lot.map_or_else(Sizing::default, |bodies| Sizing { usual_lot: bodies.get().into() });
+            let sizing =
+                lot.map_or_else(Sizing::default, |bodies| Sizing { largest_lot: bodies.get().into() });
             drive(shell, Director::new(layout, id).with_sizing(sizing), Planner::default(), Priority::Spare)
         }
 

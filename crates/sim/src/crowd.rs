@@ -251,7 +251,8 @@ mod tests {
         let mut solver = Solver::default();
         solver.advance(&Ground::new(&scene.venue), &mut bodies.clone(), bodies.len());
         let surveys = vec![survey(LotId(0), Tick(6), &bodies, bodies.len(), solver.touches())];
-        let plan = Planner::default().plan(PlanInput { surveys, lots: 9, ..PlanInput::default() });
+        let plan =
+            Planner::default().plan(PlanInput { surveys, lots: 9, fits: 1500, ..PlanInput::default() });
         let mut lots = vec![LotId(0); bodies.len()];
         for handoff in &plan.handoffs {
             handoff.bodies.iter().for_each(|body| lots[body.0 as usize - 1] = handoff.taker);

@@ -104,6 +104,11 @@ impl FinalLane {
         }
     }
 
+    /// In the last tick that it stepped.
+    pub fn bodies(&self) -> usize {
+        self.history.bodies(self.done).map_or(0, |bodies| bodies.len())
+    }
+
     pub fn is_running(&self) -> bool {
         !matches!(self.phase, Phase::Restoring { .. })
     }
@@ -161,6 +166,8 @@ impl FinalLane {
             }
             return false;
         }
+        // A lane that is catching up may get its footprint map last, and must not step past a tick whose halos it has not sent.
+        self.halos.serve(self.done, &self.history, context);
         let stepped = context
             .control
             .tick_events(self.done.next())
@@ -239,14 +246,15 @@ impl FinalLane {
             && tick_events.tick.0.is_multiple_of(SURVEY_EVERY)
             && !tick_events.member_hash(self.lot).is_empty()
         {
-            let survey =
-                survey(self.lot, tick_events.tick, &crowd.bodies, crowd.own, context.solver.touches());
+            let survey = survey(self.lot, tick_events.tick, &crowd.bodies, crowd.own, context.solver.near());
             let own = &crowd.bodies[..crowd.own];
             let stragglers = Straggler::among(own, &self.ground);
             let elevations = own.iter().filter(|_| self.ground.has_ceilings()).map(Body::elevation).collect();
+            let pass = self.owner_state.as_ref().and_then(|it| it.provisional.price.each_of(crowd.own));
+            let price = pass.map(|pass| pass + context.step_price.each().unwrap_or_default());
             context.out.send(
                 Address::Director(context.cluster_state.director),
-                Survey { elevations, stragglers, ..survey },
+                Survey { elevations, stragglers, price, ..survey },
             );
         }
         let mut moved = Moved { own: crowd.bodies[..crowd.own].to_vec(), rim: crowd.bodies[rim].to_vec() };
@@ -284,6 +292,7 @@ impl FinalLane {
                 ..lookahead.report(tick_events, lot, &bodies)
             });
         let count = bodies.len() as u32;
+        context.step_price.stepped(bodies.len());
         if let Some(report) = &report {
             context.layout.directors().for_each(|director| context.out.send(director, report.clone()));
         }

@@ -8,6 +8,7 @@ mod halo_code;
 mod halos;
 mod history;
 mod lane;
+mod price;
 mod provisional;
 mod publish;
 mod replays;
@@ -28,6 +29,7 @@ use self::feed::Feed;
 use self::footprint_maps::FootprintMaps;
 use self::history::{History, KEPT_TICKS};
 use self::lane::FinalLane;
+use self::price::StepPrice;
 pub use self::publish::Publisher;
 use self::replays::Replays;
 pub use self::rollback::{Pass, Prediction, Rollback};
@@ -75,6 +77,7 @@ pub struct Sim {
     /// The frame of each lot's last pass. A lot can be taken away and given back within one.
     passed: BTreeMap<LotId, Tick>,
     strain: Strain,
+    step_price: StepPrice,
     heartbeat: NodeHeartbeat,
     next_heartbeat: Time,
     stalls: StallMeter,
@@ -92,6 +95,7 @@ struct LaneContext<'a> {
     rulings: &'a Rulings,
     fitness: &'a mut Fitness,
     solver: &'a mut Solver,
+    step_price: &'a mut StepPrice,
     out: &'a mut Outbox<Pass>,
 }
 
@@ -116,6 +120,7 @@ impl Sim {
             last_pass: LotId(0),
             passed: BTreeMap::new(),
             strain: Strain::default(),
+            step_price: StepPrice::default(),
             heartbeat: NodeHeartbeat::default(),
             next_heartbeat: Time::default(),
             stalls: StallMeter::default(),
@@ -155,6 +160,7 @@ impl Sim {
             rulings: &self.rulings,
             fitness: &mut self.fitness,
             solver: &mut self.solver,
+            step_price: &mut self.step_price,
             out,
         };
         for (lot, assigned) in
@@ -397,11 +403,16 @@ impl Part for Sim {
         }
     }
 
+    fn note_job_time(prediction: &mut Prediction, used: Duration) {
+        prediction.used = used;
+    }
+
     fn finish(&mut self, now: Time, prediction: Prediction, out: &mut Outbox<Pass>) {
         let owned = self.lanes.values().filter_map(|lane| lane.owner_state.as_ref());
         self.strain.end_pass(now, owned.filter(|owner_state| owner_state.provisional.has_passes()).count());
-        let Prediction { lot, frame, bodies, event } = prediction;
-        let owns = self.lanes.get(&lot).is_some_and(|lane| lane.owner_state.is_some());
+        let Prediction { lot, frame, bodies, event, ticks, used } = prediction;
+        let owner_state = self.lanes.get_mut(&lot).and_then(|lane| lane.owner_state.as_mut());
+        let owns = owner_state.map(|it| it.provisional.note_time(used, bodies.len(), ticks)).is_some();
         if let Some(cluster_state) = self.control.cluster_state().filter(|_| owns) {
             self.publisher.show(
                 lot,
@@ -444,6 +455,8 @@ impl Part for Sim {
 
     fn worked(&mut self, span: Duration) {
         self.stalls.excuse(span);
+        self.step_price.holds(self.lanes.values().map(FinalLane::bodies).sum());
+        self.step_price.worked(span);
     }
 
     fn drain(&mut self) {

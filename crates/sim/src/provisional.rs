@@ -12,6 +12,7 @@ use quayside_world::{Body, BodyId, Ground, Tick, units};
 
 use super::LaneContext;
 use super::feed::Feed;
+use super::price::Price;
 use super::rollback::Pass;
 
 /// How much of the halo is predicted along with the lot. Nothing is exchanged during a pass, so its outer
@@ -36,6 +37,7 @@ pub struct ProvisionalLane {
     frame: Option<Tick>,
     /// Frames in a row in which the lot had nobody, and expected nobody.
     empty_frames: u64,
+    pub price: Price,
 }
 
 /// The last final state of a lot, and its rim as the lot's own lane stepped it. The neighbours' results for
@@ -53,7 +55,19 @@ pub struct RollbackBase {
 
 impl ProvisionalLane {
     pub fn new(now: Time) -> ProvisionalLane {
-        ProvisionalLane { owned_since: now, base: None, frame: None, empty_frames: 0 }
+        ProvisionalLane {
+            owned_since: now,
+            base: None,
+            frame: None,
+            empty_frames: 0,
+            price: Price::default(),
+        }
+    }
+
+    /// Passes are deeper while finality is held up, which smaller lots would not cure.
+    pub fn note_time(&mut self, used: Duration, bodies: usize, ticks: u64) {
+        let usual = WINDOW_TICKS + 1;
+        self.price.note(used * usual as u32 / ticks.max(usual) as u32, bodies);
     }
 
     pub fn rebase(&mut self, base: RollbackBase) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::tick_events::TickEvents;
@@ -33,6 +34,9 @@ pub struct Prediction {
     /// By id.
     pub bodies: Vec<Body>,
     pub event: Event,
+    /// How many were stepped, and the processor time that it took.
+    pub ticks: u64,
+    pub used: Duration,
 }
 
 #[derive(Default)]
@@ -94,7 +98,14 @@ impl Worker<Sim> for Rollback {
         let mut is_own = is_among(&own);
         bodies.retain(|body| is_own(body.id));
         let event = Event::RolledBack { frame: *frame, lot: *lot, depth, late_inputs, stepped };
-        Prediction { lot: *lot, frame: *frame, bodies, event }
+        Prediction {
+            lot: *lot,
+            frame: *frame,
+            bodies,
+            event,
+            ticks: frame.since(base.tick),
+            used: Duration::ZERO,
+        }
     }
 }
 

@@ -60,7 +60,7 @@ fn script(seed: u64, (_, bad, stall_ms, gap_ms, hop_ms): &Weather) -> Script {
     };
     let mut script =
         Script { players: 48, nodes: 6, ..Script::in_weather(6, (0..*bad).map(steal).collect(), seed) };
-    (script.sizing.usual_lot, script.network.delay) = (60, ms(*hop_ms));
+    (script.sizing.largest_lot, script.network.delay) = (60, ms(*hop_ms));
     script.habits.line = Some((ms(15)..ms(300), ms(15), 0.005));
     script
 }

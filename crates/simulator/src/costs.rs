@@ -28,6 +28,8 @@ pub struct Account {
     pub used: Used,
     /// Of the lot that it last stepped as the owner.
     bodies: u32,
+    /// What a sim node's last pass has used. One that takes a time drawn at random only waits.
+    pub last_pass: Duration,
     /// A gate has no turn before this.
     pub busy_until: Duration,
     /// When a gate was last told how busy it is, and what it had used by then.

@@ -114,6 +114,9 @@ pub enum Event {
     CannotRunRules(Option<String>),
     /// A gate's thread has sent its players their frames of a tick.
     SentFrames { tick: Tick, timing: RoundTiming },
+    /// The leading director, when either has changed: by the surveys of this tick it spreads the crowd over so many lots, and an
+    /// island of so many bodies fits a node. The `heaviest` lot then took its owner so much processor time a tick.
+    Sized { tick: Tick, lots: u16, fits: u32, heaviest: Duration },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,36 +1,40 @@
 //! What placement promises, on crowds that are stepped for real.
 
 mod shows;
+mod sizing;
 mod trial;
+
+use std::time::Duration;
 
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::{Contact, Sighting, Survey};
+use quayside_cluster::timeouts::{FRAME_BUDGET, LOT_TIME};
 use quayside_world::scenes::{Role, Scene, quantile};
 use quayside_world::{BodyId, Place};
 use trial::{Figures, Trial};
 
-use crate::{PlanInput, Planner, Sizing};
+use crate::{PlanInput, Planner, Sizer, Sizing};
 
 /// The named show once everyone has joined, and its cues. The shows were made to be hard for lots of 1,500.
 fn opened(name: &str) -> (Trial, impl FnMut(&mut Scene)) {
-    opened_with(Sizing { usual_lot: 1_500 }, name)
+    opened_with(Sizing { largest_lot: 1_500 }, name)
 }
 
 fn opened_with(sizing: Sizing, name: &str) -> (Trial, impl FnMut(&mut Scene)) {
-    opened_as(sizing, false, name)
+    opened_as(sizing, Duration::ZERO, name)
 }
 
-/// As in the minute after an overload, when a throng is not gathered on one node.
+/// On nodes that take all of a lot's time for 1,500, so that no throng is gathered on one.
 fn opened_strained(name: &str) -> (Trial, impl FnMut(&mut Scene)) {
-    let (trial, cues) = opened_as(Sizing { usual_lot: 1_500 }, true, name);
+    let (trial, cues) = opened_as(Sizing { largest_lot: 1_500 }, LOT_TIME / 1_500, name);
     assert!(peopled(&trial) > 1, "the crowd is not cut");
     (trial, cues)
 }
 
-fn opened_as(sizing: Sizing, is_strained: bool, name: &str) -> (Trial, impl FnMut(&mut Scene)) {
+fn opened_as(sizing: Sizing, price: Duration, name: &str) -> (Trial, impl FnMut(&mut Scene)) {
     let show = shows::all().into_iter().find(|show| show.name == name).expect("there is such a show");
     let (mut trial, mut cues) = (Trial::new(show.scene(5), show.nodes), show.cues(5));
-    (trial.sizing, trial.is_strained) = (sizing, is_strained);
+    (trial.sizer, trial.price) = (Sizer::new(sizing), price);
     trial.run(shows::JOINING_S + 2, &mut cues);
     (trial, cues)
 }
@@ -95,7 +99,7 @@ fn a_thick_crowd_whose_islands_flicker_is_not_passed_to_and_fro() {
 
 #[test]
 fn a_thick_crowd_is_not_passed_to_and_fro_between_lots_of_1500() {
-    assert_a_standing_crowd_stays_on_its_nodes(Sizing { usual_lot: 1_500 });
+    assert_a_standing_crowd_stays_on_its_nodes(Sizing { largest_lot: 1_500 });
 }
 
 #[test]
@@ -125,7 +129,8 @@ fn lots_of_the_usual_size_that_have_lost_their_nodes_are_emptied_and_filled_agai
 fn a_director_that_takes_over_moves_only_part_of_the_crowd() {
     let (mut trial, cues) = opened("pier");
     trial.planner = Planner::default();
-    assert!(trial.run(1, cues).handoffs < trial.lots.len() / 3);
+    let handoffs = trial.run(1, cues).handoffs;
+    assert!(handoffs < trial.lots.len() / 3, "{handoffs}");
 }
 
 /// A cut island that fits its budget for one tick in twenty counts for more than all the small ones together.
@@ -182,9 +187,21 @@ fn a_throng_stays_in_its_lot_and_whoever_lands_in_it_is_given_to_that_lot() {
 fn a_throng_that_is_too_much_for_its_node_is_shared_out() {
     let (mut trial, mut cues) = opened_with(Sizing::default(), "gig");
     assert!(quantile(trial.run(1, &mut cues).imbalances, 0.5) > 3.5);
-    trial.is_strained = true;
+    trial.price = LOT_TIME / 1_500;
     trial.run(1, &mut cues);
     assert!(quantile(trial.run(1, cues).imbalances, 0.5) < 3.0);
+}
+
+/// Those who run are twice as dear as those who stand, and dearer still where the two crowds meet.
+#[test]
+fn crowds_that_run_at_each_other_are_cut_before_a_frame_is_missed_and_their_islands_stay_whole() {
+    let (mut trial, cues) = opened_with(Sizing::default(), "tides");
+    (trial.price, trial.pair_price) = (Duration::from_nanos(1_500), Duration::from_nanos(300));
+    let figures = trial.run(12, cues);
+    let (lots, heaviest) =
+        (figures.sizes.iter().map(|it| it.0).max(), figures.sizes.iter().map(|it| it.1).max());
+    assert!((Some(6)..=Some(8)).contains(&lots) && heaviest < Some(FRAME_BUDGET), "{lots:?}, {heaviest:?}");
+    assert!(figures.wholeness.by_heir.share() >= Some(0.95), "{:?}", figures.wholeness);
 }
 
 /// The guard is waived for the 2 s that a fault may take, and no longer.

@@ -53,6 +53,7 @@ type Casting = fn(usize, Place, u64) -> Role;
 
 pub fn all() -> Vec<Show> {
     let pier = Venue::hall(Place::from_metres(2000.0, 12.0), Vec::new());
+    let hall = Venue::hall(Place::from_metres(220.0, 26.0), Vec::new());
     let show = |name, nodes, crowds: &[(usize, [f64; 4], Casting)]| {
         let crowds = crowds.iter().map(|&(count, spawn, role)| Crowd { count, spawn, role }).collect();
         Show { name, nodes, venue: Venue::plaza(), crowds }
@@ -72,6 +73,15 @@ pub fn all() -> Vec<Show> {
         show("crossing", 16, &[(3000, WEST, |n, _, _| go(n, EAST)), (3000, EAST, |n, _, _| go(n, WEST))]),
         show("heap", 12, &[(5000, [60.0, 80.0, 140.0, 130.0], |_, _, s| heap(s))]),
         Show { venue: pier, ..show("pier", 16, &[(6000, PIER, pier_walk)]) },
+        Show {
+            venue: hall,
+            ..show(
+                "tides",
+                48,
+                &[(6000, [2.0, 1.0, 92.0, 25.0], eastward), (6000, [128.0, 1.0, 218.0, 25.0], westward)],
+            )
+        },
+        show("march", 400, &[(20_000, PIT, march), (20_000, PLAZA, march)]),
         show("house-on-8", 8, &house),
         show("house", 400, &house),
     ]
@@ -110,6 +120,31 @@ fn gig(n: usize, _: Place, second: u64) -> Role {
         2..5 if second >= 3 => Role { jumps_a_minute: 128, ..press },
         _ => press,
     }
+}
+
+/// Runs at those who come the other way, presses on, and turns back.
+fn eastward(n: usize, _: Place, second: u64) -> Role {
+    let to = Place::from_metres(if second < 34 { 200.0 } else { 10.0 }, 13.0);
+    let shoves_a_minute = if second >= 24 && n % 10 < 3 { 120 } else { 0 };
+    Role {
+        shoves_a_minute,
+        ..if (20..34).contains(&second) { Movement::Press { to } } else { Movement::Go { to, speed: 3.5 } }
+            .into()
+    }
+}
+
+fn westward(n: usize, _: Place, second: u64) -> Role {
+    let (to, jumps_a_minute) =
+        (Place::from_metres(20.0, 13.0), if second >= 24 && n % 10 < 8 { 140 } else { 0 });
+    Role {
+        jumps_a_minute,
+        ..if second >= 20 { Movement::Press { to } } else { Movement::Go { to, speed: 3.5 } }.into()
+    }
+}
+
+/// All of a full house makes for one spot, and then for another.
+fn march(_: usize, _: Place, second: u64) -> Role {
+    Movement::Press { to: Place::from_metres(if second < 28 { 100.0 } else { 150.0 }, 80.0) }.into()
 }
 
 fn back(n: usize, _: Place, second: u64) -> Role {

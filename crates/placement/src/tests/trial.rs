@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::Survey;
 use quayside_cluster::protocol::tick_events::TickEvents;
-use quayside_placement::{PlanInput, Planner, SURVEY_EVERY, Sizing, survey};
+use quayside_placement::{PlanInput, Planner, SURVEY_EVERY, Sizer, Sizing, survey};
 use quayside_world::scenes::Scene;
 use quayside_world::{Body, Bounds, Islands, TICKS_PER_SECOND, Touch, Wholeness, units};
 
@@ -20,11 +20,14 @@ const HALO_MARGIN: i32 = units(4.0);
 pub struct Trial {
     pub scene: Scene,
     pub nodes: usize,
-    pub sizing: Sizing,
+    pub sizer: Sizer,
+    /// What a body takes of its owner's time, and what each of its pairs adds.
+    pub price: Duration,
+    pub pair_price: Duration,
+    fits: usize,
     pub planner: Planner,
     /// No plan is made, as while the log or the directors recover.
     pub is_held_up: bool,
-    pub is_strained: bool,
     /// By body, as in the scene. Newcomers go by the landings.
     pub lots: Vec<LotId>,
     pub figures: Figures,
@@ -48,6 +51,8 @@ pub struct Figures {
     /// For each tick: the largest lot over the mean, and the bodies in halos over all bodies.
     pub imbalances: Vec<f64>,
     pub halos: Vec<f64>,
+    /// For each tick: the lots that have anyone, the time that the heaviest takes, and the largest island that fits.
+    pub sizes: Vec<(usize, Duration, usize)>,
     pub plan_times: Vec<Duration>,
 }
 
@@ -62,10 +67,12 @@ impl Trial {
         Trial {
             scene,
             nodes,
-            sizing: Sizing::default(),
+            sizer: Sizer::new(Sizing::default()),
+            price: Duration::ZERO,
+            pair_price: Duration::ZERO,
+            fits: 0,
             planner: Planner::default(),
             is_held_up: false,
-            is_strained: false,
             lots: Vec::new(),
             figures: Figures::default(),
             lot_count: 1,
@@ -89,12 +96,11 @@ impl Trial {
         self.land_newcomers();
         self.scene.step();
         self.hand_off();
-        let touches: Vec<Touch> = self.scene.touches().collect();
+        let near: Vec<Touch> = self.scene.near().collect();
         let mut members = vec![Vec::new(); self.surveys.len().max(self.lot_count)];
         (0..).zip(&self.lots).for_each(|(index, lot)| members[lot.index()].push(index));
         self.surveys.resize_with(members.len(), Survey::default);
-        let halos: usize =
-            (0..).zip(&members).map(|(lot, own)| self.observe(LotId(lot), own, &touches)).sum();
+        let halos: usize = (0..).zip(&members).map(|(lot, own)| self.observe(LotId(lot), own, &near)).sum();
         if self.scene.tick.0.is_multiple_of(SURVEY_EVERY) && !self.is_held_up {
             self.plan();
         }
@@ -103,10 +109,12 @@ impl Trial {
         let largest = members.iter().map(Vec::len).max().unwrap_or(0);
         figures.ticks += 1;
         figures.merges +=
-            u64::from(self.islands.observe(self.scene.tick, &self.scene.bodies, touches).merges);
-        let budget = self.sizing.budget(bodies, self.nodes);
-        figures.wholeness += self.islands.wholeness(budget, |id| self.lots[id.0 as usize - 1]);
+            u64::from(self.islands.observe(self.scene.tick, &self.scene.bodies, self.scene.touches()).merges);
+        figures.wholeness += self.islands.wholeness(self.fits, |id| self.lots[id.0 as usize - 1]);
         figures.imbalances.push((largest * self.lot_count) as f64 / bodies as f64);
+        let times = self.surveys.iter().map(Survey::time);
+        let peopled = members.iter().filter(|own| !own.is_empty()).count();
+        figures.sizes.push((peopled, times.max().unwrap_or_default(), self.fits));
         figures.halos.push(halos as f64 / bodies as f64);
     }
 
@@ -147,18 +155,22 @@ impl Trial {
         let ours =
             touches.iter().filter(|t| self.lots[t.a as usize] == lot || self.lots[t.b as usize] == lot);
         let ours = ours.map(|t| Touch { a: local[t.a as usize], b: local[t.b as usize], ..*t });
-        self.surveys[lot.index()] = survey(lot, self.scene.tick, &bodies, own.len(), ours);
+        let survey = survey(lot, self.scene.tick, &bodies, own.len(), ours);
+        let pairs: u32 = survey.pairs.iter().map(|&pairs| u32::from(pairs)).sum();
+        let price = self.price + self.pair_price * pairs / own.len().max(1) as u32;
+        self.surveys[lot.index()] = Survey { price: Some(price), ..survey };
         bodies.len() - own.len()
     }
 
     fn plan(&mut self) {
-        self.lot_count = self.sizing.lots_wanted(self.lots.len(), self.nodes, self.lot_count);
+        self.fits = self.sizer.weigh(&mut self.surveys, self.nodes);
+        self.lot_count = self.sizer.lots(self.lots.len(), self.nodes, self.lot_count);
         let plan_input = PlanInput {
             surveys: self.surveys.clone(),
             tick_events: self.tick_events.iter().cloned().collect(),
             lots: self.lot_count,
-            sizing: self.sizing,
-            is_strained: self.is_strained,
+            sizing: self.sizer.sizing,
+            fits: self.fits,
         };
         let started = Instant::now();
         let plan = self.planner.plan(plan_input);

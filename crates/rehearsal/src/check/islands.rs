@@ -1,20 +1,24 @@
 //! The replayed crowd's islands, and how they were placed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quayside_cluster::Address;
-use quayside_placement::Sizing;
+use quayside_cluster::Event;
 use quayside_wire::Time;
-use quayside_world::{Islands, TICKS_PER_SECOND, Wholeness, metres};
+use quayside_world::{Islands, TICKS_PER_SECOND, Tick, Wholeness, metres};
 
 use super::Evidence;
 use super::walk::{Frame, State};
 use crate::report::{self, CrowdSecond, Picture};
 
+/// An island of so many fits a node whatever the directors say, if the lots in the log are as large.
+const LEAST_FIT: usize = 1_500;
+
 /// The islands of every tick of the script.
 pub struct IslandWatch<'a> {
     evidence: &'a Evidence,
-    nodes: usize,
+    /// The largest island that fits a node, as the leading director recorded it from each tick on.
+    fits: BTreeMap<Tick, usize>,
     islands: Islands,
     pub censuses: Vec<Census>,
     /// The tick after warm-up with the largest island.
@@ -33,8 +37,26 @@ pub struct Census {
 
 impl<'a> IslandWatch<'a> {
     pub fn new(evidence: &'a Evidence) -> IslandWatch<'a> {
-        let nodes = evidence.count_parts(|part| matches!(part, Address::Sim(_)));
-        IslandWatch { evidence, nodes, islands: Islands::default(), censuses: Vec::new(), fullest: None }
+        let sized = evidence.all_events().filter_map(|(.., event)| match event {
+            &Event::Sized { tick, fits, .. } => Some((tick, fits as usize)),
+            _ => None,
+        });
+        IslandWatch {
+            evidence,
+            fits: sized.collect(),
+            islands: Islands::default(),
+            censuses: Vec::new(),
+            fullest: None,
+        }
+    }
+
+    /// No record can leave the guard with nothing to judge: the log shows how many bodies nodes did step.
+    fn fits(&self, frame: &Frame) -> usize {
+        let mean_lot = frame.before.bodies.len() / frame.entry.tick_events.peopled().count().max(1);
+        match self.fits.range(..frame.tick()).next_back() {
+            Some((_, &recorded)) => recorded.max(mean_lot.min(LEAST_FIT)).max(mean_lot / 2),
+            None => mean_lot.max(LEAST_FIT),
+        }
     }
 
     pub fn observe(&mut self, frame: &Frame) {
@@ -51,7 +73,7 @@ impl<'a> IslandWatch<'a> {
         if self.evidence.script().contains(&at) {
             self.censuses.push(Census {
                 at,
-                wholeness: self.islands.wholeness(Sizing::default().budget(bodies.len(), self.nodes), lot),
+                wholeness: self.islands.wholeness(self.fits(frame), lot),
                 bodies: bodies.len(),
                 largest,
                 merges: churn.merges,

@@ -46,7 +46,9 @@ pub struct Config {
     /// Joins are refused past this many bodies.
     pub capacity: Option<u32>,
     pub queue: Option<quayside_log::QueueLimits>,
-    /// How many bodies a sim node is given while there are nodes enough. Without it, 3,000.
+    // Gains a demonstration or a test in which a small crowd is spread over many nodes. Off, because lots are sized by their
+    // measured time, and more of them only cost more. See journal/lots-by-time.md.
+    /// The most bodies that a sim node is given on average, while there are nodes enough.
     pub bodies_per_node: Option<NonZeroU16>,
     /// What every ticket's `aud` must name. Without it, no ticket may have one.
     pub audience: Option<String>,

@@ -23,12 +23,21 @@ pub const WAITED_MS: &str = "waited-ms";
 pub trait Route: Send + Sync {
     /// None for a request that is not its own.
     fn answer(&self, request: &Request) -> Option<Reply>;
+
+    /// Whether any answer goes by [`Request::made`]. To know that, the server wakes twenty times a second though nobody calls.
+    fn dates_requests(&self) -> bool {
+        true
+    }
 }
 
 /// For one that is served at several addresses.
 impl<Shared: Route> Route for Arc<Shared> {
     fn answer(&self, request: &Request) -> Option<Reply> {
         Shared::answer(self, request)
+    }
+
+    fn dates_requests(&self) -> bool {
+        Shared::dates_requests(self)
     }
 }
 

@@ -37,6 +37,10 @@ pub struct Routes {
 }
 
 impl Route for Routes {
+    fn dates_requests(&self) -> bool {
+        self.api.is_some()
+    }
+
     fn answer(&self, request: &Request) -> Option<Reply> {
         let verdict = |good| if good { Reply::text(200, "yes") } else { Reply::text(503, "no") };
         Some(match request.path.as_str() {

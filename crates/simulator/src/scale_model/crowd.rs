@@ -3,7 +3,7 @@
 use std::f64::consts::{PI, TAU};
 
 use quayside_cluster::protocol::ids::LotId;
-use quayside_placement::{PlanInput, Planner, Sizing, survey};
+use quayside_placement::{PlanInput, Planner, Sizer, Sizing, survey};
 use quayside_world::scenes::{Movement, Scene};
 use quayside_world::{Body, BodyId, Bounds, Intent, Place, Solver, Stance, Tick, Venue};
 use rand::SeedableRng;
@@ -77,10 +77,12 @@ fn pit(radius: f64) -> Vec<[f64; 2]> {
 fn cut(scene: &Scene, sizing: Sizing) -> Vec<Vec<Body>> {
     let (count, mut solver) = (scene.bodies.len(), Solver::default());
     solver.advance(&scene.ground, &mut scene.bodies.clone(), count);
-    let surveys = vec![survey(LotId(0), Tick(6), &scene.bodies, count, solver.touches())];
-    let wanted = sizing.lots_wanted(count, usize::MAX, 0);
+    let mut surveys = vec![survey(LotId(0), Tick(6), &scene.bodies, count, solver.touches())];
+    let mut sizer = Sizer::new(sizing);
+    let (fits, wanted) = (sizer.weigh(&mut surveys, usize::MAX), sizer.lots(count, usize::MAX, 0));
     let (mut lot_of, mut lots) = (vec![0; count], vec![Vec::new(); wanted]);
-    let plan = Planner::default().plan(PlanInput { surveys, lots: wanted, sizing, ..PlanInput::default() });
+    let plan =
+        Planner::default().plan(PlanInput { surveys, lots: wanted, sizing, fits, ..PlanInput::default() });
     for handoff in &plan.handoffs {
         handoff.bodies.iter().for_each(|body| lot_of[body.0 as usize - 1] = handoff.taker.index());
     }

@@ -72,7 +72,7 @@ impl Plan {
     }
 
     pub(super) fn sizing(&self) -> Sizing {
-        Sizing { usual_lot: self.lot as usize }
+        Sizing { largest_lot: self.lot as usize }
     }
 
     pub(super) fn parts(&self) -> impl Iterator<Item = Address> + use<> {

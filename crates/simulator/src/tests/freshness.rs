@@ -29,7 +29,7 @@ fn an_input_that_is_copied_to_a_dead_partner_goes_to_the_players_own_gate_too() 
         gates: 4,
         players: 120,
         habits: Habits { line, handshake: 3, ..Habits::default() },
-        sizing: Sizing { usual_lot: 200 },
+        sizing: Sizing { largest_lot: 200 },
         faults: vec![kill],
         venue: Venue::hall(Place::from_metres(20.0, 10.0), Vec::new()),
         length: ms(10_000),

@@ -116,7 +116,8 @@ fn a_stolen_key_cannot_close_the_doors_of_an_empty_venue_either() {
 #[test]
 fn a_node_with_no_time_to_spare_closes_the_doors_thins_only_then_and_recovers() {
     for (pass_ms, most_missed_before) in [(28, 0), (40, 15)] {
-        let (slow_passes, sizing) = ((TOO_MUCH, Duration::from_millis(pass_ms)), Sizing { usual_lot: 1000 });
+        let (slow_passes, sizing) =
+            ((TOO_MUCH, Duration::from_millis(pass_ms)), Sizing { largest_lot: 1000 });
         // The oracle then demands that no tick is late, and that nobody loses their body.
         let profile = FaultProfile::SingleFaults;
         let shows = shows(|script| Script { profile, sizing, slow_passes: slow_passes.clone(), ..script });
@@ -134,7 +135,7 @@ fn a_node_with_no_time_to_spare_closes_the_doors_thins_only_then_and_recovers() 
 
 #[test]
 fn one_heavy_lot_among_many_closes_the_doors() {
-    let (slow_passes, sizing) = ((TOO_MUCH, Duration::from_millis(80)), Sizing { usual_lot: 8 });
+    let (slow_passes, sizing) = ((TOO_MUCH, Duration::from_millis(80)), Sizing { largest_lot: 8 });
     let (profile, nodes, slow_lots) = (FaultProfile::SingleFaults, 16, 1);
     for show in shows(|script| Script {
         profile,
@@ -151,7 +152,7 @@ fn one_heavy_lot_among_many_closes_the_doors() {
 #[test]
 fn one_node_whose_passes_are_slow_is_replaced_and_does_not_keep_the_doors_closed() {
     let slow = Fault::plain(TOO_MUCH.start, Harm::SlowJobs, Victim::Owner, TOO_MUCH.end - TOO_MUCH.start);
-    let (profile, nodes, sizing) = (FaultProfile::SingleFaults, 16, Sizing { usual_lot: 8 });
+    let (profile, nodes, sizing) = (FaultProfile::SingleFaults, 16, Sizing { largest_lot: 8 });
     for show in shows(|script| Script { profile, nodes, sizing, faults: vec![slow], ..script }) {
         assert!(show.overloaded.end < TOO_MUCH.start + Duration::from_secs(5), "{:?}", show.overloaded);
     }
@@ -160,12 +161,12 @@ fn one_node_whose_passes_are_slow_is_replaced_and_does_not_keep_the_doors_closed
 #[test]
 fn one_slow_owner_among_a_few_closes_no_door() {
     let slow = Fault::plain(TOO_MUCH.start, Harm::SlowJobs, Victim::Owner, TOO_MUCH.end - TOO_MUCH.start);
-    for usual_lot in [8, 24] {
-        let (profile, nodes, sizing) = (FaultProfile::SingleFaults, 16, Sizing { usual_lot });
+    for largest_lot in [8, 24] {
+        let (profile, nodes, sizing) = (FaultProfile::SingleFaults, 16, Sizing { largest_lot });
         for show in shows(|script| Script { profile, nodes, sizing, faults: vec![slow], ..script }) {
             assert!(
                 show.faults == 1 && show.overloaded.is_empty(),
-                "lots of {usual_lot}: {:?}",
+                "lots of {largest_lot}: {:?}",
                 show.overloaded
             );
         }
@@ -176,7 +177,7 @@ fn one_slow_owner_among_a_few_closes_no_door() {
 #[test]
 fn final_lanes_that_fall_behind_close_the_doors() {
     let slow_ticks = SlowTicks { ticks: Tick(120)..Tick(330), lots: 1, each: Duration::from_millis(36) };
-    let sizing = Sizing { usual_lot: 1000 };
+    let sizing = Sizing { largest_lot: 1000 };
     for show in shows(|script| Script { sizing, slow_ticks: slow_ticks.clone(), ..script }) {
         let soon = TOO_MUCH.start..TOO_MUCH.start + Duration::from_secs(3);
         assert!(soon.contains(&show.overloaded.start), "{:?}", show.overloaded);
@@ -188,7 +189,7 @@ fn final_lanes_that_fall_behind_close_the_doors() {
 #[should_panic(expected = "ticks were late")]
 fn lanes_that_have_no_room_make_no_tick_late() {
     let slow_ticks = SlowTicks { ticks: Tick(120)..Tick(150), lots: 1, each: Duration::from_millis(42) };
-    let (length, sizing) = (Duration::from_secs(7), Sizing { usual_lot: 1000 });
+    let (length, sizing) = (Duration::from_secs(7), Sizing { largest_lot: 1000 });
     for show in
         shows(|script| Script { steady: true, length, sizing, slow_ticks: slow_ticks.clone(), ..script })
     {
@@ -244,7 +245,8 @@ fn follows_the_load(declared: &Range<Duration>) -> bool {
 #[test]
 fn a_venue_that_misses_frames_for_want_of_time_declares_overload_at_once() {
     for (pass_ms, most_missed_before) in [(40, 5), (50, 9)] {
-        let (slow_passes, sizing) = ((TOO_MUCH, Duration::from_millis(pass_ms)), Sizing { usual_lot: 1000 });
+        let (slow_passes, sizing) =
+            ((TOO_MUCH, Duration::from_millis(pass_ms)), Sizing { largest_lot: 1000 });
         for show in shows(|script| Script { sizing, slow_passes: slow_passes.clone(), ..script }) {
             let ([undeclared, _], after) = (show.frames_thinned, show.overloaded.start - TOO_MUCH.start);
             assert!(

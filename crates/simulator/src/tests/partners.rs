@@ -28,7 +28,7 @@ fn steady(seed: u64, faults: Vec<Fault>) -> Script {
 /// So small a crowd cannot fill 300 kbit. But with more than 230 others to be shown, two gates would send 240.
 fn crowded(script: Script) -> Script {
     let venue = Venue::hall(Place::from_metres(20.0, 10.0), Vec::new());
-    let sizing = Sizing { usual_lot: 200 };
+    let sizing = Sizing { largest_lot: 200 };
     Script { players: 260, gates: 3, venue, sizing, length: ms(8000), budget_kbit: Some(200), ..script }
 }
 

@@ -38,7 +38,7 @@ fn nobody_loses_their_turn_to_a_restart_of_everything() {
 #[test]
 fn a_venue_that_has_emptied_in_overload_opens_again_to_its_queue() {
     let script = |seed| Script {
-        sizing: Sizing { usual_lot: 1000 },
+        sizing: Sizing { largest_lot: 1000 },
         slow_passes: (ms(3_000)..ms(14_000), ms(28)),
         length: ms(14_000),
         ..queueing(story(seed, &[]))

@@ -26,7 +26,7 @@ fn shows(count: u64, costs: Costs, change: impl Fn(Script) -> Script + Sync) -> 
             profile: FaultProfile::Storm,
             layout: Layout { shards: 1, ..calm.layout },
             gates: 2,
-            sizing: Sizing { usual_lot: 1000 },
+            sizing: Sizing { largest_lot: 1000 },
             players: PLAYERS as usize,
             capacity: u32::MAX,
             steady: true,

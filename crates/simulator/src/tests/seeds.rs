@@ -86,7 +86,6 @@ fn the_doors_open_again_though_there_are_as_many_lots_as_nodes() {
 }
 
 #[test]
-#[should_panic(expected = "is not playing again")]
 fn everyone_plays_again_soon_after_a_long_stall_on_a_lossy_network() {
     keep_their_promises([2006124].into_iter().map(Script::mixed));
 }

@@ -16,7 +16,7 @@ fn losing(part: Address, stall_ms: Range<u64>, gap_ms: Range<u64>) -> Steal {
 fn show(seed: u64, weather: Vec<Steal>) -> Script {
     let mut script =
         Script { players: 48, nodes: 6, length: ms(18_000), ..Script::in_weather(6, weather, seed) };
-    script.sizing.usual_lot = 60;
+    script.sizing.largest_lot = 60;
     script.habits.line = Some((ms(15)..ms(300), ms(15), 0.005));
     script
 }

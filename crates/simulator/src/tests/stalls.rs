@@ -143,7 +143,7 @@ fn one_nodes_wrong_result_does_not_outlive_the_alarm() {
             fault(Harm::Kill, Victim::AllSims, 8, 0),
             fault(Harm::Kill, Victim::AllDirectors, 9, 0),
         ];
-        Script { faults, sizing: Sizing { usual_lot: 1000 }, ..calm }
+        Script { faults, sizing: Sizing { largest_lot: 1000 }, ..calm }
     });
     assert!(shows.iter().all(|show| show.alarms > 0), "a wrong result went unnoticed");
 }

@@ -54,6 +54,7 @@ impl Cutter {
         };
         self.rounds += 1;
         let mut round = Round::new(placement_units, pieces, self.rounds.is_multiple_of(Self::REVIEW_EVERY));
+        round.inherits = self.rounds == 1;
         tree.deal(placement_units, &mut round);
         self.tree = Some(tree);
     }

@@ -28,6 +28,8 @@ pub struct Round {
     middles: Vec<Option<[i64; 2]>>,
     leanings: Leanings,
     review: bool,
+    /// Whether the pieces were made by another cutter, whose cuts are not known.
+    pub inherits: bool,
 }
 
 impl Tree {
@@ -123,10 +125,12 @@ impl Round {
             middles,
             leanings: Leanings::new(pieces),
             review,
+            inherits: false,
         }
     }
 
-    /// A new cut, along whichever axis has the lighter seam. Pieces go to the side where they are now.
+    /// A new cut, along whichever axis has the lighter seam. Pieces go to the side where they are now, and those
+    /// that are inherited keep their weight if they may.
     fn fork(&mut self, pieces: &[u16], placement_units: &[PlacementUnit]) -> Tree {
         let counts = [pieces.len() / 2, pieces.len().div_ceil(2)];
         let longer = Bounds::around(placement_units.iter().map(|placement_unit| placement_unit.centre))
@@ -136,7 +140,16 @@ impl Round {
             low.sort_by_key(|&piece| self.middles[usize::from(piece)].map(|middle| middle[axis as usize]));
             let high = low.split_off(counts[0]);
             self.leanings.set(&low, &high);
-            (self.even_cut(axis, counts, placement_units), [low, high])
+            let mut cut = self.even_cut(axis, counts, placement_units);
+            if self.inherits && pieces.iter().all(|&piece| self.middles[usize::from(piece)].is_some()) {
+                let held = weight(placement_units.iter().filter(|it| low.contains(&it.piece)));
+                cut = self.balanced(
+                    Cut::leaving(held, axis, placement_units, &self.leanings),
+                    counts,
+                    placement_units,
+                );
+            }
+            (cut, [low, high])
         });
         let (cut, sides) =
             forks.into_iter().min_by_key(|(cut, _)| cut.seam(placement_units)).expect("there are two");

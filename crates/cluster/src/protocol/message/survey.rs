@@ -1,5 +1,7 @@
 //! What the leading director is told of where bodies and islands are.
 
+use std::time::Duration;
+
 use bytemuck::{Pod, Zeroable};
 use quayside_world::{BodyId, Place, Straggler, Tick};
 use serde::{Deserialize, Serialize};
@@ -24,7 +26,12 @@ pub struct Survey {
     /// Of each sighting's feet, if the venue has a floor over another.
     #[serde(with = "crate::protocol::packed::compressed")]
     pub elevations: Packed<i32>,
+    /// How many others each sighting might have touched in this tick, which is most of what makes one dearer than another.
+    #[serde(with = "crate::protocol::packed::compressed")]
+    pub pairs: Packed<u16>,
     pub stragglers: Vec<Straggler>,
+    /// The processor time that the owner has lately spent on the mean body in a tick, if it has measured that yet.
+    pub price: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
@@ -48,6 +55,11 @@ pub struct Contact {
 }
 
 impl Survey {
+    /// What all of the lot takes in a tick.
+    pub fn time(&self) -> Duration {
+        self.price.unwrap_or_default().saturating_mul(self.sightings.len() as u32)
+    }
+
     /// Where each sighting is, with its elevation if that is told.
     pub fn feet(&self) -> impl Iterator<Item = (Place, i32)> {
         let elevations = self.elevations.iter().copied().chain(std::iter::repeat(0));

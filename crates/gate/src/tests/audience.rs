@@ -150,7 +150,7 @@ impl Viewer {
         }
     }
 
-    fn note_sent(&mut self, at: Time, packet: &[u8]) {
+    pub fn note_sent(&mut self, at: Time, packet: &[u8]) {
         self.seen.packets.push((at, packet.len() + OVERHEAD));
         for envelope in envelopes(packet).flatten() {
             match Down::decode(envelope) {

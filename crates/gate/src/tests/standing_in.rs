@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use quayside_client::ConnectionAction;
-use quayside_cluster::Address;
+use quayside_cluster::{Address, Part};
 use quayside_cluster::protocol::address::{DirectorId, GateId};
 use quayside_cluster::protocol::message::Partners;
 use quayside_wire::{Seat, Time};
 use quayside_world::{Body, BodyId, Place, Tick, Venue};
 
-use super::audience::{Line, OVERHEAD, Viewer, most_kbit};
+use super::audience::{Line, Viewer, most_kbit};
 use super::crowd::Crowd;
 use super::rig::{Rig, SCHEDULE, ms};
 use crate::{Carrier, ConnectionId};
@@ -45,7 +45,9 @@ struct Guest {
     viewer: Viewer,
     /// Which of the two is their own gate. The other is their partner, until they have changed.
     own: usize,
-    /// By when they arrive, which gate they are to or from, and whether to it.
+    /// They have been asked to move, so the first gate is still heard after that.
+    is_moving: bool,
+    /// By when they arrive, which gate they are to or from, and whether to it. An empty one hangs up.
     in_flight: Vec<(Time, usize, bool, Vec<u8>)>,
     /// What each gate sends.
     loses_until: [Time; 2],
@@ -67,15 +69,19 @@ impl Guest {
             self.in_flight.extract_if(.., |it| it.0 <= now && !(it.2 && it.1 == 0 && is_silent))
         {
             match is_up {
+                true if packet.is_empty() => gates[gate].gate.frontends[0].closed(connection),
                 true => gates[gate].gate.frontends[0].received(now, at, connection, &packet),
                 false if gate == self.own => session.receive(uptime, &packet, |_| {}).unwrap(),
                 false if self.own == 0 => session.receive_from_standby(uptime, &packet, |_| {}).unwrap(),
+                false if self.is_moving => session.receive_from_old_gate(uptime, &packet, |_| {}).unwrap(),
                 false => {}
             }
         }
         while let Some(action) = session.connection_action(uptime) {
             if matches!(action, ConnectionAction::Switch | ConnectionAction::Move) {
                 self.own = 1;
+            } else if action == ConnectionAction::DropOld && self.is_moving {
+                self.in_flight.push((now + self.viewer.line.delay, 0, true, Vec::new()));
             }
         }
         let mut packet = Vec::new();
@@ -83,7 +89,11 @@ impl Guest {
             self.carry(now, self.own, true, std::mem::take(&mut packet));
         }
         if self.viewer.session.transmit_to_standby(uptime, Seat(0), &mut packet) && self.own == 0 {
-            self.carry(now, 1, true, packet);
+            self.carry(now, 1, true, std::mem::take(&mut packet));
+        }
+        packet.clear();
+        if self.is_moving && self.viewer.session.transmit_to_old_gate(uptime, Seat(0), &mut packet) {
+            self.carry(now, 0, true, packet);
         }
     }
 }
@@ -104,7 +114,7 @@ impl Show {
             let line = Line { delay: ms(delay_ms), jitter: ms(30), loss: 0.02, ..Line::default() };
             gates[1].gate.frontends[0].opened(gates[1].now, ConnectionId(player.into()), Carrier::Datagrams);
             let (viewer, random) = (Viewer::new(&mut gates[0], player, line), Rng::with_seed(player.into()));
-            Guest { viewer, own: 0, in_flight: Vec::new(), loses_until: Default::default(), random }
+            Guest { viewer, own: 0, is_moving: false, in_flight: Vec::new(), loses_until: Default::default(), random }
         };
         let guests = (1..).zip(delays_ms).map(guest).collect();
         let mut show = Show { gates, guests, is_cut: false };
@@ -131,8 +141,8 @@ impl Show {
                 rig.run(now.since(rig.now));
                 for (at, to, packet) in std::mem::take(&mut rig.packets) {
                     let guest = &mut self.guests[to.0 as usize - 1];
-                    if own >= guest.own {
-                        guest.viewer.seen.packets.push((at, packet.len() + OVERHEAD));
+                    if own >= guest.own || guest.is_moving {
+                        guest.viewer.note_sent(at, &packet);
                         guest.carry(at, own, false, packet);
                     }
                 }
@@ -165,6 +175,40 @@ impl Show {
         self.guests.iter_mut().for_each(|guest| guest.viewer.seen.packets.sort());
         self.guests.iter().map(|guest| most_kbit(&guest.viewer.seen.packets, ms(1_000))).max().unwrap()
     }
+}
+
+fn assert_no_frame_was_spoilt(show: &mut Show) {
+    for Guest { viewer: Viewer { seen, line, .. }, .. } in &show.guests {
+        let is_sound = |&(shown, cm): &(f64, f32)| shown >= 0.99 && cm <= 75.0;
+        assert!(seen.frames.iter().all(is_sound), "{:?} away it was drawn {:?}", line.delay, seen.frames);
+    }
+    assert!(show.most_kbit() <= 300, "{}", show.most_kbit());
+}
+
+#[test]
+fn a_change_of_gate_costs_a_full_crowd_no_frame_and_no_key() {
+    let mut show = Show::new(&[15, 60, 150, 300, 300, 300], true);
+    show.guests.iter_mut().for_each(|guest| (guest.is_moving, guest.viewer.seen.bytes) = (true, [0; 4]));
+    show.gates[0].gate.drain();
+    show.run(ms(5_000), true);
+    assert!(show.guests.iter().all(|guest| guest.own == 1 && guest.viewer.seen.bytes[1] == 0));
+    assert_no_frame_was_spoilt(&mut show);
+}
+
+/// In long stalls, as in `bad-hosts.toml`, and in the short ones of real hosts.
+#[test]
+fn a_thread_that_loses_half_its_time_costs_a_full_crowd_no_frame() {
+    let (mut show, mut random) = (Show::new(&[15, 60, 150, 300, 300], true), Rng::with_seed(1));
+    show.guests.iter_mut().for_each(|guest| guest.is_moving = true);
+    for stalls_ms in [5..120, 2..25] {
+        let end = show.gates[0].now + ms(6_000);
+        while show.gates[0].now < end {
+            let stall = random.u64(stalls_ms.clone());
+            show.gates[0].starved_until = show.gates[0].now + ms(stall);
+            show.run(ms(stall + random.u64(stalls_ms.clone())), true);
+        }
+    }
+    assert_no_frame_was_spoilt(&mut show);
 }
 
 fn assert_a_death_spoils_no_frame(mut show: Show) {

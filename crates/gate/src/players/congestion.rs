@@ -129,6 +129,9 @@ fn millis(time: Time) -> u16 {
 }
 
 impl Congestion {
+    /// Of its start, which is all that sending reads.
+    pub const SENDING_BYTES: usize = std::mem::offset_of!(Congestion, limit);
+
     #[inline]
     pub fn prefetch_queue(&self) {
         self.sent.back().into_iter().for_each(crate::prefetch::prefetch);

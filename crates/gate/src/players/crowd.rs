@@ -60,51 +60,55 @@ struct Span {
     serial: u16,
 }
 
+/// What a frame reads of a player who needs only deltas comes first.
 #[derive(Debug, Default)]
 #[repr(C)]
 pub struct CrowdSender {
-    /// By slice: whether the player is sent its deltas.
-    follows: u32,
-    /// Where the player looks from.
-    at: Option<[u32; 2]>,
     /// The first tick whose delta has not been considered.
     cursor: Tick,
-    /// The ring's, when the cursor last went back for them.
-    latecomers: u16,
-    delta: Option<Span>,
-    key: Option<Span>,
-    /// The slices that have lately been sent a key, and when the last one ended.
-    keyed: (u32, Tick),
+    /// The same for bends and the fine layer.
+    next_detail: Tick,
+    in_flight: VecDeque<Span>,
+    /// Where the player looks from.
+    at: Option<[u32; 2]>,
+    /// By slice: whether the player is sent its deltas.
+    follows: u32,
+    /// In bytes a tick.
+    mean_room: f32,
     /// Of a crowd that has districts: theirs, and when that is next looked at.
     district: District,
     next_choice: Tick,
-    /// From when another slice may be given up for being of the wrong district.
-    next_leaving: Tick,
+    /// The ring's, when the cursor last went back for them.
+    latecomers: u16,
+    frames: u8,
+    fine_radius: u8,
+    /// Nothing is under way or waiting, in any of the fields from `delta` on.
+    is_idle: bool,
+    /// It has been sending keys, and has not run out of those that there is room for.
+    is_joining: bool,
+    /// This gate is only the player's partner, and so gets no receipts.
+    pub is_standing_in: bool,
+    has_changed_budget: bool,
+
+    delta: Option<Span>,
+    key: Option<Span>,
     repairs: VecDeque<Span>,
     /// Each with the serial of the message that it is due in.
     second_copies: VecDeque<Span>,
     /// Deltas that were so late that there is no time to repair them. They go a second time, if nothing else needs the room.
     spares: VecDeque<Span>,
-    in_flight: VecDeque<Span>,
-    /// This gate is only the player's partner, and so gets no receipts.
-    pub is_standing_in: bool,
-    /// What it has sent as that, each with the newest tick then. Only the player's holdings tell whether they came.
+    /// What it has sent as a partner, each with the newest tick then. Only the player's holdings tell whether they came.
     unconfirmed: VecDeque<(Tick, Span)>,
-    /// In bytes a tick.
-    mean_room: f32,
-    frames: u8,
-    has_changed_budget: bool,
-    /// It has been sending keys, and has not run out of those that there is room for.
-    is_joining: bool,
-    /// The first tick whose bends and fine layer have not been considered.
-    next_detail: Tick,
-    fine_radius: u8,
-    /// By slice, the last showing that the player has been sent, or holds. Last, as a frame reads only one.
+    /// The slices that have lately been sent a key, and when the last one ended.
+    keyed: (u32, Tick),
+    /// From when another slice may be given up for being of the wrong district.
+    next_leaving: Tick,
+    /// By slice, the last showing that the player has been sent, or holds.
     shown: [Option<Held>; SLICES as usize],
 }
 
 impl CrowdSender {
-    pub const BY_SLICE_BYTES: usize = size_of::<[Option<Held>; SLICES as usize]>();
+    pub const IDLE_BYTES: usize = std::mem::offset_of!(CrowdSender, delta);
 
     #[inline]
     pub fn prefetch_oldest(&self) {
@@ -132,6 +136,10 @@ impl CrowdSender {
     }
 
     pub fn hear_holdings(&mut self, holdings: Holdings, pieces: &PieceRing) {
+        let has_all = holdings.ages.iter().fold(0, |all, word| all | word) == ALL;
+        if has_all && self.is_idle && self.follows == ALL && holdings.newest < self.cursor {
+            return;
+        }
         let mut held = 0;
         for tick in holdings.ticks() {
             let slice = FarView::slice_of_tick(tick);
@@ -166,6 +174,7 @@ impl CrowdSender {
         while let Some(span) = self.in_flight.pop_front_if(|span| age(span) >= OVERTAKEN_BY as i16) {
             let is_lost = receipt.heard.checked_shr(age(&span) as u32).is_some_and(|heard| heard & 1 == 0);
             if is_lost && self.repairs.len() + self.second_copies.len() < MOST_IN_FLIGHT {
+                self.is_idle = false;
                 self.repairs.push_back(span);
                 let second = Span { serial: next_serial.wrapping_add(SECOND_COPY_AFTER), ..span };
                 self.second_copies.extend((is_far && !span.code.is_key()).then_some(second));
@@ -174,6 +183,7 @@ impl CrowdSender {
     }
 
     /// Notes that a frame has left this many bytes for each of the ticks that it covers.
+    #[inline]
     pub fn note_room(&mut self, bytes_a_tick: usize) {
         self.frames = self.frames.saturating_add(1).min(ROOM_OVER_FRAMES);
         self.mean_room += (bytes_a_tick as f32 - self.mean_room) / f32::from(self.frames);
@@ -200,6 +210,7 @@ impl CrowdSender {
     }
 
     /// Fills the message with this `serial`. Returns whether nothing is left to send, but for bends and the fine layer.
+    #[inline]
     pub fn fill(
         &mut self,
         pieces: &PieceRing,
@@ -212,6 +223,25 @@ impl CrowdSender {
             self.go_back(pieces);
         }
         self.shed(pieces);
+        if self.is_idle && self.follows == ALL {
+            while let Some(span) = self.next_delta(pieces, serial) {
+                if let Some(rest) = self.write(span, pieces, serial, writer) {
+                    (self.delta, self.is_idle) = (Some(rest), false);
+                    return false;
+                }
+            }
+            if self.is_idle && self.follows == ALL {
+                return true;
+            }
+        }
+        let is_done = self.fill_in_order(pieces, serial, writer);
+        self.is_idle =
+            is_done && self.second_copies.is_empty() && self.spares.is_empty() && self.unconfirmed.is_empty();
+        is_done
+    }
+
+    #[inline(never)]
+    fn fill_in_order(&mut self, pieces: &PieceRing, serial: u16, writer: &mut CrowdWriter) -> bool {
         self.spares.retain(|span| pieces.newest().since(span.tick) <= LONGEST_WAIT);
         while let Some(span) =
             self.second_copies.pop_front_if(|span| serial.wrapping_sub(span.serial) as i16 >= 0)
@@ -276,6 +306,7 @@ impl CrowdSender {
     }
 
     /// A line that is too thin gets fewer slices, not later ones.
+    #[inline]
     fn shed(&mut self, pieces: &PieceRing) {
         self.cursor = self.cursor.max(pieces.newest() - (LONGEST_WAIT + SLICES));
         let enough = if self.has_changed_budget { ROOM_AGAIN_OVER_FRAMES } else { ROOM_OVER_FRAMES / 2 };
@@ -303,7 +334,8 @@ impl CrowdSender {
             let Some(planned) = self.plan(tick, pieces) else { continue };
             let (span, shown) = self.leap_over(planned.0, pieces).unwrap_or(planned);
             // Only a player who has been sent everything can afford a key at once, or a district that is far from their last.
-            let is_up_to_date = tick == pieces.newest() && self.follows == ALL && self.key.is_none();
+            let is_up_to_date =
+                tick == pieces.newest() && self.follows == ALL && (self.is_idle || self.key.is_none());
             let (span, shown) = match span.code {
                 _ if is_up_to_date => (span, shown),
                 Code::District { from: Some(from), to }
@@ -326,6 +358,7 @@ impl CrowdSender {
             };
             self.follow(shown);
             if pieces.newest().since(span.tick) >= LATE_AFTER && !self.is_standing_in {
+                self.is_idle = false;
                 let has_room_twice = self.load(3 * SLICES as u32, pieces) < FULLEST;
                 let copies = if has_room_twice { &mut self.second_copies } else { &mut self.spares };
                 copies.extend(
@@ -412,8 +445,11 @@ impl CrowdSender {
             if self.is_standing_in {
                 self.unconfirmed.drain(..self.unconfirmed.len().saturating_sub(MOST_IN_FLIGHT - 1));
                 self.unconfirmed.push_back((pieces.newest(), sent));
+                self.is_idle = false;
             } else {
-                self.in_flight.drain(..self.in_flight.len().saturating_sub(MOST_IN_FLIGHT - 1));
+                if self.in_flight.len() == MOST_IN_FLIGHT {
+                    self.in_flight.pop_front();
+                }
                 self.in_flight.push_back(sent);
             }
         }

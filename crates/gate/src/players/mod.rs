@@ -222,7 +222,7 @@ impl Players {
         let row = &self.egress[at as usize];
         match (step, &row.viewer) {
             (0, _) => prefetch(row),
-            (1, Some(viewer)) => prefetch(&**viewer),
+            (1, Some(viewer)) => viewer.prefetch_for_a_watch(),
             (_, Some(viewer)) => viewer.prefetch_for_a_receipt(),
             _ => {}
         }

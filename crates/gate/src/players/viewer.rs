@@ -13,6 +13,7 @@ const ASKS_AFTER_MS: std::ops::Range<u16> = 100..1_000;
 const LOST_IN_A_ROW: u64 = 0b111;
 const LOSSES_TOLD_FOR: u32 = 4;
 
+/// What every frame reads comes first, here and in its parts.
 #[derive(Debug, Default)]
 #[repr(C, align(64))]
 pub struct Viewer {
@@ -25,13 +26,12 @@ pub struct Viewer {
     pub has_whole_crowd: bool,
     /// When they began to watch through this gate.
     pub since: Time,
+    /// At the player's own gate: until then they may be asking their partner.
+    pub may_be_asking_until: Time,
     pub congestion: Congestion,
     pub stands_in_until: Option<Time>,
     /// The newest tick that the player had heard of when they began to ask.
     pub asked_from: Tick,
-    /// At the player's own gate: until then they may be asking their partner.
-    pub may_be_asking_until: Time,
-    /// Last, as a frame reads little of its end.
     pub crowd: Option<CrowdSender>,
 }
 
@@ -39,7 +39,13 @@ impl Viewer {
     /// What every frame reads of it.
     #[inline]
     pub fn prefetch(&self) {
-        prefetch_bytes(self, size_of::<Viewer>() - CrowdSender::BY_SLICE_BYTES);
+        prefetch_bytes(self, std::mem::offset_of!(Viewer, congestion) + Congestion::SENDING_BYTES);
+        prefetch_bytes(&self.crowd, CrowdSender::IDLE_BYTES);
+    }
+
+    #[inline]
+    pub fn prefetch_for_a_watch(&self) {
+        prefetch_bytes(self, std::mem::offset_of!(Viewer, crowd) + CrowdSender::IDLE_BYTES);
     }
 
     #[inline]

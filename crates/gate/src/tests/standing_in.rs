@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use quayside_client::ConnectionAction;
-use quayside_cluster::{Address, Part};
 use quayside_cluster::protocol::address::{DirectorId, GateId};
 use quayside_cluster::protocol::message::Partners;
+use quayside_cluster::{Address, Part};
 use quayside_wire::{Seat, Time};
 use quayside_world::{Body, BodyId, Place, Tick, Venue};
 
@@ -114,7 +114,14 @@ impl Show {
             let line = Line { delay: ms(delay_ms), jitter: ms(30), loss: 0.02, ..Line::default() };
             gates[1].gate.frontends[0].opened(gates[1].now, ConnectionId(player.into()), Carrier::Datagrams);
             let (viewer, random) = (Viewer::new(&mut gates[0], player, line), Rng::with_seed(player.into()));
-            Guest { viewer, own: 0, is_moving: false, in_flight: Vec::new(), loses_until: Default::default(), random }
+            Guest {
+                viewer,
+                own: 0,
+                is_moving: false,
+                in_flight: Vec::new(),
+                loses_until: Default::default(),
+                random,
+            }
         };
         let guests = (1..).zip(delays_ms).map(guest).collect();
         let mut show = Show { gates, guests, is_cut: false };

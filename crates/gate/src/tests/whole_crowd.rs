@@ -68,7 +68,7 @@ fn everyone_is_drawn_truly_through_loss_from_near_and_far_in_one_packet_a_tick()
             seen.frames
         );
         assert!(quantile(&seen.errors_cm, 0.99) <= 75.0 && quantile(&seen.errors_cm, 0.5) <= 25.0);
-        assert!(seen.most_kbit() <= 300 && kbit(&seen) / 8 <= 200, "{} kbit in 8 s", kbit(&seen));
+        assert!(seen.most_kbit() <= 300 && kbit(&seen) / 8 <= 170, "{} kbit in 8 s", kbit(&seen));
         assert_eq!(seen.packets.iter().filter(|&&(_, bytes)| bytes > 300).count(), 240);
         assert_eq!(seen.bytes[1], 0, "what was lost is sent again, and needs no key");
     }

@@ -37,6 +37,9 @@ In a model of five gates of three threads, an hour each of equally bad hosts (3 
 
 The first version sent all players away within a second. The fleet showed that a machine loses time mostly when it is used, so giving up a part may cure it, and that a mild lag is common. The pace now follows the lag, and newcomers go first.
 
+Partners take players only while they are under 60% busy, as a crowd that plays harder adds a third. If they are full, the director names others to a gate that is behind.
+A slow gate is left out when the director reckons how many may come in. Counted as the busiest, it would have moved the median towards the gates that had taken its players.
+
 ## What each change gains
 
 `cargo run --example slow_gates 4 two`: 48 players on six gates, of which two neighbours lose half their time in stalls of 5 to 120 ms, for 20 s. Four shows, or 2,400 ticks, for each cell.

@@ -28,7 +28,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A leader's stall, with long round trips | `simulator` | `no_tick_is_late_when_one_replica_at_a_time_stalls_and_their_round_trips_take_20_ms` |
 | Far players lose over 0.1% of their inputs | `simulator` | `a_gate_that_stops_costs_no_more_inputs_than_the_guard_allows_just_beyond_250_ms_with_40_of_jitter`, `a_gate_that_stops_costs_far_players_on_a_lower_budget_no_more_inputs_than_the_guard_allows`; `far-side` in `audit/quick.txt` |
 | An input is missing from provisional state while its gate stalls | `simulator` | `an_input_shows_within_100_ms_though_its_gate_stalls_for_200` |
-| A far player stamps over three ticks ahead | `simulator` | `a_far_player_stamps_at_most_three_ticks_ahead_at_a_gate_that_stalls` |
 | An input takes just over 100 ms to show | | **None.** It was seen once, in `closing-time.toml` |
 | A second gate failure | `simulator` | `the_death_of_a_gate_that_players_have_just_fled_to_costs_them_no_final_tick` |
 | A change of gate with a ticket that is no longer good | `client` | `final_ticks_go_on_through_a_partner_though_the_login_service_takes_over_three_seconds`. **None** for over 256 at once |
@@ -458,7 +457,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Harmless faults](bug-check-waived-for-harmless-faults.md): `check` took wrong clocks for a lost majority
 - [Part of the evidence](bug-check-on-part-of-the-evidence.md): `check` passed a run that lacked a part's record
 - [Old word of overload](bug-whose-word-of-overload.md): `check` believed it
-- [L3](bug-l3-stamps-too-far-ahead.md): a far player stamps over three ticks ahead at a gate that stalls (open)
+- [L3](bug-l3-stamps-too-far-ahead.md): a far player stamps over three ticks ahead at a gate that stalls
 - [Islands](bug-islands-in-a-thick-crowd.md): in a thick crowd they had newcomers on other nodes (partly open)
 - [As many lots as nodes](bug-as-many-lots-as-nodes.md): the doors stayed shut after a fault
 - [A power cut could undo `prune`'s steps out of order](bug-prune-did-not-sync.md)

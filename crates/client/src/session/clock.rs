@@ -48,6 +48,8 @@ pub struct Estimate {
     pub is_far: bool,
     /// Hardly any packet takes longer than this to the gate, and through it.
     pub longest_way_up: Duration,
+    /// So much of that is for a gate that has lately left packets unread.
+    pub at_a_busy_gate: Duration,
     pub round_trip: Duration,
 }
 
@@ -407,6 +409,7 @@ impl Clock {
             offset,
             is_far,
             longest_way_up: span(up - offset + seen + unseen + self.busy_gate()),
+            at_a_busy_gate: span(self.busy_gate()),
             round_trip: span(latest.expect("there is a sample").max(up + down + 2 * seen)),
         }
     }

@@ -36,6 +36,8 @@ const ASK_EARLY_EVERY: Duration = Duration::from_millis(150);
 const ASKS_EARLY_ABOVE: Duration = Duration::from_millis(250);
 /// A player whose line turns longer than 250 ms, from any length, first waits for an answer for at least about this long.
 const SLOW_AFTER: Duration = Duration::from_millis(350);
+/// In ticks. Only a longer line makes a player stamp further ahead, as a partner has a copy of what a stalled gate leaves unread.
+const MOST_LEAD_FOR_A_GATE: u64 = 3;
 const MOST_UNANSWERED: usize = 1_024;
 /// Chromium sends datagrams of at most 1,024 bytes. These take 777, and leave room for all else that may be due.
 const MOST_IN_A_PACKET: usize = 48;
@@ -447,5 +449,7 @@ fn first_tick_in_reach(time: Time, schedule: Schedule, path: &Estimate) -> Tick 
         return Tick(0);
     }
     let arrives = time + REPEAT_GAP + LOOP_DELAY + path.longest_way_up;
-    Tick(schedule.tick_at(arrives - INPUT_WINDOW).0.saturating_add(1))
+    let in_reach = |arrives: Time| Tick(schedule.tick_at(arrives - INPUT_WINDOW).0.saturating_add(1));
+    let most_for_a_gate = Tick(schedule.tick_at(time).0.saturating_add(MOST_LEAD_FOR_A_GATE));
+    in_reach(arrives).min(most_for_a_gate).max(in_reach(arrives - path.at_a_busy_gate))
 }

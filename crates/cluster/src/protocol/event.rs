@@ -64,7 +64,7 @@ pub enum Event {
     HandedOff { tick: Tick, bodies: u32 },
     /// A log replica has shown that it lacks nothing that it ever acknowledged. It says so once in each life.
     Trusted,
-    /// A gate that is hard pressed has asked some of its players to move to one that has room.
+    /// A gate that is slow or hard pressed has asked some of its players to move to one that has room.
     SentOn { players: u32 },
     /// A log replica has been held up in the last tenth of a second.
     Hindered(Hindrance),
@@ -117,6 +117,8 @@ pub enum Event {
     /// The leading director, when either has changed: by the surveys of this tick it spreads the crowd over so many lots, and an
     /// island of so many bodies fits a node. The `heaviest` lot then took its owner so much processor time a tick.
     Sized { tick: Tick, lots: u16, fits: u32, heaviest: Duration },
+    /// A gate's worst thread has fallen behind its partners, or has caught up.
+    Timeliness(super::message::Timeliness),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -39,7 +39,8 @@ fn run_beside_the_blind(rig: &mut Rig, steady: &[u16], blind: &[u16], span: Dura
         for gate in 1..=3 {
             let (heard, address) = (rig.tick(), Some(format!("gate:{gate}")));
             let lag = ms(if steady.contains(&gate) { 60 * u64::from(blind.contains(&gate)) } else { 250 });
-            let heartbeat = GateHeartbeat { heard, sent: heard, address, lag, ..Default::default() };
+            let heartbeat =
+                GateHeartbeat { heard, sent: heard, address, lag, has_room: true, ..Default::default() };
             rig.tell(Address::Gate(GateId(gate)), heartbeat.into());
         }
         rig.run(ms(30));
@@ -135,6 +136,31 @@ fn a_gate_that_has_been_behind_does_not_say_for_a_second_that_it_is_in_time() {
     assert!(!says_after(|_| ms(600), ms(500)));
     assert!(!says_after(|_| ms(320), ms(900)));
     assert!(says_after(|_| ms(320), ms(300)));
+}
+
+/// Its ticks are never stale.
+#[test]
+fn a_gate_that_lags_sends_players_and_spectators_away_a_few_at_a_time_and_stops_when_that_has_cured_it() {
+    let mut rig = gate_with_players();
+    come(&mut rig, 101, 1);
+    let moved =
+        |rig: &Rig, who: std::ops::RangeInclusive<u32>| who.filter_map(|it| first_move(rig, it)).count();
+    let lag = |rig: &mut Rig, steady: &[u16], span_ms: u64| {
+        for _ in 0..span_ms / 120 {
+            rig.starved_until = rig.now + ms(90);
+            run_beside(rig, steady, ms(120));
+        }
+    };
+    lag(&mut rig, &[], 3_000);
+    assert_eq!(moved(&rig, 1..=101), 0);
+    lag(&mut rig, &[1, 2], 2_400);
+    run_beside(&mut rig, &[1, 2], ms(2_000));
+    let gone = moved(&rig, PLAYERS);
+    assert!((20..90).contains(&gone), "{gone}");
+    run_beside(&mut rig, &[1, 2], ms(3_000));
+    assert_eq!(moved(&rig, PLAYERS), gone);
+    lag(&mut rig, &[1, 2], 6_000);
+    assert_eq!(moved(&rig, 1..=101), 101);
 }
 
 /// Bug 179. A spectator has no partner and is sent no final scenes, so their client sees nothing wrong.

@@ -227,6 +227,7 @@ impl Answer {
             status.xdp.map(|is_on| if is_on { "XDP" } else { "sockets" }.to_owned()),
             status.xdp_refused.as_ref().map(|why| format!("cannot use XDP: {why}")),
             status.strained.then(|| "strained".to_owned()),
+            status.slow.then(|| "slow".to_owned()),
             status.cut_off.clone().or(status.out_of_touch.then(|| "hears no control replica".to_owned())),
             status.alarm.as_ref().map(|alarm| format!("ALARM: {alarm}")),
         ];

@@ -192,7 +192,7 @@ fn register_machine(registry: &mut Registry, machine: &Machine) {
 /// A gauge's name, help and value.
 type Reading = (&'static str, &'static str, i64);
 
-fn own_gauges(status: &Status) -> [Reading; 22] {
+fn own_gauges(status: &Status) -> [Reading; 23] {
     let tick = status.tick.unwrap_or_default().0 as i64;
     [
         ("healthy", "1 if its loop turns", status.healthy.into()),
@@ -252,6 +252,7 @@ fn own_gauges(status: &Status) -> [Reading; 22] {
             status.cannot_run_rules.is_some().into(),
         ),
         ("strained", "1 if this gate thins its frames", status.strained.into()),
+        ("slow", "1 if this gate lags far behind its partners", status.slow.into()),
         ("xdp", "1 if this gate uses XDP, and 0 if sockets alone", (status.xdp == Some(true)).into()),
     ]
 }

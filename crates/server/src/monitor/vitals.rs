@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::Timeliness;
 use quayside_cluster::protocol::message::WallOffset;
 use quayside_cluster::protocol::show::ShowHealth;
 use quayside_cluster::{Address, Event};
@@ -60,6 +61,9 @@ pub struct Status {
     pub players: u32,
     /// For a gate: it cannot keep up, so it thins its frames and refuses joins.
     pub strained: bool,
+    /// For a gate: it has final ticks much later than its partners, and so gives them its players.
+    #[serde(default)]
+    pub slow: bool,
     /// For a gate: whether it uses XDP or sockets alone, and why not XDP if its file asks for that.
     pub xdp: Option<bool>,
     pub xdp_refused: Option<String>,
@@ -208,6 +212,7 @@ impl Vitals {
             }
             Event::CannotRunRules(ref why) => self.status.cannot_run_rules = why.clone(),
             Event::Ruled(ref health) => self.status.rules = health.clone(),
+            Event::Timeliness(now) => self.status.slow = now == Timeliness::Slow,
             Event::Strained(strained) => self.status.strained = strained,
             Event::Sealed { tick, .. } => (self.status.tick, self.status.waits) = (Some(tick), None),
             Event::Followed { tick } => self.status.tick = Some(tick),

@@ -109,7 +109,6 @@ fn a_far_player_stamps_at_most_three_ticks_ahead() {
 }
 
 #[test]
-#[should_panic(expected = "players stamped ahead by")]
 fn a_far_player_stamps_at_most_three_ticks_ahead_at_a_gate_that_stalls() {
     assert_leads_of_three_ticks_at_most(45);
 }

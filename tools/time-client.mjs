@@ -10,7 +10,8 @@ import { resolve } from "node:path";
 
 const [verb, path = "", recording = "", more] = process.argv.slice(2);
 const CROWD = 141;
-const cpuMs = () => (process.cpuUsage().user + process.cpuUsage().system) / 1000;
+const cpuMs = () =>
+  (process.cpuUsage().user + process.cpuUsage().system) / 1000;
 const began = cpuMs();
 const { Client, dial } = await import(resolve(path));
 const importMs = cpuMs() - began;
@@ -28,9 +29,15 @@ async function record(admission) {
       packets.push([performance.now(), Buffer.from(packet).toString("base64")]);
       listener.received(packet);
     };
-    return dial(route, dials++ === 0 ? { ...listener, received: note } : listener);
+    return dial(
+      route,
+      dials++ === 0 ? { ...listener, received: note } : listener,
+    );
   };
-  const client = await Client.join(JSON.parse(admission), { dial: tapped, wholeCrowd: true });
+  const client = await Client.join(JSON.parse(admission), {
+    dial: tapped,
+    wholeCrowd: true,
+  });
   await new Promise((done) => setTimeout(done, 28_000));
   writeFileSync(recording, JSON.stringify(packets));
   await client.leave();
@@ -57,9 +64,10 @@ function withFullHouse(arrivals, house) {
     ];
     for (let offset = 0; offset < piece.length; offset += 1_000) {
       const part = piece.subarray(offset, offset + 1_000);
-      const rest = part.length + (piece[0] ? 1 << 13 : 0) + (offset + 1_000 >= piece.length ? 1 << 15 : 0);
+      const head =
+        (piece[0] ? 1 : 0) + (offset + 1_000 >= piece.length ? 0 : 4) + 8;
       const newest = [((2 * tick) & 127) | 128, (2 * tick) >> 7];
-      const contents = [0, 0, 0, ...newest, 0, ...short(offset), ...short(rest), ...part];
+      const contents = [0, 0, 0, ...newest, head, ...short(offset), ...part];
       all.push([
         first + (tick - 60) / 0.03,
         Uint8Array.of(CROWD, 0, 0, ...short(contents.length), ...contents),
@@ -67,7 +75,9 @@ function withFullHouse(arrivals, house) {
     }
   }
   const [last = 0] = arrivals.at(-1) ?? [];
-  return all.filter(([ms]) => ms <= last).toSorted(([one], [other]) => one - other);
+  return all
+    .filter(([ms]) => ms <= last)
+    .toSorted(([one], [other]) => one - other);
 }
 
 /** @param {Arrival[]} arrivals */
@@ -77,18 +87,27 @@ function play(arrivals) {
   performance.now = () => now;
   /** @type {any} */
   let gate;
-  const toOneGate = (/** @type {object} */ _, /** @type {object} */ listener) => {
+  const toOneGate = (
+    /** @type {object} */ _,
+    /** @type {object} */ listener,
+  ) => {
     gate ??= listener;
     return { send() {}, close() {} };
   };
   /** @type {() => void} */
   let turn = () => {};
-  Object.assign(globalThis, { setInterval: (/** @type {() => void} */ it) => void (turn = it) });
+  Object.assign(globalThis, {
+    setInterval: (/** @type {() => void} */ it) => void (turn = it),
+  });
   const made = cpuMs();
-  const client = new Client({ ticket: "t", gates: ["a:1"] }, { dial: toOneGate, wholeCrowd: true });
+  const client = new Client(
+    { ticket: "t", gates: ["a:1"] },
+    { dial: toOneGate, wholeCrowd: true },
+  );
   const newMs = cpuMs() - made;
   client.subscribe((/** @type {any} */ it) => {
-    if (it.kind === "frame") for (const section of it.sections) views += section.views?.length ?? 0;
+    if (it.kind === "frame")
+      for (const section of it.sections) views += section.views?.length ?? 0;
     if (it.kind === "crowd") tick = it.showing.tick;
   });
   turn();
@@ -101,7 +120,8 @@ function play(arrivals) {
   }
   const tickMs = (cpuMs() - heard) / ticks;
   const drawn = cpuMs();
-  for (let nth = 0; nth < 1_000; nth++) client.crowd.draw(tick - 60 + (nth % 60) / 2);
+  for (let nth = 0; nth < 1_000; nth++)
+    client.crowd.draw(tick - 60 + (nth % 60) / 2);
   const drawMs = (cpuMs() - drawn) / 1_000;
   const figures = {
     importMs,
@@ -111,15 +131,21 @@ function play(arrivals) {
     viewsInATick: views / ticks,
     bodies: client.crowd.count,
   };
-  console.log(JSON.stringify(figures, (_, it) => (typeof it === "number" ? Number(it.toFixed(3)) : it)));
+  console.log(
+    JSON.stringify(figures, (_, it) =>
+      typeof it === "number" ? Number(it.toFixed(3)) : it,
+    ),
+  );
 }
 
 if (verb === "record") await record(more ?? "");
 else {
   /** @type {Arrival[]} */
-  const arrivals = JSON.parse(readFileSync(recording, "utf8")).map((/** @type {[number, string]} */ it) => [
-    it[0],
-    Uint8Array.from(Buffer.from(it[1], "base64")),
-  ]);
+  const arrivals = JSON.parse(readFileSync(recording, "utf8")).map(
+    (/** @type {[number, string]} */ it) => [
+      it[0],
+      Uint8Array.from(Buffer.from(it[1], "base64")),
+    ],
+  );
   play(more ? withFullHouse(arrivals, readFileSync(more)) : arrivals);
 }

@@ -23,7 +23,9 @@ const vectors: Record<"up" | "down" | "malformed", Vector[]> & { venue: any; cro
   JSON.parse(
     text.replace(/_([a-z])(?=\w*":)/g, (_, letter) => letter.toUpperCase()),
     (name, value) => {
-      if (["player", "cluster", "digest", "echo", "session", "heard", "young", "lacks", "part"].includes(name))
+      if (
+        ["player", "cluster", "digest", "echo", "session", "heard", "young", "lacks", "part"].includes(name)
+      )
         return BigInt(value);
       if (name === "came" || name === "mark") return BigInt(value);
       if (name === "players") return value.map(BigInt);

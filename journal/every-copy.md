@@ -38,6 +38,10 @@ A refusal that always comes teaches people to pass the option unread. So it must
 The refusal names the archive, the host and the folder of each copy that it lacks. If all of those folders are on the computer that restores, as in a trial cluster or with mounted disks, it reads them, and asks nothing.
 It does not read just some of them: a drill from a backup would then pass on the strength of the live copy beside it, and still have to ask.
 
+At first whatever lay in those folders was read, if it had not parted from the named copy. An independent test put the lost cluster's copies aside, and ran a trial in the same folders, restored from the copy that was behind.
+The next restore from that copy found the trial's, and called the history whole, with the trial's ban and without the real one. A folder that is not named now counts only if its claim is that of a named copy, or of an earlier generation.
+So a copy that has missed an upgrade no longer finds the others, and they must be named.
+
 At first an archive told only its own place. One with a new disk then fetched its last file from the first that it heard, and noted no place for the other, which a test caught in one run of two. Each now passes on all that it knows, and keeps that over a restart.
 
 At first each copy stood for one archive. But `up` can run a cluster for several hosts on one computer, with all three archives in one folder, and a test of that was refused.

@@ -128,6 +128,10 @@ fn a_copy_that_is_behind_and_an_old_backup_of_another_restore_nothing_unasked_an
     let said = succeed(&folder, "restore --store behind --store backup --data found");
     assert!(said.contains("disk-2/history, and has been read too") && has_the_ban("found"), "{said}");
 
+    succeed(&folder, "restore --store disk-1/history --data trial --take-over");
+    let refused = quayside(&folder, "restore --store behind --data misled");
+    assert_eq!(refused.status.code(), Some(2), "a later cluster's copy is read unasked: {refused:?}");
+
     (0..3).for_each(|machine| {
         fs::rename(machines.disk(machine), folder.join(format!("far-{machine}"))).unwrap()
     });

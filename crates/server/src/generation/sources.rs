@@ -23,7 +23,8 @@ impl Sources {
         let folders: Option<Vec<_>> =
             named.census.unread.iter().map(|it| it.folder().map(StorePlace::Folder)).collect();
         // On another machine such a folder is missing, or is another archive's or another world's.
-        let all = folders.filter(|it| !it.is_empty()).and_then(|it| Sources::with(request, it).ok());
+        let folders = folders.filter(|it| !it.is_empty() && are_of_no_later_cluster(it, &request.stores));
+        let all = folders.and_then(|it| Sources::with(request, it).ok());
         Ok(all.filter(|it| it.census.unread.is_empty()).unwrap_or(named))
     }
 
@@ -43,6 +44,19 @@ impl Sources {
             old_parts.iter().fold(history, |history, parts| history.witnessed_by(parts)).with_doubles()?;
         Ok(Sources { census: history.census(kept)?, history, found, old_parts })
     }
+}
+
+/// A trial may have been run in the same folders since. Its copies go on from the named ones, and only their claims tell.
+fn are_of_no_later_cluster(found: &[StorePlace], named: &[StorePlace]) -> bool {
+    let holder = |place| {
+        let claim = History::open(place).ok()?.claim().ok()??;
+        Some((claim.generation, claim.cluster))
+    };
+    let named = Vec::from_iter(named.iter().filter_map(holder));
+    found
+        .iter()
+        .map(holder)
+        .all(|it| it.is_some_and(|it| named.iter().any(|ours| it == *ours || it.0 < ours.0)))
 }
 
 fn read_as_one(stores: &[StorePlace], branch: Option<BranchId>) -> Result<History, HistoryError> {

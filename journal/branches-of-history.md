@@ -95,7 +95,9 @@ It now leaves in question whatever that cluster, or a later generation, has open
 
 - **Seed 25.** At first a later generation's branch was left open only if it went on from the branch that the undo had chosen. But its log may never have heard of the last upload, and then it forks earlier.
 - **Seed 140.** A trial that is copied with unstored ticks stores them in its branch, and the real cluster then finds them there and writes nothing. Until its next segment they are outside the live line after an undo.
-  To keep it out of a copy's branch broke the main search, and was dropped. The store is then just as if the real cluster had died before that upload, and its next segment raises the question.
+  To keep it out of a copy's branch broke the main search, and was dropped. Its next segment raises the question.
+  We took that for a matter of seconds. But an empty venue's next segment is up to an hour away: on real processes an independent test lost a ban that way, which was 90 s old, and `restore` called the history whole.
+  So an idle upload now opens the cluster's own branch if its last file is in a trial's. The store lacks the question for one upload at most, as if the real cluster had died before that.
 
 ## Restores from two branches
 

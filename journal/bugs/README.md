@@ -9,7 +9,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 
 | The line | Crate | Test |
 |---|---|---|
-| Cues come twice to a client that is not made from the last | | **None.** A new client cannot know what another has had |
+| Cues come twice if the last client did not end as `ShownOut` | | **None.** It was seen on real processes, with the TypeScript client. Only that ending leaves a record for the next client |
 | Two restores use the same tick numbers | `server` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** A far newcomer's late ticks showed in 1 show of 66. A full house's have shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |

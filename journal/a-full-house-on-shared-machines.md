@@ -169,3 +169,8 @@ The run is void: 1,116 ticks were late, 547 joins were refused, and 25 guards of
 - **A machine loses time only when it is used.** So an empty gate always looks healthy, and a slow one may be cured by giving up a part. Two machines went bad only after 30 s.
 - **The tunnel backs up before the threads do.** It takes about 0.9 of a core for 8,000 packets a second. Probes waited up to 1.7 s, and the median tick was announced at 351 ms but heard at 390. A gate must be judged by what reaches its players.
 - **Sending players on made it worse,** as their bots stayed behind. [Newcomers' bots now follow](bots-that-follow.md).
+
+## The tenth question
+
+Frames are now a third as long, lots are sized by time, slow gates send newcomers on, and a late part asks one node. Each was tuned in virtual time or on a small crowd. Does a full house pass with them, and if not, what is missed first?
+Newcomers can go only where there is room, so the set has 48 machines for gates, and 16 for sim nodes. Do 48 gates do better than 36 on it, and two threads than three?

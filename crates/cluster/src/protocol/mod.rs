@@ -14,6 +14,7 @@ pub mod entry;
 pub mod event;
 pub mod finality;
 pub mod history;
+pub mod home_shards;
 pub mod ids;
 pub mod lineage;
 pub mod memos;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_cluster::Address;
+use quayside_cluster::protocol::home_shards::HomeShards;
 use quayside_cluster::protocol::message::SessionRequest;
 use quayside_wire::Time;
 
@@ -18,13 +19,19 @@ pub struct SessionRequests {
     /// By replica, and by whether their threads are crowded.
     gathered: BTreeMap<(Address, bool), SessionRequest>,
     next: Time,
+    home_shards: HomeShards,
 }
 
 impl SessionRequests {
+    pub fn new(home_shards: HomeShards) -> SessionRequests {
+        SessionRequests { home_shards, ..SessionRequests::default() }
+    }
+
     /// A frontend writes its request as if it were the first thread.
     pub fn add(&mut self, thread: usize, to: Address, mut request: SessionRequest, out: &mut Out) {
         (request.thread, request.want_grants) =
             (thread as u8, request.want_grants.rotate_left(thread as u32));
+        request.home_shards = self.home_shards;
         let SessionRequest {
             joins,
             crowded,
@@ -35,6 +42,7 @@ impl SessionRequests {
             present,
             thread: _,
             want_grants,
+            home_shards,
         } = &mut request;
         let named = joins.len() + resumes.len() + awaited.len() + leaves.len() + hung_up.len();
         // A roll is one thread's, and names nobody else.
@@ -47,7 +55,7 @@ impl SessionRequests {
         all.awaited.append(awaited);
         all.leaves.append(leaves);
         all.hung_up.append(hung_up);
-        all.crowded = *crowded;
+        (all.crowded, all.home_shards) = (*crowded, *home_shards);
         all.want_grants |= *want_grants;
     }
 

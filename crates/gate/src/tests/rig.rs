@@ -70,7 +70,13 @@ fn had(session: SessionKey) -> (BodyId, Epoch) {
 }
 
 fn new_gate(id: GateId, threads: usize) -> Gate {
-    let me = Identity { id, machine: MachineId(id.0), zone: Default::default(), address: "here:1".into() };
+    let me = Identity {
+        id,
+        machine: MachineId(id.0),
+        zone: Default::default(),
+        home_shards: Default::default(),
+        address: "here:1".into(),
+    };
     Gate::new(LAYOUT, me, &TicketIssuer::from_secret([7; 32]).checker(), threads)
 }
 

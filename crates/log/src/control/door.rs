@@ -1,13 +1,15 @@
 //! Joiners are landed by the thread that seals ticks. None may hold that up, or keep others out.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::{DirectorId, GateId, Group, NodeId};
 use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
 use quayside_cluster::protocol::control::{Plan, Proposal};
+use quayside_cluster::protocol::home_shards::HomeShards;
 use quayside_cluster::protocol::ids::{AssignmentId, SessionKey};
-use quayside_cluster::protocol::message::{JoinRequest, SessionRequest};
-use quayside_cluster::{Address, Outbox};
+use quayside_cluster::protocol::message::{Findings, JoinRequest, SessionRequest};
+use quayside_cluster::{Address, Message, Outbox};
 use quayside_wire::{Area, Numbering, PlayerId, Schedule, SessionId, Ticket, Time};
 use quayside_world::{Bounds, Headcount, Place, Tick, Venue};
 
@@ -28,13 +30,16 @@ struct Door {
     players: u64,
     places: Vec<Place>,
     asking: Vec<JoinRequest>,
+    /// Of the one gate.
+    home_shards: HomeShards,
 }
 
 impl Door {
     fn new(venue: Venue) -> Door {
         let settings = Settings { venue, ..settings(Group::Control, u32::MAX) };
-        let (leader, state, places, asking) = Default::default();
-        let mut door = Door { leader, state, settings, now: Time(1 << 50), players: 0, places, asking };
+        let (leader, state, places, asking, home_shards) = Default::default();
+        let mut door =
+            Door { leader, state, settings, now: Time(1 << 50), players: 0, places, asking, home_shards };
         door.seal();
         let by_lot = vec![LotAssignment { owner: NodeId(0), understudies: Vec::new() }];
         let assignment = Some(Assignment { id: AssignmentId(1), by_lot });
@@ -60,11 +65,11 @@ impl Door {
     }
 
     fn seal(&mut self) {
-        let Door { leader, state, settings, now, asking, .. } = self;
+        let Door { leader, state, settings, now, asking, home_shards, .. } = self;
         asking.retain(|request| state.body_of(request.session).is_none());
         if state.cluster_state.is_some() {
             let joins = asking.iter().map(|request| JoinRequest { asked: *now, ..request.clone() }).collect();
-            let request = SessionRequest { joins, ..SessionRequest::default() };
+            let request = SessionRequest { joins, home_shards: *home_shards, ..SessionRequest::default() };
             leader.session_manager.hear_session_request(*now, Address::Gate(GateId(0)), request, state);
         }
         for _ in 0..41 {
@@ -159,4 +164,30 @@ fn an_id_that_has_anothers_number_by_chance_does_not_get_their_body() {
         assert!(door.state.has_decided(session));
         assert_eq!((door.state.body_of(session).is_some(), door.inside()), (gets_in, 1), "{id}");
     }
+}
+
+#[test]
+fn joiners_get_bodies_of_their_gates_home_shards_and_the_ids_between_are_closed() {
+    let mut door = Door::new(Venue::plaza());
+    door.settings.layout.shards = 2;
+    let (layout, all) =
+        (door.settings.layout, (0..18).map(|id| (Default::default(), Default::default(), GateId(id))));
+    door.home_shards = HomeShards::of(GateId(0), all, layout);
+    (0..3).for_each(|_| door.knock(pit(), None));
+    (0..3).for_each(|_| door.seal());
+    assert_eq!(Vec::from_iter(door.state.members.keys().map(|body| body.0)), [2, 4, 6]);
+
+    let mut inquire = |at| {
+        let (manager, mut out) = (&mut door.leader.session_manager, Outbox::default());
+        manager.inquire(at, (layout, Default::default()), &door.state, &mut out);
+        let asked = out
+            .messages
+            .into_iter()
+            .flat_map(|(_, it)| if let Message::Inquiry(it) = it { it.close } else { vec![] });
+        let asked = BTreeSet::from_iter(asked);
+        let closed = asked.iter().map(|&body| (body, Tick(0))).collect();
+        manager.hear(Findings { closed, ..Findings::default() }, &door.state);
+        Vec::from_iter(asked.into_iter().map(|body| body.0))
+    };
+    assert_eq!([door.now, door.now + Duration::from_secs(1)].map(&mut inquire), [vec![1, 3, 5], vec![]]);
 }

@@ -2,6 +2,7 @@
 
 mod archive_marks;
 mod bans;
+mod body_ids;
 mod call_queue;
 mod calls;
 mod directory;

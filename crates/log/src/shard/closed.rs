@@ -7,7 +7,8 @@ use quayside_world::BodyId;
 use serde::{Deserialize, Serialize};
 
 /// Kept as runs of this shard's ids. Every gap between two runs holds a body that is still here, so it
-/// never takes more room than the crowd does, however many have come and gone.
+/// takes no more room than the crowd does, however many have come and gone. Ids that were skipped are closed too, but for
+/// those of a control leader's last moments.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClosedBodies {
     /// Between one of this shard's ids and its next.

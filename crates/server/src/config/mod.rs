@@ -15,7 +15,8 @@ use std::net::IpAddr;
 use std::num::{NonZeroU8, NonZeroU16};
 use std::path::{Path, PathBuf};
 
-use quayside_cluster::protocol::address::{Group, MachineId, ZoneId};
+use quayside_cluster::protocol::address::{GateId, Group, MachineId, ZoneId};
+use quayside_cluster::protocol::home_shards::HomeShards;
 use quayside_cluster::{Address, Layout};
 use quayside_world::{Venue, fnv1a};
 use serde::{Deserialize, Serialize};
@@ -220,6 +221,15 @@ impl Config {
     }
 
     /// Those of [`Config::gates`] that are a rehearsal's feeders, or those that are not.
+    /// A feeder's are all of them.
+    pub fn home_shards(&self, gate: GateId) -> HomeShards {
+        let all = self.parts.iter().filter_map(|(part, post)| match *part {
+            Address::Gate(id) if !post.is_feeder => Some((post.zone_id(), post.machine, id)),
+            _ => None,
+        });
+        HomeShards::of(gate, all, self.layout)
+    }
+
     pub fn gates_that_feed(&self, is_feeder: bool) -> impl Iterator<Item = (Address, &str)> {
         self.gates().filter(move |(gate, _)| self.parts[gate].is_feeder == is_feeder)
     }

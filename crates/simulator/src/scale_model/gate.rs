@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::address::{GateId, Group};
 use quayside_cluster::protocol::ids::ScheduleId;
 use quayside_cluster::protocol::message::{Heard, NotLeader, Submitted};
 use quayside_cluster::timeouts::REPORT_HEARD_EVERY;
@@ -22,6 +22,8 @@ use crate::network::up_to;
 const THREADS: usize = 3;
 /// A player who is farther than this gives their partner a copy of each input.
 const COPIES_FROM: Duration = Duration::from_millis(115);
+/// A gate names each standby to every shard, in one of so many reports.
+const STANDBYS_TURNS: usize = 4;
 /// The time of one answer in so many is kept.
 const TIMED_ANSWERS: u64 = 97;
 /// A player's inputs arrive at one of so many moments in each period.
@@ -32,27 +34,38 @@ pub struct Seat {
     fan: Fan,
     delay: Duration,
     phase: u64,
+    /// They only keep a second connection here.
+    stands_by: bool,
 }
 
-/// Each gate's players, and those whose copies it gets. Most are near, and some are up to 260 ms away.
+/// Each gate's players, and those whose partner it is. Most are near, and some are up to 260 ms away.
 pub fn seats(fans: &[Fan], plan: &Plan) -> Vec<Vec<Seat>> {
-    let gates = usize::from(plan.gates);
-    let mut seats = vec![Vec::new(); gates];
+    let homes = Vec::from_iter((0..plan.gates).map(|id| plan.home_shards(GateId(id))));
+    let (mut seats, partners) = (vec![Vec::new(); homes.len()], partners(plan));
     for &fan in fans {
-        let [gate, partner, distance, phase] = [1, 2, 3, 4].map(|question| fan.draw(question << 32));
+        let [gate, partner, distance, phase, strays] =
+            [1, 2, 3, 4, 5].map(|question| fan.draw(question << 32));
+        let is_stray = strays % 1000 < plan.strays_per_mille.into();
+        let gates = Vec::from_iter((0..homes.len()).filter(|&gate| is_stray || homes[gate].has(fan.body)));
         let delay = Duration::from_secs_f64(0.015 + 0.245 * ((distance % 1000) as f64 / 1000.0).powf(2.6));
-        let (gate, seat) = (gate as usize % gates, Seat { fan, delay, phase: phase % PHASES });
+        let (gate, seat) = (
+            gates[gate as usize % gates.len()],
+            Seat { fan, delay, phase: phase % PHASES, stands_by: false },
+        );
         seats[gate].push(seat);
-        if delay > COPIES_FROM {
-            seats[partners(gate, plan)[partner as usize % 4]].push(seat);
-        }
+        seats[partners[gate][partner as usize % 4]].push(Seat { stands_by: delay <= COPIES_FROM, ..seat });
     }
     seats
 }
 
-/// Its neighbours round the ring.
-pub fn partners(gate: usize, plan: &Plan) -> [usize; 4] {
-    [1, 2, -1, -2].map(|by| (gate as isize + by).rem_euclid(plan.gates as isize) as usize)
+/// Each gate's neighbours, round the ring of those with its home shards.
+pub fn partners(plan: &Plan) -> Vec<[usize; 4]> {
+    let homes = Vec::from_iter((0..plan.gates).map(|id| plan.home_shards(GateId(id))));
+    let of = |gate: usize| {
+        let ring = Vec::from_iter((gate..homes.len()).chain(0..gate).filter(|&it| homes[it] == homes[gate]));
+        [1, 2, -1, -2].map(|by: isize| ring[by.rem_euclid(ring.len() as isize) as usize])
+    };
+    (0..homes.len()).map(of).collect()
 }
 
 pub struct StandIn {
@@ -86,6 +99,7 @@ pub struct Answered {
 struct Thread {
     /// By phase.
     seats: Vec<Seat>,
+    standbys: Vec<PlayerId>,
     relays: Vec<Relay>,
     next_report: Time,
 }
@@ -95,9 +109,11 @@ impl StandIn {
         let now = true_time(Duration::ZERO);
         let thread = |nth| {
             let mut seats = Vec::from_iter(seats.iter().copied().skip(nth).step_by(THREADS));
+            let standbys =
+                seats.extract_if(.., |it| it.stands_by).map(|it| PlayerId(it.fan.draw(0))).collect();
             seats.sort_by_key(|seat| seat.phase);
             let relays = layout.shards().map(|shard| Relay::new(layout, shard)).collect();
-            Thread { seats, relays, next_report: now + up_to(REPORT_HEARD_EVERY, rng) }
+            Thread { seats, standbys, relays, next_report: now + up_to(REPORT_HEARD_EVERY, rng) }
         };
         StandIn {
             seen: Seen::default(),
@@ -228,11 +244,14 @@ impl Thread {
             return;
         }
         self.next_report = now + REPORT_HEARD_EVERY;
-        let mut reports = vec![Heard { made: now, ..Heard::default() }; layout.shards.into()];
+        let turn = self.standbys.len() / STANDBYS_TURNS;
+        self.standbys.rotate_left(turn);
+        let callers = self.standbys[..turn].iter().map(|&player| (player, 20)).collect();
+        let mut reports = vec![Heard { callers, made: now, ..Heard::default() }; layout.shards.into()];
         for Seat { fan, .. } in &self.seats {
             reports[layout.shard_of(fan.body).index()].bodies.push((fan.body, PlayerId(fan.draw(0)), 20));
         }
-        for (shard, report) in layout.shards().zip(reports).filter(|(_, report)| !report.bodies.is_empty()) {
+        for (shard, report) in layout.shards().zip(reports) {
             layout.replicas_of(Group::Shard(shard)).for_each(|replica| said.send(replica, report.clone()));
         }
     }

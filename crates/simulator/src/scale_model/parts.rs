@@ -175,7 +175,13 @@ impl Opening<'_> {
                 Logic::Archive(Timed::new(Archive::new(layout, id, machine)), disk, None)
             }
             Address::Gate(id) => {
-                let me = Identity { id, machine, zone, address: id.0.to_string() };
+                let me = Identity {
+                    id,
+                    machine,
+                    zone,
+                    home_shards: self.plan.home_shards(id),
+                    address: id.0.to_string(),
+                };
                 Logic::Gate(StandIn::new(me, layout, &self.seats[id.index()], rng))
             }
         }

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use clap::{Args, Command, FromArgMatches, value_parser};
-use quayside_cluster::protocol::address::{GateId, Group, NodeId, ZoneId};
+use quayside_cluster::protocol::address::{GateId, Group, MachineId, NodeId, ZoneId};
+use quayside_cluster::protocol::home_shards::HomeShards;
 use quayside_cluster::{Address, Layout};
 use quayside_placement::Sizing;
 
@@ -49,6 +50,9 @@ pub struct Plan {
     /// Except these, which lose half. Machines are numbered from 0: the log's, the sim nodes', the gates'.
     #[arg(long, value_delimiter = ',')]
     pub slow_machines: Vec<usize>,
+    /// So many players in a thousand are at any gate, and not at one whose home shards have their body.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(0..=1000))]
+    pub strays_per_mille: u16,
     /// How long the parts' own work takes, in percent of what it takes on this computer. At 0 a seed repeats exactly.
     #[arg(long, default_value_t = 100)]
     pub work_percent: u16,
@@ -114,6 +118,12 @@ impl Plan {
 
     pub fn zone_of(machine: usize) -> ZoneId {
         ZoneId((machine % ZONES) as u32)
+    }
+
+    pub(super) fn home_shards(&self, gate: GateId) -> HomeShards {
+        let [.., machines] = self.machines_by_kind();
+        let all = machines.zip(0..).map(|(it, id)| (Plan::zone_of(it), MachineId(it as u16), GateId(id)));
+        HomeShards::of(gate, all, self.layout())
     }
 
     pub(super) fn share_lost_by(&self, machine: usize) -> f64 {

@@ -49,7 +49,8 @@ pub struct Counts {
     pub spent: [Duration; 2],
     /// To other machines. A write counts for the kind of its first message.
     pub sent: BTreeMap<&'static str, Traffic>,
-    pub heard_from: BTreeSet<Address>,
+    /// Those that have sent it inputs.
+    pub submitters: BTreeSet<Address>,
 }
 
 impl Process {
@@ -146,7 +147,8 @@ impl Process {
         let peers = BTreeSet::from_iter(packets.iter().map(|it| it.from));
         let bytes = packets.iter().map(|it| it.bytes).sum();
         self.spend(costs.turn + costs.read * peers.len() as u32 + costs.of_bytes(bytes) + decoding);
-        self.counts.heard_from.extend(peers);
+        let submits = inbox.iter().filter(|(_, message)| matches!(message, Message::Submit(_)));
+        self.counts.submitters.extend(submits.map(|&(gate, _)| gate));
         inbox
     }
 

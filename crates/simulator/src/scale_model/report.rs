@@ -53,7 +53,7 @@ pub struct Report {
     pub busiest: [(Duration, u64); 3],
     /// By kind of part: the time of all threads, and of the busiest part's own.
     pub spent: BTreeMap<&'static str, [Duration; 2]>,
-    /// The most gates that a shard's replica has heard from.
+    /// The most gates that a shard's replica has had inputs from.
     pub gates_of_a_replica: usize,
     /// How often each happened.
     pub upsets: BTreeMap<&'static str, u32>,
@@ -130,10 +130,7 @@ impl Report {
             self.answered += gate.seen.answers.all;
             self.accepted += gate.seen.answers.accepted;
         }
-        if let Address::Log(Group::Shard(_), _) = process.me {
-            let gates = process.counts.heard_from.iter().filter(|it| matches!(it, Address::Gate(_)));
-            self.gates_of_a_replica = self.gates_of_a_replica.max(gates.count());
-        }
+        self.gates_of_a_replica = self.gates_of_a_replica.max(process.counts.submitters.len());
         let upset = |event: &Event| match event {
             Event::Restored { .. } => Some("lanes started"),
             Event::Leads(true) => Some("elections"),
@@ -175,12 +172,13 @@ impl Report {
 
         let gates =
             Vec::from_iter(model.processes.iter().filter_map(|it| Some((it.paused_until, it.gate()?))));
+        let partners = partners(&model.plan);
         let is_running = |gate: &usize, tick| true_time(gates[*gate].0) <= schedule.start_of(tick);
         let at_the_last_gate = |when: &dyn Fn(usize, Tick) -> Option<Time>| {
             spread(&|tick| {
                 let when = |gate| when(gate, tick).unwrap_or(never);
-                let covered = |gate| {
-                    let partners = partners(gate, &model.plan).into_iter().filter(|it| is_running(it, tick));
+                let covered = |gate: usize| {
+                    let partners = partners[gate].into_iter().filter(|it| is_running(it, tick));
                     partners.map(when).max().map_or(never, |last| last + COVERED_AFTER)
                 };
                 let running = (0..gates.len()).filter(|it| is_running(it, tick));

@@ -16,7 +16,7 @@ fn venue(size: u16) -> Plan {
         players: 1800 * u32::from(size),
         inputs_a_second: 10,
         lot: 150,
-        gates: 12 * size,
+        gates: 18 * size,
         shards: 2 * size as u8,
         nodes: 60 * size,
         log_machines: 15 * size,
@@ -41,9 +41,7 @@ fn product(kind: &str, plan: &Plan, lots: usize) -> Option<u64> {
         "Scene" => Some(2 * ticks * gates * lots),
         // One for each lane.
         "PullInputs" | "Inputs" => Some(3 * ticks * lots * shards),
-        // Four beats and two last calls.
-        "Submit" | "Answers" => Some(6 * ticks * gates * shards),
-        // From each of three threads to each of three replicas.
+        // From each of three threads to each of three replicas, as a gate does not know whose shard a standby is of.
         "Heard" => Some(3 * 3 * 5 * gates * shards),
         // A lot has more neighbours the further it is from the crowd's edge, so these double only in a large crowd.
         "Halo" => Some(3 * ticks * lots * 8),
@@ -60,6 +58,8 @@ fn when_every_count_doubles_so_does_each_kind_of_message_but_for_a_few_products(
     println!("{small}\n{large}");
     assert_eq!((2 * small.lots, small.late_ticks(), large.late_ticks()), (large.lots, 0, 0));
     assert!(large.accepted >= 35_000 && large.accepted == large.answered);
+
+    assert_eq!([small.gates_of_a_replica, large.gates_of_a_replica], [9, 9]);
 
     // Something that is sent once a second or so may fall just inside one run, and just outside the other.
     let once_by_each_machine = venue(1).machines() as u64;

@@ -11,6 +11,7 @@ mod mark;
 mod outboxes;
 mod receipts;
 mod replayer;
+mod strips;
 #[cfg(test)]
 mod tests;
 mod tuner;
@@ -43,6 +44,7 @@ use quayside_wire::Time;
 use quayside_world::{Input, Tick};
 use receipts::KeptReceipts;
 pub use replayer::Replayer;
+pub use strips::{Task, Threads};
 use tuner::Tuner;
 use verifier::Verifier;
 

@@ -12,6 +12,7 @@ use quayside_rules::{Acted, HostFault, Ruling, WholeShow};
 use quayside_world::{Body, BodyId, Events, Input, MemberHash, Rules, World};
 
 use super::FullCheckpoint;
+use super::strips::{Strips, Threads};
 
 pub struct Replayer {
     world: World,
@@ -21,6 +22,7 @@ pub struct Replayer {
     lots: BTreeMap<BodyId, LotId>,
     /// The first half of the next tick is done.
     has_moved: bool,
+    strips: Strips,
 }
 
 impl Replayer {
@@ -33,12 +35,19 @@ impl Replayer {
             show: WholeShow::new(checkpoint.show.clone()),
             takings: BTreeMap::new(),
             has_moved: false,
+            strips: Strips::default(),
         }
     }
 
     /// To step ticks that earlier rules made.
     pub fn under(self, rules: Rules) -> Replayer {
         Replayer { world: self.world.under(rules), ..self }
+    }
+
+    /// To keep up with a crowd that is too large for one thread.
+    pub fn on(mut self, threads: Threads) -> Replayer {
+        self.strips.threads = Some(threads);
+        self
     }
 
     pub fn world(&self) -> &World {
@@ -63,7 +72,7 @@ impl Replayer {
     /// Does the half of the next tick that needs nothing from the log, unless that is done. The bodies are then of no tick.
     pub fn move_crowd(&mut self) {
         if !std::mem::replace(&mut self.has_moved, true) {
-            _ = self.world.advance();
+            self.strips.advance(&mut self.world);
         }
     }
 

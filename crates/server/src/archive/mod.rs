@@ -37,6 +37,7 @@ mod sealed;
 pub(crate) mod stored;
 #[cfg(test)]
 pub(crate) mod tests;
+mod threads;
 mod uploader;
 mod uptimes;
 mod whereabouts;
@@ -86,6 +87,7 @@ use outbox_exchange::OutboxExchange;
 pub use place::StorePlace;
 pub use quayside_history::BranchId;
 pub use stored::{Cut, Damaged, Header, Kind, Opening, StoredFile, Unpacked, records};
+pub(crate) use threads::threads_for_stepping;
 pub use uploader::{Sharing, Uploader};
 pub use uptimes::Uptime;
 pub(crate) use whereabouts::Whereabouts;

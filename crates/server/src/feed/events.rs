@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use super::Cursor;
 use crate::api::replies::Record;
-use crate::archive::{Entry, History, HistoryError, Kind, Stretch, unless_lost};
+use crate::archive::{Entry, History, HistoryError, Kind, Stretch, threads_for_stepping, unless_lost};
 
 /// In a history without registers no later checkpoint knows what a damaged file held, so the feed must go on without it.
 const READS_UNTIL_LOST: usize = 16;
@@ -88,7 +88,7 @@ impl Chronicler {
     pub fn at(history: &History, stretches: &[Stretch], tick: Tick) -> Result<Chronicler, HistoryError> {
         let stretch = stretches.last().expect("a history has a stretch");
         let rules = stretch.rules()?;
-        let replayer = Replayer::new(&history.state(stretch, tick)?).under(rules);
+        let replayer = Replayer::new(&history.state(stretch, tick)?).under(rules).on(threads_for_stepping());
         let (began, zones) = (Cursor::within(stretches, tick), zones_of(replayer.world()));
         let register = if tick == Tick::OPENING { None } else { register_at(history, tick)? };
         let numbering = register.as_ref().and_then(|(residents, _)| residents.numbering);

@@ -14,7 +14,7 @@ use super::cursor::{Restore, spans, tag_of_link};
 use super::events::{Chronicler, Event};
 use super::listing::Listing;
 use super::{Cursor, FeedError};
-use crate::archive::{Entry, History, HistoryError, Kind, Stretch, unless_lost};
+use crate::archive::{Entry, History, HistoryError, Kind, Stretch, threads_for_stepping, unless_lost};
 
 /// So that a reader who has lost a page, or a second one who is a little behind, costs no replay.
 const MOST_KEPT: usize = 100_000;
@@ -231,7 +231,9 @@ impl Ledger {
             let generation = next.header.generation;
             return Err(HistoryError::Fork(format!("generation {generation} was opened from another state")));
         }
-        let events = self.chronicler.cross(next, Replayer::new(&opened).under(next.rules()?));
+        let events = self
+            .chronicler
+            .cross(next, Replayer::new(&opened).under(next.rules()?).on(threads_for_stepping()));
         self.unchecked.push_back((self.chronicler.cursor(), opened.checkpoint.digest, events));
         self.release(self.unchecked.len());
         Ok(())

@@ -9,7 +9,7 @@ use quayside_world::Tick;
 use std::sync::mpsc::SyncSender;
 
 use super::Index;
-use crate::archive::{Entry, History, HistoryError, Kind, Stretch, unless_lost};
+use crate::archive::{Entry, History, HistoryError, Kind, Stretch, threads_for_stepping, unless_lost};
 
 /// Worlds have had a numbering since these rules.
 const NUMBERED_FROM_RULES: u32 = 6;
@@ -96,7 +96,8 @@ fn camera_for(history: &History, stretch: &Stretch, reel: Tick, index: &Index) -
     }
     let is_pruned = stretch.opening.as_ref().is_some_and(|opening| opening.pruned.is_some());
     let rolls_after = reel.max(if is_pruned { start + REEL_TICKS } else { start });
-    let replayer = Replayer::new(&history.state(stretch, tick)?).under(stretch.rules()?);
+    let replayer =
+        Replayer::new(&history.state(stretch, tick)?).under(stretch.rules()?).on(threads_for_stepping());
     Ok(Camera::new(replayer, bill, index.topics.clone(), Tick(rolls_after.0.next_multiple_of(REEL_TICKS))))
 }
 

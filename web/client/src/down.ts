@@ -128,7 +128,10 @@ export type Down =
   | CueDown
   | WhoDown;
 
-/** Reads one packet, skipping kinds that it does not know. Throws `Malformed`. */
+/**
+ * Reads one packet, skipping kinds that it does not know. Throws `Malformed`, also for a frame that builds on another packet.
+ * A gate sends such frames only to one who says `FramesHeard`.
+ */
 export function decode(packet: Uint8Array): (Down & { seat: number })[] {
   return call("decode", packet);
 }

@@ -71,7 +71,7 @@ export class Gates {
         2 * this.turnMs + this.downQueueMs,
       );
     const frames = setInterval(() => {
-      if (isServing) reply(134, []);
+      if (isServing) reply(134, [0]);
       if (this.draining.has(gate)) reply(138, []);
     }, 33);
     this.dialled.push(gate);

@@ -119,7 +119,7 @@ The code is the move's rank among those near the expected one, in a Rice code. O
 | **Two** | 2.52 | **2.68** |
 | The adaptive model, for comparison | 2.41 | |
 
-Its keys carry moves, so that no district needs the three early deltas of the whole crowd's code. A player takes the centre of the coarsest lattice that holds 99.9% of their nearest, and keeps it down to 99.6%. For 2,439 players of that crowd:
+Its keys carry moves, so that no district needs the three early deltas of the whole crowd's code. A player takes the centre of the coarsest lattice that holds nearly all of their nearest. With 99.9%, for 2,439 players of that crowd:
 
 | Members of a district | Districts | The worst player's share of their true 40,000 |
 |---|---|---|
@@ -127,8 +127,45 @@ Its keys carry moves, so that no district needs the three early deltas of the wh
 | 46,000 | 265 | 99.9% |
 | 48,000 | 194 | 99.6% |
 
-The smallest saves 10 kbit/s a player, which is worth far more than the gate's time that it costs. The price of all this is a second code. The first cannot go: it is a tenth shorter, its keys are two fifths shorter, and stored clips hold it.
+The smallest saves 10 kbit/s a player, which is worth far more than the gate's time that it costs. That time was more than we had reckoned. With 2,500 players, on a busy computer where the coder takes 2 ms a tick:
+
+| | Pieces in a tick | Choosing and coding them, ms a tick |
+|---|---|---|
+| As first built | 470 | 29.6 |
+| A district is taken at 99.7%, and kept down to 99.4% | 389 | 24.5, by proportion |
+| Members are a bitmap, and its edge is found by counting and not by sorting; a district looks at bends only if it has enough | 389 | **14.9** |
+
+That is on frontends' threads, about 180 µs for a player and second, where the twelve districts took the coder's. It is the first thing to make cheaper above 48,000: larger districts would, at 5 kbit/s for a third fewer.
+
+The price of all this is a second code. The first cannot go: it is a tenth shorter, its keys are two fifths shorter, and stored clips hold it.
 
 ## What a player gets
 
-See `cargo bench -p quayside-gate --bench whole_crowd`.
+`cargo bench -p quayside-gate --bench whole_crowd`, with lines that lose 2% in bursts. *Now* includes [confirmed frames](../docs/protocol.md#frames), which took frames from about 105 kbit/s to between 35 and 63.
+Without them this page's changes leave joins as slow as they were. In `show` every connection is cut once. In `peak` most paths grow 150 ms longer for 8 s.
+
+| Crowd | Away | Mean kbit/s: before, now | Whole after, s | Shown, % | Worst frame, cm |
+|---|---|---|---|---|---|
+| `show` | 30 to 60 ms | about 265, **169 to 173** | 10 to 10.5, **5.5** | 100, 100 | 54, 40 |
+| `show` | 150 and 300 ms | about 270, 189 to 211 | 9.5 to 11, 6.5 to 8 | 100, 100 | 40, 40 |
+| `peak` | 30 to 60 ms | about 270, **176 to 192** | 10.5 to 12.5, 6 to 6.5 | 99.99, 99.99 | 42, 42 |
+| `peak` | 150 and 300 ms | about 275, 201 to 212 | 11 to 12.5, 7 to 7.5 | 99.96, 99.96 | 42, 42 |
+| `peak`, on 265 to 275 kbit | | about 260, 190 to 218 | over 15, 7.5 to 8.5 | 89 to 96, **99.96** | 62, 42 |
+| `show`, on 200 kbit | 60 ms | about 190, 172 | never, 14.5 | 56, **100** | 40, 40 |
+| `swerving` | | about 275, 211 to 271 | 13.5, 7 to 12 | 98 to 100, 99.9 | 162, **114**, and once 184 |
+| `100000` | | about 275, 192 to 237 | now 9 to 13, and once over 15 | 93 to 100, **99.7 to 100** | p99 66, 40 |
+
+The fifth row stands for a full house with a show's rules: a board takes at most 11 kbit/s, and that row gives up 25 to 35. No full house with the games was played.
+A player on 200 kbit at the `peak`, who has room for only four fifths of it, had a frame 83 cm out, where it was 64 with a third.
+
+A slice is not drawn before its first showing, so a join ends over a second after its last key. The last six keys are therefore of the showing before the newest. That was not measured by itself.
+
+With two real gates, among 20,000 who stroll, neither a change of gate nor a thread that loses half its time costs any player a frame or a key. Both are tests.
+
+**Filling a packet** takes about 8 µs for a player and second in `fan_out`, by `perf`, where a profile of real gates had 21. The fine layer was most of that. A player who needs only deltas is now served from four cache lines and two queues, and not ten.
+
+## What is left
+
+- **A tick that a gate never gets** still costs three showings.
+- **A far player with no partner** whose gate dies may lack one slice for a frame, two seconds later: a delta that is lost while they catch up cannot be asked for in time. It would take parity packets.
+- **518 kbit in a second** was seen on real machines, in runs whose bots stood still for seconds. We could not make gates send that. A path that stands still now passes the ceiling only after about 700 ms, and not 90, except in a player's first six seconds.

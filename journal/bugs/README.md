@@ -13,7 +13,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Two restores use the same tick numbers | `server` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** A far newcomer's late ticks showed in 1 show of 66. A full house's have shown only on shared machines. A simulated gate that lost five sixths of its time, in stalls of up to 0.1, 0.4 or 1.5 s, made no tick late |
-| A full house misses guards; 100,000 are late; rules crowd out the far crowd | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
+| A full house misses guards; 100,000 are late | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
 | A crowd that takes over a tick to step | `simulator` | `lanes_that_have_no_room_make_no_tick_late` |
 | Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `a_move_looks_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
 | On three cores the doors let in a little too many | | **None.** It takes real cores: `twice-the-load.toml` |
@@ -40,7 +40,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A fan who withholds a spectator's ticket | `gate` | `a_fan_who_withholds_a_spectators_ticket_plays_no_longer_than_the_fans_lasts`. No gate alone can pass it: the venue sees only what it sees of a fan whose login service is down, who must stay in: the first case of the gate's `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` |
 | A full house that all swerves is drawn too far out | | **None.** It takes a full house: `cargo bench -p quayside-gate --bench whole_crowd swerving` |
 | The far crowd after a gate's death, with no partner | `gate` | `each_of_twelve_far_players_with_no_partner_sees_a_full_crowd_two_seconds_after_their_gate_has_died` |
-| A gate whose threads lose half their time; thousands who join a full house | | **None.** Both take a full house: `cargo bench -p quayside-gate --bench whole_crowd` has the second |
+| A far player waits over 15 s for a district | | **None.** `cargo bench -p quayside-gate --bench whole_crowd 100000` shows it |
 | A gate that never gets a tick | `gate` | `one_tick_that_a_gate_never_gets_spoils_no_frame` |
 | A thin line is late at times | `gate` | `on_a_line_of_110_kbit_provisional_state_is_as_fresh_as_its_guard_asks` |
 | Overlap along cuts | | **None.** Some runs of `club.toml` show it. In eight trials of `placement`'s club, cuts were 0 to 0.8 cm worse, and the check allows 1 |

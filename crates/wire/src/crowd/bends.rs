@@ -60,14 +60,14 @@ impl Bend {
         }
     }
 
-    /// In a showing of so many members.
-    pub(super) fn are_needed(bends: &[Bend], members: usize) -> bool {
-        bends.iter().filter(|&&it| it != Bend::default()).count() * STRAYS_ONE_IN > members
+    /// In a showing of so many members, of whom so many are `bent`.
+    pub(super) fn are_needed(bent: usize, members: usize) -> bool {
+        bent * STRAYS_ONE_IN > members
     }
 
     /// The piece for a showing whose members have these `bends`. Empty if too few have any.
     pub(super) fn encode(slice: &Slice, bends: &[Bend]) -> Vec<u8> {
-        if !Bend::are_needed(bends, bends.len()) {
+        if !Bend::are_needed(bends.iter().filter(|&&it| it != Bend::default()).count(), bends.len()) {
             return Vec::new();
         }
         let (mut writer, mut code) = (Writer::default(), Vec::new());

@@ -37,7 +37,7 @@ pub trait Bits {
     }
 }
 
-/// Up to 56 bits, and in its top byte how many they are.
+/// Up to 32 bits, and in its top byte how many they are.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BitString(u64);
 
@@ -68,28 +68,42 @@ fn low(count: u32, bits: u64) -> u64 {
     bits & ((1 << count) - 1)
 }
 
-#[derive(Default)]
 pub struct BitWriter {
-    bytes: Vec<u8>,
-    /// Under a byte of bits that follow those.
+    words: Vec<u32>,
+    /// Under a word of bits that follow those.
     rest: u64,
     count: u32,
+}
+
+impl Default for BitWriter {
+    /// With room for a delta.
+    fn default() -> BitWriter {
+        BitWriter { words: Vec::with_capacity(200), rest: 0, count: 0 }
+    }
 }
 
 impl BitWriter {
     #[inline]
     pub fn put(&mut self, string: BitString) {
-        self.rest |= low(56, string.0) << self.count;
+        self.rest |= low(32, string.0) << self.count;
         self.count += string.count();
-        let whole = self.bytes.len() + (self.count / 8) as usize;
-        self.bytes.extend_from_slice(&self.rest.to_le_bytes());
-        self.bytes.truncate(whole);
-        (self.rest, self.count) = (self.rest >> (self.count & !7), self.count % 8);
+        if self.count >= 32 {
+            self.words.push(self.rest as u32);
+            (self.rest, self.count) = (self.rest >> 32, self.count - 32);
+        }
+    }
+
+    pub fn append(&mut self, other: &BitWriter) {
+        other.words.iter().for_each(|&word| _ = self.bits(32, word));
+        self.bits(other.count, other.rest as u32);
     }
 
     pub fn finish(mut self) -> Vec<u8> {
-        self.bytes.extend((self.count > 0).then_some(self.rest as u8));
-        self.bytes
+        let length = 4 * self.words.len() + self.count.div_ceil(8) as usize;
+        self.words.push(self.rest as u32);
+        let mut bytes = Vec::from_iter(self.words.into_iter().map(u32::to_le_bytes)).into_flattened();
+        bytes.truncate(length);
+        bytes
     }
 }
 

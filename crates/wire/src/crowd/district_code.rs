@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use quayside_world::{BodyId, Tick};
 
 use super::bits::{BitReader, BitString, BitWriter, Bits};
+use super::chosen::Chosen;
 use super::districts::District;
 use super::model::{MOST_MOVE, Moves};
 use super::slice::{CELL_BITS, MOST_MEMBERS, Member, Slice};
@@ -102,8 +103,6 @@ pub struct Codes {
     depth: u8,
     /// By member of the showing before, unless it has gone.
     steps: Vec<Option<Step>>,
-    /// By member: which it was in the showing before.
-    olds: Vec<Option<u32>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -113,38 +112,16 @@ struct Step {
     moved: BitString,
 }
 
-/// Some members of a showing.
-#[derive(Debug)]
-pub struct Chosen {
-    pub indices: Vec<u32>,
-    bitmap: Vec<u64>,
-}
-
-impl Chosen {
-    /// The `indices` rise.
-    pub fn new(indices: Vec<u32>) -> Chosen {
-        let mut bitmap = vec![0; indices.last().map_or(0, |&last| last as usize / 64 + 1)];
-        indices.iter().for_each(|&nth| bitmap[nth as usize / 64] |= 1 << (nth % 64));
-        Chosen { indices, bitmap }
-    }
-
-    #[inline]
-    pub fn has(&self, nth: u32) -> bool {
-        self.bitmap.get(nth as usize / 64).is_some_and(|word| word >> (nth % 64) & 1 == 1)
-    }
-}
-
 impl Codes {
     /// The showing has followed from the `base`, and from `depth` periods in all.
     pub fn new(base: &[Member], members: &[Member], depth: u8) -> Codes {
-        let (mut olds, mut moves, mut nth) = (vec![None; members.len()], Vec::with_capacity(base.len()), 0);
+        let (mut moves, mut nth) = (Vec::with_capacity(base.len()), 0);
         let mut lengths = [[0; 4]; CLASSES];
-        for (from, old) in (0..).zip(base) {
+        for old in base {
             nth += members[nth..].iter().take_while(|new| new.view.body < old.view.body).count();
             let new = members.get(nth).filter(|new| new.view.body == old.view.body);
             let moved = new.and_then(|new| Some((nth, Guess::after(old.moves), new.moves?[0])));
             if let Some((_, guess, moved)) = moved {
-                olds[nth] = Some(from);
                 for (shift, length) in (0..).zip(&mut lengths[guess.class]) {
                     let mut string = BitString::default();
                     string.rice(shift, guess.rank(moved));
@@ -164,7 +141,7 @@ impl Codes {
             let has_new_deeds = (new.height, new.pose, new.onset) != (old.height, old.pose, 0);
             Some(Step { to: to as u32, has_new_deeds, moved: string })
         };
-        Codes { shifts, depth, steps: moves.into_iter().zip(base).map(step).collect(), olds }
+        Codes { shifts, depth, steps: moves.into_iter().zip(base).map(step).collect() }
     }
 
     /// A member's share of a delta's moves, in bits.
@@ -176,7 +153,7 @@ impl Codes {
     /// What follows a key's checksum.
     pub fn key(&self, showing: &Slice, district: District, to: &Chosen) -> Vec<u8> {
         let mut bits = self.begin(Some(district));
-        let members = Vec::from_iter(to.indices.iter().map(|&nth| showing.members[nth as usize]));
+        let members = to.map(|nth| showing.members[nth]);
         code_members(&mut bits, showing.tick, &self.shifts, &members);
         bits.finish()
     }
@@ -189,28 +166,31 @@ impl Codes {
         [from, to]: [&Chosen; 2],
     ) -> Vec<u8> {
         let (mut bits, mut gone, mut changed) = (self.begin(district), Vec::new(), Vec::new());
-        let mut moves = Vec::with_capacity(from.indices.len());
-        for (nth, &old) in (0..).zip(&from.indices) {
-            match self.steps[old as usize].filter(|step| to.has(step.to)) {
-                None => gone.push(nth),
-                Some(step) => {
-                    if step.has_new_deeds {
-                        changed.push((moves.len() as u32, old, step.to));
-                    }
-                    moves.push(step.moved);
+        let (mut moves, mut stayers, mut count) =
+            (BitWriter::default(), Chosen::none_of(showing.members.len()), 0);
+        from.each(|old| match self.steps[old as usize].filter(|step| to.has(step.to)) {
+            None => gone.push(count + gone.len() as u32),
+            Some(step) => {
+                if step.has_new_deeds {
+                    changed.push((count, old, step.to));
                 }
+                stayers.add(step.to);
+                moves.put(step.moved);
+                count += 1;
             }
-        }
+        });
         code_list(&mut bits, &gone);
-        moves.into_iter().for_each(|moved| bits.put(moved));
+        bits.append(&moves);
         code_list(&mut bits, &Vec::from_iter(changed.iter().map(|it| it.0)));
         for (_, old, new) in changed {
             code_deeds(&mut bits, base.members[old as usize].view, showing.members[new as usize].view);
         }
-        let has_come = |nth: &&u32| self.olds[**nth as usize].is_none_or(|old| !from.has(old));
-        let comers =
-            Vec::from_iter(to.indices.iter().filter(has_come).map(|&nth| showing.members[nth as usize]));
-        code_members(&mut bits, showing.tick, &self.shifts, &comers);
+        code_members(
+            &mut bits,
+            showing.tick,
+            &self.shifts,
+            &to.without(&stayers).map(|nth| showing.members[nth]),
+        );
         bits.finish()
     }
 

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use super::bends::Bend;
-use super::district_code::{Chosen, Codes, DISTRICT_DELTA, DISTRICT_KEY};
+use super::chosen::Chosen;
+use super::district_code::{Codes, DISTRICT_DELTA, DISTRICT_KEY};
 use super::notes::{Notes, Passage};
 use super::slice::Slice;
 use crate::View;
@@ -17,7 +18,7 @@ const FINEST_SHIFT: u32 = 8;
 /// The coarsest lattice of centres that is tried has them 64 m apart.
 const COARSEST_SHIFT: u32 = 13;
 /// A player is given a district that lacks no more than one in so many of those whom they are owed, and keeps it up to the second.
-const LACKS_ONE_IN: [usize; 2] = [1_000, 250];
+const LACKS_ONE_IN: [usize; 2] = [300, 160];
 /// The level is chosen for districts in this many bands from south to north, and in each band so many from west to east.
 const BANDS: usize = 4;
 const COLUMNS: usize = 3;
@@ -68,7 +69,7 @@ impl Places {
         self.axes[0].len() <= self.most
     }
 
-    pub fn members_of(&self, district: District) -> Vec<u32> {
+    pub fn members_of(&self, district: District) -> Chosen {
         self.nearest(district.centre(), if self.fit() { usize::MAX } else { self.in_a_district() })
     }
 
@@ -82,7 +83,7 @@ impl Places {
     }
 
     /// The members of districts whose centres are the middles of equal shares of the crowd, or of the whole crowd if it fits.
-    pub fn samples(&self) -> Vec<Vec<u32>> {
+    pub fn samples(&self) -> Vec<Chosen> {
         if self.fit() {
             return vec![self.members_of(District::WHOLE)];
         }
@@ -104,35 +105,17 @@ impl Places {
             .map(|all| (all.iter().map(|&it| it as u64).sum::<u64>() / all.len().max(1) as u64) as u32)
     }
 
-    /// The indices of so many, in order. Of those who are equally far, the first are taken.
-    fn nearest(&self, to: [u32; 2], most: usize) -> Vec<u32> {
+    fn nearest(&self, to: [u32; 2], most: usize) -> Chosen {
         let [xs, ys] = &self.axes;
-        if xs.len() <= most {
-            return (0..xs.len() as u32).collect();
-        }
-        let squares = Vec::from_iter(xs.iter().zip(ys).map(|(&x, &y)| square([x, y], to)));
-        let mut sorted = squares.clone();
-        let (nearer, &mut edge, _) = sorted.select_nth_unstable(most);
-        let mut ties = nearer.iter().filter(|&&square| square == edge).count();
-        // Every index is written, and stays only if it is near: a branch could not be foreseen.
-        let (mut near, mut count) = (vec![0; most + 1], 0);
-        for (nth, &square) in (0..).zip(&squares) {
-            near[count] = nth;
-            count += usize::from(square < edge);
-            if square == edge && ties > 0 {
-                (count, ties) = (count + 1, ties - 1);
-            }
-        }
-        near.truncate(count);
-        near
+        Chosen::least(&Vec::from_iter(xs.iter().zip(ys).map(|(&x, &y)| square([x, y], to))), most)
     }
 }
 
-/// Of the distance, as bits that are in its order.
+/// Of the distance.
 #[inline]
-fn square([x, y]: [f32; 2], to: [u32; 2]) -> u32 {
+fn square([x, y]: [f32; 2], to: [u32; 2]) -> f32 {
     let (east, north) = (x - to[0] as f32, y - to[1] as f32);
-    (east * east + north * north).to_bits()
+    east * east + north * north
 }
 
 /// Values that are made by whichever thread first asks for them.
@@ -172,7 +155,7 @@ impl Atlas {
     }
 
     fn members(&self, district: District) -> Arc<Chosen> {
-        self.members.get(district, || Arc::new(Chosen::new(self.places.members_of(district))))
+        self.members.get(district, || Arc::new(self.places.members_of(district)))
     }
 }
 
@@ -198,6 +181,8 @@ pub struct Districts {
     /// About how long a delta is.
     pub usual_bytes: usize,
     bends: Vec<Bend>,
+    /// The members who have one.
+    bent: Vec<u32>,
     /// What a checksum covers of each member.
     words: Vec<[u8; 16]>,
     shared: Cache<District, Arc<Shared>>,
@@ -210,24 +195,36 @@ impl Districts {
         base: Option<(Arc<Atlas>, u8)>,
         depth: u8,
         (notes, leavers_at): (Notes, Vec<[u32; 2]>),
-        mut bends: Vec<Bend>,
+        bends: Vec<Bend>,
     ) -> Districts {
         let members = &atlas.slice.members;
         let codes = Codes::new(base.as_ref().map_or(&[], |(base, _)| &base.slice.members), members, depth);
         let words = members.iter().map(|member| member.view.checked_bytes()).collect();
-        // They are mostly together, and no district has a larger share of them than if it had them all.
+        let bent =
+            Vec::from_iter((0..).zip(&bends).filter(|&(_, &it)| it != Bend::default()).map(|(nth, _)| nth));
         let in_a_district = atlas.places.in_a_district().min(members.len());
-        if !Bend::are_needed(&bends, in_a_district) {
-            bends.clear();
-        }
         let (shared, pieces) = Default::default();
         // All but the moves takes about an eighth.
         let usual_bytes = (codes.mean_bits() * in_a_district as f32 / 7.0) as usize;
-        Districts { atlas, base, depth, codes, notes, leavers_at, usual_bytes, bends, words, shared, pieces }
+        Districts {
+            atlas,
+            base,
+            depth,
+            codes,
+            notes,
+            leavers_at,
+            usual_bytes,
+            bends,
+            bent,
+            words,
+            shared,
+            pieces,
+        }
     }
 
+    /// Whether any district may.
     pub fn has_bends(&self) -> bool {
-        !self.bends.is_empty()
+        Bend::are_needed(self.bent.len(), self.atlas.places.in_a_district().min(self.words.len()))
     }
 
     /// The `present` one while it will do, and otherwise that of the coarsest lattice which has one that will.
@@ -236,8 +233,7 @@ impl Districts {
         let at = at.unwrap_or_else(|| places.middle());
         let owed = places.nearest(at, places.owed());
         let will_do = |district: District, one_in: usize| {
-            let members = self.atlas.members(district);
-            owed.iter().filter(|&&nth| !members.has(nth)).count() * one_in <= owed.len()
+            owed.without(&self.atlas.members(district)).count() * one_in <= places.owed()
         };
         if present < District::UNKNOWN && will_do(present, LACKS_ONE_IN[1]) {
             return present;
@@ -268,19 +264,18 @@ impl Districts {
     pub fn shared(&self, district: District) -> Arc<Shared> {
         self.shared.get(district, || {
             let (whole, members) = (&self.atlas.slice, self.atlas.members(district));
-            let indices = || members.indices.iter().map(|&nth| nth as usize);
-            let words = Vec::from_iter(indices().map(|nth| self.words[nth]));
-            let checksum = Slice::checksum_of_bytes(whole.tick, whole.level, words.as_flattened());
-            if self.notes == Notes::default() && !self.has_bends() {
-                return Arc::new(Shared { checksum, notes: Vec::new(), bends: Arc::default() });
-            }
-            let slice = Slice::of(
+            let checksum = Slice::checksum_of_bytes(
                 whole.tick,
                 whole.level,
-                district,
-                indices().map(|nth| whole.members[nth]).collect(),
+                members.map(|nth| self.words[nth]).as_flattened(),
             );
-            let bends = Vec::from_iter(indices().filter_map(|nth| self.bends.get(nth).copied()));
+            let has_bends =
+                Bend::are_needed(self.bent.iter().filter(|&&nth| members.has(nth)).count(), members.count());
+            if self.notes == Notes::default() && !has_bends {
+                return Arc::new(Shared { checksum, notes: Vec::new(), bends: Arc::default() });
+            }
+            let slice = Slice::of(whole.tick, whole.level, district, members.map(|nth| whole.members[nth]));
+            let bends = if has_bends { members.map(|nth| self.bends[nth]) } else { Vec::new() };
             let notes = self.notes_of(district, &slice, &members).encode(&slice);
             Arc::new(Shared { checksum, notes, bends: Bend::encode(&slice, &bends).into() })
         })
@@ -289,18 +284,15 @@ impl Districts {
     /// Its leavers are those who were last seen no further from its centre than its members are.
     fn notes_of(&self, district: District, slice: &Slice, members: &Chosen) -> Notes {
         let (places, centre) = (&self.atlas.places, district.centre());
-        let squares = members
-            .indices
-            .iter()
-            .map(|&nth| square(places.axes.each_ref().map(|it| it[nth as usize]), centre));
-        let edge = squares.max().filter(|_| !places.fit()).unwrap_or(u32::MAX);
+        let mut edge = if places.fit() { f32::INFINITY } else { 0.0 };
+        members
+            .each(|nth| edge = edge.max(square(places.axes.each_ref().map(|it| it[nth as usize]), centre)));
         let leavers = self.notes.leavers.iter().zip(&self.leavers_at);
         let leavers = leavers.filter(|(_, at)| square(at.map(|it| it as f32), centre) <= edge);
         let is_member =
             |it: &&Passage| slice.members.binary_search_by_key(&it.body, |it| it.view.body).is_ok();
-        let mut sizes = Vec::from_iter(
-            members.indices.iter().filter_map(|&nth| self.notes.sizes.get(nth as usize).copied()),
-        );
+        let mut sizes =
+            if self.notes.sizes.is_empty() { Vec::new() } else { members.map(|nth| self.notes.sizes[nth]) };
         if sizes.iter().all(|&size| size == crate::Size::GROWN) {
             sizes.clear();
         }

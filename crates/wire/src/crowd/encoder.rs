@@ -35,7 +35,8 @@ impl CrowdLimits {
     /// The indices of a district's members, in a slice with these `views`, by number. None if no gate sends such a showing.
     pub fn members_of(self, district: District, views: &[View]) -> Option<Vec<u32>> {
         let places = Places::of(views, self.members);
-        (places.fit() == (district == District::WHOLE)).then(|| places.members_of(district))
+        (places.fit() == (district == District::WHOLE))
+            .then(|| places.members_of(district).map(|nth| nth as u32))
     }
 }
 
@@ -181,7 +182,8 @@ impl SliceEncoder {
         let places = Places::of(views, limits.members);
         let showings = before.zip(self.turns[1].taken(2 * SLICES, tick));
         let past = Past { twenty_ticks_ago: earlier[0], showings: showings.map(<[_; 2]>::from) };
-        let level = level::needed(tick, views, &places.samples(), past, limits.delta_bytes)?;
+        let samples = Vec::from_iter(places.samples().iter().map(|members| members.map(|nth| nth as u32)));
+        let level = level::needed(tick, views, &samples, past, limits.delta_bytes)?;
         let far_views =
             Vec::from_iter(views.iter().zip(poses).map(|(&view, poses)| FarView::of(level, view, poses)));
         // Cells that have grown say that there is no room for bends.

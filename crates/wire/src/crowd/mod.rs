@@ -10,6 +10,7 @@
 
 mod bends;
 mod bits;
+mod chosen;
 mod coded;
 mod district_code;
 mod districts;

@@ -164,6 +164,9 @@ With two real gates, among 20,000 who stroll, neither a change of gate nor a thr
 
 **Filling a packet** takes about 8 µs for a player and second in `fan_out`, by `perf`, where a profile of real gates had 21. The fine layer was most of that. A player who needs only deltas is now served from four cache lines and two queues, and not ten.
 
+**A newcomer's codes** were made by the first frontend to need them, in the middle of a round, while the others waited. That is a key and six deltas in each tick, about 3 ms by arithmetic, for as long as anybody at the gate is joining.
+The coder now makes those that were asked of any of the last three showings. It takes no less time in all, and its gain in a round was not measured.
+
 ## What is left
 
 - **A tick that a gate never gets** still costs three showings.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quayside_wire::{CrowdEncoder, SAMPLE_EVERY, SLICES};
+use quayside_wire::{CodedTick, CrowdEncoder, SAMPLE_EVERY, SLICES};
 use quayside_world::{Place, Tick};
 
 use super::coarse::{CoarseGrid, is_all_owed};
@@ -24,6 +24,8 @@ pub struct Uncoded {
 pub struct Coder {
     encoder: CrowdEncoder,
     lanes: [Lane; SAMPLE_EVERY as usize],
+    /// The last few that were published. What frontends have needed of them, they will need of the next.
+    recent: [Option<Arc<CodedTick>>; 3],
     newest: Arc<FinalView>,
     next_grid: Tick,
 }
@@ -67,7 +69,9 @@ impl Coder {
         lane.add(view.clone());
         while let Some(next) = lane.next() {
             if let Some(pieces) = self.encoder.encode(next.tick, next.everyone.index.records().iter()) {
-                publish(Snapshot::Pieces(Arc::new(pieces)));
+                self.recent.iter().flatten().for_each(|earlier| pieces.prepare_like(earlier));
+                self.recent.rotate_right(1);
+                publish(Snapshot::Pieces(self.recent[0].insert(Arc::new(pieces)).clone()));
             }
         }
         if view.tick > self.newest.tick {

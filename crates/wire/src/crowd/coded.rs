@@ -98,6 +98,14 @@ impl CodedTick {
         }
     }
 
+    /// While anybody is joining, their codes take seven times as long as the usual delta. This makes them now, if an earlier showing
+    /// has needed them, and so spares whoever asks first.
+    pub fn prepare_like(&self, earlier: &CodedTick) {
+        if let (Form::Whole(pieces), Form::Whole(earlier)) = (&self.form, &earlier.form) {
+            pieces.prepare_like(earlier);
+        }
+    }
+
     /// Empty if the showing needs none.
     #[inline]
     pub fn bends(&self, district: District) -> Piece<'_> {

@@ -250,7 +250,16 @@ impl Chain {
         let slice = self.add(slice, places, held, FULL_DEPTH.min(held.history)).slice.clone();
         let (notes, bends, checksum) = (notes.encode(&slice), Bend::encode(&slice, &bends), slice.checksum());
         let usual = usual.map(|(held, delta)| (held, [&notes[..], &delta].concat()));
-        Form::Whole(Pieces { slice, earlier, usual, others: Default::default(), notes, bends, checksum })
+        Form::Whole(Pieces {
+            slice,
+            earlier,
+            usual,
+            others: Default::default(),
+            asked: Default::default(),
+            notes,
+            bends,
+            checksum,
+        })
     }
 
     fn add(&mut self, slice: Slice, places: Places, held: Held, depth: u8) -> Arc<Atlas> {

@@ -1,5 +1,7 @@
-//! The codes of a showing of the whole crowd. Nearly everyone needs the same delta. The others are made by whoever first asks for them.
+//! The codes of a showing of the whole crowd. Nearly everyone needs the same delta. The others are made only while they are asked for.
 
+use std::sync::atomic::AtomicU16;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use quayside_world::Tick;
@@ -105,6 +107,8 @@ pub struct Pieces {
     /// What the usual delta starts from, and that delta.
     pub(super) usual: Option<(Held, Vec<u8>)>,
     pub(super) others: [OnceLock<Vec<u8>>; CODES - 1],
+    /// A bit for each of those that anyone has asked for.
+    pub(super) asked: AtomicU16,
     /// Every code begins with these. Empty if there is nothing to note.
     pub(super) notes: Vec<u8>,
     /// Empty if the showing needs none.
@@ -145,8 +149,29 @@ impl Pieces {
     pub fn bytes(&self, code: Code) -> &[u8] {
         match code {
             Code::Usual => self.usual.as_ref().map_or(&[], |(_, delta)| delta),
-            _ => self.others[code.number()].get_or_init(|| [&self.notes[..], &self.encode(code)].concat()),
+            _ => {
+                if self.asked.load(Relaxed) >> code.number() & 1 == 0 {
+                    self.asked.fetch_or(1 << code.number(), Relaxed);
+                }
+                self.other(code)
+            }
         }
+    }
+
+    /// Makes those of a newcomer's codes that have been asked of an earlier showing.
+    pub(super) fn prepare_like(&self, earlier: &Pieces) {
+        let young =
+            (0..FULL_HISTORY).map(|history| Some(Held { history, ..Held::in_full(self.tick() - SLICES) }));
+        let codes = young.chain([None]).map(|held| self.code_from(held).0);
+        for code in
+            codes.filter(|&code| code != Code::Usual && earlier.asked.load(Relaxed) >> code.number() & 1 == 1)
+        {
+            self.other(code);
+        }
+    }
+
+    fn other(&self, code: Code) -> &[u8] {
+        self.others[code.number()].get_or_init(|| [&self.notes[..], &self.encode(code)].concat())
     }
 
     #[cold]

@@ -23,3 +23,28 @@ any and never catches up (up to 790 ms). That misses the guards, and the only cu
 and that case was replaced by one at 13. It is back as a test of its own, which holds what can be held: order, and a bounded age.
 
 Since then such a gate [sends the newest ticks](spells-of-slowness.md), and those are under 450 ms old.
+
+## With half the time, in mid-show
+
+That was one gate, whose players only listened. When a whole venue was starved, 1,342 ticks of 1,800 were late, and players went without one 362,484 times.
+In the simulator three gates now lose their time together, with 30 players each who act 30 times a second. A sound gate sends such a player about 42 packets a second. These have time for 20, or for 15.
+
+Each row adds to the one above. It has the ticks that reached some player after 500 ms, of about 10,800 in a show, for each seed that was played.
+
+| | 15 packets a second | 20 |
+|---|---|---|
+| Before | 3,206; 2,646; 2,816 | Not played |
+| A frame takes every waiting tick. Lone answers, and cover for slow partners, stop as soon as the round under way shows that they must | 6; 92 | |
+| A gate that is short of time waits 60 ms, and not 25, before it covers for one that has not heard. With other changes to rounds and partners | 23; 39 | 11; 0 |
+| One pong a second. No covered tick is left out while it can be in time | 0; 15 | 4; 0 |
+| *The simulator tells a frontend how long its packets took, as a real shell does* | 94; 0; 6; 14; 10; 10 | **94 to 621** in eight |
+| A bucket goes on filling while packets wait to leave. A slice is sized by the frames that the last one really had | 0; 0; 7; 0; 6 | **0** in five, and 433 ms at worst |
+
+The changes within a row were not played apart. No budget was passed in any.
+
+- **A packet no longer holds only three scenes.** That rule was older than the packing of frames. Nine final ticks in a row fit beside provisional state, which therefore never gives way now.
+- **Slowness fed itself twice.** Each gate covered for the others, which were exactly as slow. And a client pings with every input while its answers are slow, so a third of a starved gate's packets were pongs.
+- **A slow turn emptied buckets.** A player's bucket stood still for as long as their packet waited to leave. That is needed only as far as it would otherwise have overflowed. With long turns it left a few kB a second of the 35.
+- **Slices never settled.** A round's short last slice was quick, which doubled the next.
+
+The ticks that are still late with a third of the time are those of the first two rounds, when a slice still holds all 30 players and the simulated gate hears nothing meanwhile.

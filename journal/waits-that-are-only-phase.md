@@ -60,6 +60,12 @@ The second and third were measured together, but concern different columns. **Th
 With no weather an input shows after 55 to 58 ms at p99, as before. Acknowledgements took 40, and 32 to 33 when they waited until 29. Gates' cores differed by less than two runs of one build do.
 By arithmetic each millisecond less of that wait is 0.3 more packets a second for a player who sends ten inputs, or 0.4% of a gate.
 
+## Two more, which were not timed
+
+- **A provisional tick that was missed goes with the next,** in the same packet. A thread that stalled through a round, or a lot that was over 50 ms late, used to cost its players that tick.
+  A late lot's view was drawn again after 8 ms, for the players whose frames had not gone yet, and by then nearly all had. It is now drawn again just before the next view, and only if that would pass over it.
+- **A gate's threads report whom they have heard at the same moment,** and without waking the backend. At a full house those were 6,400 messages a second, each in a packet of its own. With four threads a gate, a quarter as many packets are needed.
+
 ## What is left
 
 **Acknowledgements still miss their guard in this weather, by about 4 ms.** The wait for a frame is not why: of a thread's answers in one tick, the slowest reaches it after 45 ms at the median.

@@ -57,6 +57,7 @@ fn first_open(time: Time, schedule: Schedule) -> Tick {
 pub fn can_join_a_batch(said: &Out) -> Option<Tick> {
     said.messages.iter().try_fold(Tick(u64::MAX), |earliest, (_, message)| match message {
         Message::Submit(submit) => Some(most_urgent(submit).map_or(earliest, |tick| tick.min(earliest))),
+        Message::Heard(_) => Some(earliest),
         _ => None,
     })
 }

@@ -57,7 +57,7 @@ impl Frontend {
             context: Context::default(),
             connections: Connections::default(),
             sessions: Sessions::new(layout, id, nth as u8, tickets),
-            ingress: Ingress::new(layout),
+            ingress: Ingress::new(layout, id),
             egress: Egress::default(),
             lookups: Lookups::default(),
             cues: CueRelay::default(),
@@ -137,7 +137,7 @@ impl Frontend {
         paid: &mut Riders,
     ) {
         let (seat, mut own, mut outlet) = (envelope.seat, None, None);
-        let Frontend { context, connections, sessions, ingress, .. } = self;
+        let Frontend { context, connections, sessions, ingress, egress, .. } = self;
         if let Some(slot) = connections.players.slot_at(connection, seat) {
             let mut player = connections.players.at(slot).expect("a seat's player is in");
             player.silent = 0;
@@ -181,6 +181,7 @@ impl Frontend {
                     outlet,
                     seat,
                     Pong { echo, received: arrived, sent: context.now, terms: config.terms },
+                    egress.most_lone_answers() > 0,
                 );
             }
             (Ok(Up::Bye { attempt }), _) => connections.bye(connection, seat, attempt),

@@ -13,6 +13,8 @@ pub struct Costs {
     pub from: Duration,
     /// To a gate, for each packet that it sends a player. It does nothing else meanwhile.
     pub packet: Duration,
+    /// Each gate has one frontend, which is told how long its packets took and so keeps its turns short, as in a real shell.
+    pub is_sliced: bool,
     /// The first gate takes this much longer for each.
     pub first_gates_extra: Duration,
     /// To a sim node, for each body of a lot: in a final lane's step, and in a provisional pass.

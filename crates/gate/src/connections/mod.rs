@@ -250,9 +250,13 @@ impl Connections {
         std::mem::take(&mut self.unwelcomed).into_iter().for_each(|body| self.welcome(context, body));
     }
 
-    pub fn pong(&mut self, outlet: Outlet, seat: Seat, pong: Pong) {
+    pub fn pong(&mut self, outlet: Outlet, seat: Seat, pong: Pong, has_time: bool) {
         match self.players.slot_at(outlet.connection, seat).and_then(|slot| self.players.at(slot)) {
-            Some(mut player) => player.send(pong.sent, Down::Pong(pong), &mut self.outgoing),
+            Some(mut player) => {
+                if has_time || player.cold.pongs.take(pong.sent) {
+                    player.send(pong.sent, Down::Pong(pong), &mut self.outgoing)
+                }
+            }
             None => _ = self.outgoing.send(outlet, seat, Down::Pong(pong)),
         }
     }

@@ -50,6 +50,8 @@ pub struct FrameBuilder {
     pub is_last_call: bool,
     /// Whether it holds the provisional state of the player's own body.
     pub shows_own: bool,
+    /// If so, of which tick at the latest.
+    pub own_tick: Tick,
     pub resends: ResendBudget,
 }
 
@@ -132,7 +134,7 @@ impl FrameBuilder {
         self.write_records(tick, tier, history);
         if matches!(tier, Tier::Own { .. }) {
             std::mem::swap(&mut self.records, &mut self.provisional);
-            self.shows_own = true;
+            (self.shows_own, self.own_tick) = (true, tick - own.age().into());
         }
     }
 

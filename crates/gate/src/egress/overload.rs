@@ -51,6 +51,10 @@ impl RoundCost {
         self.turn.1 += frames as u32;
     }
 
+    pub fn frames_in_this_turn(&self) -> usize {
+        self.turn.1 as usize
+    }
+
     /// What a round of so many `frames` will take, if it goes on like this.
     pub fn projected(&self, frames: usize) -> Option<Duration> {
         let is_telling = self.all.1 > self.longest.1;

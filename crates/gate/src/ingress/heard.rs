@@ -1,7 +1,7 @@
 //! Tells the shards whom this gate hears, so that a player's intent holds for as long as any gate does, and no longer (P6).
 
 use quayside_cluster::Layout;
-use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::address::{GateId, Group};
 use quayside_cluster::protocol::message::Heard;
 use quayside_cluster::timeouts::REPORT_HEARD_EVERY;
 use quayside_wire::Time;
@@ -10,14 +10,23 @@ use crate::Out;
 use crate::context::Context;
 use crate::players::{LastHeard, Players};
 
-#[derive(Debug, Default)]
+const EVERY_MICROS: u64 = REPORT_HEARD_EVERY.as_micros() as u64;
+
+#[derive(Debug)]
 pub struct HeardReports {
+    /// All of a gate's threads report together, so that a replica gets one packet and not one from each. Gates take turns.
+    phase_micros: u64,
     next: Time,
     /// When the last final tick began.
     final_through: Time,
 }
 
 impl HeardReports {
+    pub fn new(gate: GateId) -> HeardReports {
+        let phase_micros = u64::from(gate.0) * EVERY_MICROS * 38 / 100 % EVERY_MICROS;
+        HeardReports { phase_micros, next: Time::default(), final_through: Time::default() }
+    }
+
     /// They go to every replica: nothing would tell a quiet gate that a shard's leader has changed.
     pub fn wake(
         &mut self,
@@ -30,7 +39,7 @@ impl HeardReports {
         if now < self.next {
             return;
         }
-        self.next = now + REPORT_HEARD_EVERY;
+        self.next = Time(now.0 + EVERY_MICROS - (now.0 + self.phase_micros) % EVERY_MICROS);
         let (schedule, latest) =
             (context.config.as_ref().map(|it| it.terms.schedule), context.announcements.latest());
         // A schedule that has restarted does not tell when the ticks before it began.

@@ -87,6 +87,8 @@ pub struct BandwidthBudget {
     line: u16,
     /// What has been spent since this was last taken.
     tally: u16,
+    /// And since it was last filled.
+    just_spent: u16,
     /// What the last frame took, which the next is taken to need.
     frame: u16,
     /// When the next final ticks must leave.
@@ -110,6 +112,7 @@ impl BandwidthBudget {
             budget: 0,
             line: 0,
             tally: 0,
+            just_spent: 0,
             frame: 0,
             finals_due: Time::NEVER,
         };
@@ -267,6 +270,7 @@ impl BandwidthBudget {
         self.tally = self.tally.saturating_add(bytes as u16);
         self.make_up_for(now, bytes);
         self.tokens -= bytes as i64 * BYTE;
+        self.just_spent = self.just_spent.saturating_add(bytes as u16);
     }
 
     /// So many bytes were held up, and arrive together with what is sent now. What the player can do without makes room for them.
@@ -283,10 +287,14 @@ impl BandwidthBudget {
         self.make_up_for(now, in_span(self.pace(), delay).saturating_sub(to_spare));
     }
 
-    /// What was spent at `spent` did not leave until `now`.
+    /// What was spent at `spent` did not leave until `now`. So it made no room for what has come in meanwhile.
     pub fn postpone(&mut self, spent: Time, now: Time) {
-        if self.filled >= spent {
-            self.filled = self.filled.max(now);
+        if (spent..now).contains(&self.filled) {
+            let (just_spent, unsent) = (self.just_spent, i64::from(self.just_spent) * BYTE);
+            (self.tokens, self.spare) = (self.tokens + unsent, self.spare + unsent);
+            self.fill(now);
+            (self.tokens, self.spare, self.just_spent) =
+                (self.tokens - unsent, self.spare - unsent, just_spent);
         }
     }
 
@@ -368,7 +376,7 @@ impl BandwidthBudget {
             let [first, second] =
                 [leased.0 - self.filled.0, now.0 - leased.0].map(|it| it.min(10_000_000) as i64);
             let gained = i64::from(self.rates[0]) * first + i64::from(self.rates[1]) * second;
-            self.filled = now;
+            (self.filled, self.just_spent) = (now, 0);
             self.add(gained, gained.min(self.widest() as i64 * (first + second)));
         }
     }

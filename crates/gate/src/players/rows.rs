@@ -139,4 +139,6 @@ pub struct ColdRow {
     pub warnings: TokenBucket<4, 1>,
     /// A far player's repeated hellos would draw so many welcomes that a partner, or a low budget, had no room for final ticks.
     pub welcomes: TokenBucket<2, 1>,
+    /// While the thread has no time for packets without frames. A client pings with every input when its answers are slow.
+    pub pongs: TokenBucket<1, 1>,
 }

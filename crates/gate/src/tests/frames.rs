@@ -329,6 +329,48 @@ fn no_provisional_tick_is_skipped_when_a_seal_is_slow() {
 }
 
 #[test]
+fn a_thread_that_stalls_through_a_round_sends_its_tick_with_the_next_and_in_the_same_packet() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.packets.clear();
+    for _ in 0..10 {
+        // Views come at 20 ms, and at 53.
+        rig.run(SCHEDULE.start_of(rig.tick() + 2).since(rig.now) + ms(15));
+        rig.starved_until = rig.now + ms(45);
+        rig.run(ms(50));
+    }
+
+    let own = rig.scenes(1).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. }));
+    let ticks = Vec::from_iter(own.map(|(_, scene)| scene.tick));
+    assert_consecutive(&ticks, 29);
+    assert!(rig.packets.len() + 10 <= ticks.len(), "{} packets", rig.packets.len());
+}
+
+#[test]
+fn a_tick_that_a_lot_sends_too_late_for_its_round_goes_with_the_next() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let (held, lot) = (std::rc::Rc::new(std::cell::RefCell::new(None)), Address::Sim(NodeId(0)));
+    let (holder, present) = (held.clone(), rig.tick());
+    rig.predict_after = |_| ms(32);
+    rig.lose = Box::new(move |from, message| {
+        let is_late = matches!(message, Message::Scene(it) if it.lane == Lane::Provisional && it.tick > present && it.tick.0 % 4 == 0);
+        from == lot && is_late && holder.replace(Some(message.clone())).as_ref() != Some(message)
+    });
+    rig.packets.clear();
+    for _ in 0..8 {
+        rig.run(SCHEDULE.start_of(Tick(rig.tick().next().0.next_multiple_of(4))).since(rig.now) + ms(56));
+        let late = held.borrow().clone().expect("it has been held");
+        rig.tell(lot, late);
+    }
+    rig.run(ms(20));
+
+    let own = rig.scenes(1).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. }));
+    let ticks = BTreeSet::from_iter(own.map(|(_, scene)| scene.tick));
+    assert_consecutive(&Vec::from_iter(ticks), 29);
+}
+
+#[test]
 fn a_body_in_a_handoff_is_shown_once_whether_two_lots_have_it_or_none() {
     let mut rig = small_venue();
     rig.admit([1]);

@@ -160,7 +160,7 @@ impl Indexer {
             self.assembled = view.tick;
             uncoded.push(view);
         }
-        if let Some(view) = self.provisional.index(now, cluster_state.schedule, self.stride(), rows) {
+        while let Some(view) = self.provisional.index(now, cluster_state.schedule, self.stride(), rows) {
             tell(Indexed::ToFrontends(Snapshot::Provisional(view)));
         }
         let is_due = |tick| self.row_steps.is_none_or(|(_, then)| tick >= then + SAMPLE_EVERY_TICKS);

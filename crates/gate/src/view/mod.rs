@@ -24,5 +24,5 @@ pub use self::index::{Centre, Edge, SpatialIndex};
 pub use self::indexer::{Feed, IndexReport, Indexed, Indexer, Progress};
 pub use self::neighbours::Neighbours;
 pub use self::pieces::PieceRing;
-pub use self::provisional::{ProvisionalView, SHOWN_BY};
+pub use self::provisional::{ProvisionalView, SHOWN_BY, WORTH_SHOWING_FOR};
 pub use self::snapshots::{Snapshot, Snapshots};

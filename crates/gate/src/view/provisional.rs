@@ -15,15 +15,14 @@ use super::merged::{MergedScene, Sieve};
 use super::pool::Pool;
 
 /// A tick is shown once every lot has sent it, and at the latest this long after it starts. The players of a lot that is
-/// later still skip that tick.
+/// later still are sent that tick with the next.
 pub const SHOWN_BY: Duration = Duration::from_millis(50);
 /// But a lot that has been silent for this long is not waited for.
 const AWAITED_FOR: Duration = Duration::from_millis(120);
 /// After this long its bodies are taken out of the view, rather than shown standing still.
 const SHOWN_FOR: Duration = Duration::from_secs(2);
-/// A scene that comes late is still shown to the players whose frames have not gone yet. For each tick that is
-/// done once at most, between these two delays.
-const REDRAW: std::ops::Range<Duration> = Duration::from_millis(8)..Duration::from_millis(20);
+/// Until this long after its start, a tick that a player has skipped goes with the next. The guard on its age is 100 ms.
+pub const WORTH_SHOWING_FOR: Duration = Duration::from_millis(90);
 /// So that a record's age fits its byte.
 const MOST_TICKS_BEHIND: u64 = 200;
 
@@ -77,8 +76,6 @@ pub struct ProvisionalScenes {
     drawn: BTreeMap<LotId, Tick>,
     /// The last tick to have been shown, or to have had nothing to show.
     round: Tick,
-    /// When that was, until it has been drawn a second time.
-    may_redraw: Option<Time>,
     serial: u64,
     turn: usize,
     sieve: Sieve,
@@ -113,7 +110,7 @@ impl ProvisionalScenes {
         }
     }
 
-    /// A new view, if one is due. They come in every `stride`th tick at most.
+    /// A new view, if one is due. They come in every `stride`th tick at most. One that a lot was late for is drawn again, just before the next.
     pub fn index(
         &mut self,
         now: Time,
@@ -125,20 +122,26 @@ impl ProvisionalScenes {
         // The schedule has restarted if the present is before the last round.
         self.round = self.round.min(present);
         let next = (self.round + stride).max(schedule.tick_at(now - SHOWN_BY));
-        if next <= present && (now >= schedule.start_of(next) + SHOWN_BY || self.has_reached(now, next)) {
-            (self.round, self.may_redraw) = (next, Some(now));
+        if next > present || (now < schedule.start_of(next) + SHOWN_BY && !self.has_reached(now, next)) {
+            return None;
+        }
+        let is_worth_showing = stride == 1 && now < schedule.start_of(self.round) + WORTH_SHOWING_FOR;
+        if !(is_worth_showing && self.would_skip_a_scene()) {
+            self.round = next;
             self.turn = (self.turn + usize::from(self.has_news())) % FAR_EVERY;
-        } else {
-            self.may_redraw.take_if(|drawn| now.since(*drawn) >= REDRAW.end);
-            let has_news = self.has_news();
-            self.may_redraw.take_if(|drawn| has_news && now.since(*drawn) >= REDRAW.start)?;
         }
         self.has_news().then(|| self.draw(now, layout))
     }
 
     pub fn next_wake(&self, schedule: Schedule, stride: u64) -> Time {
-        let redraw = self.may_redraw.filter(|_| self.has_news()).map(|drawn| drawn + REDRAW.start);
-        redraw.unwrap_or(Time::NEVER).min(schedule.start_of(self.round + stride) + SHOWN_BY)
+        schedule.start_of(self.round + stride) + SHOWN_BY
+    }
+
+    /// Whether some lot's scene for this round came after the round's view, and its next has come too.
+    fn would_skip_a_scene(&self) -> bool {
+        let has_both =
+            |held: &HeldScene| held.origin.tick > self.round && held.for_round(self.round).0 == self.round;
+        self.lots.iter().any(|(lot, held)| has_both(held) && self.drawn.get(lot) != Some(&self.round))
     }
 
     /// Whether every lot that is keeping up, and has anyone in it, has shown `tick`.

@@ -60,11 +60,12 @@ impl Lookout {
         for part in newer.parts_on(machine).filter(|part| !had.contains(part)) {
             make_ready_for(part, &newer, &Home(self.home.clone()), &answers);
         }
-        if newer.moves() != config.moves() {
+        let has_moved = newer.moves() != config.moves();
+        if has_moved {
             newer.moves().save(&self.home)?;
             *config = newer;
         }
-        if wishes.excuses != self.wishes.excuses {
+        if has_moved || wishes.excuses != self.wishes.excuses {
             self.hasty_looks = HASTY_LOOKS;
         }
         self.wishes = wishes;

@@ -69,7 +69,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Old disks](old-disks.md): a replica that may have forgotten its promises.
 - [Trusting a restarted replica](trusting-a-restarted-replica.md): five faults in those first rules, and the model that checks the new ones.
 - [Who keeps a mark](who-keeps-a-mark.md): confirming calls while every shard is away.
-- [Four of five go on](four-of-five-go-on.md): giving a machine up after a power cut, and why that takes a new era.
+- [Four of five go on](four-of-five-go-on.md): giving a machine up after a power cut, why that takes a new era, and what five replicas cost.
 - [One rule for a bad replica](one-rule-for-a-bad-replica.md): dead, stuck or slow, it is moved only when the move can be finished.
 - [Repair with nobody there](repair-with-nobody-there.md): spares, moves, and why two of three still wait after a power cut.
 - [Faults where features meet](faults-where-features-meet.md): four that were found by reading, between idle ticks, rules, slots, repair and a live change.

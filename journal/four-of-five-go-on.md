@@ -32,9 +32,22 @@ The model runs the real rules. A replica may be given up at any step, so long as
 | The power cut amid an election | 683,451 | Safe |
 | The power cut, with any nonces, and any of the five given up | 1,444,980 | Safe |
 | Two such power cuts | 421,414 | Safe |
+| Three restarts, with pairs meeting one at a time, and one replica that may give the leader up | 9,304,564 | Safe |
 
-In those searches a set of replicas swaps statuses in one step. Five replicas have too many orders of statuses to exhaust.
+In those searches a set of replicas swaps statuses in one step, but for the last row. Five replicas have too many orders of statuses to exhaust.
 
 **Random walks say little about this rule.** 40 million steps found nothing, with delays, lost writes, a move and courses. But 20 million did not find the rule with no era unsafe either, even with spells in which one replica is cut off and the others restart together.
 
 The adversary plays that story on the real consensus code, with 1,000 seeds.
+
+## On real processes
+
+With ext4 disks that lose unsynced writes, on a computer that was far overloaded: players played again 12 s after a power cut in the middle of a move. In another run, with a machine left off after each, ticks went on within 10 s of two reboots,
+and within about 35 s of a power cut. Those two were timed by `status`, which took some seconds for each answer. The 10 s are counted in a replica's own heartbeats, so they stretch when it is starved.
+
+## What five cost
+
+This is arithmetic. Two tries with `REPLICAS=5 log_load` were void, on an unoptimised build and shared cores.
+
+- **Cores.** A group has two more followers, and a follower costs at most what its leader does. So the log takes up to two thirds more: 10 cores at a full house, where three took 6.0. Disk grows by two thirds, and a leader sends twice as much.
+- **Acknowledgements.** There are as many hops and syncs in series. Each waits for the third quickest of five, and not the second of three, so the median should be the same. The tail should be shorter: it takes three slow machines in a group, and not two, to delay it.

@@ -59,6 +59,9 @@ struct PlanOptions {
     /// How many machines run the log, the directors and the archives
     #[arg(long, value_name = "N", default_value_t = 3)]
     log_machines: u16,
+    /// How many replicas each group of the log has. With five, a tick waits for the quickest three
+    #[arg(long, value_name = "3|5", default_value_t = 3, value_parser = crate::sizing::replicas())]
+    replicas: u8,
     /// How many run gates, and the bots that first dial those gates. There is one gate on each, unless --gates says more
     #[arg(long, value_name = "N", default_value_t = 2)]
     gate_machines: u16,
@@ -142,6 +145,7 @@ impl PlanOptions {
             hosts: self.hosts,
             first_only_checks: self.first_only_checks,
             log: self.log_machines,
+            replicas: self.replicas,
             gates: self.gate_machines,
             first_port: self.first_port,
         };

@@ -3,7 +3,6 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quayside_cluster::protocol::address::MachineId;
 use quayside_rehearsal::scenario::Scenario;
 use quayside_server::archive::StorePlace;
@@ -30,7 +29,7 @@ pub struct Options {
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = address::read_host)]
     spares: Vec<String>,
     /// How many replicas each group of the log has. Five go on by themselves after a power cut that one machine does not survive [default: 5 if the hosts and zones allow it, else 3]
-    #[arg(long, value_name = "3|5", value_parser = PossibleValuesParser::new(["3", "5"]).try_map(|it| it.parse::<u8>()))]
+    #[arg(long, value_name = "3|5", value_parser = crate::sizing::replicas())]
     replicas: Option<u8>,
     /// The folder for cluster.toml, keys/, and a bundle for each machine in machines/
     #[arg(long, value_name = "DIR")]

@@ -1,3 +1,4 @@
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quayside_server::config::Size;
 use quayside_server::{Misuse, misuse};
 
@@ -24,6 +25,11 @@ impl Sizing {
         let gate_threads = self.gate_threads.map(|each| each * gates).or(size.gate_threads);
         Size { gates, gate_threads, shards: self.shards.unwrap_or(size.shards), ..size }
     }
+}
+
+/// For `--replicas`.
+pub fn replicas() -> impl TypedValueParser<Value = u8> {
+    PossibleValuesParser::new(["3", "5"]).try_map(|typed| typed.parse::<u8>())
 }
 
 /// What `--zones` says of `--hosts`. It may say nothing.

@@ -52,6 +52,8 @@ pub struct Machines {
     /// It comes before them all, and runs no part.
     pub first_only_checks: bool,
     pub log: u16,
+    /// Of each group of the log.
+    pub replicas: u8,
     pub gates: u16,
     /// Each host's ports are taken from this one up.
     pub first_port: u16,
@@ -86,6 +88,7 @@ impl Plan {
             misuse!("{} exists; give --out another folder", config.path.display())
         );
         (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
+        config.layout.replicas = machines.replicas;
         config.bodies_per_node = scenario.bodies_per_node;
         config.broadcast = scenario.broadcast.then(Default::default);
         config.store = store.unwrap_or(config.store);
@@ -113,6 +116,10 @@ impl Plan {
         let (log, first_gate) =
             (first_log + usize::from(machines.log), servers.saturating_sub(machines.gates.into()));
         ensure!(machines.log >= 3, misuse!("three replicas need three machines; raise --log-machines"));
+        ensure!(
+            machines.log >= machines.replicas.into(),
+            misuse!("five replicas need five machines; raise --log-machines")
+        );
         ensure!(
             log < first_gate && first_gate < servers,
             misuse!("no machine is left for sim nodes or for gates; add to --hosts")

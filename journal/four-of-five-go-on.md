@@ -35,10 +35,11 @@ The model runs the real rules. A replica may be given up at any step, so long as
 | Three restarts, with pairs meeting one at a time, and one replica that may give the leader up | 9,304,564 | Safe |
 
 In those searches a set of replicas swaps statuses in one step, but for the last row. Five replicas have too many orders of statuses to exhaust.
+A search of the power cut in which any write may be lost was given up after 25 minutes, with nothing found. So lost writes rest on the proof, the walks and the adversary.
 
 **Random walks say little about this rule.** 40 million steps found nothing, with delays, lost writes, a move and courses. But 20 million did not find the rule with no era unsafe either, even with spells in which one replica is cut off and the others restart together.
 
-The adversary plays that story on the real consensus code, with 1,000 seeds.
+The adversary plays that story on the real consensus code, with 1,000 seeds. With no new era, 45 of them lose an entry.
 
 ## On real processes
 

@@ -69,18 +69,6 @@ fn wide_five_survive_a_power_cut_with_any_of_them_given_up() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn wide_five_survive_a_power_cut_with_any_write_lost() {
-    let restarts = [&power_cut(&[Higher])[..3], &[Restart(&[2], &[Crash], &[Higher])]].concat();
-    assert_safe(Bounds {
-        restarts,
-        gatherings: &[FOUR, &[0, 2]],
-        slow_disks: true,
-        ..power_cut_beside_the_leader(0)
-    });
-}
-
-#[test]
-#[ignore = "takes minutes"]
 fn wide_five_survive_a_power_cut_amid_an_election() {
     let (may_campaign, cut) = (&[0, 3], &[(0, 3), (0, 4), (2, 4), (1, 2), (1, 4)]);
     assert_safe(Bounds { terms: 2, may_campaign, cut, ..power_cut_beside_the_leader(0) });

@@ -4,7 +4,6 @@
 use quayside_world::Tick;
 
 use crate::players::Players;
-use crate::prefetch::prefetch;
 use crate::view::SpatialIndex;
 
 /// How far a round has got through each index.
@@ -18,9 +17,9 @@ impl LookAhead {
     #[inline]
     pub fn step(&mut self, players: &Players, next: usize, indexes: [&SpatialIndex; 3], ticks: [Tick; 2]) {
         players.prefetch_in_order(next + 2);
+        players.prefetch_history(next + 1, ticks);
         if let Some(row) = players.in_order(next + 1) {
             row.viewer.iter().for_each(|viewer| viewer.prefetch());
-            row.sight.history.foresee(ticks, prefetch);
             let ranges = [row.sight.near, row.sight.far, row.sight.finals];
             for nth in 0..indexes.len() {
                 if let Some([_, y]) = ranges[nth].at {

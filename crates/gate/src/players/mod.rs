@@ -22,7 +22,7 @@ use quayside_cluster::protocol::address::GateId;
 use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::protocol::message::Admitted;
 use quayside_wire::{NO_BODY, PlayerId, Seat, Time};
-use quayside_world::BodyId;
+use quayside_world::{BodyId, Tick};
 use rustc_hash::FxHashMap;
 
 use self::answers::RecentAnswers;
@@ -206,6 +206,14 @@ impl Players {
             prefetch(&self.sessions[at as usize]);
             prefetch(&self.ingress[at as usize].answers);
             prefetch(&self.egress[at as usize]);
+        }
+    }
+
+    /// And, once those have come, for the lists that a frame of these ticks is written against.
+    #[inline]
+    pub fn prefetch_history(&self, nth: usize, ticks: [Tick; 2]) {
+        if let Some(&Slot(at)) = self.order.get(nth) {
+            self.egress[at as usize].sight.history.prefetch(self.sessions[at as usize].link.receipt, ticks);
         }
     }
 

@@ -46,6 +46,7 @@ impl<'a> BitWriter<'a> {
 }
 
 /// Bits beyond the end are zeros, so reading never fails.
+#[derive(Clone)]
 pub struct BitReader<'a> {
     bytes: &'a [u8],
     /// The last eight bytes, or all of fewer.

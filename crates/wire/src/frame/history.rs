@@ -3,14 +3,12 @@
 use quayside_world::Tick;
 
 use super::FAR_EVERY;
-use super::list::{MOST_TICKS_APART, Source};
-use super::packer::{Base, Chunk, List};
+use super::list::{List, Lists, MOST_TICKS_APART, Source, prefetch};
+use super::packer::Base;
 use crate::bytes::fields;
 
 /// In ticks. It covers the longest round trip, the wait for a receipt to ride, and a turn of the farther.
 pub const KEPT: usize = u32::BITS as usize;
-const NEAR_CHUNKS: usize = 2;
-const FAR_CHUNKS: usize = 4;
 
 /// Which lists a player keeps, of those that their own gate has sent. That gate then writes others against them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,14 +46,6 @@ pub struct History {
     ages: Ages,
 }
 
-/// Those of one tick.
-#[derive(Clone, Copy, Debug, bytemuck::Pod, bytemuck::Zeroable)]
-#[repr(C)]
-struct Lists {
-    near: [Chunk; NEAR_CHUNKS],
-    far: [Chunk; FAR_CHUNKS],
-}
-
 /// In each set, bit `n` stands for the list of `n` ticks before the newest.
 #[derive(Clone, Copy, Debug, Default, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
@@ -91,19 +81,25 @@ impl History {
         }
         // After a stall, the player may have moved on and dropped them.
         if present.since(self.newest) > KEPT as u64 {
-            self.ages.confirmed = [0; 2];
+            (self.ages, self.floor) = (Ages::default(), self.floor.max(self.newest));
         }
     }
 
     /// A receipt that is false spoils only its own player's frames.
     #[inline]
     pub fn confirm(&mut self, receipt: FrameReceipt) {
-        if self.attempt.is_some_and(|attempt| attempt as u8 == receipt.attempt) {
-            let behind = (self.newest.0 as u32).wrapping_sub(receipt.newest);
-            for (kind, had) in [receipt.own, receipt.farther].into_iter().enumerate() {
-                self.ages.confirmed[kind] |= had.unbounded_shl(behind) & self.ages.kept[kind];
-            }
-        }
+        self.ages.confirmed = self.confirmed_with(receipt);
+    }
+
+    #[inline(always)]
+    fn confirmed_with(&self, receipt: FrameReceipt) -> [u32; 2] {
+        let is_ours = self.attempt.is_some_and(|attempt| attempt as u8 == receipt.attempt);
+        let behind = if is_ours { (self.newest.0 as u32).wrapping_sub(receipt.newest) } else { u32::MAX };
+        let Ages { kept, confirmed, .. } = self.ages;
+        [
+            confirmed[0] | receipt.own.unbounded_shl(behind) & kept[0],
+            confirmed[1] | receipt.farther.unbounded_shl(behind) & kept[1],
+        ]
     }
 
     /// Whether the next scenes will probably be written against earlier ones.
@@ -115,9 +111,14 @@ impl History {
     /// The confirmed list that is nearest in time.
     #[inline]
     pub(super) fn base(&self, kind: Kind, tick: Tick) -> Option<Base<'_>> {
+        self.base_among(self.ages.confirmed, kind, tick)
+    }
+
+    #[inline(always)]
+    fn base_among(&self, confirmed: [u32; 2], kind: Kind, tick: Tick) -> Option<Base<'_>> {
         let usable = match kind {
-            Kind::Near => self.ages.confirmed[0],
-            Kind::Far { turn } => self.ages.confirmed[1] & self.ages.by_turn[turn],
+            Kind::Near => confirmed[0],
+            Kind::Far { turn } => confirmed[1] & self.ages.by_turn[turn],
         };
         let wanted = self.newest.0.wrapping_sub(tick.0) as i64;
         if !(-MOST_TICKS_APART..KEPT as i64 + MOST_TICKS_APART).contains(&wanted) {
@@ -143,7 +144,7 @@ impl History {
     pub(super) fn keep(&mut self, kind: Kind, tick: Tick, list: &List) -> bool {
         let (chunks, bit) = (list.chunks(), 1u32.unbounded_shl(self.newest.since(tick).min(99) as u32));
         let is_new = tick > self.newest || bit & !self.ages.kept[kind.index()] != 0;
-        let fits = kind != Kind::Near || chunks.len() == NEAR_CHUNKS;
+        let fits = kind != Kind::Near || chunks.len() == 2;
         if !is_new || !fits || tick <= self.floor || self.attempt.is_none() {
             return false;
         }
@@ -152,8 +153,7 @@ impl History {
         sets.iter_mut().for_each(|set| *set = set.unbounded_shl(later));
         self.newest = self.newest.max(tick);
         self.ages.kept[kind.index()] |= bit;
-        let lists = &mut self.lists.get_or_insert_with(|| vec![bytemuck::Zeroable::zeroed(); KEPT].into())
-            [slot(tick)];
+        let lists = &mut self.lists.get_or_insert_with(|| Lists::for_ticks(KEPT))[slot(tick)];
         match kind {
             Kind::Near => lists.near.copy_from_slice(chunks),
             Kind::Far { turn } => {
@@ -166,18 +166,21 @@ impl History {
         true
     }
 
-    /// Hands over the memory that a frame of these ticks will probably read and write, so that it can be asked for ahead.
+    /// Asks memory for what a frame of these ticks will probably read and write, once this receipt has been heard.
     #[inline]
-    pub fn foresee(&self, [provisional, last_final]: [Tick; 2], mut touch: impl FnMut(&[u8])) {
+    pub fn prefetch(&self, receipt: FrameReceipt, [provisional, last_final]: [Tick; 2]) {
         let Some(lists) = &self.lists else { return };
-        let newest_far = self.ages.by_turn.iter().position(|ages| ages & self.ages.kept[1] & 1 != 0);
-        let turn = newest_far.map_or(0, |turn| (turn + 1) % FAR_EVERY);
-        for (kind, tick) in
-            [(Kind::Near, provisional), (Kind::Near, last_final), (Kind::Far { turn }, provisional)]
-        {
-            self.base(kind, tick).into_iter().for_each(|base| touch(bytemuck::cast_slice(base.chunks)));
+        let last_turn = self.ages.by_turn.iter().position(|ages| ages & 1 != 0);
+        let (far, confirmed) = (
+            Kind::Far { turn: last_turn.map_or(0, |it| (it + 1) % FAR_EVERY) },
+            self.confirmed_with(receipt),
+        );
+        for (kind, tick) in [(Kind::Near, provisional), (Kind::Near, last_final), (far, provisional)] {
+            self.base_among(confirmed, kind, tick).into_iter().for_each(|base| prefetch(base.chunks));
         }
-        touch(&bytemuck::bytes_of(&lists[slot(provisional)])[..(NEAR_CHUNKS + 3) * size_of::<Chunk>()]);
+        let Lists { near, far } = &lists[slot(provisional)];
+        prefetch(near);
+        prefetch(&far[..3]);
     }
 }
 

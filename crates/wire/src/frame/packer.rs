@@ -1,27 +1,17 @@
-//! Writes the lists that [`super::list`] reads. Rows are made 16 at a time, with no branch that depends on a body.
+//! Writes a [`super::list`]. Rows are made 16 at a time, with no branch that depends on a body.
 
-use bytemuck::{Pod, Zeroable};
-use fearless_simd::{Level, dispatch, f32x16, i32x16, mask32x16, prelude::*, u32x16};
+use fearless_simd::{Level, dispatch, f32x16, prelude::*, u32x16};
 use fearless_simd_macros::simd;
 
 use super::bits::{BitWriter, Buffer, mask, set_bits, width, zigzag};
 use super::list::{
-    AIRBORNE, Coding, FLAGGED, Lane, MOST_NAMED, MOST_PLACE_BITS, MOST_VIEWS, SMALL_TURN_BITS, Source, Span,
-    TURNS, VELOCITY_BITS, extent, shifts,
+    AIRBORNE, CHUNKS, Chunk, Coding, FLAGGED, Lane, List, MOST_NAMED, MOST_PLACE_BITS, SLOTS,
+    SMALL_TURN_BITS, Source, Span, TURNS, among, extent, shifts, velocities,
 };
 use crate::{Record, Size};
 
-const SLOTS: usize = MOST_VIEWS + 1;
-const CHUNKS: usize = SLOTS / 16;
 /// What a row has for its flag and its place, beside the longest rise and turn.
 const ROOM_FOR_A_PLACE: u32 = BitWriter::MOST_BITS - 32;
-
-/// 16 [`Lane`]s, word by word.
-#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
-#[repr(C, align(64))]
-pub struct Chunk([[u32; 16]; 4]);
-
-const EMPTY: Chunk = Chunk([[0; 16]; 4]);
 
 /// What a list is written against.
 #[derive(Clone, Copy, Debug)]
@@ -36,28 +26,12 @@ impl Base<'_> {
 
     #[inline(always)]
     pub fn lane(&self, nth: usize) -> Lane {
-        let Chunk([a, b, c, d]) = self.chunk(nth / 16);
-        Lane([a[nth % 16], b[nth % 16], c[nth % 16], d[nth % 16]])
+        self.chunk(nth / 16).lane(nth)
     }
 
     #[inline(always)]
     fn chunk(&self, nth: usize) -> &Chunk {
-        self.chunks.get(nth).unwrap_or(&EMPTY)
-    }
-}
-
-/// A list as its reader will have it.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct List {
-    chunks: [Chunk; CHUNKS],
-    used: usize,
-}
-
-impl List {
-    /// At least two.
-    #[inline(always)]
-    pub fn chunks(&self) -> &[Chunk] {
-        &self.chunks[..self.used]
+        self.chunks.get(nth).unwrap_or(&Chunk::EMPTY)
     }
 }
 
@@ -122,13 +96,13 @@ impl Packer {
         &self.buffer[..bytes.expect("strangers may be anywhere")]
     }
 
-    /// Fails if a stayer is too far from where it was foreseen.
+    /// Fails if a stayer is there twice, or too far from where it was foreseen.
     #[simd]
     fn pack_with<S: Simd>(&mut self, simd: S, job: Job, list: &mut List) -> Option<usize> {
         let chunks = job.records.len().div_ceil(16).max(job.base.chunks.len()).clamp(2, CHUNKS);
         let (mut lanes, count) = match job.base.chunks.len() {
-            ..=2 => self.place_stayers::<S, 2>(simd, job),
-            _ => self.place_stayers::<S, CHUNKS>(simd, job),
+            ..=2 => self.place_stayers::<S, 2>(simd, job)?,
+            _ => self.place_stayers::<S, CHUNKS>(simd, job)?,
         };
         let Packer { placed, strangers, buffer } = self;
         let (mut out, strangers) = (BitWriter::new(buffer), &mut strangers[..count]);
@@ -169,27 +143,31 @@ impl Packer {
 
     /// Returns how many strangers are left.
     #[inline(always)]
-    fn place_stayers<S: Simd, const VECTORS: usize>(&mut self, simd: S, job: Job) -> (Lanes, usize) {
+    fn place_stayers<S: Simd, const VECTORS: usize>(&mut self, simd: S, job: Job) -> Option<(Lanes, usize)> {
         let (mut olds, mut before) = ([u32x16::splat(simd, 0); VECTORS], 0);
         for (nth, old) in olds.iter_mut().enumerate() {
-            let Chunk([east, _, bodies, _]) = job.base.chunk(nth);
-            *old = u32x16::from_slice(simd, bodies);
-            before |= (u32x16::from_slice(simd, east) & Lane::TAKEN).simd_gt(0).to_bitmask() << (16 * nth);
+            *old = job.base.chunk(nth).word(simd, 2);
+            before |= job.base.chunk(nth).taken(simd) << (16 * nth);
         }
-        let (mut free, mut count) = (before, 0);
-        for record in job.records {
+        let (mut stayers, mut found) = (0, 0u64);
+        for record in job.records.iter().rev() {
             let mut same = 0;
             for (nth, old) in olds.iter().enumerate() {
                 same |= old.simd_eq(record.body().0).to_bitmask() << (16 * nth);
             }
-            // A body that is there twice takes no lane twice.
-            same &= free;
-            free ^= same & same.wrapping_neg();
+            same &= before;
             self.placed[same.trailing_zeros() as usize] = *record;
-            self.strangers[count % SLOTS] = *record;
-            count += usize::from(same == 0);
+            (stayers, found) = (stayers | same & same.wrapping_neg(), 2 * found + u64::from(same != 0));
         }
-        (Lanes { before, stayers: before ^ free, strangers: 0 }, count)
+        // Otherwise a body is there twice.
+        if stayers.count_ones() != found.count_ones() {
+            return None;
+        }
+        let mut count = 0;
+        for nth in set_bits(!found & !(u64::MAX << job.records.len())) {
+            (self.strangers[count % SLOTS], count) = (job.records[nth], count + 1);
+        }
+        Some((Lanes { before, stayers, strangers: 0 }, count))
     }
 }
 
@@ -285,28 +263,28 @@ fn compare<S: Simd>(
     }
     let ground = ground.reduce_min();
     for (nth, (changes, [low, high, body, rest])) in all.iter_mut().zip(news).enumerate() {
-        let (stays, is_taken, Chunk(old)) =
+        let (stays, is_taken, old) =
             (among(simd, lanes.stayers, nth), among(simd, taken, nth), job.base.chunk(nth));
-        let (old_x, old_y, old_z) = (
-            u32x16::from_slice(simd, &old[0]),
-            u32x16::from_slice(simd, &old[1]),
-            u32x16::from_slice(simd, &old[3]),
-        );
+        let (old_x, old_y, old_z) = (old.word(simd, 0), old.word(simd, 1), old.word(simd, 3));
         let x = ((low & Record::PLACE_MASK) + (1u32 << place_shift >> 1)) >> place_shift;
         let y = (((low >> 22 | high << 10) & Record::PLACE_MASK) + (1u32 << place_shift >> 1)) >> place_shift;
         let facing = (high + (1u32 << 23 << facing_shift & 0xff00_0000)) & (u32::MAX << 24 << facing_shift);
         let (z, pose) = (high >> 12 & 0xfff, rest & 0xff);
 
-        let (east, x_velocity) = moved(x, old_x, old_z << (32 - Lane::Z_BITS - VELOCITY_BITS), span);
-        let (north, y_velocity) = moved(y, old_y, old_z, span);
-        let velocity = (x_velocity & mask(VELOCITY_BITS) | y_velocity << VELOCITY_BITS) << Lane::Z_BITS;
+        let velocity = velocities(old_z);
+        let ways = [
+            (x - (old_x & Record::PLACE_MASK)).cast_signed(),
+            (y - (old_y & Record::PLACE_MASK)).cast_signed(),
+        ];
+        let east = zigzag_each((ways[0] - span.foresee(velocity[0])).cast_unsigned(), 0);
+        let north = zigzag_each((ways[1] - span.foresee(velocity[1])).cast_unsigned(), 0);
         let kept = [
             is_taken.select(x | Lane::TAKEN | facing, zero),
             y | pose << 24,
             body,
-            z | stays.select(velocity, zero),
+            z | stays.select(span.keep(ways, velocity), zero),
         ];
-        for (words, kept) in list.chunks[nth].0.iter_mut().zip(kept) {
+        for (words, kept) in list.all[nth].0.iter_mut().zip(kept) {
             kept.store_slice(words);
         }
 
@@ -324,19 +302,8 @@ fn compare<S: Simd>(
             deeds: deeds & !AIRBORNE,
         };
     }
-    list.used = (extent(taken) as usize).div_ceil(16).max(2);
+    list.lanes = taken;
     ground
-}
-
-/// How far a body is from where it was foreseen, and its new velocity. The old one is in the highest bits of `velocity`.
-#[inline(always)]
-fn moved<S: Simd>(at: u32x16<S>, old: u32x16<S>, velocity: u32x16<S>, span: Span) -> (u32x16<S>, u32x16<S>) {
-    let way: i32x16<S> = (at - (old & Record::PLACE_MASK)).cast_signed();
-    let (velocity, most) = (velocity.cast_signed() >> (32 - VELOCITY_BITS), 1i32 << (VELOCITY_BITS - 1));
-    let error = way - ((velocity * span.ticks + 8) >> 4);
-    let velocity =
-        if span.inverse == 0 { velocity } else { ((way * span.inverse + 128) >> 8).max(-most).min(most - 1) };
-    (zigzag_each(error.cast_unsigned(), 0), velocity.cast_unsigned())
 }
 
 #[inline(always)]
@@ -454,11 +421,6 @@ fn words<S: Simd>(simd: S, records: &[Record; SLOTS + 4], chunk: usize) -> [u32x
         (quarters[0].deinterleave(quarters[1]), quarters[2].deinterleave(quarters[3]));
     let ((low, body), (high, rest)) = (even.deinterleave(next_even), odd.deinterleave(next_odd));
     [low, high, body, rest]
-}
-
-#[inline(always)]
-fn among<S: Simd>(simd: S, lanes: u64, chunk: usize) -> mask32x16<S> {
-    mask32x16::from_bitmask(simd, lanes >> (16 * chunk))
 }
 
 /// Of signed values that begin at this bit.

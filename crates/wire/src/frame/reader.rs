@@ -1,10 +1,12 @@
 //! Reads frames, and keeps the lists that later ones may be written against.
 
+use fearless_simd::Level;
 use quayside_world::Tick;
 
 use super::bits::BitReader;
 use super::history::{FrameReceipt, KEPT};
-use super::list::{Lane, Source, Span, unpack, views};
+use super::list::{Chunk, List, Lists, Source, Span, prefetch};
+use super::unpacker::unpack;
 use super::{Heading, PackedFrame, Section, Tier};
 use crate::{Size, View};
 
@@ -32,121 +34,148 @@ pub struct Scene {
 /// Reads all the frames that one player is sent, by any gate and in any order.
 #[derive(Debug, Default)]
 pub struct FrameReader {
-    /// The one that was last added to comes first.
-    seats: Vec<Seat>,
-    /// The frame's last list of the nearest, and room for another list.
-    near: Vec<Lane>,
-    spare: Vec<Lane>,
+    /// The one that was last added to, and the others from the latest.
+    present: Option<Seat>,
+    earlier: Vec<Seat>,
 }
 
 /// The lists that have come on one seat.
 #[derive(Debug)]
 struct Seat {
-    /// It also names the seat.
-    receipt: FrameReceipt,
-    newest: Tick,
+    /// Its low bits.
+    attempt: u8,
     /// How many lists have come on other seats since its last.
     passed_by: u32,
-    /// The nearest and the farther.
-    lists: Box<[[Kept; 2]; LISTS]>,
+    newest: Tick,
+    /// Bit `n` stands for the near list of `n` ticks before the newest, and for the far one.
+    kept: [u64; 2],
+    /// The far ones that have a third chunk, and a fourth.
+    longer: [u64; 2],
+    /// Until one has a view, there are none.
+    lists: Box<[Lists]>,
 }
-
-type Kept = (Tick, Vec<Lane>);
 
 impl FrameReader {
     /// Gives nothing if the frame is written against a list that is no longer kept. It is then as if it had been lost.
     pub fn read<'a>(&mut self, frame: PackedFrame<'a>) -> Option<Frame<'a>> {
-        let (mut sections, mut near_tick) = (Vec::with_capacity(4), None);
+        let (attempt, mut sections) = (frame.attempt(), Vec::with_capacity(4));
+        if let Some(seat) = self.seat(attempt).filter(|seat| !seat.lists.is_empty()) {
+            frame.scenes().for_each(|heading| seat.prefetch(heading));
+        }
+        // The frame's last list of the nearest, and the one that is being read.
+        let (mut lists, mut near_tick) = (None::<[List; 2]>, None);
+        let mut last = 0;
         for section in frame.sections() {
-            sections.push(match section {
-                Section::Scene(heading) => {
-                    Section::Scene(self.scene(frame.attempt(), heading, &mut near_tick)?)
+            let Heading { tick, tier, is_kept, list: bytes } = match section {
+                Section::Scene(heading) => heading,
+                Section::Grid(grid) => {
+                    sections.push(Section::Grid(grid));
+                    continue;
                 }
-                Section::Grid(grid) => Section::Grid(grid),
-            });
+            };
+            let (is_coarse, mut chunks) = (tier == Tier::Farther, &[Chunk::EMPTY; 2][..]);
+            let mut scene = Scene { tick, tier, views: Vec::new(), sizes: Vec::new() };
+            if !bytes.is_empty() {
+                let ([one, other], from) = (lists.get_or_insert_default(), &mut BitReader::new(bytes));
+                let (near, list) = if last == 0 { (one, other) } else { (other, one) };
+                let (base, ticks) = match Source::take(from) {
+                    Source::None => (&[][..], 0),
+                    Source::Earlier => (near.chunks(), tick.0.wrapping_sub(near_tick?) as i64),
+                    Source::Kept(ticks) => (self.seat(attempt)?.list(tick, ticks, is_coarse)?, ticks),
+                };
+                scene.sizes = unpack(Level::new(), from, (base, Span::of(ticks)), is_coarse, list);
+                (scene.views, chunks) = (list.views(is_coarse), list.chunks());
+                if tier.is_nearest() {
+                    (near_tick, last) = (Some(tick.0), 1 - last);
+                }
+            }
+            if is_kept {
+                self.heard_on(attempt).keep(tick, is_coarse, chunks, scene.views.is_empty());
+            }
+            sections.push(Section::Scene(scene));
         }
         Some(Frame(sections))
     }
 
     /// What to tell the gate that has the seat of this attempt, if it has sent anything to keep.
     pub fn receipt(&self, attempt: u32) -> Option<FrameReceipt> {
-        self.seat(attempt as u8).map(|seat| seat.receipt)
+        let Seat { attempt, newest, kept: [own, farther], .. } = *self.seat(attempt as u8)?;
+        Some(FrameReceipt { attempt, newest: newest.0 as u32, own: own as u32, farther: farther as u32 })
     }
 
     /// For a new attempt, whose low bits an old one may have had.
     pub fn forget(&mut self, attempt: u32) {
-        self.seats.retain(|seat| seat.receipt.attempt != attempt as u8);
+        self.present.take_if(|seat| seat.attempt == attempt as u8);
+        self.earlier.retain(|seat| seat.attempt != attempt as u8);
     }
 
     fn seat(&self, attempt: u8) -> Option<&Seat> {
-        self.seats.iter().find(|seat| seat.receipt.attempt == attempt)
+        self.present.iter().chain(&self.earlier).find(|seat| seat.attempt == attempt)
     }
 
-    fn scene(&mut self, attempt: u8, heading: Heading, near_tick: &mut Option<Tick>) -> Option<Scene> {
-        let Heading { tick, tier, is_kept, list } = heading;
-        let (is_coarse, mut lanes, mut sizes) =
-            (tier == Tier::Farther, std::mem::take(&mut self.spare), Vec::new());
-        lanes.clear();
-        if !list.is_empty() {
-            let from = &mut BitReader::new(list);
-            let (then, base) = match Source::take(from) {
-                Source::None => (tick, &[][..]),
-                Source::Earlier => ((*near_tick)?, &self.near[..]),
-                Source::Kept(ticks) => {
-                    let then = Tick(tick.0.wrapping_add_signed(-ticks));
-                    let (held, base) = &self.seat(attempt)?.lists[slot(then)][usize::from(is_coarse)];
-                    (*held == then).then_some((then, &base[..]))?
-                }
-            };
-            lanes.extend_from_slice(base);
-            sizes = unpack(from, &mut lanes, Span::of(tick.0.wrapping_sub(then.0) as i64), is_coarse);
+    fn heard_on(&mut self, attempt: u8) -> &mut Seat {
+        if let Some(other) = self.present.take_if(|seat| seat.attempt != attempt) {
+            self.earlier.insert(0, Seat { passed_by: 0, ..other });
         }
-        let scene = Scene { tick, tier, views: views(&lanes, is_coarse), sizes };
-        if is_kept {
-            self.keep(attempt, tick, is_coarse, &lanes);
+        if self.present.is_none() {
+            self.present = self.earlier.extract_if(.., |seat| seat.attempt == attempt).next();
+            self.earlier.truncate(MOST_SEATS - 1);
         }
-        if tier.is_nearest() && !list.is_empty() {
-            std::mem::swap(&mut self.near, &mut lanes);
-            *near_tick = Some(tick);
-        }
-        self.spare = lanes;
-        Some(scene)
-    }
-
-    fn keep(&mut self, attempt: u8, tick: Tick, is_coarse: bool, lanes: &[Lane]) {
-        if self.seats.first().is_none_or(|seat| seat.receipt.attempt != attempt) {
-            let known = self.seats.iter().position(|seat| seat.receipt.attempt == attempt);
-            let seat = known.map_or_else(|| Seat::new(attempt), |at| self.seats.remove(at));
-            self.seats.insert(0, Seat { passed_by: 0, ..seat });
-            self.seats.truncate(MOST_SEATS);
-        }
-        self.seats[1..].iter_mut().for_each(|seat| seat.passed_by += 1);
-        self.seats.pop_if(|seat| seat.passed_by >= OUTDATED_AFTER);
-
-        let Seat { receipt, newest, lists, .. } = &mut self.seats[0];
-        let (held, list) = &mut lists[slot(tick)][usize::from(is_coarse)];
-        if tick > *held {
-            *held = tick;
-            list.clear();
-            list.reserve_exact(lanes.len());
-            list.extend_from_slice(lanes);
-            let [later, age] = [tick.since(*newest), newest.since(tick)].map(|ticks| ticks.min(99) as u32);
-            *newest = tick.max(*newest);
-            let mut had = [receipt.own, receipt.farther].map(|had| had.unbounded_shl(later));
-            had[usize::from(is_coarse)] |= 1u32.unbounded_shl(age);
-            *receipt = FrameReceipt { attempt, newest: newest.0 as u32, own: had[0], farther: had[1] };
-        }
+        self.earlier.iter_mut().for_each(|seat| seat.passed_by += 1);
+        self.earlier.pop_if(|seat| seat.passed_by >= OUTDATED_AFTER);
+        self.present.get_or_insert_with(|| {
+            let (passed_by, newest, kept, longer, lists) = Default::default();
+            Seat { attempt, passed_by, newest, kept, longer, lists }
+        })
     }
 }
 
 impl Seat {
-    fn new(attempt: u8) -> Seat {
-        let receipt = FrameReceipt { attempt, ..FrameReceipt::default() };
-        Seat {
-            receipt,
-            newest: Tick(0),
-            passed_by: 0,
-            lists: Box::new(std::array::from_fn(|_| Default::default())),
+    /// The one of so many `ticks` before this one, if it is kept.
+    fn list(&self, tick: Tick, ticks: i64, is_far: bool) -> Option<&[Chunk]> {
+        let tick = Tick(tick.0.checked_add_signed(-ticks)?);
+        let age = self.newest.0.checked_sub(tick.0).filter(|&age| age < LISTS as u64)?;
+        let Lists { near, far } = self.lists.get(slot(tick))?;
+        let count = 2 + (self.longer[0] >> age & 1) + (self.longer[1] >> age & 1);
+        (self.kept[usize::from(is_far)] >> age & 1 == 1)
+            .then(|| if is_far { &far[..count as usize] } else { near })
+    }
+
+    /// All of a frame's lists are then waited for together.
+    fn prefetch(&self, Heading { tick, tier, is_kept, list }: Heading) {
+        if let Source::Kept(ticks) = Source::take(&mut BitReader::new(list)) {
+            self.list(tick, ticks, tier == Tier::Farther).into_iter().for_each(prefetch);
+        }
+        let Lists { near, far } = &self.lists[slot(tick)];
+        prefetch(if !is_kept {
+            &[]
+        } else if tier == Tier::Farther {
+            &far[..3]
+        } else {
+            near
+        });
+    }
+
+    fn keep(&mut self, tick: Tick, is_far: bool, chunks: &[Chunk], is_empty: bool) {
+        let [later, age] =
+            [tick.since(self.newest), self.newest.since(tick)].map(|ticks| ticks.min(99) as u32);
+        if age >= LISTS as u32 || (!is_far && chunks.len() > 2) {
+            return;
+        }
+        self.kept.iter_mut().chain(&mut self.longer).for_each(|set| *set = set.unbounded_shl(later));
+        self.newest = tick.max(self.newest);
+        self.kept[usize::from(is_far)] |= 1 << age;
+        if self.lists.is_empty() && !is_empty {
+            self.lists = Lists::for_ticks(LISTS);
+        }
+        match self.lists.get_mut(slot(tick)) {
+            Some(Lists { far, .. }) if is_far => {
+                far[..chunks.len()].copy_from_slice(chunks);
+                self.longer[0] |= u64::from(chunks.len() > 2) << age;
+                self.longer[1] |= u64::from(chunks.len() > 3) << age;
+            }
+            Some(Lists { near, .. }) => near.copy_from_slice(chunks),
+            None => {}
         }
     }
 }

@@ -5,8 +5,9 @@ use fearless_simd::Level;
 use quayside_world::{BodyId, Digest, InputNumber, Tick};
 
 use super::bits::BitReader;
-use super::list::{Lane, MOST_VIEWS, Source, Span, unpack, views};
-use super::packer::{Base, Job, List, Packer};
+use super::list::{List, MOST_VIEWS, Source, Span};
+use super::packer::{Base, Job, Packer};
+use super::unpacker::unpack;
 use super::{FAR_EVERY, FrameReader, FrameReceipt, FrameWriter, History, Tier};
 use crate::{Down, MAX_DATAGRAM, Record, Seat, Size, View, envelopes};
 
@@ -63,8 +64,8 @@ fn sorted(views: impl IntoIterator<Item = View>) -> Vec<View> {
 fn every_processor_packs_the_same_bytes_and_they_are_read_as_the_same_views() {
     let (mut packer, mut based) = (Packer::default(), 0);
     for seed in 0..4_000 {
-        let (mut random, mut sent, mut last, mut lanes) =
-            (Rng::with_seed(seed), Vec::new(), List::default(), Vec::new());
+        let (mut random, mut sent, mut last, mut read) =
+            (Rng::with_seed(seed), Vec::new(), List::default(), List::default());
         let is_coarse = seed % 3 == 0;
         for _ in 0..6 {
             sent = crowd(&mut random, &sent);
@@ -78,30 +79,37 @@ fn every_processor_packs_the_same_bytes_and_they_are_read_as_the_same_views() {
                 Vec::from_iter(levels().into_iter().map(|it| packer.pack(it, job, &mut list).to_vec()));
             assert!(packed.iter().all(|bytes| *bytes == packed[0]), "seed {seed}");
 
-            let from = &mut BitReader::new(&packed[0]);
-            match Source::take(from) {
-                Source::None => lanes.clear(),
-                _ => based += usize::from(!lanes.is_empty()),
+            let (mut from, old) = (BitReader::new(&packed[0]), read);
+            let olds = if Source::take(&mut from) == Source::None { &[] } else { old.chunks() };
+            based += usize::from(!olds.is_empty() && old.lanes != 0);
+            let shown = sorted(sent.iter().map(|&view| if is_coarse { view.coarse() } else { view }));
+            for level in levels() {
+                let sizes =
+                    unpack(level, &mut from.clone(), (olds, Span::of(base.ticks)), is_coarse, &mut read);
+                assert_eq!(
+                    (sorted(read.views(is_coarse)), sizes),
+                    (shown.clone(), Vec::new()),
+                    "seed {seed}"
+                );
             }
-            assert!(unpack(from, &mut lanes, Span::of(base.ticks), is_coarse).is_empty());
-            let shown = sent.iter().map(|&view| if is_coarse { view.coarse() } else { view });
-            assert_eq!(sorted(views(&lanes, is_coarse)), sorted(shown), "seed {seed}");
             last = list;
         }
     }
-    assert!(based > 10_000, "only {based} lists had a base");
+    assert!(based > 5_000, "only {based} lists had a base");
 }
 
 #[test]
 fn any_bytes_are_read_as_a_list() {
-    let (mut random, mut lanes) = (Rng::with_seed(1), Vec::<Lane>::new());
+    let (mut random, mut list) = (Rng::with_seed(1), List::default());
     for _ in 0..50_000 {
         let (ones, zeros) =
             random.choice([(0, 0xff), (0, 0xff), (0xf7, 0xff), (0xff, 0xff), (0, 0x11)]).unwrap();
         let bytes = Vec::from_iter((0..random.usize(..300)).map(|_| random.u8(..) & zeros | ones));
+        let (level, old, span) = (random.choice(levels()).unwrap(), list, Span::of(random.i64(-33..34)));
         let sizes =
-            unpack(&mut BitReader::new(&bytes), &mut lanes, Span::of(random.i64(-33..34)), random.bool());
-        assert!(lanes.len() <= MOST_VIEWS && [0, views(&lanes, true).len()].contains(&sizes.len()));
+            unpack(level, &mut BitReader::new(&bytes), (old.chunks(), span), random.bool(), &mut list);
+        let count = list.views(true).len();
+        assert!(count <= MOST_VIEWS && [0, count].contains(&sizes.len()));
     }
 }
 

@@ -292,6 +292,7 @@ impl Player {
 
     /// Prefetches the parts of it that a packet from the socket touches.
     pub fn prefetch_for_receiving(&self) {
+        prefetch(&self.frames);
         prefetch(&self.witness);
         prefetch(&self.link);
         [&self.first_moment, &self.attendance.last_frame, &self.attendance.ban_due]

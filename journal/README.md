@@ -124,6 +124,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [XDP](xdp.md): going past the kernel's stack, on several threads, and why it is not the default.
 - [Cheaper frames](cheaper-frames.md): a vector packer and prefetching, with the same bytes.
 - [A frontend's logic](a-frontends-logic.md): tables by slot, waiting for memory together, final ticks that do not wait, and stalls that thin nothing.
+- [Confirmed frames](confirmed-frames.md): lists as changes from those that a player keeps, velocities, and rows that a vector packs.
 - [The bytes of a frame](the-bytes-of-a-frame.md): their entropy, lists by columns, and a hidden page.
 - [When bytes count](when-bytes-count.md): a player's budget through a stall and a slow move.
 - [Waits that are only phase](waits-that-are-only-phase.md): the roofline of an answer and of an input's showing, previews of what is not yet committed, and when a round starts.

@@ -1,6 +1,6 @@
 # Frames that stand alone, in 300 kbit/s
 
-Frames still stand alone, but the record below has given way to bits, to make room for [the whole crowd](the-whole-crowd.md).
+The record below has given way to bits, to make room for [the whole crowd](the-whole-crowd.md). Only a partner's frames still stand alone: the rest are [confirmed frames](confirmed-frames.md).
 
 ## The problem
 

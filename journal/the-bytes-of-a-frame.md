@@ -1,5 +1,7 @@
 # The bytes of a frame
 
+These columns have given way to [confirmed frames](confirmed-frames.md).
+
 ## The problem
 
 Traffic to players is most of a show's bill. At a full house each is sent about 275 kbit/s, and the aim was 220 with nothing thinned. **That is missed.** Frames are 8% shorter in a pit and 1% in a plaza,

@@ -1,0 +1,92 @@
+# Confirmed frames
+
+## The problem
+
+At a full house a player was sent 265 to 277 of their 300 kbit/s, so any hiccup pushed part of the far crowd out of the picture. Near scenes took 92 to 102 of that, because every frame [stood alone](frames-that-stand-alone.md):
+96 numbers and places, 30 times a second. A prototype wrote lists against ones that the player had confirmed. It took 44 to 51 kbit/s with the old packer, and 33 to 39 with Rice codes that were five to eight times as dear to pack.
+
+**Scenes now take 36 to 37 kbit/s. Packing did not get cheaper, which was the other aim.**
+
+## What it gains by itself
+
+`cargo bench -p quayside-wire --bench near_frames -- peak` steps 40,000 bodies with real physics and rollback. Its lines lose 2% each way, in bursts, and carry ten receipts a second. These are bytes a frame, with headings and the digest.
+
+| | Own: pit; plaza | Final | Farther | kbit/s |
+|---|---|---|---|---|
+| No receipts | 160; 182 | 85; 91 | 136; 148 | 92; 101 |
+| 30 ms away | 63; 60 | 26; 21 | 48; 42 | 33; 30 |
+| 150 ms | 85; 85 | 45; 41 | 56; 52 | 45; 43 |
+| 300 ms | 98; 102 | 78; 77 | 69; 67 | 59; 59 |
+| **The scenarios' delays** | **73; 72** | **31; 29** | **52; 47** | **37; 36** |
+
+From about 130 ms a tick is final before its provisional scene is confirmed, so the final scene loses its best base.
+
+@@REHEARSAL@@
+
+## Where the base is kept
+
+Only the first was built. The others were judged by arithmetic.
+
+| Option | Cache lines a frame | |
+|---|---|---|
+| **32 ticks of each player's lists** | 48, in five runs whose addresses are known a frame ahead | 48 KB a player |
+| The gate's own earlier snapshots, by number | 96 by themselves, and each list's numbers must still be kept | No sharing to speak of |
+| Differences made once for each body and age | The same, and 40,000 bodies times about 15 ages a tick | 600,000 differences, of which a thread of 1,600 players uses 150,000 |
+
+Sharing looked like the way out, but a thread's players are a 25th of the crowd, and their bases are of a dozen ages. Two of them seldom want one body at one age.
+
+## What names a list
+
+A wrong base is a wrong final view, so nothing is left to a checksum or to chance. A list's name is its seat's attempt, its tick and its kind.
+
+- Each gate shows a tick's provisional state a little differently, but a new gate has a new attempt. The client drops its lists of the same low byte when it begins one.
+- A gate may show a tick twice. Only the first list of a name is kept.
+- A stray hello can seat a player again under the same attempt. A new history keeps no tick up to the highest that its thread has had anyone keep.
+
+A serial in each frame was the first design. To be as safe it needed four bytes, against one. The tick is in the frame anyway, and a velocity needs it.
+
+A receipt is 18 bytes, and rides with any packet. The gate only stores it, in a row that an input reads anyway. A player who makes no inputs sends one every 300 ms, which is about 1.7 more packets a second.
+With that wait from the start, a far player whose gate had died lacked a slice of the crowd 2 s later. So a seat's first receipts wait 0, 100 and 200 ms. A hidden page's lists have one body, and are not kept.
+
+## The code
+
+These are bits a view, from the frames of 100 bots in a rehearsal of 2,075, on a computer that lost a fifth of its time. Each pair is the pit and the plaza.
+
+| Entropy | Own, 7 ticks after its base | Final, against its own tick | Farther, 12 ticks after |
+|---|---|---|---|
+| Place, from where it was | 9.7; 11.9 | 0.6; 0.4 | 5.5; 7.7 |
+| **Place, foreseen by velocity** | **7.8; 8.4** | | **5.4; 7.0** |
+| Height, from where it was | 3.4; 1.1 | 0.8; 0.3 | 3.1; 0.9 |
+| Height, from the ground | 2.2; 0.7 | 2.7; 0.9 | 2.4; 0.7 |
+| Facing | 1.1; 2.4 | 0.8; 1.7 | 0.4; 1.0 |
+| Strangers in a list | 0.9; 1.4 | 0; 0.4 | 0.9; 2.6 |
+
+Both ends work a velocity out from the last change, so it costs no bits. Choosing for each list whether to use it would save under 0.2 bits a view, and is not done. Each list does choose how its heights count.
+
+| The place of an own scene's view, with the best parameter for each list | Pit | Plaza | |
+|---|---|---|---|
+| Rice, for each axis | 7.6 | 8.9 | Needs an escape, and a row of over 56 bits |
+| Exp-Golomb, for each axis | 7.8 | 9.0 | Two bits for a body that is as foreseen |
+| **One width for both axes, in unary** | **8.0** | **9.2** | The parameter by the mean width loses under 0.05 more |
+
+Rice would save about 5 bytes a frame. Codes by planes of bits were dropped on paper: about 260 planes a frame, each column with a loop of uncertain length.
+
+A vector makes the rows of 16 lanes, and a loop with no branch appends them. A body keeps its lane, so nothing is sorted or closed up.
+
+### What failed
+
+- **Strangers' numbers at a fixed width** made a frame with no base 43 to 51 bytes longer than it is now. A partner then had no room for a backlog of answers. They are sorted again, and written as gaps.
+- **A packer for each count of chunks** was three copies for each of five instruction sets. One copy with loops took its place, to spare the compiler.
+- **The look-ahead missed a third of its bases,** as it did not know of the receipt that was waiting. About 35% of the packer's samples in a real gate were on the first reads of a base.
+- **The first reader was scalar, with a heap block for each list.** It took a fifth of the bots' time, over half of that in nine cache misses in a row. Now only the end of each row is found a lane at a time, and all of a frame's lists are asked for at once.
+  In the bench that went from 6.5 to 7.4 µs a frame to 2.9 to 3.5, on a computer that was busy both times.
+
+## The distance from the limits
+
+By the entropies above a frame's scenes could be about 133 bytes, and are 150. A fifth of them is headings and the digest.
+
+The floor for packing was put at 4 µs for a player and second, or 130 ns a frame. That cannot be had with a base for each player, whose 48 lines take 300 ns or more. The packer runs about 6,800 instructions a frame, by its disassembly:
+2,000 to find each body's lane, 2,300 in vectors, 1,450 to append rows, and 1,000 for headings and strangers. Matching 16 bits of each number, and making rows in lanes of 16 bits, would take off an estimated quarter.
+
+**Headers and answers were not shortened.** Of their 27 kbit/s, 18 are IP, UDP and QUIC, which only fewer packets would save. Shorter envelopes would save an estimated 1.1, but a `Hello` and a `Close` must keep the old ones.
+One byte for each repeated answer would save an estimated 0.3, or 1.2 at 30 inputs a second.

@@ -102,7 +102,7 @@ fn play(viewers: &mut [Viewer], seen: &[Vec<Seen>]) -> [u128; 2] {
                 let seen = &seen[next.nth % PLAYERS];
                 let lists = [&seen[tick][0], &seen[tick - FINAL_LAG][1], &seen[tick][2]];
                 lists.into_iter().for_each(|records| prefetch(bytemuck::cast_slice(records)));
-                next.history.prefetch(Default::default(), [now, then]);
+                next.history.prefetch(Default::default(), now);
             }
             let Viewer { nth, history, bytes, .. } = &mut viewers[at];
             let seen = &seen[*nth % PLAYERS];

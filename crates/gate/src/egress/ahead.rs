@@ -15,9 +15,9 @@ pub struct LookAhead {
 impl LookAhead {
     /// Each step reads only what the step before asked for, a frame earlier. `next` is a place in the order of frames.
     #[inline]
-    pub fn step(&mut self, players: &Players, next: usize, indexes: [&SpatialIndex; 3], ticks: [Tick; 2]) {
+    pub fn step(&mut self, players: &Players, next: usize, indexes: [&SpatialIndex; 3], tick: Tick) {
         players.prefetch_in_order(next + 2);
-        players.prefetch_history(next + 1, ticks);
+        players.prefetch_history(next + 1, tick);
         if let Some(row) = players.in_order(next + 1) {
             row.viewer.iter().for_each(|viewer| viewer.prefetch());
             let ranges = [row.sight.near, row.sight.far, row.sight.finals];

@@ -209,11 +209,11 @@ impl Players {
         }
     }
 
-    /// And, once those have come, for the lists that a frame of these ticks is written against.
+    /// And, once those have come, for the list that a frame of this tick begins from.
     #[inline]
-    pub fn prefetch_history(&self, nth: usize, ticks: [Tick; 2]) {
+    pub fn prefetch_history(&self, nth: usize, tick: Tick) {
         if let Some(&Slot(at)) = self.order.get(nth) {
-            self.egress[at as usize].sight.history.prefetch(self.sessions[at as usize].link.receipt, ticks);
+            self.egress[at as usize].sight.history.prefetch(self.sessions[at as usize].link.receipt, tick);
         }
     }
 

@@ -2,9 +2,9 @@
 
 use quayside_world::Tick;
 
-use super::FAR_EVERY;
 use super::list::{List, Lists, MOST_TICKS_APART, Source, prefetch};
 use super::packer::Base;
+use super::{FAR_EVERY, Tier};
 use crate::bytes::fields;
 
 /// In ticks. It covers the longest round trip, the wait for a receipt to ride, and a turn of the farther.
@@ -44,6 +44,8 @@ pub struct History {
     floor: Tick,
     newest: Tick,
     ages: Ages,
+    /// A guess, for prefetching.
+    next_final: Tick,
 }
 
 /// In each set, bit `n` stands for the list of `n` ticks before the newest.
@@ -166,21 +168,35 @@ impl History {
         true
     }
 
-    /// Asks memory for what a frame of these ticks will probably read and write, once this receipt has been heard.
+    /// Asks memory for what the first scene of a frame of this tick will read and write, once this receipt has been heard.
     #[inline]
-    pub fn prefetch(&self, receipt: FrameReceipt, [provisional, last_final]: [Tick; 2]) {
+    pub fn prefetch(&self, receipt: FrameReceipt, tick: Tick) {
+        let base = self.base_among(self.confirmed_with(receipt), Kind::Near, tick);
+        base.into_iter().for_each(|base| prefetch(base.chunks));
+        self.lists.iter().for_each(|lists| prefetch(&lists[slot(tick)].near));
+    }
+
+    /// And for the scenes that usually follow this one. A processor drops such requests if it is given a whole frame's at once.
+    #[inline]
+    pub(super) fn prefetch_after(&self, tick: Tick, tier: Tier) {
         let Some(lists) = &self.lists else { return };
-        let last_turn = self.ages.by_turn.iter().position(|ages| ages & 1 != 0);
-        let (far, confirmed) = (
-            Kind::Far { turn: last_turn.map_or(0, |it| (it + 1) % FAR_EVERY) },
-            self.confirmed_with(receipt),
-        );
-        for (kind, tick) in [(Kind::Near, provisional), (Kind::Near, last_final), (far, provisional)] {
-            self.base_among(confirmed, kind, tick).into_iter().for_each(|base| prefetch(base.chunks));
+        match tier {
+            Tier::Own { .. } => {
+                let last_turn = self.ages.by_turn.iter().position(|ages| ages & 1 != 0);
+                let far = Kind::Far { turn: last_turn.map_or(0, |turn| (turn + 1) % FAR_EVERY) };
+                self.base(Kind::Near, self.next_final).into_iter().for_each(|base| prefetch(base.chunks));
+                self.base(far, tick).into_iter().for_each(|base| prefetch(base.chunks));
+            }
+            Tier::Final { .. } => prefetch(&lists[slot(self.newest)].far[..3]),
+            Tier::Others | Tier::Farther => {}
         }
-        let Lists { near, far } = &lists[slot(provisional)];
-        prefetch(near);
-        prefetch(&far[..3]);
+    }
+
+    #[inline]
+    pub(super) fn expect_after(&mut self, tick: Tick, tier: Tier) {
+        if matches!(tier, Tier::Final { .. }) {
+            self.next_final = Tick(tick.0.wrapping_add(1));
+        }
     }
 }
 

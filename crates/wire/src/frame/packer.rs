@@ -1,6 +1,6 @@
 //! Writes a [`super::list`]. Rows are made 16 at a time, with no branch that depends on a body.
 
-use fearless_simd::{Level, dispatch, f32x16, prelude::*, u32x16};
+use fearless_simd::{Level, dispatch, f32x16, prelude::*, u32x16, u64x8};
 use fearless_simd_macros::simd;
 
 use super::bits::{BitWriter, Buffer, mask, set_bits, width, zigzag};
@@ -10,6 +10,8 @@ use super::list::{
 };
 use crate::{Record, Size};
 
+/// In place of a record's position in its list.
+const NOBODY: u32 = SLOTS as u32 - 1;
 /// What a row has for its flag and its place, beside the longest rise and turn.
 const ROOM_FOR_A_PLACE: u32 = BitWriter::MOST_BITS - 32;
 
@@ -46,8 +48,8 @@ pub struct Job<'a> {
 #[derive(Debug)]
 #[repr(C, align(64))]
 pub struct Packer {
-    /// Each record in its lane, with a place more for one that has none yet.
-    placed: [Record; SLOTS + 4],
+    /// Each record in its lane.
+    placed: [Record; SLOTS],
     strangers: [Record; SLOTS],
     buffer: Buffer,
 }
@@ -96,12 +98,13 @@ impl Packer {
         &self.buffer[..bytes.expect("strangers may be anywhere")]
     }
 
-    /// Fails if a stayer is there twice, or too far from where it was foreseen.
+    /// Fails if a stayer has two lanes, or is too far from where it was foreseen.
     #[simd]
     fn pack_with<S: Simd>(&mut self, simd: S, job: Job, list: &mut List) -> Option<usize> {
         let chunks = job.records.len().div_ceil(16).max(job.base.chunks.len()).clamp(2, CHUNKS);
         let (mut lanes, count) = match job.base.chunks.len() {
             ..=2 => self.place_stayers::<S, 2>(simd, job)?,
+            3 => self.place_stayers::<S, 3>(simd, job)?,
             _ => self.place_stayers::<S, CHUNKS>(simd, job)?,
         };
         let Packer { placed, strangers, buffer } = self;
@@ -149,17 +152,28 @@ impl Packer {
             *old = job.base.chunk(nth).word(simd, 2);
             before |= job.base.chunk(nth).taken(simd) << (16 * nth);
         }
-        let (mut stayers, mut found) = (0, 0u64);
+        // Which record has each lane's body.
+        let mut nth = u32x16::splat(simd, job.records.len() as u32);
+        let mut sources = [u32x16::splat(simd, NOBODY); VECTORS];
         for record in job.records.iter().rev() {
-            let mut same = 0;
-            for (nth, old) in olds.iter().enumerate() {
-                same |= old.simd_eq(record.body().0).to_bitmask() << (16 * nth);
+            nth -= 1;
+            for (source, old) in sources.iter_mut().zip(olds) {
+                *source = old.simd_eq(record.body().0).select(nth, *source);
             }
-            same &= before;
-            self.placed[same.trailing_zeros() as usize] = *record;
-            (stayers, found) = (stayers | same & same.wrapping_neg(), 2 * found + u64::from(same != 0));
         }
-        // Otherwise a body is there twice.
+        let (mut all, mut stayers, mut found) = ([[0; 16]; VECTORS], 0, 0u64);
+        for (nth, (all, source)) in all.iter_mut().zip(sources).enumerate() {
+            let source = among(simd, before, nth).select(source, u32x16::splat(simd, NOBODY));
+            stayers |= source.simd_lt(NOBODY).to_bitmask() << (16 * nth);
+            source.store_slice(all);
+        }
+        let last = job.records.len().checked_sub(1)?;
+        for (placed, &source) in self.placed.iter_mut().zip(all.as_flattened()).take(extent(stayers) as usize)
+        {
+            (*placed, found) = (job.records[last.min(source as usize)], found | 1u64.wrapping_shl(source));
+        }
+        found &= !(1 << NOBODY);
+        // Otherwise the base has a body twice.
         if stayers.count_ones() != found.count_ones() {
             return None;
         }
@@ -247,7 +261,7 @@ fn put_strangers(strangers: &[Record], lead: Lane, is_coarse: bool, out: &mut Bi
 #[inline(always)]
 fn compare<S: Simd>(
     simd: S,
-    placed: &[Record; SLOTS + 4],
+    placed: &[Record; SLOTS],
     job: Job,
     (lanes, lead): (Lanes, Lane),
     all: &mut [Changes<S>],
@@ -366,7 +380,6 @@ fn put_rows<S: Simd>(simd: S, changes: &[Changes<S>], lanes: Lanes, coding: Codi
     let movers = if coding.place_bits.is_some() { lanes.stayers } else { 0 };
     let (large_bits, dense) =
         (coding.turn_bits + coding.pose_bits, 0u64.wrapping_sub(coding.is_dense.into()));
-    let (mut rows, mut lengths) = ([[0; 32]; CHUNKS], [[0; 16]; CHUNKS]);
     for (nth, it) in changes.iter().enumerate() {
         let (moves, bits) = (among(simd, movers, nth), it.place_bits.max(least));
         let place = (1 | (it.east | it.north << bits) << 1) << (bits - least);
@@ -388,15 +401,30 @@ fn put_rows<S: Simd>(simd: S, changes: &[Changes<S>], lanes: Lanes, coding: Codi
 
         let has_news = (it.place_bits | rise | large | (1 - flag)).simd_gt(0) & among(simd, taken, nth);
         let low = has_news.select(first | second << first_bits, zero);
-        let (early, late) = low.interleave(second >> 1 >> (31 - first_bits));
-        early.store_slice(&mut rows[nth][..16]);
-        late.store_slice(&mut rows[nth][16..]);
         let length = has_news.select(first_bits + second_bits, among(simd, taken, nth).select(one, zero));
-        length.store_slice(&mut lengths[nth]);
+        put_sixteen([low, second >> 1 >> (31 - first_bits), length], out);
     }
-    let rows = rows.as_flattened().as_chunks::<2>().0.iter().zip(lengths.as_flattened());
-    for (&[low, high], &length) in rows.take(extent(taken) as usize) {
-        out.put(u64::from(low) | u64::from(high) << 32, length);
+}
+
+/// Rows, as their low and high halves and their lengths. They nearly always fit a field in pairs.
+#[inline(always)]
+fn put_sixteen<S: Simd>([low, high, length]: [u32x16<S>; 3], out: &mut BitWriter) {
+    let (low, high, length): (u64x8<S>, u64x8<S>, u64x8<S>) =
+        (low.bitcast(), high.bitcast(), length.bitcast());
+    let (even, odd) = (low & 0xffff_ffff | high << 32, low >> 32 | high >> 32 << 32);
+    let (even_bits, odd_bits) = (length & 0xffff_ffff, length >> 32);
+    if (even_bits + odd_bits).simd_le(u64::from(BitWriter::MOST_BITS)).all_true() {
+        for (&pair, &bits) in
+            (even | odd << even_bits).as_slice().iter().zip((even_bits + odd_bits).as_slice())
+        {
+            out.put(pair, bits as u32);
+        }
+    } else {
+        std::hint::cold_path();
+        for nth in 0..8 {
+            out.put(even[nth], even_bits[nth] as u32);
+            out.put(odd[nth], odd_bits[nth] as u32);
+        }
     }
 }
 
@@ -412,7 +440,7 @@ fn put_sizes(placed: &[Record], lanes: u64, out: &mut BitWriter) {
 
 /// The four words of each of 16 records.
 #[inline(always)]
-fn words<S: Simd>(simd: S, records: &[Record; SLOTS + 4], chunk: usize) -> [u32x16<S>; 4] {
+fn words<S: Simd>(simd: S, records: &[Record; SLOTS], chunk: usize) -> [u32x16<S>; 4] {
     let mut quarters = [u32x16::splat(simd, 0); 4];
     for (quarter, four) in quarters.iter_mut().zip(records[chunk % 4 * 16..].as_chunks::<4>().0) {
         *quarter = u32x16::from_slice(simd, &bytemuck::cast::<_, [u32; 16]>(*four));

@@ -5,7 +5,7 @@
 At a full house a player was sent 265 to 277 of their 300 kbit/s, so any hiccup pushed part of the far crowd out of the picture. Near scenes took 92 to 102 of that, because every frame [stood alone](frames-that-stand-alone.md):
 96 numbers and places, 30 times a second. A prototype wrote lists against ones that the player had confirmed. It took 44 to 51 kbit/s with the old packer, and 33 to 39 with Rice codes that were five to eight times as dear to pack.
 
-**Scenes now take 36 to 37 kbit/s. Packing did not get cheaper, which was the other aim.**
+**Scenes now take 36 to 37 kbit/s. Packing was to get cheaper too, and is about half as dear again.**
 
 ## What it gains by itself
 
@@ -21,7 +21,16 @@ At a full house a player was sent 265 to 277 of their 300 kbit/s, so any hiccup 
 
 From about 130 ms a tick is final before its provisional scene is confirmed, so the final scene loses its best base.
 
-@@REHEARSAL@@
+The times are for 1,600 players in turn, with the old packer in the same program, each as its quickest round. The computer was an EPYC with five times as much work as cores, so trust only the ratios. Each row has six figures or more.
+
+| Each change added to the last | To pack a frame, against the old packer | µs |
+|---|---|---|
+| The old packer, without its headings | 1 | 0.8 to 1.5 |
+| Confirmed frames, with all 48 lines asked for a frame ahead | 1.75 to 2.0 | 2.1 to 2.3 |
+| Asked for a scene ahead | 1.5 to 2.8, median 1.8 | 1.7 to 2.4 |
+| **And again as each base is chosen** | **1.4 to 1.6** | 1.6 to 2.1 |
+
+With 20 players, whose lists stay in the cache, it is 1.1 times. So most of the loss is waiting for memory. Finding lanes in vectors, and appending rows in pairs, had together taken off about a tenth before the second row.
 
 ## Where the base is kept
 
@@ -71,13 +80,14 @@ Both ends work a velocity out from the last change, so it costs no bits. Choosin
 
 Rice would save about 5 bytes a frame. Codes by planes of bits were dropped on paper: about 260 planes a frame, each column with a loop of uncertain length.
 
-A vector makes the rows of 16 lanes, and a loop with no branch appends them. A body keeps its lane, so nothing is sorted or closed up.
+A vector makes the rows of 16 lanes, and they are appended in pairs. A body keeps its lane, so nothing is sorted or closed up.
 
 ### What failed
 
 - **Strangers' numbers at a fixed width** made a frame with no base 43 to 51 bytes longer than it is now. A partner then had no room for a backlog of answers. They are sorted again, and written as gaps.
 - **A packer for each count of chunks** was three copies for each of five instruction sets. One copy with loops took its place, to spare the compiler.
 - **The look-ahead missed a third of its bases,** as it did not know of the receipt that was waiting. About 35% of the packer's samples in a real gate were on the first reads of a base.
+- **Many requests to memory seem to be dropped.** With the right bases asked for, 30% of the samples were still on their first reads, in three waits one after another. The cause was not found, as the computer has no counters.
 - **The first reader was scalar, with a heap block for each list.** It took a fifth of the bots' time, over half of that in nine cache misses in a row. Now only the end of each row is found a lane at a time, and all of a frame's lists are asked for at once.
   In the bench that went from 6.5 to 7.4 µs a frame to 2.9 to 3.5, on a computer that was busy both times.
 
@@ -85,8 +95,8 @@ A vector makes the rows of 16 lanes, and a loop with no branch appends them. A b
 
 By the entropies above a frame's scenes could be about 133 bytes, and are 150. A fifth of them is headings and the digest.
 
-The floor for packing was put at 4 µs for a player and second, or 130 ns a frame. That cannot be had with a base for each player, whose 48 lines take 300 ns or more. The packer runs about 6,800 instructions a frame, by its disassembly:
-2,000 to find each body's lane, 2,300 in vectors, 1,450 to append rows, and 1,000 for headings and strangers. Matching 16 bits of each number, and making rows in lanes of 16 bits, would take off an estimated quarter.
+The floor for packing was put at 4 µs for a player and second, or 130 ns a frame. That cannot be had with a base for each player, whose 48 lines take 300 ns or more. The packer runs an estimated 5,500 instructions a frame:
+1,350 to find each body's lane, 2,300 in vectors, 850 to append rows, and 1,000 for headings and strangers. Lanes of 16 bits would halve the vectors. Lists laid out by tick, in the order of a round, would let the processor foresee the writes itself.
 
 **Headers and answers were not shortened.** Of their 27 kbit/s, 18 are IP, UDP and QUIC, which only fewer packets would save. Shorter envelopes would save an estimated 1.1, but a `Hello` and a `Close` must keep the old ones.
 One byte for each repeated answer would save an estimated 0.3, or 1.2 at 30 inputs a second.

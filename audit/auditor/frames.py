@@ -1,40 +1,43 @@
 """The lists of a frame, from docs/protocol.md."""
 
 from collections import namedtuple
+from typing import Any
 
 View = namedtuple("View", "body x y z facing pose")
 Lane = namedtuple("Lane", "body x y z facing pose vx vy")
+# By lane. One that has not been read holds None.
+Lanes = dict[int, Any]
 ALONE, EARLIER, KEPT = range(3)
 
 
-def signed(value):
+def signed(value: int) -> int:
     return value >> 1 ^ -(value & 1)
 
 
 class Bits:
-    def __init__(self, contents):
+    def __init__(self, contents: bytes) -> None:
         self.bits = int.from_bytes(contents, "little")
 
-    def take(self, count):
+    def take(self, count: int) -> int:
         value, self.bits = self.bits & (1 << count) - 1, self.bits >> count
         return value
 
-    def maybe(self, count):
+    def maybe(self, count: int) -> int:
         return self.take(count) if self.take(1) else 0
 
-    def ones(self):
+    def ones(self) -> int:
         """How many come before the next 0."""
         return self.take((self.bits ^ self.bits + 1).bit_length()).bit_length()
 
-    def source(self):
+    def source(self) -> tuple[int, int]:
         """Which list is the base and, if it is a kept one, of how many ticks before."""
         if self.take(1):
             return KEPT, signed(self.take(6))
         return EARLIER if self.take(1) else ALONE, 0
 
 
-def unpack(bits, base, ticks, most=63):
-    """The lanes that are taken in a list of the nearest, in order. Those from `most` on are not read, and hold None."""
+def unpack(bits: Bits, base: Lanes, ticks: int, most: int) -> Lanes:
+    """The lanes that are taken in a list of the nearest, in order. Those from `most` on are not read."""
     take, extent = bits.take, max(base, default=-1) + 1
     named = take(3) if base else 0
     if named == 7:
@@ -47,10 +50,11 @@ def unpack(bits, base, ticks, most=63):
 
     has_flags, from_ground, is_dense, least = take(1), take(1), take(1), take(4) - 1
     rise_bits, turn_bits, pose_bits, ground = take(4), take(4), bits.maybe(4), bits.maybe(12)
-    ticks, lanes = ticks if abs(ticks) <= 31 else 0, dict.fromkeys(sorted(stayers | strangers))
+    lanes: Lanes = dict.fromkeys(sorted(stayers | strangers))
+    ticks = ticks if abs(ticks) <= 31 else 0
     inverse = int(4096 / ticks) if ticks else 0
 
-    def moved(at, velocity, error):
+    def moved(at: int, velocity: int, error: int) -> tuple[int, int]:
         way = (velocity * ticks + 8 >> 4) + signed(error)
         return at + way, max(-512, min(way * inverse + 128 >> 8, 511)) if ticks else velocity
 
@@ -72,10 +76,11 @@ def unpack(bits, base, ticks, most=63):
     return lanes
 
 
-def _strangers(bits, stayers, free, most):
+def _strangers(bits: Bits, stayers: Lanes, free: list[int], most: int) -> Lanes:
     if not free:
         return {}
-    take, strangers = bits.take, {}
+    take = bits.take
+    strangers: Lanes = {}
     if not stayers:
         body_bits, place_bits = take(5) + 1, take(5)
         strangers[free.pop(0)] = Lane(take(body_bits), take(place_bits), take(place_bits), 0, take(8), 0, 0, 0)
@@ -89,20 +94,21 @@ def _strangers(bits, stayers, free, most):
         if lane != free[0]:
             body += stride * (bits.ones() << gap_bits | take(gap_bits))
         if lane < most:
-            strangers[lane] = Lane(body, lead.x + signed(take(place_bits)), lead.y + signed(take(place_bits)), 0, lead.facing, 0, 0, 0)
+            x, y = lead.x + signed(take(place_bits)), lead.y + signed(take(place_bits))
+            strangers[lane] = Lane(body, x, y, 0, lead.facing, 0, 0, 0)
         else:
             take(2 * place_bits)
     return dict.fromkeys(free) | strangers
 
 
 class Scene:
-    """`note` is the last input of an Own section, and the digest of a Final one. `base` is the scene that its list is written against."""
+    """`note` is the last input of an Own section, and the digest of a Final one. It is written against `base`."""
 
-    def __init__(self, section, note, tick, packed, base):
+    def __init__(self, section: int, note: int | None, tick: int, packed: bytes, base: "Scene | None") -> None:
         self.section, self.note, self.tick, self.packed, self.base = section, note, tick, packed, base
-        self.whole = None if packed else {}
+        self.whole: Lanes | None = None if packed else {}
 
-    def lanes(self, most=63):
+    def lanes(self, most: int = 63) -> Lanes:
         """Of an Own or a Final scene."""
         if self.whole is not None:
             return self.whole
@@ -115,5 +121,5 @@ class Scene:
         return lanes
 
     @property
-    def lead(self):
+    def lead(self) -> View:
         return View(*self.lanes(1)[0][:6])

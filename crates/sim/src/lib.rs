@@ -396,6 +396,11 @@ impl Part for Sim {
                 let history = |lot, tick| Some(&**self.lanes.get(&lot)?.history.bodies(tick)?);
                 self.publisher.resend(gate, resend, history, out);
             }
+            // A director that is catching up tells of ticks that the gates have long had.
+            (_, Message::ShowScene(show)) if show.tick >= self.footprint_maps.last_final() => {
+                let history = |lot, tick| Some(&**self.lanes.get(&lot)?.history.bodies(tick)?);
+                self.publisher.show_for_the_owner(show, history, out);
+            }
             (Address::Gate(gate), Message::ExactQuery(query)) => {
                 Publisher::answer(gate, query, |lot, tick| self.recall(lot, tick), out);
             }

@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use quayside_cluster::protocol::address::GateId;
 use quayside_cluster::protocol::delta::{Bodies, Codec, Notes};
 use quayside_cluster::protocol::ids::{AssignmentId, LotId};
-use quayside_cluster::protocol::message::{ExactQuery, ExactReply, Lane, LiveGates, ResendScene, Scene};
+use quayside_cluster::protocol::message::{
+    ExactQuery, ExactReply, Lane, LiveGates, ResendScene, Scene, ShowScene,
+};
 use quayside_cluster::{Address, Outbox};
 use quayside_wire::{KEPT_TICKS, Record};
 use quayside_world::{Body, StateSum, Tick};
@@ -24,6 +26,8 @@ pub struct Publisher {
     /// Final scenes, by tick, lot and whether they have a base. When an owner dies or a zone comes back, many gates ask
     /// for the same ones.
     resent: BTreeMap<(Tick, LotId, bool), Scene>,
+    /// The last tick of each lot that this node has shown in its owner's place.
+    shown_for_the_owner: BTreeMap<LotId, Tick>,
     codec: Codec,
 }
 
@@ -40,6 +44,10 @@ impl Publisher {
     pub fn hear(&mut self, live_gates: LiveGates, directors: u8) {
         self.live_gates.push_front(live_gates);
         self.live_gates.truncate(directors.into());
+    }
+
+    fn gates(&self) -> BTreeSet<GateId> {
+        self.live_gates.iter().flat_map(|LiveGates(gates)| gates).copied().collect()
     }
 
     /// The owner calls this for each final tick as soon as it is stepped, and after each provisional pass.
@@ -68,7 +76,7 @@ impl Publisher {
         out: &mut Outbox<Job>,
     ) {
         let (lane, sum) = sum.map_or((Lane::Provisional, StateSum::default()), |sum| (Lane::Final, sum));
-        let gates = BTreeSet::from_iter(self.live_gates.iter().flat_map(|LiveGates(gates)| gates));
+        let gates = self.gates();
         self.last_shown.retain(|&(_, of), shown| of != lane || tick.since(shown.tick) <= LINGER_TICKS);
         if gates.is_empty() {
             return;
@@ -80,8 +88,23 @@ impl Publisher {
         });
         let scene =
             Scene { lot, assignment, tick, lane, sum, delta: self.codec.encode(&base.bodies, &bodies) };
-        gates.into_iter().for_each(|&gate| out.send(Address::Gate(gate), scene.clone()));
+        gates.into_iter().for_each(|gate| out.send(Address::Gate(gate), scene.clone()));
         self.last_shown.insert((lot, lane), Shown { assignment, tick, bodies });
+    }
+
+    /// Once, though every director may say so.
+    pub(super) fn show_for_the_owner<'a, Job>(
+        &mut self,
+        ShowScene { lot, tick }: ShowScene,
+        history: impl Fn(LotId, Tick) -> Option<&'a [Body]>,
+        out: &mut Outbox<Job>,
+    ) {
+        if self.shown_for_the_owner.get(&lot) < Some(&tick)
+            && let Some(scene) = self.final_scene(lot, tick, true, history)
+        {
+            self.shown_for_the_owner.insert(lot, tick);
+            self.gates().into_iter().for_each(|gate| out.send(Address::Gate(gate), scene.clone()));
+        }
     }
 
     /// Sends one gate a scene: the latest provisional one, or a final one, whose bodies `history` gives. An understudy
@@ -93,38 +116,41 @@ impl Publisher {
         history: impl Fn(LotId, Tick) -> Option<&'a [Body]>,
         out: &mut Outbox<Job>,
     ) {
-        let nobody = Bodies::default();
-        let mut encode = |assignment, tick, sum, base: &Bodies, bodies: &Bodies| Scene {
-            lot,
-            assignment,
-            tick,
-            lane,
-            sum,
-            delta: self.codec.encode(base, bodies),
-        };
         let scene = match lane {
-            Lane::Final => history(lot, tick).map(|bodies| {
-                let sum = StateSum::of(bodies);
-                if let Some(scene) = self.resent.get(&(tick, lot, has_base)).filter(|it| it.sum == sum) {
-                    return scene.clone();
-                }
-                // With the ticks before, these are the very bases that the owner's scenes name.
-                let views = |back| final_views(history(lot, tick - back).unwrap_or_default());
-                let before = nobody.then(views(2)).then(views(1));
-                let (base, after) =
-                    (if has_base { &before } else { &nobody }, before.then(final_views(bodies)));
-                let scene = encode(AssignmentId::default(), tick, sum, base, &after);
-                self.resent.retain(|&(old, ..), _| tick.since(old) <= KEPT_TICKS);
-                self.resent.insert((tick, lot, has_base), scene.clone());
-                scene
-            }),
-            Lane::Provisional => self.last_shown.get(&(lot, lane)).map(|shown| {
-                encode(shown.assignment, shown.tick, StateSum::default(), &nobody, &shown.bodies)
-            }),
+            Lane::Final => self.final_scene(lot, tick, has_base, history),
+            Lane::Provisional => {
+                self.last_shown.get(&(lot, lane)).map(|&Shown { assignment, tick, ref bodies }| {
+                    let delta = self.codec.encode(&Bodies::default(), bodies);
+                    Scene { lot, assignment, tick, lane, sum: StateSum::default(), delta }
+                })
+            }
         };
         if let Some(scene) = scene {
             out.send(Address::Gate(gate), scene);
         }
+    }
+
+    fn final_scene<'a>(
+        &mut self,
+        lot: LotId,
+        tick: Tick,
+        has_base: bool,
+        history: impl Fn(LotId, Tick) -> Option<&'a [Body]>,
+    ) -> Option<Scene> {
+        let (bodies, nobody) = (history(lot, tick)?, Bodies::default());
+        let sum = StateSum::of(bodies);
+        if let Some(scene) = self.resent.get(&(tick, lot, has_base)).filter(|it| it.sum == sum) {
+            return Some(scene.clone());
+        }
+        // With the ticks before, these are the very bases that the owner's scenes name.
+        let views = |back| final_views(history(lot, tick - back).unwrap_or_default());
+        let before = nobody.then(views(2)).then(views(1));
+        let delta =
+            self.codec.encode(if has_base { &before } else { &nobody }, &before.then(final_views(bodies)));
+        let scene = Scene { lot, assignment: AssignmentId::default(), tick, lane: Lane::Final, sum, delta };
+        self.resent.retain(|&(old, ..), _| tick.since(old) <= KEPT_TICKS);
+        self.resent.insert((tick, lot, has_base), scene.clone());
+        Some(scene)
     }
 
     /// Answers a gate's query. `history` gives a lot's own bodies in a final tick, by id, if this node has
@@ -169,7 +195,29 @@ fn with_lingerers(bodies: &[Body], before: &[Record], ticks_ago: u64) -> Vec<Rec
 
 #[cfg(test)]
 mod tests {
+    use quayside_world::{BodyId, Place};
+
     use super::*;
+
+    #[test]
+    fn an_understudy_shows_every_gate_a_tick_once_as_its_owner_would_have() {
+        let (lot, at) = (LotId(0), |x| [Body::arrive(BodyId(1), Place::from_metres(x, 9.0))]);
+        let ticks = [at(1.0), at(1.1), at(1.3), at(1.4)];
+        let [mut owner, mut understudy] = [(); 2].map(|()| Publisher::default());
+        let [mut from_owner, mut from_understudy] = [(); 2].map(|()| Outbox::<()>::default());
+        [&mut owner, &mut understudy]
+            .into_iter()
+            .for_each(|it| it.hear(LiveGates(vec![GateId(0), GateId(1)]), 3));
+        for (tick, bodies) in (0..).map(Tick).zip(&ticks) {
+            from_owner.messages.clear();
+            owner.show(lot, AssignmentId::default(), tick, Lane::Final, bodies, &mut from_owner);
+        }
+        for _each_director in 0..3 {
+            let history = |_, tick: Tick| Some(&ticks[tick.0 as usize][..]);
+            understudy.show_for_the_owner(ShowScene { lot, tick: Tick(3) }, history, &mut from_understudy);
+        }
+        assert_eq!((from_understudy.messages.len(), from_understudy.messages), (2, from_owner.messages));
+    }
 
     #[test]
     fn a_gate_is_sent_scenes_while_any_of_the_directors_names_it() {

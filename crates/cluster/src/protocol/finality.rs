@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 use crate::protocol::address::NodeId;
+use crate::protocol::assignment::Assignment;
 use crate::protocol::ids::LotId;
 use crate::protocol::packed::Packed;
 use crate::protocol::show::{Show, ShowNews};
@@ -63,6 +64,12 @@ impl Reporters {
     pub fn of(&self, lot: LotId) -> impl Iterator<Item = NodeId> {
         let from_lot = &self.0[self.0.partition_point(|&(other, _)| other < lot)..];
         from_lot.iter().take_while(move |&&(other, _)| other == lot).map(|&(_, node)| node)
+    }
+
+    /// Who sends the gates a lot's final scene: the owner if that has reported, or else the first understudy that has. It goes
+    /// by rank and not by speed, so that the directors choose alike.
+    pub fn sender_of_scene(&self, lot: LotId, assignment: &Assignment) -> Option<NodeId> {
+        assignment.of(lot)?.nodes().find(|&node| self.of(lot).any(|reporter| reporter == node))
     }
 }
 

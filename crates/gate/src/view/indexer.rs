@@ -127,7 +127,9 @@ impl Indexer {
         );
         stream.call_at = now + CALL_AFTER;
         let decoded = stream.decoder.hear(&mut self.codec, (origin, sum), delta);
-        if decoded.is_empty() && now >= stream.may_ask {
+        // A slow owner's final scenes come long after an understudy's, and it must not be asked for more on that account.
+        let is_wanted = lane == Lane::Provisional || self.finals.lacks(tick, lot);
+        if decoded.is_empty() && is_wanted && now >= stream.may_ask {
             stream.may_ask = now + ASK_AGAIN_AFTER;
             self.said.send(Address::Sim(node), ResendScene { lot, tick, lane, has_base: false });
         }

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use crate::scale_model::{Model, Plan, Report};
 
 const SECOND: Duration = Duration::from_secs(1);
-const RETRIES: [&str; 4] = ["WantHalo", "ResendScene", "ResendReports", "ResendAnnouncements"];
+const RETRIES: [&str; 5] = ["WantHalo", "ShowScene", "ResendScene", "ResendReports", "ResendAnnouncements"];
 
 /// Every count is in proportion to `size`.
 fn venue(size: u16) -> Plan {
@@ -37,8 +37,9 @@ fn product(kind: &str, plan: &Plan, lots: usize) -> Option<u64> {
     // A second may catch part of one more tick.
     let ticks = 31;
     match kind {
-        // One provisional and one final.
-        "Scene" => Some(2 * ticks * gates * lots),
+        // One provisional and one final, and another final from an understudy where the owner is the last to report.
+        "Scene" => Some(ticks * gates * lots * 22 / 10),
+        "ShowScene" => Some(3 * ticks * lots / 5),
         // One for each lane.
         "PullInputs" | "Inputs" => Some(3 * ticks * lots * shards),
         // From each of three threads to each of three replicas, as a gate does not know whose shard a standby is of.
@@ -105,7 +106,8 @@ fn every_gate_has_every_tick_in_time_though_a_zone_is_lost_or_loses_half_its_tim
         (zone..gates.end).step_by(3).filter(|_| is_lost).for_each(|it| model.pause(it, 2 * SECOND));
         let report = model.run_for(2 * SECOND);
         println!("zone {zone}\n{report}");
-        assert!(messages(&report, "ResendScene") > 0 && messages(&report, "WantHalo") > 0);
+        assert!(messages(&report, "ShowScene") > 0 && messages(&report, "WantHalo") > 0);
+        assert!(report.whole.at(90) < report.heard.at(90) + SECOND / 200, "gates wait for the slowest owner");
         assert!(report.whole.at(100) <= FINAL_WITHIN, "zone {zone}");
     });
 }

@@ -34,6 +34,13 @@ pub struct Scene {
     pub delta: Delta,
 }
 
+/// A director to an understudy: this tick is final, and the lot's owner has not reported it. So send every gate its [`Scene`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShowScene {
+    pub lot: LotId,
+    pub tick: Tick,
+}
+
 /// A gate to a node that steps `lot`: send me a [`Scene`]. The gate lacks a scene's base, or the
 /// final scene of a tick that has been announced. So an understudy shows what a dead or slow owner does not.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -32,8 +32,19 @@ With a packet at 10 µs, `f6` is on time in the model, and at 14 it collapses. T
 | Before | 85 of 90 | 678, 870 | 715, 904 | 545,000 | 29,000 | 80%, 85%, 23% |
 | Directors name the gates | 87 | 587, 771 | 620, 804 | 528,000 | 30,000 | 75%, 93%, 22% |
 | Ask one node | 0 | 364, 386 | 382, 412 | 541,000 | 5,900 | 79%, 69%, 22% |
+| Home shards | 0 | 358, 379 | 376, 408 | 408,000 | 5,600 | 51%, 68%, 13% |
+| An understudy shows what its owner has not reported | 0 | 358, 380 | 364, 391 | 408,000 | 4,100 | 53%, 73%, 13% |
 
-A venue that is behind steps fewer ticks, which is why its writes are no more. At 40,000 both changes together save 4% of writes, and no time: 336 and 381 before, 337 and 386 after.
+A venue that is behind steps fewer ticks, which is why its writes are no more. The same at 40,000, on the machines of `h1`:
+
+| | Late | Last gate: median, p99 | With scenes | Writes a second | Retries | Writes of the busiest: log, sim, gate |
+|---|---|---|---|---|---|---|
+| Before | 1 of 90 | 336, 381 | 345, 390 | 138,000 | 1,370 | 13,900, 8,600, 5,000 |
+| Directors name the gates, and ask one node | 0 | 337, 386 | 345, 391 | 132,000 | 470 | 14,100, 8,000, 4,800 |
+| Home shards | 0 | 337, 373 | 345, 379 | 107,000 | 470 | 8,000, 8,000, 3,100 |
+| An understudy shows what its owner has not reported | 0 | 337, 367 | 339, 367 | 107,000 | 310 | 8,400, 8,000, 3,000 |
+
+**The aim of a median of 330 ms at the last gate is missed.** Nothing here moves it at 40,000: see [below](#from-the-seal-to-every-gate).
 
 ## Directors name the gates
 
@@ -64,3 +75,79 @@ Is it later than asking all when two things fail? These are 1,800 players in 12 
 | And another | 424; 2,850 | 424; 830 |
 
 In the last, one tick was late in both builds. With a zone gone, a lot needs both of its other lanes, so a stall of either is the venue's. No way of asking helps there.
+
+## Home shards
+
+A gate wrote to every shard 140 times a second, and was answered as often. Now a gate's players share a shard or two. The difficulty is that a body's shard follows from its id, and ids only go up.
+
+| How a player gets a body of their gate's shards | |
+|---|---|
+| Deal each tick's ids to suit its joiners, and send the rest to another gate | A prototype moved 22% of 1,500 players. Each move costs a handshake and some frames, and with a trickle of joins nearly all would move |
+| Let joiners wait for an id that suits | Not built. In a trickle they would wait for somebody at another gate |
+| **Skip the ids that suit nobody** | Nobody waits or moves. By arithmetic a rush skips a fifth, and a trickle with five sets two in three |
+
+A shard keeps its closed bodies as runs, and each skipped id would have parted two runs for ever. So the control leader has them closed, like bodies that have left. We found that by reading, and not by a test.
+
+| Who says which shards a gate has | |
+|---|---|
+| A figure in the layout | All parts must agree on that, so adding a gate would take a switch |
+| The leading director, from the gates that it hears | It would change whenever a gate fails, and every player would then be in the wrong place |
+| **Each gate, from its file as it starts** | It tells the control leader and the directors. Nobody need agree, as a wrong answer costs only packets |
+
+**The gain depends on players staying among the gates of their shards.** One player who has come from elsewhere sets up to 30 batches a second going to another shard, so by arithmetic a few in a hundred undo most of it.
+They come from a home whose gates are slow or dead, from a fresh dial, and from a change in the number of shards. Nobody is sent back. The model has `--strays-per-mille`, which we have not run, and no real process has had home shards yet.
+
+`Heard` still goes to every shard, as a gate does not know whose shard a standby's body is of. That is 31,000 writes a second at 100,000, and the next product to end.
+
+## From the seal to every gate
+
+These are 4,200 players in a full house's 14 lots, on its machines, with `--work-percent 0` for 240 ticks. So each row meets the very same stalls, and has only its own change.
+
+| Median and p99, ms | Stepped | Last gate | With scenes | Writes | |
+|---|---|---|---|---|---|
+| As it was | 318.9, 333 | 328.7, 346 | 334.2, 361 | 103,500 | |
+| A lot's third lane pulls from the leaders | 320.1, 334 | 329.2, 354 | 334.8, 363 | 104,000 | Worse |
+| It pulls from both followers | 318.8, 329 | 328.5, 346 | 334.2, 359 | 106,900 | Not worth the packets |
+| Lanes ask the second follower sooner | 318.8, 329 | 328.4, 346 | 334.0, 358 | 104,200 | Within the noise of other changes |
+| **An understudy shows what its owner has not reported** | 319.1, 329 | 328.9, 347 | 330.2, 348 | 104,900 | Kept |
+
+**A wrong guess.** Two of a lot's three lanes pull from the same follower, so we expected that each tick waits for the slowest follower of all. But lanes already leave a follower that is slow, and the second to fourth rows gain nothing.
+
+Final scenes did wait for the slowest of all owners, for up to 15 ms and a round trip. A director knows at once whose owner has not reported, and tells an understudy. That is one message in place of one from each gate, and a hop less. It costs 3.5% more scenes at 40,000, and 1.5% at 100,000.
+
+The 8 ms from the announcement to the last gate are the longest of 36 machines' stalls. No part of the cluster is waited for there but the gate itself, so only moving its players, or fewer packets on its machine, can shorten them.
+
+### One write for both scenes
+
+Scenes are a third of all writes, and an owner sends two in each tick. It could hold one for the other. At 40,000:
+
+| An owner holds | Writes of scenes | The busiest sim machine's writes | With scenes: median, p99 |
+|---|---|---|---|
+| Nothing | 31,000 | 8,000 | 339, 367 |
+| A final scene, for up to 10 ms | 24,400 | 7,000 | 348, 381 |
+| That, and a provisional one for up to 8 | 18,800 | 6,200 | 348, 372 |
+
+It costs 9 ms, so it was not kept. It may pay where sim machines are short of packets, and cannot be added.
+
+## The feed and the broadcast
+
+Each steps the whole venue, and did so on one thread: 55 ms a tick at 250,000.
+
+| Option | |
+|---|---|
+| Cut the crowd into pieces, as `replay --pieces` does | 69 ms with five, as the cut is serial |
+| Step each second from its own checkpoint | Not built. Only one checkpoint in ten is stored, a clip's code depends on the clips before it, and it adds a second's delay |
+| **Strips, each of which finds its own bodies** | Their edges come from a sample of 1,024. One change to the replayer serves both, and adds no delay |
+
+**It has not been timed on a quiet computer,** so we do not know that it keeps up. `cargo run --release -p quayside-archive --example strips -- 250000 1 4 10` does that.
+Unoptimised, and beside five times as many threads as there were cores, a tick of 250,000 took 415 ms on one thread, 329 on four and 224 on ten, and one of 100,000 took 110 and 96 on four. The digests were the same.
+
+## A layout for a real run
+
+    quayside fleet plan scenarios/hundred-thousand.toml --hosts ... --nodes 400 --shards 10 --first-only-checks \
+        --log-machines 18 --gate-machines 60 --gate-threads 3 --witness-machines 1 --out plan
+
+That leaves 20 of 100 machines to sim nodes, and gives five sets of twelve gates and two shards. On the layout of `f6`, the busiest machines of the log and of sim nodes had 23,000 and 31,000 writes a second, against a limit of about 22,000.
+By arithmetic this one has 19,000 and 18,000. It has not been run in the model.
+
+The tables above are from before lots were sized by their time, and before owners asked leaders for previews. A later real run found that a packet costs a gate's machine about four times what the model has.

@@ -37,9 +37,10 @@ fn product(kind: &str, plan: &Plan, lots: usize) -> Option<u64> {
     // A second may catch part of one more tick.
     let ticks = 31;
     match kind {
-        // One provisional and one final, and another final from an understudy where the owner is the last to report.
-        "Scene" => Some(ticks * gates * lots * 22 / 10),
-        "ShowScene" => Some(3 * ticks * lots / 5),
+        // One provisional and one final.
+        "Scene" => Some(2 * ticks * gates * lots),
+        // One for each owner.
+        "PullPreview" | "Preview" => Some(ticks * lots * shards),
         // One for each lane.
         "PullInputs" | "Inputs" => Some(3 * ticks * lots * shards),
         // From each of three threads to each of three replicas, as a gate does not know whose shard a standby is of.

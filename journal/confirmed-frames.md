@@ -100,3 +100,8 @@ The floor for packing was put at 4 µs for a player and second, or 130 ns a fram
 
 **Headers and answers were not shortened.** Of their 27 kbit/s, 18 are IP, UDP and QUIC, which only fewer packets would save. Shorter envelopes would save an estimated 1.1, but a `Hello` and a `Close` must keep the old ones.
 One byte for each repeated answer would save an estimated 0.3, or 1.2 at 30 inputs a second.
+
+## In a browser's engine
+
+`tools/time-client.mjs` played 28 s of a player among 260, with 123 views a tick and the whole crowd. All of the client's work took 1.4, 1.5 and 2.0 ms a tick, of the page's 4. That was with the first reader, on a computer
+with over four times as much work as cores. The reader with vectors was not timed there, nor was the build before.

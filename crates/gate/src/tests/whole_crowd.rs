@@ -176,6 +176,8 @@ fn a_player_who_changes_connection_goes_on_from_what_they_hold() {
 #[test]
 fn a_newcomer_who_changes_connection_needs_no_key_twice() {
     let mut rig = venue();
+    // Until the gate's own histories are full.
+    rig.run(ms(4_000));
     let mut viewers = [Viewer::new(&mut rig, 1, line(30))];
     while viewers[0].session.crowd().unwrap().latest().count() < 30 {
         watch(&mut rig, &mut viewers, ms(100), 1_000);

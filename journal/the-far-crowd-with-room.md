@@ -161,14 +161,31 @@ A player on 200 kbit at the `peak`, who has room for only four fifths of it, had
 A slice is not drawn before its first showing, so a join ends over a second after its last key. The last six keys are therefore of the showing before the newest. That was not measured by itself.
 
 With two real gates, among 20,000 who stroll, neither a change of gate nor a thread that loses half its time costs any player a frame or a key. Both are tests.
+We took that crowd's deltas for a full house's, but they are 63 kbit/s. Jostled until they are 112, it is the same up to 150 ms away. From 300 ms, one slice came about 0.6 s late in each test, and a frame was 113 cm out. That crowd turns at every showing, so it is the worst for guessing.
 
 **Filling a packet** takes about 8 µs for a player and second in `fan_out`, by `perf`, where a profile of real gates had 21. The fine layer was most of that. A player who needs only deltas is now served from four cache lines and two queues, and not ten.
 
 **A newcomer's codes** were made by the first frontend to need them, in the middle of a round, while the others waited. That is a key and six deltas in each tick, about 3 ms by arithmetic, for as long as anybody at the gate is joining.
 The coder now makes those that were asked of any of the last three showings. It takes no less time in all, and its gain in a round was not measured.
 
+## A gate that is covered throughout
+
+On 81 shared machines, in two void runs, this design was shown 94 and 95% of the crowd, in 206 kbit/s. On a slow machine heartbeats are late, so a gate leaves its partner's share free nearly all the time. We guessed that this starves the crowd,
+and played it with two gates that cannot hear each other, one of which loses half its time, in the jostled crowd:
+
+| | Deltas, of 112 kbit/s: 15, 60 and 150 ms away | Worst frame, cm |
+|---|---|---|
+| The partner's share is 10,500 bytes a second | 102, 99, 76 | 163, 224, 290 |
+| It is 7,500. It had used 6,650 | 112, 112, 97 | 38, 38, 275 |
+| The bucket stays deep while a player changes partner, and fills while packets wait to leave | 110, 112, 117 | 44, 38, 38 |
+
+The last two changes were not run apart. The price of the first is that a partner which also sends performers or cues must put two ticks in some frames. Such a player is sent 224 to 253 kbit/s, of which 53 are the partner's.
+So cover is likely to be much of why real machines were over the plan of 185. Their records do not count it.
+
 ## What is left
 
 - **A tick that a gate never gets** still costs three showings.
 - **A far player with no partner** whose gate dies may lack one slice for a frame, two seconds later: a delta that is lost while they catch up cannot be asked for in time. It would take parity packets.
-- **518 kbit in a second** was seen on real machines, in runs whose bots stood still for seconds. We could not make gates send that. A path that stands still now passes the ceiling only after about 700 ms, and not 90, except in a player's first six seconds.
+- **The ceiling is still passed on real machines:** 328 and 416 kbit in those two runs, where it was 518 and 611. Their bots stood still for 0.6 to 8 s. We could not make gates send that, and did not find the cause.
+  By arithmetic a path that stands still now passes it only after 300 to 700 ms, and not 90, but a player who is joining or catching up has no such margin.
+- **A hold-up is billed at the whole rate,** though a player is now sent two thirds of it. Billing what was sent would leave more for the crowd where paths often stand still.

@@ -18,8 +18,11 @@ use super::crowd::Crowd;
 use super::rig::{Rig, SCHEDULE, ms};
 use crate::{Carrier, ConnectionId};
 
-/// 20,000 who stroll in curves, and whose deltas take as much as a full house's.
-fn strollers() -> Crowd {
+/// With this much jostling, their deltas take as much as those of a full house at its peak.
+const FULL_HOUSE_METRES: f32 = 1.5;
+
+/// 20,000 who stroll in curves. From each showing to the next they are also jostled, within so many metres.
+fn strollers(jostled_metres: f32) -> Crowd {
     let mut random = Rng::with_seed(1);
     let mut paths = Vec::new();
     for _ in 0..20_000 {
@@ -29,6 +32,13 @@ fn strollers() -> Crowd {
     let motion = move |tick: Tick| {
         let body = |(id, &([x, y], phase, radius)): (u32, &([f32; 2], f32, f32))| {
             let (north, east) = (phase + tick.0 as f32 / 30.0 * 1.4 / radius).sin_cos();
+            let (showing, since) =
+                ((tick.0 + 30 - u64::from(id % 30)) / 30, (tick.0 + 30 - u64::from(id % 30)) % 30);
+            let jostle = |nth: u64| Rng::with_seed(u64::from(id) << 32 | nth).f32() * jostled_metres;
+            let [x, y] = [(x, 0), (y, 1)].map(|(at, axis)| {
+                let [from, to] = [0, 2].map(|later| jostle(2 * showing + later + axis));
+                at + from + (to - from) * since as f32 / 30.0
+            });
             Body::grown(
                 BodyId(id),
                 Place::from_metres((x + radius * east).into(), (y + radius * north).into()),
@@ -108,7 +118,10 @@ struct Show {
 impl Show {
     /// Each guest is so far away, and has the whole crowd.
     fn new(delays_ms: &[u64], are_partners: bool) -> Show {
-        let crowd = strollers();
+        Show::among(strollers(0.0), delays_ms, are_partners)
+    }
+
+    fn among(crowd: Crowd, delays_ms: &[u64], are_partners: bool) -> Show {
         let mut gates = [0, 1].map(|id| Rig::of_gate(GateId(id), crowd.clone(), 1));
         let guest = |(player, &delay_ms): (u32, &u64)| {
             let line = Line { delay: ms(delay_ms), jitter: ms(30), loss: 0.02, ..Line::default() };
@@ -193,7 +206,7 @@ fn assert_no_frame_was_spoilt(show: &mut Show) {
 }
 
 #[test]
-fn a_change_of_gate_costs_a_full_crowd_no_frame_and_no_key() {
+fn a_change_of_gate_costs_a_large_crowd_no_frame_and_no_key() {
     let mut show = Show::new(&[15, 60, 150, 300, 300, 300], true);
     show.guests.iter_mut().for_each(|guest| (guest.is_moving, guest.viewer.seen.bytes) = (true, [0; 4]));
     show.gates[0].gate.drain();
@@ -204,7 +217,7 @@ fn a_change_of_gate_costs_a_full_crowd_no_frame_and_no_key() {
 
 /// In long stalls, as in `bad-hosts.toml`, and in the short ones of real hosts.
 #[test]
-fn a_thread_that_loses_half_its_time_costs_a_full_crowd_no_frame() {
+fn a_thread_that_loses_half_its_time_costs_a_large_crowd_no_frame() {
     let (mut show, mut random) = (Show::new(&[15, 60, 150, 300, 300], true), Rng::with_seed(1));
     show.guests.iter_mut().for_each(|guest| guest.is_moving = true);
     for stalls_ms in [5..120, 2..25] {
@@ -214,6 +227,24 @@ fn a_thread_that_loses_half_its_time_costs_a_full_crowd_no_frame() {
             show.gates[0].starved_until = show.gates[0].now + ms(stall);
             show.run(ms(stall + random.u64(stalls_ms.clone())), true);
         }
+    }
+    assert_no_frame_was_spoilt(&mut show);
+}
+
+/// As on a slow machine whose network is behind: its partner covers every tick, and it must leave room for that.
+#[test]
+fn a_gate_that_stalls_and_is_covered_throughout_still_sends_a_full_crowd() {
+    let (mut show, mut random) =
+        (Show::among(strollers(FULL_HOUSE_METRES), &[15, 60, 150], true), Rng::with_seed(1));
+    show.guests
+        .iter_mut()
+        .for_each(|guest| (guest.is_moving, guest.viewer.seen) = (true, Default::default()));
+    show.is_cut = true;
+    let end = show.gates[0].now + ms(9_000);
+    while show.gates[0].now < end {
+        let stall = random.u64(2..60);
+        show.gates[0].starved_until = show.gates[0].now + ms(stall);
+        show.run(ms(stall + random.u64(2..60)), true);
     }
     assert_no_frame_was_spoilt(&mut show);
 }

@@ -99,7 +99,16 @@ impl Assigner<'_> {
         let old_owner = old.map(|assigned| assigned.owner);
         let beside = |node| self.machine_owns.get(&self.machine(node)).copied().unwrap_or(0);
         let burden = |node| {
-            (self.owned(node), self.is_slow(node), Some(node) != old_owner, beside(node), self.load(node))
+            // An empty lot is no work, so it stays where it is.
+            let stays = Some(node) == old_owner && lot.index() >= self.in_use;
+            (
+                !stays,
+                self.owned(node),
+                self.is_slow(node),
+                Some(node) != old_owner,
+                beside(node),
+                self.load(node),
+            )
         };
         // Lanes that start together catch up together. A change of owner costs frames, and the order of their
         // heartbeats is no reason for one.
@@ -476,6 +485,17 @@ mod tests {
             cluster.assert_sound();
             assert_eq!(cluster.owned(0) + cluster.owned(1), left, "{:?}", cluster.assignment);
         }
+    }
+
+    #[test]
+    fn empty_lots_keep_their_owners_when_the_others_move() {
+        let mut cluster = TestCluster::of(6, 6);
+        let before = cluster.assignment.clone();
+        cluster.lots = 2;
+        cluster.alive.remove(&before.by_lot[0].owner.0);
+        cluster.settle();
+        let owners = |it: &Assignment| Vec::from_iter(it.by_lot[2..].iter().map(|assigned| assigned.owner));
+        assert_eq!(owners(&cluster.assignment), owners(&before));
     }
 
     #[test]

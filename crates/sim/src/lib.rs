@@ -295,6 +295,9 @@ impl Sim {
         // Empty lots have no passes, so the time of their last frames would stand for ever, and keep the doors closed.
         let has_passes =
             running.clone().flat_map(|lane| &lane.owner_state).any(|it| it.provisional.has_passes());
+        if !has_passes {
+            self.strain.rest();
+        }
         let fresh = NodeHeartbeat {
             draining: self.heartbeat.draining,
             dormant: self.heartbeat.dormant,
@@ -309,7 +312,7 @@ impl Sim {
             inputs_awaited: running.clone().filter_map(|lane| lane.feed.awaited()).min(),
             lanes: running.map(|lane| (lane.lot, lane.done)).collect(),
             tick_events: self.control.last_tick_events(),
-            frame_time: if has_passes { self.strain.frame_time() } else { Duration::ZERO },
+            frame_time: self.strain.frame_time(),
             ..std::mem::replace(&mut self.heartbeat, fresh)
         };
         self.layout.directors().for_each(|director| out.send(director, heartbeat.clone()));

@@ -27,6 +27,8 @@ const DEEPEST: u64 = 2 * WINDOW_TICKS;
 /// An empty lot has passes for this many frames more, so that gates see it empty. After that they would only
 /// take turns from the owner's other lots.
 const EMPTY_FRAMES: u64 = 30;
+/// A new owner has shown nobody of it, and gives it only so many.
+const FIRST_EMPTY_FRAMES: u64 = 2;
 
 pub struct ProvisionalLane {
     /// When this node began to own the lot. By it the worker knows to discard what it kept from an earlier time as
@@ -59,7 +61,7 @@ impl ProvisionalLane {
             owned_since: now,
             base: None,
             frame: None,
-            empty_frames: 0,
+            empty_frames: EMPTY_FRAMES - FIRST_EMPTY_FRAMES,
             price: Price::default(),
         }
     }

@@ -36,6 +36,11 @@ impl Strain {
         self.pass.is_some()
     }
 
+    /// The node has no lot with passes. What its last ones took says nothing of its next.
+    pub fn rest(&mut self) {
+        *self = Strain { pass: self.pass, ..Strain::default() };
+    }
+
     pub fn begin_pass(&mut self, now: Time, has_missed: bool) {
         self.pass = Some((now, has_missed));
     }

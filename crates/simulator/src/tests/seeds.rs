@@ -90,11 +90,16 @@ fn everyone_plays_again_soon_after_a_long_stall_on_a_lossy_network() {
     keep_their_promises([2006124].into_iter().map(Script::mixed));
 }
 
+/// Two directors of three are gone for good, and the inner network has 7 to 8 ms of jitter.
+#[test]
+fn everyone_plays_again_soon_after_a_long_stall_that_has_left_one_director() {
+    keep_their_promises([4100016].into_iter().map(Script::from_seed));
+}
+
 /// Four of its seven sim nodes are gone for good.
 #[test]
-#[should_panic(expected = "is not playing again")]
 fn the_doors_open_again_after_a_long_stall_in_which_most_sim_nodes_were_lost() {
-    keep_their_promises([4101592].into_iter().map(Script::from_seed));
+    keep_their_promises([4101592, 4102072].into_iter().map(Script::from_seed));
 }
 
 /// Schisms were added later, and are drawn last. So was the cut that keeps a long wait from ending early.

@@ -16,14 +16,44 @@ Owners now measure it. In `two-tides`, on a busy computer, a body took its owner
 | **Processor time for each body, the median of ten frames** | Chosen. It does not change when bodies are handed off, so the third of a second that a plan takes makes nothing swing |
 
 One price for a whole lot was not enough. Where the streams met, one lot stayed at 28 to 30 ms for 7 s among eight, as its dear bodies were weighed like its cheap ones, and those who approach an island were bounded only by their number.
-A survey now says how many pairs each body was in, the lot's time is shared out as five plus that, and no group grows past 16 ms.
+A survey now says how many pairs each body was in, the lot's time is shared out as five plus that, and no group grows past a limit of time.
 
-Straight cuts still left two groups of 10 ms in one lot, beside lots of 2 ms. So one lot is added for any that takes over 20 ms. In `placement`'s `tides` the heaviest went from 26.5 ms to 22 by that alone.
+Straight cuts still left two groups of 10 ms in one lot, beside lots of 2 ms. So one lot is added for any that takes too long. In `placement`'s `tides` the heaviest went from 26.5 ms to 22 by that alone.
 To give the spare group to the lightest lot was rejected by reasoning: that lot is far away, and its rectangle would span the venue.
+
+Whole by heir in `tides`, in %, for two seeds:
+
+| | | |
+|---|---|---|
+| **Groups of up to 16 ms, and a lot added for one of 20** | 95.1 | 94.8 |
+| The same, with those who approach submerged islands of 50 or more | 95.2 | 94.2 |
+| The same, with margins of at most 1.2 m | 95.5 | 95.4 |
+| 20 and 23 ms | 96.6 | 97.0 |
+| The same, with groups of half as many bodies again | 96.1 | 96.9 |
+| 20 and 21 ms | 95.5 | 96.1 |
+
+With 22 or 23 ms a lot reached 26.5 ms as the streams met, which is past a frame's budget. With 21 it reached 22, on one lot more. So the limits stayed, though 20 and 23 are the likeliest way to make `two-tides` pass. When thousands begin to run in one tick, as they do later in that show, a lot takes over 30 ms until the next plan holds.
+
+On shared machines a full house then had 5,800 handoffs a second, where it had 2,000, and we took that for cuts that followed noise. In `house`, with each lot's price up to 30% out and drawn anew each second, there are 4,018 against 1,763.
+So cuts go by prices that have been brought up to 30% towards the median lot's, for the same pairs, which leaves 2,251. Limits and the number of lots still go by the true ones.
 
 The mean is 12 ms, so that a crowd can become twice as dear before a frame is missed. Lots stop at 5,000 bodies, as the work between a seal and its report grows with them. Neither figure was searched for.
 
 It replaced the rule that shared throngs out for a minute after an overload.
+
+## On real processes
+
+`two-tides.toml --nodes 48 --players-per-connection 100` on 32 cores, three runs each in turn. The host took 9 to 20% of the time in four of the six, which were void.
+
+| | Host took | Lots | Overload, s | Late ticks | An input shows, p99 | Own body at 30 Hz | Whole by heir | Sim cores |
+|---|---|---|---|---|---|---|---|---|
+| By count | 0% | 4 | 7.8 | 0 | 113 ms | 97.4% | 98.1% | 2.86 |
+| **By time** | 0% | 5 to 9 | 0 | 0 | 68 ms | held | 93.0% | 3.26 |
+| By count | 9%, 20% | 4 | 36, 46 | 76, 939 | | | 96.9, 96.4% | 3.02, 3.06 |
+| By time | 13%, 15% | up to 14 | 43, 23 | 819, 705 | | | 88.4, 93.3% | 4.93, 4.34 |
+
+The quiet run missed only the guard on islands. On a host that is short of cores, processor time itself grows, so lots are added where they cannot help, until the nodes count as starved.
+`club.toml --nodes 8` passed three times of three, with 3.4 to 4.3 cm along cuts. Nothing was changed for that guard, so it may be chance.
 
 ## What fits a node
 
@@ -44,7 +74,7 @@ Whole by heir in %, in `examples/placement.rs` with seed 31:
 | With those who approach any submerged island | | | 70 | |
 | The same for islands of 30 or more, and from 2 m further | | | 70 | |
 
-A crowd that one node has time for is now whole, however many it has. One that no node can step is not, for the seconds in which it becomes one island. `march` loses 98% of all that it loses in three such seconds, when islands of thousands double
+A crowd that one node has time for is now whole, however many it has. One that no node can step is not, for the seconds in which it becomes one island. `march` loses 97% of all that it loses in three such seconds, when islands of thousands double
 every few ticks. No plan can foresee those, and [one in every tick](bugs/bug-islands-in-a-thick-crowd.md) did not. `throng` fell as the guard now counts islands of up to 4,400.
 
 Keeping cuts out of any ground where eight runners are near each other made `mosh` whole, and took `churn` from 210 handoffs a second to 4,064. It was dropped.
@@ -62,6 +92,9 @@ The three lanes of a lot do the same work. This is how long after the first of t
 
 So the director times reports, which includes the network and needs no message. The limit is twice the median and 2 ms. Timers that probe for lateness were rejected by reasoning: a host takes time only from a machine that has work, so an idle one
 always seems well. For the same reason a slow machine is remembered for a minute, nothing moves back, and fewer than half are slow at once.
+
+In two full houses on shared machines lanes did leave the worst. But with seven slow machines of sixteen, the least slow was let off for another, filled, and emptied again every 8 s, and there were 270 assignments in a minute.
+Now one gives way only to another that is twice as late. That has not been played on such machines.
 
 ## A computer that is full
 

@@ -14,7 +14,13 @@ unfit, its lots go to another, and that one then has to restore. That is read fr
 
 A first guess was that the simulator had failed to restart the four nodes. It had not failed: `Destroy` is for good.
 
-It is open. Sizing lots by measured time would replace the rules in `director::health` and `director::overload` that are involved, so they were
-not patched. `hunt 4101592` shows it.
+**Neither guess was right.** The slow catching up was [a dead director's turn](../lots-by-time.md#catching-up). The loop had nothing to do with restoring:
+
+1. Four of the seven lots were empty. They counted as no load, so all four went to whichever node owned least, whenever any other lot moved.
+2. A new owner gave each thirty passes, so that gates would see it empty. Its one real lot then had a pass in every fifth turn, and it was strained.
+3. A node that had given up its lots still had their strain when it was given another, and was quarantined for that.
+
+Now an empty lot stays with its owner, a new owner gives it two passes, and a node that has no passes forgets its strain. These were not tried apart. Sizing by time alone hid both seeds for one build, and the next had the first again.
+All five seeds pass. Tests: `the_doors_open_again_after_a_long_stall_in_which_most_sim_nodes_were_lost`, `everyone_plays_again_soon_after_a_long_stall_that_has_left_one_director` and `empty_lots_keep_their_owners_when_the_others_move`.
 
 Seed 2019495, in which a fault once struck a part that the show did not have, passes on that logic, both plain and mixed.

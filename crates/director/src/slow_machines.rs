@@ -3,6 +3,7 @@
 //! The three lanes of a lot do the same work, so one whose report comes later than the first has lost that much on its way: to its
 //! host, to its neighbours or to its network. No load of the crowd's shows in that. See `journal/lots-by-time.md`.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ struct Machine {
     /// Of the last periods in which it had lanes, the newest first.
     means: [Duration; 3],
     slow_until: Time,
+    /// Its longest since it became slow. The last, from while it was being emptied, says little.
+    worst: Duration,
 }
 
 impl SlowMachines {
@@ -63,12 +66,20 @@ impl SlowMachines {
         }
         at_work.sort_unstable();
         let Some(&(median, _)) = at_work.get(at_work.len().saturating_sub(1) / 2) else { return };
-        for (_, id) in at_work.into_iter().filter(|&(delay, _)| delay > 2 * median + MARGIN) {
-            self.machines.entry(id).or_default().slow_until = now + REMEMBERED;
+        let is_late = |id| at_work.iter().any(|&(delay, it)| it == id && delay > 2 * median + MARGIN);
+        let mut slow =
+            Vec::from_iter(self.machines.iter_mut().filter(|(id, it)| now < it.slow_until || is_late(**id)));
+        // One that is let off is filled again. So it gives way only to another that is twice as late.
+        slow.sort_by_key(|(_, it)| Reverse(if now < it.slow_until { 2 * it.worst } else { it.delay() }));
+        let most = machines().saturating_sub(1) / 2;
+        for (nth, (&id, machine)) in slow.into_iter().enumerate() {
+            if nth >= most {
+                machine.slow_until = now;
+            } else if is_late(id) {
+                machine.worst = machine.delay().max(machine.worst * u32::from(now < machine.slow_until));
+                machine.slow_until = now + REMEMBERED;
+            }
         }
-        let mut slow = Vec::from_iter(self.machines.values_mut().filter(|it| now < it.slow_until));
-        slow.sort_by_key(|machine| std::cmp::Reverse(machine.delay()));
-        slow.into_iter().skip(machines().saturating_sub(1) / 2).for_each(|it| it.slow_until = now);
     }
 
     pub fn is_slow(&self, now: Time, machine: MachineId) -> bool {
@@ -121,8 +132,12 @@ mod tests {
     }
 
     #[test]
-    fn only_the_worst_are_slow_if_most_have_been_in_turn() {
-        let delay = |machine, tick| if tick / 100 == u64::from(machine) { 10 + 5 * (tick / 100) } else { 0 };
-        assert_eq!(slow_ones(delay).len(), 2);
+    fn of_too_many_slow_machines_one_gives_way_only_to_another_that_is_far_worse() {
+        let in_turn = |third_ms| {
+            slow_ones(|machine, tick| {
+                if tick / 100 == u64::from(machine) { [10, 12, third_ms, 0][tick as usize / 100] } else { 0 }
+            })
+        };
+        assert_eq!([15, 30].map(in_turn), [[0, 1], [1, 2]]);
     }
 }

@@ -36,23 +36,6 @@ fn main() {
 fn row(show: &Show, seed: u64) -> String {
     let (mut trial, mut cues) = (Trial::new(show.scene(seed), show.nodes), show.cues(seed));
     (trial.price, trial.pair_price) = PRICES;
-    if std::env::var("TRACE").is_ok() {
-        for s in 0..42 {
-            let f = trial.run(1, &mut cues);
-            let h = f.sizes.iter().map(|it| it.1).max().unwrap();
-            println!(
-                "{} {s}: lots {} heaviest {h:.1?} fits {} counted {} lost {} handoffs {} largest {:.0}",
-                show.name,
-                f.sizes[29].0,
-                f.sizes[29].2,
-                f.wholeness.by_heir.counted / 30,
-                (f.wholeness.by_heir.counted - f.wholeness.by_heir.whole) / 30,
-                f.handoffs,
-                f.wholeness.most_pieces
-            );
-        }
-        return String::new();
-    }
     let joining = trial.run(shows::JOINING_S + 2, &mut cues);
     let figures = trial.run(MEASURED_S, &mut cues);
     format!(

@@ -7,7 +7,7 @@ use quayside_cluster::protocol::message::{Sighting, Survey};
 use quayside_cluster::protocol::tick_events::Handoff;
 use quayside_world::{BodyId, Groups, Place, Tick};
 
-use super::survey::prices;
+use super::survey::{prices, steadying};
 
 /// Bodies are known by their index here: survey after survey, and by id within each.
 pub struct Census<'a> {
@@ -28,6 +28,8 @@ pub struct Person {
     pub lot: LotId,
     /// What it takes of its owner's time in a tick, in nanoseconds.
     pub price: u32,
+    /// The same, without what only differs from one owner or moment to the next. Cuts go by this.
+    pub steady_price: u32,
 }
 
 impl<'a> Census<'a> {
@@ -36,7 +38,7 @@ impl<'a> Census<'a> {
         let people = Vec::with_capacity(everyone);
         let tick = surveys.first().map_or(Tick::OPENING, |survey| survey.tick);
         let mut census = Census { tick, surveys: Vec::new(), people, islands: Groups::new(everyone) };
-        surveys.iter().for_each(|survey| census.add(survey));
+        surveys.iter().zip(steadying(surveys)).for_each(|(survey, times)| census.add(survey, times));
         census.join_across_lots();
         census
     }
@@ -60,17 +62,19 @@ impl<'a> Census<'a> {
         Duration::from_nanos(self.people.iter().map(|person| u64::from(person.price)).sum())
     }
 
-    fn add(&mut self, survey: &'a Survey) {
+    fn add(&mut self, survey: &'a Survey, steadying: f32) {
         let first = self.people.len();
         self.surveys.push((first, survey));
         for ((index, sighting), (price, _)) in (first as u32..).zip(&*survey.sightings).zip(prices(survey)) {
             let Sighting { body, velocity, island, .. } = *sighting;
+            let steady_price = (price as f32 * steadying) as u32;
             self.people.push(Person {
                 body,
                 place: survey.place(sighting),
                 velocity,
                 lot: survey.lot,
                 price,
+                steady_price,
             });
             if (island as usize) < survey.sightings.len() {
                 self.islands.join(first as u32 + island, index);

@@ -77,7 +77,7 @@ impl Totals {
     fn count(&mut self, person: &Person, sizing: Sizing) {
         self.sum = [self.sum[0] + i64::from(person.place.x), self.sum[1] + i64::from(person.place.y)];
         self.bodies += 1;
-        self.weight += sizing.weight(person.price);
+        self.weight += sizing.weight(person.steady_price);
         if self.lead == 0 {
             self.lot = person.lot;
         }

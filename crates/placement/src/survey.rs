@@ -9,6 +9,8 @@ const UNITS_A_TICK: f32 = UNITS_PER_METRE as f32 / TICKS_PER_SECOND as f32;
 
 /// A body that is near nobody costs as much as so many of a body's pairs.
 const ALONE: u32 = 5;
+/// On shared machines the same work takes up to this many times more or less from one second to the next.
+const WAVERS: f32 = 1.3;
 
 /// From what the solver was given and what it found. `bodies[..own]` are sorted by id. Two of them are in one
 /// island also if both touch the same body of another lot. Those of the `near` pairs that do not touch have a negative depth.
@@ -55,4 +57,15 @@ pub(crate) fn prices(survey: &Survey) -> impl Iterator<Item = (u32, u32)> {
     let each =
         survey.price.unwrap_or_default().as_nanos() as f32 * survey.sightings.len() as f32 / work as f32;
     pairs.map(move |pairs| ((each * (ALONE + pairs) as f32) as u32, pairs))
+}
+
+/// For each survey, what its prices are multiplied by to bring them towards the median lot's, for the same pairs.
+pub(crate) fn steadying(surveys: &[Survey]) -> Vec<f32> {
+    let pace =
+        |survey| prices(survey).next().map_or(0.0, |(price, pairs)| price as f32 / (ALONE + pairs) as f32);
+    let mut paces = Vec::from_iter(surveys.iter().map(pace).filter(|&pace| pace > 0.0));
+    paces.sort_by(f32::total_cmp);
+    let median = paces.get(paces.len() / 2).copied().unwrap_or(0.0);
+    let towards = |pace: f32| if pace > 0.0 { (median / pace).clamp(1.0 / WAVERS, WAVERS) } else { 1.0 };
+    surveys.iter().map(pace).map(towards).collect()
 }

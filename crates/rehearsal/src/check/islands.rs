@@ -30,6 +30,9 @@ pub struct Census {
     pub wholeness: Wholeness,
     bodies: usize,
     largest: usize,
+    /// The largest island that fits a node, and the bodies in those that do not.
+    fits: usize,
+    in_larger: usize,
     merges: u32,
     splits: u32,
     handoffs: usize,
@@ -71,9 +74,12 @@ impl<'a> IslandWatch<'a> {
         };
         let (at, largest) = (frame.starts, self.islands.largest());
         if self.evidence.script().contains(&at) {
+            let (fits, sizes) = (self.fits(frame), self.islands.list().iter().map(|it| it.size as usize));
             self.censuses.push(Census {
+                fits,
+                in_larger: sizes.filter(|&size| size > fits).sum(),
                 at,
-                wholeness: self.islands.wholeness(self.fits(frame), lot),
+                wholeness: self.islands.wholeness(fits, lot),
                 bodies: bodies.len(),
                 largest,
                 merges: churn.merges,
@@ -110,6 +116,11 @@ impl<'a> IslandWatch<'a> {
             handoffs_per_s: rates.map(|rates| rates.handoffs),
             whole_share: wholeness.by_contact.share(),
             whole_share_by_heir: wholeness.by_heir.share(),
+            least_fit: censuses.iter().map(|census| census.fits).min(),
+            too_large_share: super::share(
+                censuses.iter().map(|census| census.in_larger as u64).sum(),
+                censuses.iter().map(|census| census.bodies as u64).sum(),
+            ),
             whole_share_of: super::share(wholeness.by_contact.counted, censuses.len() as u64),
         }
     }

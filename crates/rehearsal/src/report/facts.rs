@@ -296,9 +296,10 @@ fn islands(islands: &Islands) -> String {
 fn placing(islands: &Islands) -> String {
     let [whole, by_heir] = [islands.whole_share, islands.whole_share_by_heir].map(percent);
     let [counted, handoffs] = [islands.whole_share_of.map(f64::round), islands.handoffs_per_s].map(figure);
+    let (fit, too_large) = (figure(islands.least_fit.map(|it| it as f64)), percent(islands.too_large_share));
     format!(
         "{handoffs} bodies handed off a second; of {counted} in lasting islands, {whole} were with their island \
-         ({by_heir} by heir)"
+         ({by_heir} by heir); at least {fit} fitted a node, and {too_large} of all were in islands that did not"
     )
 }
 

@@ -344,6 +344,10 @@ pub struct Islands {
     pub whole_share_of: Option<f64>,
     /// If newcomers to an island got no second in which to be handed off. It is reported, and not judged.
     pub whole_share_by_heir: Option<f64>,
+    /// The largest island that fitted a node, in the tick in which that was least.
+    pub least_fit: Option<usize>,
+    /// Of all bodies, those in islands that did not fit, which the guard leaves out.
+    pub too_large_share: Option<f64>,
 }
 
 #[derive(Clone, Debug, Serialize)]

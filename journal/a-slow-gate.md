@@ -53,14 +53,27 @@ A slow gate is left out when the director reckons how many may come in. Counted 
 Both bad gates were empty at the end of every show, after 68 requests to 64 players. No tick was late at a player in any row.
 Replacing a partner that is behind, for the players of a thread that is too, is in the last row. Without it there were 6 late ticks and not 5, which shows nothing.
 
+[A starved gate](a-starved-gate.md) that runs for a tenth of the time, in stalls of 200 to 700 ms, used to keep its players. In 64 shows with newcomers from 200 to 300 ms away it kept none, and no tick was late.
+Half of the shows refused at most one input of 6,600, and the worst 77. We did not trace those.
+
+## On real processes
+
+`bad-hosts.toml` with 1,400 players for 45 s, `--nodes 12 --gates 6 --gate-threads 2`, on twelve cores that lost 3% of their time. It is one run, of a build with other work on frames and inputs too, and it is void: the bots were 40 ms behind at p99. Its report was not kept.
+
+- The gate whose threads all stall had no player after 4 s. The one with a single stalling thread kept 134, against about 320 at the others.
+- No tick was late once anybody was in, and the worst after warm-up took 356 ms, and 435 to the last player. Four in the first 0.3 s count as late: they were sent to nobody, and the check then goes by the last gate.
+- 36 guards of 39 held. Acknowledgements took 76 ms at p99 and 44 at the median, an input showed after 114, and 99.5% were accepted from 250 to 300 ms, at worst just as their lines turned long.
+
+Two runs of the build before, one of them at full size, were swamped by other work on that computer, and say nothing.
+
 ## Heartbeats
 
 On the fleet, gates sent each other 9,000 heartbeats a second when all was well, and 26,000 when some were slow. A pressed gate was told to send players to every other gate in turn, and each pair then exchanged heartbeats for 20 s.
 
 - The director now names a gate's own partners first, for newcomers too.
-- What a gate has sent is told with the next tick that it hears of, unless it is two behind. That is one heartbeat a tick in place of two. A partner that steps in may send one more tick for it.
+- What a gate has sent is told with the next tick that it hears of, unless it is two behind. That is one heartbeat a tick in place of two, where a round ends before the next tick is heard of. A partner that steps in may send one more tick for it.
 
 ## What is left
 
 - **Two gates that stall together.** If all six lose a tenth in stalls of up to 120 ms, nobody moves, and 10 ticks of 2,400 are late. The same holds for the two or three seconds before two bad gates are told apart. Only a third gate for each player would help.
-- **Nothing here has been timed on real processes.** The computer at hand lost a fifth of its time to other work, and every rehearsal was void.
+- **Answers and inputs at a gate that stalls now and then,** as in `noisy-neighbours.toml`. Only sending every input to both gates at once, and having both answer, would keep those guards. That doubles the packets just where machines are short of them, and was not built.

@@ -115,6 +115,6 @@ There the starved gate sent the tick of 35.1 s at 39.5 s, and five players then 
 - Frozen bots still leave inputs unanswered. Their links and handshakes are emulated in the frozen thread, so each hop costs a stall, and we think that they give up on each gate before its welcome. We did not trace one.
 - A bot cannot see a queue beyond its socket, so one can still fail a run by P6.
 - When a shared connection jams, the check takes it that any of its players' packets waited. A silent one's 2 s then run from the end of the jam.
-- A gate whose stalls are under about 800 ms keeps its players, if it has time for each round.
+- A gate whose stalls are under about 800 ms kept its players. [It no longer does](a-slow-gate.md).
 - A far newcomer who changed gate as they joined a starved one was sent three final ticks up to 2.1 s late, in 1 show of 66.
 - None of this has been tried on a fleet.

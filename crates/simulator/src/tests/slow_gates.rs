@@ -22,9 +22,9 @@ fn show(seed: u64, weather: Vec<Steal>) -> Script {
 }
 
 fn assert_in_time(shows: &[Summary]) {
-    assert_none_late("slow gates", shows);
     let worst = shows.iter().map(|show| show.received.worst_finality).max().unwrap();
     assert!(worst <= FINAL_WITHIN, "a tick was final after {worst:?}");
+    assert_none_late("slow gates", shows);
     assert!(shows.iter().all(|show| show.received.most_bits_in_a_second <= 300_000));
 }
 
@@ -44,6 +44,20 @@ fn two_gates_that_lose_half_their_time_give_up_every_player_and_cost_none_a_tick
     assert!(refused * 1000 <= accepted, "{refused} refused in their window, {accepted} accepted");
 }
 
+/// No stall is so long that a client would give it up, and after each it has fresh ticks.
+#[test]
+fn a_gate_that_runs_for_a_tenth_of_the_time_keeps_no_player_and_costs_no_far_newcomer_a_tick() {
+    let shows = shows(0..3, |seed| {
+        let mut script =
+            Script { players: 24, length: ms(15_000), ..show(seed, vec![losing(gate(2), 200..700, 5..100)]) };
+        (script.habits.come_every, script.habits.eager) = (Some(ms(300)), true);
+        script.habits.line = Some((ms(200)..ms(300), ms(15), 0.005));
+        script
+    });
+    assert!(shows.iter().all(|show| show.players_at[&gate(2)] == 0 && show.refused * 50 < show.accepted));
+    assert_in_time(&shows);
+}
+
 #[test]
 fn nobody_is_moved_while_all_gates_lose_as_much_time() {
     let shows = shows(0..3, |seed| {
@@ -51,6 +65,13 @@ fn nobody_is_moved_while_all_gates_lose_as_much_time() {
         show(seed, Vec::from_iter((0..6).map(|id| losing(gate(id), stall_ms.clone(), gap_ms.clone()))))
     });
     assert_eq!(sum(&shows, |it| it.sent_on), 0);
+}
+
+#[test]
+#[should_panic(expected = "a tick was final after")]
+fn no_tick_is_late_though_every_gate_loses_a_third_of_its_time() {
+    let weather = || Vec::from_iter((0..6).map(|id| losing(gate(id), 5..120, 1..250)));
+    assert_in_time(&shows([0], |seed| Script { length: ms(10_000), ..show(seed, weather()) }));
 }
 
 #[test]

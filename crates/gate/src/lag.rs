@@ -16,8 +16,8 @@ use quayside_cluster::timeouts::{LAG_FORGIVEN, MOST_LAG, SLOW_AFTER};
 use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
 use quayside_world::{BodyId, Tick};
 
-use crate::egress::LATE_AFTER;
-
+/// A final tick that is older than this is late already (P4).
+pub const LATE_AFTER: Duration = Duration::from_millis(500);
 /// The most that a tick adds to the debt. It is also the lag of one whose players lack its provisional state, or are sent stale ticks.
 const GRAVE: Duration = Duration::from_millis(60);
 const IN_A_ROW: u32 = (SLOW_AFTER.as_micros() / TICK.as_micros()) as u32;

@@ -73,6 +73,17 @@ On the fleet, gates sent each other 9,000 heartbeats a second when all was well,
 - The director now names a gate's own partners first, for newcomers too.
 - What a gate has sent is told with the next tick that it hears of, unless it is two behind. That is one heartbeat a tick in place of two, where a round ends before the next tick is heard of. A partner that steps in may send one more tick for it.
 
+## On the fleet
+
+`peak.toml` on 81 machines with 48 gates, in a build with other work too. The run is void, and had 241 late ticks, against 1,116 on another set before. The first 12 s showed the bad machines, and 6,727 newcomers joined elsewhere.
+But about 13,000 more requests to move were made, and heartbeats were still 500 a second from each gate. Three changes were written for that. **They are only on the branch `wip/gates-fleet`,** and have had a few tests and no rehearsal.
+
+- **Gates gave up everything when a part might have done.** Three went from 500 to 800 players to none in 4 to 8 s, and then had no lag. A move takes seconds to show, and on that rig it loads the old machine's tunnel too. The branch asks at most an eighth of a thread's players in a second. That fails the test of a starved gate, most likely as it does not count as failed, and is then emptied too slowly.
+- **Neighbours took it all.** Three ended with about 1,900 players while eight had under 900, and their newcomers were sent on a second time, which we think is why joins took 4.5 s at p99 and not 2.8. On the branch, the partners of a gate that is behind are those that are not well over their share.
+- **Partners covered for sound gates.** A tick that just misses a round is offered about 45 ms after it is heard. By the rounds' recorded times at 16 gates, 10.2% of ticks were offered over 60 ms after their announcement, and 4.8% over 75. The branch waits for 75, unless that would pass 430 ms.
+
+That lateness also takes a second heartbeat in most ticks, and a former partner is sent them for 20 s. Neither is mended. The four worst ticks reached some player of one sound gate after 830 to 890 ms, while its neighbour was sending it players. We suspect that neighbour's tunnel, and did not trace them.
+
 ## What is left
 
 - **Two gates that stall together.** If all six lose a tenth in stalls of up to 120 ms, nobody moves, and 10 ticks of 2,400 are late. The same holds for the two or three seconds before two bad gates are told apart. Only a third gate for each player would help.

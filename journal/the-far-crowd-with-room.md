@@ -141,7 +141,7 @@ The price of all this is a second code. The first cannot go: it is a tenth short
 
 ## What a player gets
 
-`cargo bench -p quayside-gate --bench whole_crowd`, with lines that lose 2% in bursts. *Now* includes [confirmed frames](../docs/protocol.md#frames), which took frames from about 105 kbit/s to between 35 and 63.
+`cargo bench -p quayside-gate --bench whole_crowd`, with lines that lose 2% in bursts. The means before are the study's, or sums of the benchmark's columns. *Now* includes [confirmed frames](../docs/protocol.md#frames), which took frames from about 105 kbit/s to between 35 and 63.
 Without them this page's changes leave joins as slow as they were. In `show` every connection is cut once. In `peak` most paths grow 150 ms longer for 8 s.
 
 | Crowd | Away | Mean kbit/s: before, now | Whole after, s | Shown, % | Worst frame, cm |

@@ -64,7 +64,7 @@ with it: a game that joined again was told 10 to 21 cues a second time. Our test
 | The hello lists what the player has had | A new protocol, and thousands of entries in a packet |
 | The game makes the next client from the last | Built first. A game that followed the released manual still got its cues twice, and each of four SDKs had one more call |
 | The library hands the record on to any next client of that player | Another venue with the same set list would have its first cues told as moved |
-| **The library hands it on if `Welcome` names the same world and player, and another cluster** | Eight more bytes in a welcome, and one table for the whole program. Only `ShownOut` leaves a record, so a game that closes a client and starts its scene again is still a latecomer |
+| **The library hands it on if `Welcome` names the same world and player, and another cluster** | Eight more bytes in a welcome, and one table for the whole program. At first only `ShownOut` left a record, and a game that closed its client during the outage got 19 cues twice. Now the table shares each session's record from its welcome on. A game that closed its client may have taken its scene down, so it is told again what lasts |
 
 The gate needs to know only that the player is no latecomer, and the log knows that: the session is the first to take a restored body. Spectators have no body, so they miss the moments that pass before they are back.
 

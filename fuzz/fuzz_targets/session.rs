@@ -21,7 +21,7 @@ fn let_in(session: &mut Session, now: &mut Duration) {
         for message in envelopes(&said).flatten().flat_map(Up::decode) {
             let reply = match message {
                 Up::Ping { echo } => Down::Pong(Pong { echo, received: time, sent: time, terms }),
-                _ => Down::Welcome(Welcome { attempt: 1, player, body, since, last_input, terms, cluster: 1 }),
+                _ => Down::Welcome(Welcome { attempt: 1, player, body, since, last_input, terms, cluster: 1, world: 1 }),
             };
             reply.encode(Seat(0), &mut replies);
         }

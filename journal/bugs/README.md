@@ -9,7 +9,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 
 | The line | Crate | Test |
 |---|---|---|
-| Cues come twice if the last client did not end as `ShownOut` | | **None.** It was seen on real processes, with the TypeScript client. Only that ending leaves a record for the next client |
 | Two restores use the same tick numbers | `server` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** `a_gate_that_runs_for_a_tenth_of_the_time_keeps_no_player_and_costs_no_far_newcomer_a_tick` allows for the refused inputs |

@@ -82,7 +82,9 @@ class Suite:
         for file in [] if self.is_quick else sorted((WEB / "test").rglob("*.test.ts")):
             name = str(file.relative_to(WEB / "test"))
             cores = BROWSER_CORES if re.search("chromium|firefox", file.read_text(), re.I) else CLUSTER_CORES
-            yield from self.pick(replace(job, name=name, command=[*vitest, "--dir", "test", name], cores=cores), cores - 2)
+            # The tutorial fetches a compiler.
+            own = replace(job, name=name, cores=cores, needs_internet=name == "tutorial.test.ts")
+            yield from self.pick(replace(own, command=[*vitest, "--dir", "test", name]), cores - 2)
 
     def release_jobs(self) -> Iterator[Job]:
         if self.wants("release-bits"):

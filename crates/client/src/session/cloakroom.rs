@@ -1,19 +1,30 @@
-//! Where a session that a restore has ended leaves its record of cues, and the player's next one finds it. So a game that
-//! only makes a new client is told no cue twice.
+//! Where a session keeps its record of cues, so that the player's next one finds it after a restore. So a game that only
+//! makes a new client is told no moment twice.
 
 use std::collections::VecDeque;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use quayside_wire::Welcome;
 
 use super::CuesHad;
 
-/// Of players who have not come back. A game has one, or a few.
-const MOST_KEPT: usize = 1024;
+/// The players who were last let in. A game has one, or a few.
+const MOST_KEPT: usize = 256;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Record {
+    pub had: CuesHad,
+    /// The venue has ended the session. Otherwise the game has, and may have taken its scene down too.
+    pub was_shown_out: bool,
+}
 
 /// Oldest first, each with the last welcome of its session.
 #[derive(Debug, Default)]
-pub struct Cloakroom(Mutex<VecDeque<(Welcome, CuesHad)>>);
+pub struct Cloakroom(Mutex<VecDeque<(Welcome, Arc<Mutex<Record>>)>>);
+
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 impl Cloakroom {
     /// The one that all clients of this program share.
@@ -22,25 +33,17 @@ impl Cloakroom {
         &ONE
     }
 
-    fn kept(&self) -> MutexGuard<'_, VecDeque<(Welcome, CuesHad)>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub(super) fn leave(&self, last: Welcome, had: CuesHad) {
-        let mut kept = self.kept();
-        kept.push_back((last, had));
+    /// Keeps this record in place of the player's last, and gives that if it is of another cluster. A player who is back in
+    /// the same one is a latecomer.
+    pub(super) fn exchange(&self, welcome: &Welcome, record: &Arc<Mutex<Record>>) -> Option<Record> {
+        let mut kept = lock(&self.0);
+        let theirs =
+            kept.iter().rposition(|(it, _)| (it.world, it.player) == (welcome.world, welcome.player));
+        let last = theirs.and_then(|nth| kept.remove(nth));
+        kept.push_back((*welcome, record.clone()));
         if kept.len() > MOST_KEPT {
             kept.pop_front();
         }
-    }
-
-    /// A player who is back in the same cluster has only been away for too long, and is a latecomer.
-    pub(super) fn collect(&self, next: &Welcome) -> Option<CuesHad> {
-        let mut kept = self.kept();
-        let is_theirs = |last: &Welcome| (last.world, last.player) == (next.world, next.player);
-        let (last, had) =
-            kept.iter().rposition(|(last, _)| is_theirs(last)).and_then(|nth| kept.remove(nth))?;
-        kept.retain(|(last, _)| !is_theirs(last));
-        (last.cluster != next.cluster).then_some(had)
+        last.filter(|(last, _)| last.cluster != welcome.cluster).map(|(_, record)| lock(&record).clone())
     }
 }

@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use quayside_wire::{Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, ListPlace, Seat, Up, Welcome};
 use quayside_world::{BodyId, Tick};
 
+use super::cloakroom::{Record, lock};
 use super::{Cloakroom, CuesHad, Event, NEVER};
 
 /// The reply to cues waits this long to share a packet. A gate repeats them after 200 ms.
@@ -35,8 +37,10 @@ pub struct Cues {
     /// The numbers that were passed over, as their cues had ended before the player came. A gate may not know that later.
     gaps: VecDeque<Range<u64>>,
     /// Also those of earlier sessions, if the player has brought them.
-    pub had: CuesHad,
+    record: Arc<Mutex<Record>>,
     pub are_recalled: bool,
+    /// The game may have forgotten what holds, so a recalled cue that lasts is told as new.
+    sets_the_scene: bool,
     pub cloakroom: Option<&'static Cloakroom>,
     reply_due: Option<Duration>,
     /// What a partner was last told of `heard`.
@@ -99,8 +103,10 @@ impl Cues {
         if self.gaps.iter().any(|gap| gap.contains(&cue.number.0)) {
             return None;
         }
-        let first = self.had.recall_or_note(&cue, place);
-        let is_new = first.is_none() && cue.number > self.told;
+        let first = lock(&self.record).had.recall_or_note(&cue, place);
+        let is_forgotten =
+            |first| self.sets_the_scene && cue.says.lasts > 0 && !self.lately.iter().any(|it| it.0 == first);
+        let is_new = first.is_none_or(is_forgotten) && cue.number > self.told;
         self.pass_over(CueNumber(cue.number.0 - 1));
         self.told = self.told.max(cue.number);
         let cue = Cue { number: first.unwrap_or(cue.number), ..cue };
@@ -111,20 +117,25 @@ impl Cues {
         })
     }
 
-    pub fn on_joined(&mut self, welcome: &Welcome) {
-        if let Some(had) = self.cloakroom.and_then(|it| it.collect(welcome))
-            && self.had.is_empty()
-        {
-            self.recall(had);
+    pub fn on_seated(&mut self, welcome: &Welcome) {
+        let last = self.cloakroom.and_then(|it| it.exchange(welcome, &self.record));
+        lock(&self.record).was_shown_out = false;
+        if let Some(last) = last.filter(|last| !last.had.is_empty() && lock(&self.record).had.is_empty()) {
+            self.recall(last.had);
+            self.sets_the_scene = !last.was_shown_out;
         }
     }
 
     pub fn recall(&mut self, had: CuesHad) {
-        (self.had, self.are_recalled) = (had, true);
+        (lock(&self.record).had, self.are_recalled) = (had, true);
     }
 
-    pub fn on_shown_out(&self, last: Welcome) {
-        self.cloakroom.into_iter().for_each(|it| it.leave(last, self.had.clone()));
+    pub fn had(&self) -> CuesHad {
+        lock(&self.record).had.clone()
+    }
+
+    pub fn on_shown_out(&self) {
+        lock(&self.record).was_shown_out = true;
     }
 
     pub fn are_all_judged(&self) -> bool {
@@ -249,11 +260,12 @@ mod tests {
     #[test]
     fn a_session_that_is_given_the_last_ones_cues_tells_none_of_them_as_new() {
         let session = |had, through, page: &[(Cue, u64)]| {
-            let (mut cues, mut told) = (Cues { had, ..Cues::default() }, Vec::new());
+            let (mut cues, mut told) = (Cues::default(), Vec::new());
+            cues.recall(had);
             let (page, places) = page.iter().map(|(cue, place)| (cue.clone(), ListPlace(*place))).unzip();
             let page = CueDown::Cues { after: CueNumber(0), through: CueNumber(through), cues: page, places };
             cues.hear(Duration::ZERO, page, &mut |event| told.push(event));
-            (cues.had, told)
+            (cues.had(), told)
         };
         let [new, moved] = [Event::Cue, Event::CueMoved];
         let (had, _) = session(CuesHad::default(), 2, &[(cue(1, 100), 0), (cue(2, 110), 7)]);

@@ -8,9 +8,14 @@ use super::*;
 use crate::{Cloakroom, Event, Session};
 
 /// A new session is let in, is sent one cue, and is ended for this reason. Tells whether the cue came as a new one.
-fn is_told_anew(cloakroom: &'static Cloakroom, [world, cluster, player]: [u64; 3], reason: Reason) -> bool {
+fn is_told_anew(
+    cloakroom: &'static Cloakroom,
+    [world, cluster, player]: [u64; 3],
+    lasts: u32,
+    reason: Reason,
+) -> bool {
     let (terms, last_input, player) = (Stage::arriving(0, usual(0)).terms, InputNumber(0), PlayerId(player));
-    let cues = vec![Cue { number: CueNumber(1), by: None, says: CueDraft::default() }];
+    let cues = vec![Cue { number: CueNumber(1), by: None, says: CueDraft { lasts, ..CueDraft::default() } }];
     let (mut session, mut told) = (Session::new("", SessionId(1)), Vec::new());
     session.share_cues_through(cloakroom);
     session.connected(ms(0));
@@ -48,23 +53,26 @@ fn is_told_anew(cloakroom: &'static Cloakroom, [world, cluster, player]: [u64; 3
 
 #[test]
 fn a_players_next_session_after_a_restore_tells_no_cue_twice_and_any_other_is_a_latecomer() {
-    for (ending, next, is_new) in [
-        (Reason::ShownOut, [1, 2, 1], false),
-        (Reason::ShownOut, [1, 1, 1], true),
-        (Reason::ShownOut, [1, 2, 2], true),
-        (Reason::ShownOut, [2, 2, 1], true),
-        (Reason::Replaced, [1, 2, 1], true),
+    // The venue does not end a session as idle: that stands for one which the game has closed.
+    for (ending, next, are_new) in [
+        (Reason::ShownOut, [1, 2, 1], [false, false]),
+        (Reason::Idle, [1, 2, 1], [false, true]),
+        (Reason::ShownOut, [1, 1, 1], [true, true]),
+        (Reason::ShownOut, [1, 2, 2], [true, true]),
+        (Reason::ShownOut, [2, 2, 1], [true, true]),
     ] {
-        let cloakroom = Box::leak(Box::default());
-        assert!(is_told_anew(cloakroom, [1, 1, 1], ending));
-        assert_eq!(is_told_anew(cloakroom, next, Reason::Replaced), is_new, "{ending:?}, then {next:?}");
-        assert!(is_told_anew(cloakroom, next, Reason::Replaced), "a record is collected once");
+        for (lasts, is_new) in [0, 900].into_iter().zip(are_new) {
+            let cloakroom = Box::leak(Box::default());
+            assert!(is_told_anew(cloakroom, [1, 1, 1], lasts, ending));
+            assert_eq!(is_told_anew(cloakroom, next, lasts, ending), is_new, "{ending:?}, {next:?}, {lasts}");
+            assert!(is_told_anew(cloakroom, next, lasts, ending), "the next in that cluster is a latecomer");
+        }
     }
 }
 
 #[test]
 fn a_record_of_cues_is_handed_on_through_two_restores() {
     let cloakroom = Box::leak(Box::default());
-    let told = [1, 2, 3].map(|cluster| is_told_anew(cloakroom, [1, cluster, 1], Reason::ShownOut));
+    let told = [1, 2, 3].map(|cluster| is_told_anew(cloakroom, [1, cluster, 1], 900, Reason::ShownOut));
     assert_eq!(told, [true, false, false]);
 }

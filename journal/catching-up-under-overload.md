@@ -48,3 +48,18 @@ The changes within a row were not played apart. No budget was passed in any.
 - **Slices never settled.** A round's short last slice was quick, which doubled the next.
 
 The ticks that are still late with a third of the time are those of the first two rounds, when a slice still holds all 30 players and the simulated gate hears nothing meanwhile.
+
+### On real processes
+
+**It does not hold there.** `ten-thousand.toml` was cut to 4,000 players and 19 s, on three gates of one thread, which need about three quarters of a core each. From 11 s on, every frontend lost 65% of its time in stalls of 2 to 10 ms.
+That leaves a little under half of what it needs. Three runs each, in turn, on a quiet computer of 32 cores:
+
+| | Late ticks, of about 240 after the onset | Ticks that a player went without | Timely inputs accepted, % | Acknowledgement, p99, s |
+|---|---|---|---|---|
+| Before | 249, 250, 249 | 721,000; 778,000; 699,000 | 72, 74, 77 | 5.0, 5.2, 4.6 |
+| After | 190, 190, 236 | 4,600; 398,000; 610,000 | 99.99, 88, 76 | 0.4, 2.5, 4.9 |
+
+The last run's computer was not quiet. In the first, the median round ended 167 ms into its tick, so ticks were late and nearly none was skipped. In the others some rounds ended after 3 s.
+
+We infer, and have not traced, that reading starves writing, which the simulator cannot show as it charges nothing for a read. An answer that waits for a slow round is overdue, so the client repeats the input and copies it to its partner.
+Then a queue forms, slices shrink to eight frames, and each turn reads for 4 ms. What to try next: send `Backlogged` with the frames of a gate whose partners are as slow, since that stops copies and most repeats; give frames a fixed share of each turn; and charge reads in the simulator.

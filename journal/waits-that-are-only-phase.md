@@ -34,11 +34,11 @@ About ten threads handle it one after another. If each loses 9% of its time in s
 From the announcement to the last player the floor is a hop, an index and a round, or 10 ms. The 58 that were measured are one more tick: of 144 threads, one always misses the round that the others make.
 Only a second packet for that thread's players could save it, and the deadline does not need that before 422 ms.
 
-## What changed
+## What was tried
 
 1. **A preview has the inputs that the leader has not yet committed,** and is asked of the leader as the frame starts. Provisional state is a guess anyway. If the leader falls, such an input may be shown for a few ticks and then refused.
    A preview is a message of its own, which no final lane can read.
-2. **A round waits for a final tick only until 25 ms into its tick.** It used to wait whenever one was expected within half a tick, which on these machines is always. That needed an estimate, which is gone.
+2. **A round waits for a final tick only until 25 ms into its tick.** It otherwise waits whenever one is expected within half a tick, which on these machines is always. **This one was taken out again.**
 3. **A frontend is woken for answers that are late,** and for no others. Waking it for all would cost 480 wakes a second with four shards, or by arithmetic 7% of a thread.
 4. **An answer waits for a frame until 32 ms, and not 37.**
 
@@ -55,7 +55,8 @@ A hop takes 2 ms, and every thread loses 9% of its time in stalls of 1 to 15 ms.
 | And answers wait until 29 | 52, 88 | 52-54 | 99.9-100 | 31-32, 54-56 | 362-363, 384-387 | 374-375, 404-417 |
 | No round waits at all, and answers until 33 | 49-51, 86-89 | 50-54 | 99.8-100 | 30-32, 52-54 | 360-362, 382-387 | 372-374, 396-407 |
 
-The second and third were measured together, but concern different columns. **The second costs the median final tick 17 ms,** and its tail little. The 25 ms are kept for quiet computers, where the two views come within a few ms of each other in either order.
+The second and third were measured together, but concern different columns. **The second costs the median final tick 17 ms,** and its tail little. But a final tick may then wait for 31 ms, where a test holds it to 17, and limits are not eased.
+So what stands is the row "1" for frames, and the last two rows for answers. That combination was not played. To have both, a preview would have to be timed so that its view is ready just as the final one is.
 
 With no weather an input shows after 55 to 58 ms at p99, as before. Acknowledgements took 40, and 32 to 33 when they waited until 29. Gates' cores differed by less than two runs of one build do.
 By arithmetic each millisecond less of that wait is 0.3 more packets a second for a player who sends ten inputs, or 0.4% of a gate.
@@ -67,6 +68,8 @@ By arithmetic each millisecond less of that wait is 0.3 more packets a second fo
 - **A gate's threads report whom they have heard at the same moment,** and without waking the backend. At a full house those were 6,400 messages a second, each in a packet of its own. With four threads a gate, a quarter as many packets are needed.
 
 ## What is left
+
+**An input shows at the very edge of its guard in this weather,** for the round's wait.
 
 **Acknowledgements still miss their guard in this weather, by about 4 ms.** The wait for a frame is not why: of a thread's answers in one tick, the slowest reaches it after 45 ms at the median.
 

@@ -13,6 +13,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** `a_gate_that_runs_for_a_tenth_of_the_time_keeps_no_player_and_costs_no_far_newcomer_a_tick` allows for the refused inputs |
 | A gate and its partner stall together | `simulator` | `no_tick_is_late_though_every_gate_loses_a_third_of_its_time` |
+| Gates that all lose over half of their time | | **None.** The simulator charges a gate nothing for reading. [A rehearsal](../catching-up-under-overload.md#on-real-processes) shows it |
 | A full house misses guards; 100,000 are late | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
 | A crowd that takes over a tick to step | `simulator` | `lanes_that_have_no_room_make_no_tick_late` |
 | Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `a_move_looks_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |

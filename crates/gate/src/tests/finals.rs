@@ -116,7 +116,7 @@ fn a_final_tick_that_comes_late_does_not_wait_for_a_lots_provisional_scene() {
 }
 
 #[test]
-fn provisional_state_waits_for_a_final_tick_until_25_ms_at_most_and_one_that_misses_it_goes_with_the_next() {
+fn a_final_tick_waits_half_a_tick_at_most_wherever_in_the_tick_it_comes_and_costs_no_packet() {
     type After = fn(Tick) -> std::time::Duration;
     let phases: [(After, u64); 5] =
         [(|_| ms(316), 316), (|_| ms(323), 323), (|_| ms(329), 329), (|_| ms(335), 335), (|_| ms(340), 340)];
@@ -129,13 +129,8 @@ fn provisional_state_waits_for_a_final_tick_until_25_ms_at_most_and_one_that_mis
 
         let scenes = |is_final| rig.scenes(player).filter(move |(_, scene)| scene.is_final() == is_final);
         let oldest = |is_final| scenes(is_final).map(|(at, it)| at.since(SCHEDULE.start_of(it.tick))).max();
-        let rides_at = if announced_ms < 325 { announced_ms.max(320) } else { 325 + 33 };
-        assert!(oldest(true) <= Some(ms(rides_at + 2)), "{announced_ms}: {:?}", oldest(true));
-        assert!(
-            oldest(false) <= Some(ms(announced_ms.clamp(320, 325) - 300 + 2)),
-            "{announced_ms}: {:?}",
-            oldest(false)
-        );
+        assert!(oldest(true) <= Some(ms(announced_ms + 17)), "{announced_ms}: {:?}", oldest(true));
+        assert!(oldest(false) <= Some(ms(20 + 17)), "{announced_ms}: {:?}", oldest(false));
         assert_consecutive(&final_ticks(&rig, player), 59);
         assert_consecutive(&Vec::from_iter(BTreeSet::from_iter(scenes(false).map(|it| it.1.tick))), 59);
         assert!(rig.packets.len() <= 61, "{}", rig.packets.len());

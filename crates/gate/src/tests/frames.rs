@@ -388,7 +388,7 @@ fn a_body_in_a_handoff_is_shown_once_whether_two_lots_have_it_or_none() {
             publisher.show(LotId(lot), AssignmentId(2), tick, Lane::Provisional, bodies, &mut out);
             rig.tell(Address::Sim(NodeId(lot)), out.messages.pop().unwrap().1);
         }
-        rig.run(SCHEDULE.start_of(tick).since(rig.now) + ms(27));
+        rig.run(SCHEDULE.start_of(tick).since(rig.now) + ms(5));
         let own = rig
             .scenes(1)
             .filter(|(_, scene)| !scene.is_final())

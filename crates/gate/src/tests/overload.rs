@@ -62,8 +62,8 @@ fn a_gate_with_time_for_a_packet_in_every_fourth_tick_still_sends_every_final_ti
         let (ticks, ages) = (final_ticks(&rig, player), final_ages(&rig, player));
         assert_consecutive(&ticks, 88);
         assert!(ages.iter().all(|&age| age < ms(850)), "{ages:?}");
-        // From the fifth frame on. Announcements take 320 ms, and a round 133.
-        assert!(ages[24..].iter().all(|&age| age < ms(455)), "{ages:?}");
+        // From the fourth frame on. No tick is skipped to catch up.
+        assert!(ages[19..].iter().all(|&age| age < ms(450)), "{ages:?}");
         assert_within_the_traffic(&rig, player);
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::address::ReplicaId;
+pub use crate::protocol::verdicts::Verdicts;
 
 /// Each spare waits so much longer than the one before it, which is time to hear that it has acted.
 const TURN: Duration = Duration::from_secs(5);
@@ -18,17 +19,6 @@ const GRACE: Duration = Duration::from_secs(10);
 const ATTEMPT: Duration = Duration::from_secs(10);
 /// From one such attempt to the next. And the longest that one move waits for another replica to catch up.
 const PAUSE: Duration = Duration::from_secs(60);
-
-/// What a trusted replica says of the others in its group.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Verdicts {
-    /// It has refused connections for a third of a second, or been silent for ten.
-    pub dead: Vec<ReplicaId>,
-    /// Only a leader says this: within the last second it was far slower than the leader to sync an entry.
-    pub lagging: Vec<ReplicaId>,
-    /// It is excused, the group goes on without it, and another process may take its place.
-    pub released: Vec<ReplicaId>,
-}
 
 /// A replica's answer to a spare.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

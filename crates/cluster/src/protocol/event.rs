@@ -101,7 +101,7 @@ pub enum Event {
     /// A director, each second while the show has rules of its own, and once when it has them no more.
     Ruled(Option<ShowHealth>),
     /// What a log replica now says of the others in its group.
-    Judges(crate::repair::Verdicts),
+    Judges(crate::protocol::verdicts::Verdicts),
     /// An archive has long been unable to add to the broadcast, and says why; or it is able again.
     BroadcastFails(Option<String>),
     /// A director, as it announces its first tick and each that changes the number: the venue has this many bodies.

@@ -24,3 +24,4 @@ pub mod planes;
 pub mod set_list;
 pub mod show;
 pub mod tick_events;
+pub mod verdicts;

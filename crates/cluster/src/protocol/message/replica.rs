@@ -7,8 +7,7 @@ use quayside_wire::Time;
 use quayside_world::{BodyId, InputNumber, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::Address;
-use crate::protocol::address::ReplicaId;
+use crate::protocol::address::{Address, ReplicaId};
 pub use crate::protocol::entry::LogEnd;
 use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::ids::Epoch;

@@ -49,6 +49,21 @@ Equal paths say nothing, as every machine has the same. So each archive also tel
 
 A copy with no note counts for nothing once any other has one. Earlier releases wrote none, so their copies are counted as they are named, against the `cluster.toml` beside one, or else in the new folder.
 
+## A restored folder that has never run
+
+`restore` notes in the store that it makes for several hosts that three copies are to come, and that this is nobody's. Otherwise the folder that stayed on the operator's computer would pass for the whole history after a year's run on the machines.
+That also refused the audit's `generations-in-a-row`, which restores twice with no start between.
+
+| Option | Against |
+|---|---|
+| Whole, if the archives' folders beside it have never run | They have not if they were carried by `scp` either. The bytes are the same |
+| That, for loopback hosts only | The tutorial and the tests give each loopback host a folder of its own, by copying |
+| **That, only if the lost cluster's archives all wrote to one folder, and this is still the folder that `restore` made** | Built |
+
+Such a cluster is one on a single computer in all but its addresses, and is now trusted just as far as one of those: whoever copies its folder and runs only the copy has left an old backup behind.
+The first condition is passed on in the note, from restore to restore. The rest is looked at when the store is read, by the notes of its whereabouts, so a `history/` that has been copied or carried is nobody's again.
+For real machines the refusal stays, and says that nothing is lost if the world has never been started.
+
 ## Copies that part while nothing is stored
 
 Two copies were compared at the last segment that both have. An empty venue stores nothing, so two courses can part there and never use one name.

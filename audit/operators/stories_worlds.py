@@ -572,6 +572,9 @@ async def generations_in_a_row(s):
         heir, said = await s.restore(name)
         heir.load()
         s.cluster = heir
+    carried = shutil.copytree(heir.folder, s.root / "carried")
+    ran = await heir.run("restore", "--store", carried / "history", "--data", s.root / "trial")
+    s.expect("restore_says_what_is_lost", "a copy of that folder may be behind it", "has never been started" in ran.err and ran.code, 2)
     await s.upgrade("--anew")
     await s.come_back()
     await s.survey("after an upgrade, two restores and an upgrade")

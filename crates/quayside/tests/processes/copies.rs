@@ -147,6 +147,12 @@ fn a_copy_that_is_behind_and_an_old_backup_of_another_restore_nothing_unasked_an
     }
     let said = succeed(&folder, "restore --store behind --store backup --store far-2 --data new");
     assert!(said.contains("The history is whole") && has_the_ban("new"), "{said}");
+    crate::worlds::copy(&folder.join("show/keys"), &folder.join("apart/keys"));
+    fs::copy(folder.join("show/cluster.toml"), folder.join("apart/cluster.toml")).unwrap();
+    succeed(&folder, "restore --store behind --store backup --store far-2 --data apart");
+    let refused = quayside(&folder, "restore --store apart/history --data again");
+    let is_told = String::from_utf8_lossy(&refused.stderr).contains("has never been started");
+    assert!(refused.status.code() == Some(2) && is_told, "its parts may have run elsewhere: {refused:?}");
     let said = succeed(&folder, "restore --store behind --data short --accept-loss 0");
     assert!(!said.contains("is whole") && !has_the_ban("short"), "{said}");
 }

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::ArchiveId;
+use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
 use super::last_stored::EndNote;
@@ -52,6 +53,10 @@ pub struct Census {
     pub kept: usize,
     /// Those that are not read. A backup stands for the copy that it was made from, and no other.
     pub unread: Vec<Unread>,
+    /// Whether several archives all keep theirs in one, or are expected to.
+    pub(super) is_in_one_folder: bool,
+    /// The newest note is that of the restore which made the copy.
+    is_as_restored: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -66,14 +71,24 @@ impl Census {
         self.kept - self.unread.len()
     }
 
+    /// For a store that is still the folder which a restore made, with every archive's disk beside it, of a cluster that can
+    /// run only on this computer. If all were to write to it and none has, there is no other copy.
+    pub(crate) fn note_that_nothing_was_carried(&mut self) {
+        if self.is_as_restored && self.is_in_one_folder {
+            self.unread.clear();
+        }
+    }
+
     /// Why later ticks may have been stored, if they may.
     pub fn doubt(&self) -> Option<String> {
         let named =
             Vec::from_iter(self.unread.iter().filter(|it| it.archive.is_some()).map(Unread::to_string));
         let lacking = if named.is_empty() { "the others".into() } else { named.join(" and ") };
+        let unless =
+            if self.is_as_restored { ", unless the restored world has never been started" } else { "" };
         (!self.unread.is_empty()).then(|| {
             format!(
-                "only {} of the {} archives' copies of the history could be read, and {lacking} may have later ticks",
+                "only {} of the {} archives' copies of the history could be read, and {lacking} may have later ticks{unless}",
                 self.read(),
                 self.kept
             )
@@ -104,7 +119,7 @@ impl History {
         let kept = notes.last().map_or(unnoted, |it| it.copies).max(1);
         if notes.is_empty() || kept == 1 {
             let unread = vec![Unread { archive: None, place: None }; kept.saturating_sub(own.len())];
-            return Ok(Census { kept, unread });
+            return Ok(Census { kept, unread, is_in_one_folder: false, is_as_restored: false });
         }
         let read = own.iter().flatten().flat_map(EndNote::keepers);
         let (read, places) =
@@ -114,7 +129,13 @@ impl History {
             place: places.get(&archive).map(|&it| it.clone()),
             archive: Some(archive),
         });
-        Ok(Census { kept, unread: unread.collect() })
+        let newest = notes[notes.len() - 1];
+        Ok(Census {
+            kept,
+            unread: unread.collect(),
+            is_in_one_folder: newest.awaits_all || BTreeSet::from_iter(newest.keepers()).len() == kept,
+            is_as_restored: newest.segment == Tick::OPENING,
+        })
     }
 
     /// A branch has none until its first segment.

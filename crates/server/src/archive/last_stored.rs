@@ -12,7 +12,7 @@ use quayside_history::{BranchId, Line};
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
-use super::census::CopyPlace;
+use super::census::{Census, CopyPlace};
 use super::stored::{compress, damaged, decompress};
 use super::{History, HistoryError, unless_lost};
 use crate::files::Files;
@@ -39,11 +39,15 @@ pub(super) struct EndNote {
     /// Where each archive's copy is, as far as that one knew.
     #[serde(default)]
     pub places: BTreeMap<String, CopyPlace>,
+    /// In a restore's: the lost cluster's archives all had one folder, so the new ones are expected to share this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_all: bool,
 }
 
 impl EndNote {
     fn of(&Lineage { world, generation, .. }: &Lineage, copies: usize) -> EndNote {
-        EndNote { world, generation, segment: Tick::OPENING, copies, archive: None, places: BTreeMap::new() }
+        let (archive, places, awaits_all) = Default::default();
+        EndNote { world, generation, segment: Tick::OPENING, copies, archive, places, awaits_all }
     }
 
     fn on_disk(path: &Path) -> Option<EndNote> {
@@ -129,8 +133,13 @@ impl History {
 
     /// For a new store that is to be carried to one of so many archives. It must not pass for the only copy, should that one
     /// never write to it.
-    pub(crate) fn note_copies(&self, ours: &Lineage, copies: usize) -> Result<(), HistoryError> {
-        self.put_note(&EndNote::of(ours, copies))
+    pub(crate) fn note_copies(
+        &self,
+        ours: &Lineage,
+        copies: usize,
+        lost: &Census,
+    ) -> Result<(), HistoryError> {
+        self.put_note(&EndNote { awaits_all: lost.is_in_one_folder, ..EndNote::of(ours, copies) })
     }
 
     fn put_note(&self, note: &EndNote) -> Result<(), HistoryError> {

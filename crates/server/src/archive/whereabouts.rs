@@ -35,6 +35,12 @@ impl Whereabouts {
         })
     }
 
+    /// Whether it is that for every archive, and each one's disk is beside it.
+    pub fn is_with_every_archive(config: &Config) -> bool {
+        let home = Home(config.beside(""));
+        config.layout.archives().all(|it| Whereabouts::of(config, it).is_as_noted() && home.disk(it).is_dir())
+    }
+
     /// For a generation that has yet to store anything. Its folder, `made`, will be renamed to `destination`.
     pub fn note_for_all(config: &Config, made: &Home, destination: &Home) -> anyhow::Result<()> {
         let Some(way) = StorePlace::of(config)?.within(&made.0) else { return Ok(()) };

@@ -61,11 +61,15 @@ fn paths_for(part: Address, config: &Config, gathered: &Home) -> Vec<PathBuf> {
         paths.extend(BTreeSet::from_iter(others.map(|path| path.with_file_name(part.to_string()))));
     }
     // The folder of a cluster on one computer may be here for good.
-    let is_local = paths.is_empty() && config.parts.values().all(|post| is_meant_for_loopback(post.host()));
+    let is_local = paths.is_empty() && is_on_loopback(config);
     if (is_on_one_host(config) || is_local) && !paths.contains(&gathered.disk(part)) {
         paths.push(gathered.disk(part));
     }
     paths
+}
+
+pub(super) fn is_on_loopback(config: &Config) -> bool {
+    config.parts.values().all(|post| is_meant_for_loopback(post.host()))
 }
 
 pub(super) fn is_on_one_host(config: &Config) -> bool {

@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use super::Request;
+use super::destination::is_on_loopback;
 use crate::Config;
-use crate::archive::{BranchId, Census, History, HistoryError, Sharing, StorePlace};
+use crate::archive::{BranchId, Census, History, HistoryError, Sharing, StorePlace, Whereabouts};
 use crate::launcher::Home;
 
 pub(super) struct Sources {
@@ -42,7 +43,14 @@ impl Sources {
         let history = read_as_one(&stores, request.branch)?;
         let history =
             old_parts.iter().fold(history, |history, parts| history.witnessed_by(parts)).with_doubles()?;
-        Ok(Sources { census: history.census(kept)?, history, found, old_parts })
+        let mut census = history.census(kept)?;
+        if let ([_], [owner]) = (&stores[..], &owners[..])
+            && is_on_loopback(owner)
+            && Whereabouts::is_with_every_archive(owner)
+        {
+            census.note_that_nothing_was_carried();
+        }
+        Ok(Sources { census, history, found, old_parts })
     }
 }
 

@@ -15,10 +15,10 @@ Owners now measure it. In `two-tides`, on a busy computer, a body took its owner
 | Counted work, times the median machine's pace | It misses whatever is not counted: a detailed venue, a show's own rules. Rejected by reasoning |
 | **Processor time for each body, the median of ten frames** | Chosen. It does not change when bodies are handed off, so the third of a second that a plan takes makes nothing swing |
 
-One price for a whole lot was not enough. Where the streams met, one lot stayed at 28 to 30 ms for 7 s among eight, as its dear bodies were weighed like its cheap ones, and those who approach an island were bounded only by their number.
+One price for a whole lot was not enough. Where the streams met, one lot stayed at 28 to 30 ms for 7 s among eight, probably as its dear bodies were weighed like its cheap ones, and those who approach an island were bounded only by their number.
 A survey now says how many pairs each body was in, the lot's time is shared out as five plus that, and no group grows past a limit of time.
 
-Straight cuts still left two groups of 10 ms in one lot, beside lots of 2 ms. So one lot is added for any that takes too long. In `placement`'s `tides` the heaviest went from 26.5 ms to 22 by that alone.
+Straight cuts still left two groups of 10 ms in one lot, beside lots of 2 ms. So one lot is added for any that takes too long. In `placement`'s `tides` the heaviest went from 26.5 ms to 22, with the limit of groups lowered from 18 ms to 16 at the same time.
 To give the spare group to the lightest lot was rejected by reasoning: that lot is far away, and its rectangle would span the venue.
 
 Whole by heir in `tides`, in %, for two seeds:
@@ -69,12 +69,12 @@ Whole by heir in %, in `examples/placement.rs` with seed 31:
 | | `idle`, 6,500 | `gig`, 3,000 | `throng`, 9,000 | `march`, 40,000 |
 |---|---|---|---|---|
 | By count | 78 | 100 | 76 | |
-| **By time** | 100 | 100 | 67 | 92 |
+| **By time** | 100 | 100 | 67 | 93 |
 | By time, on nodes that are 2.5 times slower | 78 | 57 | | |
 | With those who approach any submerged island | | | 70 | |
 | The same for islands of 30 or more, and from 2 m further | | | 70 | |
 
-A crowd that one node has time for is now whole, however many it has. One that no node can step is not, for the seconds in which it becomes one island. `march` loses 97% of all that it loses in three such seconds, when islands of thousands double
+A crowd that one node has time for is now whole, however many it has. One that no node can step is not, for the seconds in which it becomes one island. `march` loses 96% of all that it loses in three such seconds, when islands of thousands double
 every few ticks. No plan can foresee those, and [one in every tick](bugs/bug-islands-in-a-thick-crowd.md) did not. `throng` fell as the guard now counts islands of up to 4,400.
 
 Keeping cuts out of any ground where eight runners are near each other made `mosh` whole, and took `churn` from 210 handoffs a second to 4,064. It was dropped.

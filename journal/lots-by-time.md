@@ -57,8 +57,10 @@ The quiet run missed only the guard on islands. On a host that is short of cores
 
 ## What fits a node
 
-The leading director records it, and `check` goes by that record. So that no record can empty the guard, the log sets a floor: half the mean lot, or all of it up to 1,500.
-On quick machines the guard is stricter than it was, as up to 5,000 fit where 1,500 to 3,000 did. In a dear crowd it is easier.
+The leading director records it, and `check` goes by that record where it is more than the old rule by count: up to 5,000 on quick machines, where 1,500 to 3,000 fitted.
+
+At first the record could also be less, down to half the mean lot. A review called that an easing, as the director under test then chose what was judged, and it was taken back. The runs on real processes above were judged in the easier way.
+By the old rule `tides` has 85% by contact and 87% by heir if islands are cut at 16 ms, as its streams form islands of under 3,000 that take longer. It was not measured with the 20 ms that they are allowed.
 
 An island that fitted by its count was once cut for its time, being dearer than the median lot. That cost a quarter of the share in those seconds, so islands may take 20 ms where other groups stop at 16.
 

@@ -84,7 +84,7 @@ impl Planner {
     fn placement_units(&mut self, census: &mut Census, plan_input: &PlanInput) -> PlacementUnits {
         let &PlanInput { sizing, fits, lots, .. } = plan_input;
         let (budget, heaviest) = (fits as u32, Sizing::heaviest(census.time(), lots));
-        let mut kept = islands_that_fit(census, budget, heaviest);
+        let mut kept = islands_that_fit(census, sizing.largest_island(fits) as u32, heaviest);
         self.lately_whole.keep_together(census, budget, &mut kept);
         self.throngs.keep_together(census, budget, sizing.largest_throng(fits) as u32, &mut kept);
         PlacementUnits::of(census, approaching::gather(&census.people, kept, budget * 3 / 2), sizing)

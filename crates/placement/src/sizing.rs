@@ -61,6 +61,11 @@ impl Sizing {
         LOT_TIME.max(all / lots.max(1) as u32) * 4 / 3
     }
 
+    /// The guard is about islands of up to 3,000 however dear they are, so those are left whole if their time allows.
+    pub(crate) fn largest_island(self, fits: usize) -> usize {
+        fits.max(self.largest_lot.min(SMALL_LOT_OF))
+    }
+
     /// The most bodies of a [throng](super::throngs) that one node is given.
     pub(crate) fn largest_throng(self, fits: usize) -> usize {
         (fits * 3 / 2).max(3 * self.largest_lot.min(SMALL_LOT_OF / 2))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quayside_cluster::Event;
+use quayside_cluster::{Address, Event};
 use quayside_wire::Time;
 use quayside_world::{Islands, TICKS_PER_SECOND, Tick, Wholeness, metres};
 
@@ -11,12 +11,16 @@ use super::Evidence;
 use super::walk::{Frame, State};
 use crate::report::{self, CrowdSecond, Picture};
 
-/// An island of so many fits a node whatever the directors say, if the lots in the log are as large.
-const LEAST_FIT: usize = 1_500;
+/// An island of so many fits a node whatever the directors say: 1,500, or one lot's share of a crowd that has a lot for each 3,000,
+/// and four at least.
+fn least_fit(bodies: usize, nodes: usize) -> usize {
+    (bodies / bodies.div_ceil(3_000).max(4).min(nodes).max(1)).max(1_500)
+}
 
 /// The islands of every tick of the script.
 pub struct IslandWatch<'a> {
     evidence: &'a Evidence,
+    nodes: usize,
     /// The largest island that fits a node, as the leading director recorded it from each tick on.
     fits: BTreeMap<Tick, usize>,
     islands: Islands,
@@ -46,6 +50,7 @@ impl<'a> IslandWatch<'a> {
         });
         IslandWatch {
             evidence,
+            nodes: evidence.count_parts(|part| matches!(part, Address::Sim(_))),
             fits: sized.collect(),
             islands: Islands::default(),
             censuses: Vec::new(),
@@ -53,13 +58,10 @@ impl<'a> IslandWatch<'a> {
         }
     }
 
-    /// No record can leave the guard with nothing to judge: the log shows how many bodies nodes did step.
+    /// A director's record can only make the guard stricter.
     fn fits(&self, frame: &Frame) -> usize {
-        let mean_lot = frame.before.bodies.len() / frame.entry.tick_events.peopled().count().max(1);
-        match self.fits.range(..frame.tick()).next_back() {
-            Some((_, &recorded)) => recorded.max(mean_lot.min(LEAST_FIT)).max(mean_lot / 2),
-            None => mean_lot.max(LEAST_FIT),
-        }
+        let recorded = self.fits.range(..frame.tick()).next_back().map_or(0, |(_, &fits)| fits);
+        recorded.max(least_fit(frame.before.bodies.len(), self.nodes))
     }
 
     pub fn observe(&mut self, frame: &Frame) {

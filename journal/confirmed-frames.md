@@ -21,7 +21,23 @@ At a full house a player was sent 265 to 277 of their 300 kbit/s, so any hiccup 
 
 From about 130 ms a tick is final before its provisional scene is confirmed, so the final scene loses its best base.
 
-The times are for 1,600 players in turn, with the old packer in the same program, each as its quickest round. The computer was an EPYC with five times as much work as cores, so trust only the ratios. Each row has six figures or more.
+These are three runs each of `ten-thousand.toml` in turn, on 32 cores of an EPYC, with nothing else changed. All six passed, with every guard held. The host took more time from the new build's runs, which counts against it.
+
+| | Frames that stand alone | Confirmed frames |
+|---|---|---|
+| kbit/s to a player, p50 | 168, 167, 168 | **100, 100, 101** |
+| The same, p99 | 205 | 140 to 141 |
+| MB for a player and hour | 71 | 43 |
+| Players for a server core | 1,156, 1,215, 1,118 | 1,103, 1,113, 1,043 |
+| Gates' cores | 5.8, 5.5, 6.0 | 6.1, 6.0, 6.4 |
+| Bots' cores | 5.6, 5.3, 5.8 | 6.6, 6.4, 6.9 |
+| Gates' memory, MB | 990 | 1,480 |
+| Packets that a player sends a second | 43.7 | 43.8 |
+| Time that the host took, % | 0.05, 0.03, 0.3 | 1.1, 0.6, 6.3 |
+
+So two fifths of the bytes are gone, for about 5% of the server's cores and 18% of the bots'. Bots now unpack all three lists, where they unpacked the final one and its base.
+
+The packer's times are for 1,600 players in turn, with the old packer in the same program, each as its quickest round. The computer was an EPYC with five times as much work as cores, so trust only the ratios. Each row has six figures or more.
 
 | Each change added to the last | To pack a frame, against the old packer | µs |
 |---|---|---|

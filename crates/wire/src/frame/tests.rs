@@ -95,7 +95,7 @@ fn every_processor_packs_the_same_bytes_and_they_are_read_as_the_same_views() {
             last = list;
         }
     }
-    assert!(based > 5_000, "only {based} lists had a base");
+    assert!(based > 10_000, "only {based} lists had a base");
 }
 
 #[test]

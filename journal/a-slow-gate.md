@@ -14,6 +14,9 @@ P4 goes by the gate that first sends a tick to a player. So a tick is late if th
 
 A partner now waits for half of the time that is left, if that is less.
 
+A third way showed once players were moved off stalling gates. A gate that woke to find that a player was leaving sent them a tick that it had heard of late, just before their new gate did.
+It now leaves such a tick to that gate if it has undertaken to send it, as it does for a player who stays.
+
 ## What to measure
 
 | Option | |

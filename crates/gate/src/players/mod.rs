@@ -105,7 +105,7 @@ impl Players {
     /// or is their partner already.
     pub fn demote(&mut self, body: BodyId, gate: GateId) -> Option<Player<'_>> {
         let duty = self.get(body).expect("a seat's player is in").duty;
-        if !matches!(duty, Duty::Serve(_) | Duty::Hushed { sends_finals: true }) {
+        if !matches!(duty, Duty::Serve(_) | Duty::Hushed { sends_finals: true, .. }) {
             return None;
         }
         *duty = Duty::Cover(gate);

@@ -22,6 +22,8 @@ pub enum Duty {
     /// sent final ticks until they hang up, so that none falls between the two gates.
     Hushed {
         sends_finals: bool,
+        /// Their partner, if they had reached it. That is where they are going.
+        to: Option<GateId>,
     },
     /// It sends nothing but the final ticks that this gate fails to.
     Cover(GateId),
@@ -104,6 +106,10 @@ impl Partnership {
 
     pub fn is_ready(&self) -> bool {
         self.state == Some(PartnerState::Ready)
+    }
+
+    pub(super) fn ready_partner(&self) -> Option<GateId> {
+        self.gate.filter(|_| self.is_ready())
     }
 
     /// Whether the partner is missing, has forgotten the player, or is one that they or this gate has lost touch with.

@@ -220,8 +220,8 @@ impl<'a> Player<'a> {
     /// The player is moving to another gate, and wants no more frames from this one.
     pub fn hush(&mut self) {
         match &*self.duty {
-            Duty::Serve(_) => *self.duty = Duty::Hushed { sends_finals: true },
-            Duty::Spectate => *self.duty = Duty::Hushed { sends_finals: false },
+            Duty::Serve(it) => *self.duty = Duty::Hushed { sends_finals: true, to: it.ready_partner() },
+            Duty::Spectate => *self.duty = Duty::Hushed { sends_finals: false, to: None },
             Duty::Hushed { .. } | Duty::Cover(_) => {}
         }
     }

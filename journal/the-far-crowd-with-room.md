@@ -179,7 +179,9 @@ and played it with two gates that cannot hear each other, one of which loses hal
 | It is 7,500. It had used 6,650 | 112, 112, 97 | 38, 38, 275 |
 | The bucket stays deep while a player changes partner, and fills while packets wait to leave | 110, 112, 117 | 44, 38, 38 |
 
-The last two changes were not run apart. The price of the first is that a partner which also sends performers or cues must put two ticks in some frames. Such a player is sent 224 to 253 kbit/s, of which 53 are the partner's.
+The last row's two changes were not run apart. **The smaller share was taken back.** A dead gate's partner sends the coarse grid too, and then needs it all: at anything up to 10,000 it answered a backlog of 240 inputs in four ticks, where a test allows three.
+With 10,500 and the last row's changes, the two nearer players have every frame, and the third is up to 208 cm out. The cure would be the small share while the two gates can show that they hear each other, however late, and the large one otherwise.
+A player who is covered throughout is sent 224 to 253 kbit/s, of which 53 are the partner's.
 So cover is likely to be much of why real machines were over the plan of 185. Their records do not count it.
 
 ## What is left

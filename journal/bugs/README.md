@@ -41,6 +41,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | A fan who withholds a spectator's ticket | `gate` | `a_fan_who_withholds_a_spectators_ticket_plays_no_longer_than_the_fans_lasts`. No gate alone can pass it: the venue sees only what it sees of a fan whose login service is down, who must stay in: the first case of the gate's `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` |
 | A full house that all swerves is drawn too far out | | **None.** It takes a full house: `cargo bench -p quayside-gate --bench whole_crowd swerving` |
 | The far crowd after a gate's death, with no partner | `gate` | `each_of_twelve_far_players_with_no_partner_sees_a_full_crowd_two_seconds_after_their_gate_has_died` |
+| A gate that stalls while its partner covers | `gate` | `a_gate_that_stalls_and_is_covered_throughout_still_sends_a_full_crowd` |
 | A far player gets a slice late when their gate changes or stalls | | **None.** Give `strollers(FULL_HOUSE_METRES)` to `a_change_of_gate_costs_a_large_crowd_no_frame_and_no_key` |
 | A far player waits over 15 s for a district | | **None.** `cargo bench -p quayside-gate --bench whole_crowd 100000` shows it |
 | A gate that never gets a tick | `gate` | `one_tick_that_a_gate_never_gets_spoils_no_frame` |

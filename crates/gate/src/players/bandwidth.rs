@@ -25,10 +25,7 @@ const A_CUE: usize = 800;
 const TRICKLE: usize = 150;
 /// What a backup needs for a frame of final state and performers in each tick.
 const FOR_EVERY_TICK: usize = 10_500;
-/// On the whole budget it has only this, which is a frame of final state alone, or the primary could not keep up with a full house's crowd.
-/// With performers or cues as well, some of its frames then hold two ticks.
-const BESIDE_A_FULL_HOUSE: usize = 7_500;
-/// Where the first would leave the primary short, it saves ticks up, and needs this for them and for cues. But it has no more than
+/// Where that would leave the primary short, it saves ticks up, and needs this for them and for cues. But it has no more than
 /// this much of the rate, in hundredths.
 const FOR_SAVED_TICKS: usize = 5_900;
 const BACKUP_SHARE: usize = 45;
@@ -331,7 +328,6 @@ impl BandwidthBudget {
                 FOR_EVERY_TICK.min(self.whole_rate() * BACKUP_SHARE / 100)
             }
             true => FOR_SAVED_TICKS.min(self.whole_rate() * BACKUP_SHARE / 100),
-            false if self.is_full() => BESIDE_A_FULL_HOUSE,
             false => FOR_EVERY_TICK,
         }
     }

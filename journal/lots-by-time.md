@@ -103,6 +103,11 @@ Now one gives way only to another that is twice as late. That has not been playe
 The first build was played on twelve cores with 1% idle. It cut nine lots, which took more cores, and restored 727 lanes where the old one had 15. Nodes counted as starved only if three in four stalled, and most were idle spares, which never do.
 Now that goes by the machines that have lanes. While they are starved no lot is added, and no lane is moved for stalls, lag or slowness.
 
+## A pass that waits for a step
+
+A pass may begin from a preview, just before the final lane's step, and is seen to have ended only after it. So a pass of 13 ms and a step of 13 counted as a strain, and closed the doors in 4 of 40 simulated shows with room to spare.
+The node's own turns no longer count in a pass's time. Frames that are missed count as before. None of the 40 closes them now.
+
 ## Catching up
 
 After a long stall, seed 4100016 made 63 ticks a second final, which we had put down to jitter and halos. But two of its three directors were gone. Directors take turns to tell each node of ticks, so with one left,

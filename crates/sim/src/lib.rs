@@ -417,7 +417,11 @@ impl Part for Sim {
 
     fn finish(&mut self, now: Time, prediction: Prediction, out: &mut Outbox<Pass>) {
         let owned = self.lanes.values().filter_map(|lane| lane.owner_state.as_ref());
-        self.strain.end_pass(now, owned.filter(|owner_state| owner_state.provisional.has_passes()).count());
+        self.strain.end_pass(
+            now,
+            prediction.used,
+            owned.filter(|owner_state| owner_state.provisional.has_passes()).count(),
+        );
         let Prediction { lot, frame, bodies, event, ticks, used } = prediction;
         let owner_state = self.lanes.get_mut(&lot).and_then(|lane| lane.owner_state.as_mut());
         let owns = owner_state.map(|it| it.provisional.note_time(used, bodies.len(), ticks)).is_some();
@@ -463,6 +467,7 @@ impl Part for Sim {
 
     fn worked(&mut self, span: Duration) {
         self.stalls.excuse(span);
+        self.strain.worked(span);
         self.step_price.holds(self.lanes.values().map(FinalLane::bodies).sum());
         self.step_price.worked(span);
     }

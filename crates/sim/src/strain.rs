@@ -15,6 +15,8 @@ const FRAMES_TO_TELL: u32 = 10;
 pub struct Strain {
     /// When the pass that the worker has began, and whether its lot had missed a frame before it.
     pass: Option<(Time, bool)>,
+    /// What the node's own turns have used since. A pass that has ended waits for them, and is no heavier for that.
+    worked: Duration,
     /// What the passes of this frame have taken so far, and how many they are.
     frame: (Duration, usize),
     /// What whole frames have lately taken.
@@ -42,13 +44,18 @@ impl Strain {
     }
 
     pub fn begin_pass(&mut self, now: Time, has_missed: bool) {
-        self.pass = Some((now, has_missed));
+        (self.pass, self.worked) = (Some((now, has_missed)), Duration::ZERO);
     }
 
-    /// `lots` is how many have a pass in each frame.
-    pub fn end_pass(&mut self, now: Time, lots: usize) {
+    pub fn worked(&mut self, used: Duration) {
+        self.worked += used;
+    }
+
+    /// The pass `used` so much of a processor. `lots` is how many have a pass in each frame.
+    pub fn end_pass(&mut self, now: Time, used: Duration, lots: usize) {
         let Some((began, has_missed)) = self.pass.take() else { return };
-        self.frame = (self.frame.0 + now.since(began), self.frame.1 + 1);
+        let took = now.since(began).saturating_sub(self.worked).max(used);
+        self.frame = (self.frame.0 + took, self.frame.1 + 1);
         if self.frame.1 >= lots {
             let (took, _) = std::mem::take(&mut self.frame);
             // One stall is one slow frame, however long it is.
@@ -58,5 +65,24 @@ impl Strain {
                 if is_over { FRAMES_TO_TELL.min(self.level + 1) } else { self.level.saturating_sub(1) };
             self.is_strained = self.level == FRAMES_TO_TELL || (self.is_strained && self.level > 0);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pass_that_ends_during_a_step_is_no_strain_and_one_that_is_kept_waiting_is() {
+        let is_strained = |step_ms| {
+            let (mut strain, ms) = (Strain::default(), Duration::from_millis);
+            for _ in 0..FRAMES_TO_TELL {
+                strain.begin_pass(Time(0), false);
+                strain.worked(ms(step_ms));
+                strain.end_pass(Time(0) + ms(26), ms(13), 1);
+            }
+            strain.is_strained()
+        };
+        assert_eq!([13, 1].map(is_strained), [false, true]);
     }
 }

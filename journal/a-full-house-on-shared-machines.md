@@ -174,3 +174,25 @@ The run is void: 1,116 ticks were late, 547 joins were refused, and 25 guards of
 
 Frames are now a third as long, lots are sized by time, slow gates send newcomers on, and a late part asks one node. Each was tuned in virtual time or on a small crowd. Does a full house pass with them, and if not, what is missed first?
 Newcomers can go only where there is room, so the set has 48 machines for gates, and 16 for sim nodes. Do 48 gates do better than 36 on it, and two threads than three?
+
+**No, but a fifth as many ticks are late.** 3cf2e2bf, built without link-time optimisation, played once in each layout, on 81 machines of 8 cores ([48 gates](../benchmarks/runs/shared-machines/j1-peak-3cf2e2bf.json), [36](../benchmarks/runs/shared-machines/j2-peak-3cf2e2bf.json); each has its first 40 late ticks).
+The set was about as bad as the last, but it is another and larger one, so the gain is not the build's alone. Two threads were not tried, as both runs were void.
+
+| | 4ed52995, the ninth | 48 gates | 36 gates |
+|---|---|---|---|
+| Stolen: median, worst % | 14, 58 | 11, 65 | 6, 61 |
+| Late ticks; joins refused | 1,116; 547 | 241; 0 | 222; 826 |
+| Guards held | 16 of 41 | 25 of 40 | 23 of 40 |
+| Median tick: sealed, announced, final | 320, 351, 390 | 323, 339, 364 | 318, 328, 351 |
+| Acknowledgement; an input shows, p99 | 171; 261 | 105; 164 | 122; 173 |
+| Whole crowd shown, % | 60 | 95 | 94 |
+| kbit/s: mean; the worst second | 251; 611 | 206; 328 | 209; 416 |
+| Sent on; of those, newcomers | 7,781 | 19,975; 6,727 | 21,616; 4,983 |
+| Server cores | 71 | 79 | 69 |
+
+What is missed first, in order:
+
+1. **The bots.** Those on a machine that loses 60% fall 2 s behind, which voids the run, and no venue can send them a tick in time. Newcomers follow their gate, but these machines went bad after their players had joined.
+   No set with such a gate's machine can pass until a bot can [move in mid-show](bots-that-follow.md#what-it-cannot-show).
+2. **The log.** The worst seals, at 452 and 485 ms, were of a shard with two replicas on machines that lost 30 to 46%. Their syncs took 40 to 80 ms, which is also the tail of the acknowledgements. A move after 70 s does nothing for a peak of 60.
+3. **Gates cost no less.** A healthy machine's frontends took 1,000 µs for a player and second at the peak, as before.

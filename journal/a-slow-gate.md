@@ -16,6 +16,7 @@ A partner now waits for half of the time that is left, if that is less.
 
 A third way showed once players were moved off stalling gates. A gate that woke to find that a player was leaving sent them a tick that it had heard of late, just before their new gate did.
 It now leaves such a tick to that gate if it has undertaken to send it, as it does for a player who stays.
+And a partner that was covering had an empty bucket when it became the player's gate, which then did not fill for a tick. It sent nothing for 90 to 120 ms. It now keeps a partner's share of that tick.
 
 ## What to measure
 

@@ -145,8 +145,11 @@ impl BandwidthBudget {
     }
 
     /// The player has come from a gate that is still the primary for a tick.
+    /// A backup that is covering keeps its share of that tick, for which that gate leaves room. Its bucket is empty.
     pub fn take_over(&mut self, now: Time) {
+        let is_covering = self.share == Share::Backup && now < self.lease;
         self.grant(now, Share::Primary, now, Sharing::Move);
+        self.add(if is_covering { in_span(self.backup_rate(), TICK) as i64 * BYTE } else { 0 }, 0);
         self.filled = now + TICK;
     }
 

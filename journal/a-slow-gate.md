@@ -90,5 +90,6 @@ That lateness also takes a second heartbeat in most ticks, and a former partner 
 
 ## What is left
 
-- **Two gates that stall together.** If all six lose a tenth in stalls of up to 120 ms, nobody moves, and 10 ticks of 2,400 are late. The same holds for the two or three seconds before two bad gates are told apart. Only a third gate for each player would help.
+- **Two gates that stall together.** If all six lose a tenth in stalls of up to 120 ms, nobody moves, and 10 ticks of 2,400 are late. The same holds for the three to five seconds before two bad gates are parted. Only a third gate for each player would end that.
+- **A client keeps a partner that is covering,** whoever has been named since, and if it is asked to move it goes there. That is right when its gate is failing, and wrong when the partner is slow too. One such player had a late tick 3.4 s after the stalls began, and was moved twice.
 - **Answers and inputs at a gate that stalls now and then,** as in `noisy-neighbours.toml`. Only sending every input to both gates at once, and having both answer, would keep those guards. That doubles the packets just where machines are short of them, and was not built.

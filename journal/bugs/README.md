@@ -12,7 +12,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Two restores use the same tick numbers | `server` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** `a_gate_that_runs_for_a_tenth_of_the_time_keeps_no_player_and_costs_no_far_newcomer_a_tick` allows for the refused inputs |
-| A gate and its partner stall together | `simulator` | `no_tick_is_late_though_every_gate_loses_a_third_of_its_time` |
+| A gate and its partner stall together | `simulator` | `no_tick_is_late_though_every_gate_loses_a_third_of_its_time`, `two_gates_that_lose_half_their_time_cost_no_tick_after_three_seconds` |
 | Gates that all lose over half of their time | | **None.** The simulator charges a gate nothing for reading. [A rehearsal](../catching-up-under-overload.md#on-real-processes) shows it |
 | A full house misses guards; 100,000 are late | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
 | A crowd that takes over a tick to step | `simulator` | `lanes_that_have_no_room_make_no_tick_late` |

@@ -196,3 +196,8 @@ What is missed first, in order:
    No set with such a gate's machine can pass until a bot can [move in mid-show](bots-that-follow.md#what-it-cannot-show).
 2. **The log.** Seals took up to 452 and 485 ms. In the three that we read, two replicas of one shard took 36 to 82 ms over a sync. That is probably the tail of the acknowledgements too. A move after 70 s does nothing for a peak of 60.
 3. **Gates cost no less.** A healthy machine's frontends took 1,000 µs for a player and second at the peak, as before.
+
+## The eleventh question
+
+Home shards have met only the model: do they cut a full house's batches of inputs to a quarter on real machines? And do five replicas, of which a seal needs the quickest three, take the slow disks out of seals and acknowledgements, and at what cost?
+One computer has no slow machines, and cannot hold the crowd. Five replicas need 25 machines for the log, so both run on one set of 81, with 40 gates.

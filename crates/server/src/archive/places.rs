@@ -45,6 +45,9 @@ pub(super) struct Places<'a> {
     /// The live line, if it is this cluster's. Where that lacks `head` and goes on past it, the upload may only be one that
     /// another archive has long overtaken. So it is refused, and no branch is opened unless an operator says so.
     pub trusted: Option<&'a Line>,
+    /// Its cluster may have started again unheard, and another archive have stored ticks since. A later start than its own is
+    /// then an error, to be looked at again, and no reason for a branch.
+    pub may_be_behind: bool,
 }
 
 impl<'a> Places<'a> {
@@ -58,6 +61,7 @@ impl<'a> Places<'a> {
             unbroken_in: None,
             excused: None,
             trusted: None,
+            may_be_behind: false,
         }
     }
 
@@ -81,6 +85,11 @@ impl<'a> Places<'a> {
         let Some(after) = parting.filter(|_| writer.may_add_to(first)) else {
             return writer.go_on(self, start, head, &[]);
         };
+        if self.may_be_behind
+            && self.history.along(first).last_receipt()?.is_some_and(|it| it.starts > writer.ours.starts)
+        {
+            return Err(HistoryError::Fork("it has a start that this archive has yet to hear of".into()));
+        }
         for line in writer.tree.lines().into_iter().filter(|it| it != first && writer.may_add_to(it)) {
             if self.holds(&line, head)? != Holding::Another
                 && self.history.along(&line).parts_from(writer.ours)?.is_none()

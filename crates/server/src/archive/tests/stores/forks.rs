@@ -384,6 +384,20 @@ fn a_rotten_claim_or_record_of_a_branch_makes_no_reader_take_the_wrong_line_and_
 }
 
 #[test]
+fn an_archive_opens_no_branch_for_a_start_that_another_has_heard_of_first_but_does_if_it_never_hears_of_it() {
+    for hears in [true, false] {
+        let (_folder, history, mut real) = stored_for(2);
+        let (behind, head) = (real.lineage, real.reached.1);
+        real.lineage.add(Start::new(5, None));
+        real.ship(&history, 1).unwrap();
+        let mut slower = Uploader::new(Sharing::Scattered, "test");
+        assert!(slower.open_copy(&history, &behind, head).is_err());
+        slower.open_copy(&history, if hears { &real.lineage } else { &behind }, head).unwrap();
+        assert_eq!(standings(&history).is_empty(), hears);
+    }
+}
+
+#[test]
 fn an_archive_that_hears_first_from_a_replica_that_is_behind_does_not_take_its_own_files_for_a_trials() {
     let ((_folder, history, mut real), disk) = (stored_for(2), tempfile::tempdir().unwrap());
     let behind = real.lineage;

@@ -131,7 +131,8 @@ impl Consensus {
         let is_new_cut = self.leader_term.has_served || !predecessor.is_some_and(|it| it.missed_callers);
         let successor = self.best_follower(now, |other| {
             let may_try_again = is_new_cut && self.hears_other_groups(other);
-            self.misses_callers_of(now, other) && (self.hears_all(other) || may_try_again)
+            // On a machine that loses packets, it alone hears the gate beside it. To lead from there would make every player late.
+            self.misses_callers_of(now, other) && !self.is_a_laggard(other) && (self.hears_all(other) || may_try_again)
         });
         if self.leader_term.missing_callers.extend(now, successor.is_some()) <= CALLERS_PATIENCE {
             return None;

@@ -41,6 +41,12 @@ impl Consensus {
         }
     }
 
+    /// Whether it has lagged in the last second, and another follower has not. Then the fault is not this leader's.
+    pub(super) fn is_a_laggard(&self, follower: ReplicaId) -> bool {
+        let lags = |it: ReplicaId| self.election.peers[it.index()].marked.lagging > 0;
+        lags(follower) && !self.raft.others().all(lags)
+    }
+
     pub(super) fn is_excused(&self, other: ReplicaId) -> bool {
         self.election.peers[other.index()].marked.excused > 0
     }

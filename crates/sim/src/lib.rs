@@ -42,6 +42,7 @@ use quayside_cluster::stall::StallMeter;
 use quayside_cluster::timeouts::{DORMANT_HEARTBEAT_EVERY, NODE_HEARTBEAT_EVERY, SPARE_HEARTBEAT_EVERY};
 use quayside_cluster::{Address, Layout, Message, Outbox, Part};
 
+use self::provisional::Pace;
 use self::rulings::Rulings;
 use self::strain::Strain;
 
@@ -192,9 +193,9 @@ impl Sim {
             unfinished |= self.replays.run(context);
         }
         // One pass at a time. A worker that is short of time misses frames, and no queue grows.
-        let stride = frame_stride(cluster_state, &self.strain);
+        let pace @ Pace { stride, .. } = Pace::of(cluster_state, &self.strain);
         if !self.strain.is_passing()
-            && let Some((pass, missed)) = next_pass(&mut self.lanes, self.last_pass, stride, context)
+            && let Some((pass, missed)) = next_pass(&mut self.lanes, self.last_pass, pace, context)
             && self.passed.insert(pass.lot, pass.frame) != Some(pass.frame)
         {
             self.last_pass = pass.lot;
@@ -322,8 +323,7 @@ impl Sim {
 
     fn timers(&self, now: Time) -> Time {
         let cluster_state = self.control.cluster_state().filter(|_| !self.strain.is_passing());
-        let pace = cluster_state
-            .map(|cluster_state| (cluster_state.schedule, frame_stride(cluster_state, &self.strain)));
+        let pace = cluster_state.map(|cluster_state| Pace::of(cluster_state, &self.strain));
         let pass =
             |lane: &FinalLane| Some(lane.owner_state.as_ref()?.provisional.due(now, pace?, &lane.feed));
         let preview = |lane: &FinalLane| Some(lane.preview_due(now, self.control.cluster_state()?)?.1);
@@ -333,21 +333,16 @@ impl Sim {
     }
 }
 
-/// Ticks from one frame to the next.
-fn frame_stride(cluster_state: &ClusterState, strain: &Strain) -> u64 {
-    1 + u64::from(cluster_state.overloaded && strain.is_strained())
-}
-
 /// The first pass that is due, with the lots taking turns from the one after `last`.
 fn next_pass(
     lanes: &mut BTreeMap<LotId, FinalLane>,
     last: LotId,
-    stride: u64,
+    pace: Pace,
     context: &LaneContext,
 ) -> Option<(Pass, u64)> {
     let (had_turn, waiting): (Vec<_>, Vec<_>) = lanes.values_mut().partition(|lane| lane.lot <= last);
     let mut turns = waiting.into_iter().chain(had_turn);
-    turns.find_map(|lane| lane.owner_state.as_mut()?.provisional.pass(lane.lot, &lane.feed, stride, context))
+    turns.find_map(|lane| lane.owner_state.as_mut()?.provisional.pass(lane.lot, &lane.feed, pace, context))
 }
 
 impl Part for Sim {

@@ -14,6 +14,7 @@ use super::LaneContext;
 use super::feed::Feed;
 use super::price::Price;
 use super::rollback::Pass;
+use super::strain::Strain;
 
 /// How much of the halo is predicted along with the lot. Nothing is exchanged during a pass, so its outer
 /// edge is wrong, and the error must not travel this far before the pass ends.
@@ -29,6 +30,26 @@ const DEEPEST: u64 = 2 * WINDOW_TICKS;
 const EMPTY_FRAMES: u64 = 30;
 /// A new owner has shown nobody of it, and gives it only so many.
 const FIRST_EMPTY_FRAMES: u64 = 2;
+
+/// When a node's frames are due.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    schedule: Schedule,
+    /// Ticks from one frame to the next.
+    pub stride: u64,
+    wait: Duration,
+}
+
+impl Pace {
+    /// In overload no preview ends the wait for a slow seal. It must then leave time for every lot's pass within the tick, or the
+    /// frames that are missed would keep the venue overloaded.
+    pub fn of(cluster_state: &ClusterState, strain: &Strain) -> Pace {
+        let ClusterState { schedule, overloaded, .. } = *cluster_state;
+        let sooner = if overloaded { strain.frame_time() } else { Duration::ZERO };
+        let stride = 1 + u64::from(overloaded && strain.is_strained());
+        Pace { schedule, stride, wait: WAIT_FOR_SEAL.saturating_sub(sooner).max(WAIT_FOR_SEAL / 3) }
+    }
+}
 
 pub struct ProvisionalLane {
     /// When this node began to own the lot. By it the worker knows to discard what it kept from an earlier time as
@@ -95,10 +116,10 @@ impl ProvisionalLane {
     }
 
     /// When the next pass should start, if nothing new comes first.
-    pub fn due(&self, now: Time, pace @ (schedule, _): (Schedule, u64), feed: &Feed) -> Time {
-        let Some((frame, depth)) = self.next_frame(now, pace) else { return Time::NEVER };
+    pub fn due(&self, now: Time, Pace { schedule, stride, wait }: Pace, feed: &Feed) -> Time {
+        let Some((frame, depth)) = self.next_frame(now, (schedule, stride)) else { return Time::NEVER };
         let is_fresh = depth <= WINDOW_TICKS || feed.has_preview_of(frame);
-        schedule.start_of(frame) + if is_fresh { Duration::ZERO } else { WAIT_FOR_SEAL }
+        schedule.start_of(frame) + if is_fresh { Duration::ZERO } else { wait }
     }
 
     /// The frame that would wait for a seal, and when to ask for its preview. An overloaded log is asked for none.
@@ -113,15 +134,10 @@ impl ProvisionalLane {
         &mut self,
         lot: LotId,
         feed: &Feed,
-        stride: u64,
+        pace @ Pace { schedule, stride, .. }: Pace,
         context: &LaneContext,
     ) -> Option<(Pass, u64)> {
-        let schedule = context.cluster_state.schedule;
-        let base = self
-            .base
-            .as_ref()
-            .filter(|_| self.due(context.now, (schedule, stride), feed) <= context.now)?
-            .clone();
+        let base = self.base.as_ref().filter(|_| self.due(context.now, pace, feed) <= context.now)?.clone();
         let frame = schedule.tick_at(context.now);
         let missed = self.frame.replace(frame).map_or(0, |last| frame.since(last + stride));
         let tick_events =

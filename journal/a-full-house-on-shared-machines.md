@@ -201,3 +201,11 @@ What is missed first, in order:
 
 Home shards have met only the model: do they cut a full house's batches of inputs to a quarter on real machines? And do five replicas, of which a seal needs the quickest three, take the slow disks out of seals and acknowledgements, and at what cost?
 One computer has no slow machines, and cannot hold the crowd. Five replicas need 25 machines for the log, so both run on one set of 81, with 40 gates.
+
+**Home shards do, and five replicas help the seals but not the acknowledgements.** 2b8d8997, built as for a release, played once each, three replicas first ([three](../benchmarks/runs/shared-machines/k1-peak-2b8d8997.json), [five](../benchmarks/runs/shared-machines/k2-peak-2b8d8997.json)).
+[The benchmarks](../benchmarks/README.md#a-full-house) have the table. Both are void, as some bots fell 0.7 and 1.7 s behind.
+
+- Batches of inputs fell from about 20,000 a second to 5,300, against the model's 4,500. All packets fell from 345,000 to 285,000, with four more gates.
+- With five replicas the seal's p99 was 343 ms against 360, and 22 ticks were late against 72. The log took 9.6 cores against 6.2.
+- Acknowledgements stayed at 88 to 90 ms. So our guess that their tail is the log's slow disks was wrong, or is not all of it.
+- The second run had ten fewer machines for sim nodes, and cut the crowd into 25 lots against 15. So it differs in more than its replicas.

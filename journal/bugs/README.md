@@ -19,7 +19,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `a_move_looks_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
 | On three cores the doors let in a little too many | | **None.** It takes real cores: `twice-the-load.toml` |
 | The doors close after a fault | `simulator` | `the_doors_stay_open_while_lanes_catch_up_after_a_fault` |
-| The doors stay shut while one node owns two lots | | **None.** Seed 41 of `storms_that_strike_whole_zones_give_no_wrong_answer` showed it once. Later changes dealt that seed anew, and mended nothing |
 | Catching up is slow on a lossy network | `simulator` | `a_long_stall_on_a_lossy_network_is_caught_up_with_in_two_seconds` |
 | A sudden flood of inputs | `simulator` | `an_overload_of_twenty_times_what_a_shard_can_do_makes_no_tick_late` |
 | The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds`, `the_schedule_holds_while_the_venue_waits_for_a_checkpoint` |
@@ -320,6 +319,9 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [174](bug-174-no-crowd-on-100-kbit.md): on a budget of 100 kbit a player was sent none of the whole crowd
 - [175](bug-175-a-cut-between-two-leaders.md): one cut link between the control leader and a shard's leader locked players out
 - [176](bug-176-a-trial-takes-the-store-beside-the-file.md): a backup that was tried out with production's `cluster.toml` took over production's store
+- [An overload that kept itself going](bug-an-overload-that-kept-itself-going.md), on a node with two lots
+- [A cluster forked from itself](bug-a-cluster-forked-from-itself.md) after a power cut
+- [The lead went to a machine that loses packets](bug-the-lead-went-to-a-lossy-machine.md)
 - [177](bug-177-an-old-generation-writes-past-an-opening.md): after an abandoned `upgrade` the old generation archived past the new one's opening
 - [178](bug-178-status-and-late-gates.md): `status` said that all was well while every tick was late at every gate
 - [179](bug-179-spectators-at-a-gate-that-is-out-of-touch.md): spectators stayed at a gate that heard no final ticks

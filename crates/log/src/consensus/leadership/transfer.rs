@@ -132,7 +132,9 @@ impl Consensus {
         let successor = self.best_follower(now, |other| {
             let may_try_again = is_new_cut && self.hears_other_groups(other);
             // On a machine that loses packets, it alone hears the gate beside it. To lead from there would make every player late.
-            self.misses_callers_of(now, other) && !self.is_a_laggard(other) && (self.hears_all(other) || may_try_again)
+            self.misses_callers_of(now, other)
+                && !self.is_a_laggard(other)
+                && (self.hears_all(other) || may_try_again)
         });
         if self.leader_term.missing_callers.extend(now, successor.is_some()) <= CALLERS_PATIENCE {
             return None;

@@ -226,9 +226,11 @@ fn an_archive_offers_no_file_that_a_trial_has_left_in_its_own_copy() {
     trial.ship(&history, 3).unwrap();
     real.lineage.add(Start::new(5, None));
     for head in [real.reached.1, Head::at(Tick(900), Link([1; 16]))] {
-        let (own, ..) =
-            Uploader::new(Sharing::Scattered, "test").open_copy(&history, &real.lineage, head).unwrap();
-        assert_eq!(own.end().unwrap(), Tick(120));
+        let mut uploader = Uploader::new(Sharing::Scattered, "test");
+        let mut end = || uploader.open_copy(&history, &real.lineage, head).ok().map(|it| it.0.end().unwrap());
+        // At its first look it may offer nothing, as the later start could be its own cluster's.
+        assert!(end().is_none_or(|end| end == Tick(120)));
+        assert_eq!(end(), Some(Tick(120)));
     }
     assert_eq!(standings(&history), [Standing::Rival]);
 }

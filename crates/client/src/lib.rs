@@ -11,6 +11,7 @@
 mod client;
 mod crowd;
 mod session;
+mod view;
 
 #[cfg(feature = "sockets")]
 pub use client::{Admission, Backlog, BadBudget, Client, Error, Update, Waiting};
@@ -22,3 +23,4 @@ pub use quayside_world as world;
 pub use session::{
     Acted, CannotAct, Cloakroom, ConnectionAction, CrowdWish, CuesHad, Event, Platform, QueuePlace, Session,
 };
+pub use view::{DrawnBody, Floors, Layer, LiveView, Moment};

@@ -9,6 +9,7 @@ mod names;
 mod renewal;
 #[cfg(test)]
 mod tests;
+mod viewer;
 mod waiting;
 
 use std::hash::{BuildHasher, RandomState};
@@ -33,7 +34,7 @@ use self::names::Names;
 pub use self::renewal::Admission;
 use self::renewal::Renewal;
 pub use self::waiting::Waiting;
-use crate::{CannotAct, Cloakroom, CrowdWish, Figure, Session};
+use crate::{CannotAct, Cloakroom, CrowdWish, DrawnBody, Figure, Floors, Moment, Session};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Update {
@@ -188,6 +189,7 @@ impl Client {
             is_leaving: false,
             is_renewing: false,
             ending: None,
+            viewer: Default::default(),
             login: renew.map(Login::start).transpose()?,
         }));
 
@@ -332,8 +334,30 @@ impl Client {
         let shared = lock(&self.shared);
         figures.clear();
         let tick = shared.session.crowd_tick(shared.origin.elapsed())?;
-        figures.extend(shared.session.crowd()?.at(tick));
+        let crowd = shared.session.crowd()?;
+        match shared.viewer.started() {
+            Some(view) => figures.extend(view.far().figures(tick)),
+            None => figures.extend(crowd.at(tick)),
+        }
         Some(tick)
+    }
+
+    /// Fills `bodies` with all that there is to draw at a moment, which is now or the time of the next frame: the player's own
+    /// body first, predicted, and then everyone else. Returns that moment's tick. Call it once for each frame. A client keeps
+    /// no view until the first call, so bodies appear in the frames after that.
+    pub fn view<Body: From<DrawnBody>>(&self, at: Instant, bodies: &mut Vec<Body>) -> Option<f64> {
+        let Shared { origin, session, viewer, .. } = &mut *lock(&self.shared);
+        bodies.clear();
+        let view = viewer.view(session, origin.elapsed());
+        let tick = session.fractional_tick(at.saturating_duration_since(*origin))?;
+        bodies.extend(view.draw(Moment::of_a_player(tick, session.round_trip())).iter().map(|&it| it.into()));
+        Some(tick)
+    }
+
+    /// The venue's floors and zones, once they have come. Ask again after an [`Update::Venue`]. It starts the view.
+    pub fn floors(&self) -> Option<Arc<Floors>> {
+        let Shared { origin, session, viewer, .. } = &mut *lock(&self.shared);
+        viewer.view(session, origin.elapsed()).floors().cloned()
     }
 
     /// The next thing that the player sees, or why there will be no more. A caller who falls behind misses old

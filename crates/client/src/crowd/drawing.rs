@@ -3,7 +3,7 @@
 use quayside_wire::{FarView, SLICES};
 
 use super::STALE_TICKS;
-use super::showing::{JUMP_TICKS, Run, Showing};
+use super::showing::{Figure, JUMP_TICKS, Run, Showing};
 
 /// Enough for the longest delay, and for one from before the tick that is drawn.
 const KEPT_SHOWINGS: usize = 5;
@@ -39,10 +39,24 @@ impl Drawing {
     /// For each slice that can be drawn at a tick, its members and then its leavers. The stream says who keeps jumping, but
     /// not when. If there is music, give the ticks since its beat, and they jump on that.
     pub fn at(&self, tick: f64, since_beat: Option<f32>) -> impl Iterator<Item = [Run<'_>; 2]> {
+        self.by_slice(tick, since_beat).flatten()
+    }
+
+    /// Everyone, at a tick that need not be whole.
+    pub fn figures(&self, tick: f64) -> impl Iterator<Item = Figure> {
+        self.at(tick, None).flatten().flat_map(Run::figures)
+    }
+
+    /// As [`Drawing::at`], with an item for every slice.
+    pub(crate) fn by_slice(
+        &self,
+        tick: f64,
+        since_beat: Option<f32>,
+    ) -> impl Iterator<Item = Option<[Run<'_>; 2]>> {
         let since_beat = since_beat.unwrap_or((tick % f64::from(JUMP_TICKS + 1.0)) as f32);
         let overtakers = self.kept.iter().filter_map(|it| it.iter().nth_back(PASSED_OVER - 1));
         let passed = overtakers.map(|it| it.showing.tick).max();
-        self.kept.iter().filter_map(move |kept| {
+        self.kept.iter().map(move |kept| {
             // Nothing says how they came to where the first showing has them.
             let last = kept.last().filter(|_| kept[0].showing.tick.0 as f64 <= tick)?;
             let stays_for = if Some(last.showing.tick) < passed { GUESSED_TICKS } else { STALE_TICKS };

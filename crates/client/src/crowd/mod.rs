@@ -19,6 +19,7 @@ pub use self::clips::ClipDecoder;
 use self::decoder::{CrowdDecoder, Decoded};
 pub use self::drawing::Drawing;
 pub use self::showing::{Figure, Run, Sample, Showing, Track};
+pub(crate) use self::showing::{JUMP_METRES, JUMP_TICKS};
 use self::trace::Trace;
 
 /// While the whole stream stands still, as when a gate has failed, the crowd stays for this long.
@@ -61,7 +62,7 @@ impl WholeCrowd {
 
     /// Everyone, at a tick that need not be whole.
     pub fn at(&self, tick: f64) -> impl Iterator<Item = Figure> {
-        self.drawing.at(tick, None).flatten().flat_map(Run::figures)
+        self.drawing.figures(tick)
     }
 
     /// The showings that have come or become finer, for a [`Drawing`] elsewhere. This crowd then no longer draws them.

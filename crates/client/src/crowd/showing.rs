@@ -5,8 +5,8 @@ use std::f32::consts::TAU;
 use quayside_wire::{Passage, SAMPLE_EVERY, SLICES, Size};
 use quayside_world::{Body, BodyId, Tick};
 
-pub(super) const JUMP_TICKS: f32 = 13.0;
-const JUMP_METRES: f32 = 0.23;
+pub const JUMP_TICKS: f32 = 13.0;
+pub const JUMP_METRES: f32 = 0.23;
 /// A body whose next showing is late walks on for this many periods.
 const MOST_GUESSED: f32 = 1.0;
 

@@ -128,7 +128,7 @@ impl Leeways {
 }
 
 impl Leeway {
-    const FREE: Leeway = Leeway { limits: [[i32::MIN, i32::MAX]; 2], beside: [[0; 2]; 2], shut: 0 };
+    pub const FREE: Leeway = Leeway { limits: [[i32::MIN, i32::MAX]; 2], beside: [[0; 2]; 2], shut: 0 };
 
     /// The nearest to `step` that is allowed from a place.
     #[inline(always)]

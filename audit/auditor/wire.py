@@ -219,7 +219,7 @@ def read_exact(contents):
 def read_state(state):
     body, x, y, z, intent, last_input, trail, age = struct.unpack_from("<Iiii8x4sIIH", state)
     aloft, jump_wait, shove_left, marks, _, recline = state[38:44]
-    pose = (recline >= 16) + 2 * (aloft > 0 or jump_wait > 0) + 4 * (shove_left > 0) + 8 * (marks >> 7) + 16 * (marks & 15)
+    pose = (recline >= 16) + 2 * (aloft > 0 or jump_wait & 15 > 0) + 4 * (shove_left > 0) + 8 * (marks >> 7) + 16 * (marks & 15)
     height = min(max((50 * z + 32768) // 65536, 0), 4095)
     view = View(body, (max(x, 0) + 256) // 512, (max(y, 0) + 256) // 512, height, intent[1], pose)
     return State(view, intent, last_input, trail, age)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, keys, misuse};
 use quayside_wire::{Area, BadTicket, LoginId, MAX_TICKET_BYTES, MayFind, PlayerId, Profile, Ticket};
-use quayside_world::{PlayerRole, Venue};
+use quayside_world::{Access, Passes, PlayerRole, Venue};
 
 use crate::admission::WayIn;
 
@@ -29,6 +29,9 @@ pub struct Options {
     /// fan, performer or spectator
     #[arg(long, default_value = "fan")]
     role: PlayerRole,
+    /// A pass that opens the zones which admit it: pass1 to pass4. Repeat it for each
+    #[arg(long, value_name = "PASS")]
+    pass: Vec<String>,
     /// What others see the player called: 48 bytes at most
     #[arg(long)]
     name: Option<String>,
@@ -70,7 +73,9 @@ impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let config = Config::load(&self.config)?;
         let issuer = keys::ticket_issuer(&config)?;
-        if let Some(doubt) = self.zone.as_ref().and_then(|zone| doubt(&config.venue, zone, self.role)) {
+        let passes = Passes::named(&self.pass).map_err(|flaw| misuse!("--pass: {flaw}"))?;
+        let access = Access::new(self.role, passes);
+        if let Some(doubt) = self.zone.as_ref().and_then(|zone| doubt(&config.venue, zone, access)) {
             eprintln!(
                 "warning: {doubt}. Unless the venue has changed since it opened, this ticket will be refused"
             );
@@ -81,7 +86,7 @@ impl Options {
         let profile = Profile::new(self.role, &self.name.unwrap_or_default(), &self.look.unwrap_or_default())
             .map_err(|flaw| misuse!("no gate would take this ticket: {flaw}"))?;
         let mut ticket = Ticket {
-            profile,
+            profile: Profile { passes, ..profile },
             beside: self.beside_number.map(PlayerId),
             beside_login: self.beside,
             priority: self.priority,
@@ -110,12 +115,13 @@ impl Options {
 }
 
 /// Why the venue, as it opened, would turn away a ticket for this zone.
-fn doubt(venue: &Venue, name: &str, role: PlayerRole) -> Option<String> {
+fn doubt(venue: &Venue, name: &str, access: impl Into<Access>) -> Option<String> {
     let Some(zone) = venue.zones.get(name) else {
         let names = Vec::from_iter(venue.zones.keys().map(String::as_str));
         return Some(format!("`{name}` is none of the venue's zones ({})", names.join(", ")));
     };
-    (!zone.admits.contains(&role)).then(|| format!("the zone `{name}` does not admit this --role"))
+    (!zone.access().meets(access.into()))
+        .then(|| format!("the zone `{name}` does not admit this --role, or any --pass that is given"))
 }
 
 #[cfg(test)]

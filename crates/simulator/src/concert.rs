@@ -18,8 +18,12 @@ pub const ITEMS: u64 = 4;
 pub const ITEM_TICKS: u64 = 60;
 pub const SET_TOPIC: &str = "item";
 
+pub fn is_performer(player: PlayerId) -> bool {
+    player.0 < PERFORMERS
+}
+
 pub fn profile(player: PlayerId) -> Profile {
-    let role = if player.0 < PERFORMERS { PlayerRole::Performer } else { PlayerRole::Fan };
+    let role = if is_performer(player) { PlayerRole::Performer } else { PlayerRole::Fan };
     Profile::new(role, &format!("player {}", player.0), &"?".repeat(player.0 as usize))
         .expect("crowds are small")
 }
@@ -31,7 +35,7 @@ pub fn take_part(
     session: &mut Session,
     rng: &mut SimRng,
 ) -> Option<(u64, CueDraft)> {
-    let gives_in = if player.0 < PERFORMERS { 20 } else { 1 };
+    let gives_in = if is_performer(player) { 20 } else { 1 };
     match rng.random_range(0..200) {
         190.. => _ = session.ask_who(BodyId(rng.random_range(1..50))),
         186.. => {

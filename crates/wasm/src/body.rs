@@ -15,6 +15,8 @@ enum Kind {
     Shorts(usize),
     Intent,
     Marks,
+    /// The low four bits, and `ticketPasses` for the high four if any is set.
+    Pocket,
 }
 
 /// The bytes of a `Body`, by the names of docs/protocol.md.
@@ -30,7 +32,7 @@ const STATE: [(&str, Kind); 25] = [
     ("trail", Kind::Unsigned(4)),
     ("age", Kind::Unsigned(2)),
     ("aloft", Kind::Unsigned(1)),
-    ("jumpWait", Kind::Unsigned(1)),
+    ("jumpWait", Kind::Pocket),
     ("shoveLeft", Kind::Unsigned(1)),
     ("emote", Kind::Marks),
     ("emoteLeft", Kind::Unsigned(1)),
@@ -55,7 +57,7 @@ impl Kind {
             Kind::Unsigned(bytes) | Kind::Signed(bytes) => bytes,
             Kind::Shorts(count) => 2 * count,
             Kind::Intent => size_of::<Intent>(),
-            Kind::Marks => 1,
+            Kind::Marks | Kind::Pocket => 1,
         }
     }
 }
@@ -92,6 +94,12 @@ impl ToJs for Body {
                     object! { state; ruled: bytes[0] & RULED != 0, performer: bytes[0] & PERFORMER != 0 };
                     (bytes[0] & EMOTE).to_js()
                 }
+                Kind::Pocket => {
+                    if bytes[0] >> 4 != 0 {
+                        object! { state; ticketPasses: bytes[0] >> 4 };
+                    }
+                    (bytes[0] & 15).to_js()
+                }
             };
             state.with(name, value);
         }
@@ -109,6 +117,10 @@ impl FromJs for Body {
                 Kind::Unsigned(count) | Kind::Signed(count) => put(value, count),
                 Kind::Shorts(count) => (0..count).for_each(|nth| put(value.at(nth), 2)),
                 Kind::Intent => put(bytemuck::cast::<_, u32>(Intent::from_js(value)).to_js(), 4),
+                Kind::Pocket => {
+                    let passes = state.get::<Option<u8>>("ticketPasses").unwrap_or(0);
+                    put((u8::from_js(value) | passes << 4).to_js(), 1)
+                }
                 Kind::Marks => {
                     let flag = |name, bit| if state.get(name) { bit } else { 0 };
                     put((u8::from_js(value) | flag("ruled", RULED) | flag("performer", PERFORMER)).to_js(), 1)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quayside_world::PlayerRole;
+use quayside_world::{Access, Passes, PlayerRole};
 use serde::{Deserialize, Serialize};
 
 use crate::LoginId;
@@ -24,6 +24,9 @@ pub struct Profile {
     /// For the show's rules, which are told it as the body joins. No player sees it.
     #[serde(default)]
     pub reward: u32,
+    /// They open the zones that admit them.
+    #[serde(default)]
+    pub passes: Passes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,6 +42,10 @@ pub enum BadProfile {
 }
 
 impl Profile {
+    pub fn access(&self) -> Access {
+        Access::new(self.role, self.passes)
+    }
+
     pub fn new(role: PlayerRole, name: &str, look: &str) -> Result<Profile, BadProfile> {
         // Names end up in operators' terminals, where these could rewrite what is on the screen.
         let is_control =
@@ -47,7 +54,7 @@ impl Profile {
             () if name.len() > MAX_NAME_BYTES => Err(BadProfile::LongName),
             () if look.len() > MAX_LOOK_BYTES => Err(BadProfile::LongLook),
             () if name.chars().chain(look.chars()).any(is_control) => Err(BadProfile::ControlCharacter),
-            () => Ok(Profile { role, name: name.into(), look: look.into(), login: None, reward: 0 }),
+            () => Ok(Profile { role, name: name.into(), look: look.into(), ..Profile::default() }),
         }
     }
 }

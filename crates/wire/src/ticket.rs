@@ -3,7 +3,7 @@
 //! A ticket is a JSON Web Token signed with Ed25519 (`"alg": "EdDSA"` or `"Ed25519"`), so that an operator's login service
 //! can issue one with any JWT library, and a gate holds nothing with which to forge one. Its claims are
 //! `sub`, the player's id; `exp`; and optionally `area`, a zone's name or a rectangle
-//! `[x0, y0, x1, y1]` in metres; `role`, `name` and `look`; `beside`, a friend's id, or `beside_number`; `may_find`;
+//! `[x0, y0, x1, y1]` in metres; `role`, `passes`, `name` and `look`; `beside`, a friend's id, or `beside_number`; `may_find`;
 //! `priority`; `nbf`; and `aud`.
 
 mod key_file;
@@ -20,7 +20,7 @@ use ed25519_dalek::pkcs8::{
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use jwt_compact::alg::Ed25519;
 use jwt_compact::{AlgorithmExt, Claims, Header};
-use quayside_world::{Bounds, PlayerRole, metres};
+use quayside_world::{Bounds, Passes, PlayerRole, metres};
 use serde::{Deserialize, Serialize};
 
 pub use self::key_file::BadKey;
@@ -343,7 +343,10 @@ fn profile_in(claims: &Members) -> Result<Profile, BadTicket> {
         claims.text("role")?.as_deref().map(str::parse).transpose().map_err(|_| BadProfile::UnknownRole)?;
     let [name, look] = [claims.text("name")?, claims.text("look")?].map(Option::unwrap_or_default);
     let reward = claims.get("show_reward", "a whole number from 0 to 4294967295")?.unwrap_or(0);
-    Ok(Profile { reward, ..Profile::new(role.unwrap_or_default(), &name, &look)? })
+    let should_be = "a list of some of \"pass1\", \"pass2\", \"pass3\" and \"pass4\"";
+    let passes = Passes::named(claims.get::<Vec<String>>("passes", should_be)?.unwrap_or_default())
+        .map_err(|_| BadTicket::Wrong { name: "passes", should_be })?;
+    Ok(Profile { reward, passes, ..Profile::new(role.unwrap_or_default(), &name, &look)? })
 }
 
 #[derive(Serialize)]
@@ -369,6 +372,8 @@ enum Audience {
 struct WhoClaims {
     #[serde(skip_serializing_if = "Option::is_none")]
     role: Option<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    passes: Vec<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     name: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -392,7 +397,7 @@ struct WhoClaims {
 impl WhoClaims {
     fn of(
         Ticket {
-            profile: Profile { role, name, look, reward, .. },
+            profile: Profile { role, name, look, reward, passes, .. },
             beside,
             beside_login,
             beside_anywhere,
@@ -405,6 +410,7 @@ impl WhoClaims {
         let claim = |text: &str| (!text.is_empty()).then(|| text.to_owned());
         WhoClaims {
             role: (*role != PlayerRole::Fan).then(|| role.name().to_owned()),
+            passes: passes.names().collect(),
             name: claim(name),
             look: claim(look),
             show_reward: (*reward != 0).then_some(*reward),

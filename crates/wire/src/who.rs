@@ -102,7 +102,7 @@ fn enclose_list(kind: u8, seat: Seat, items: &[impl Field], out: &mut Vec<u8>) {
 
 impl Field for Option<Person> {
     fn put(&self, out: &mut Vec<u8>) {
-        let Some(Person { player, profile: Profile { role, name, look, login: _, reward: _ } }) = self else {
+        let Some(Person { player, profile: Profile { role, name, look, .. } }) = self else {
             return out.push(0);
         };
         out.push(if *role == PlayerRole::Performer { 2 } else { 1 });
@@ -120,7 +120,7 @@ impl Field for Option<Person> {
         };
         Ok(Some(Person {
             player: from.get()?,
-            profile: Profile { role, name: from.get()?, look: from.get()?, login: None, reward: 0 },
+            profile: Profile { role, name: from.get()?, look: from.get()?, ..Profile::default() },
         }))
     }
 }

@@ -17,6 +17,8 @@ export interface State {
   age: number;
   aloft: number;
   jumpWait: number;
+  /** If its ticket gave it any: bits 0 to 3 are `pass1` to `pass4`. */
+  ticketPasses?: number;
   shoveLeft: number;
   emote: number;
   ruled: boolean;

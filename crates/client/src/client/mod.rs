@@ -109,7 +109,7 @@ fn describe(reason: Turnaway) -> &'static str {
         Turnaway::QueueFull => "the queue for the venue is as long as it may be",
         Turnaway::Closed => "the doors are closed",
         Turnaway::TooOften => "the player has left and come back too often",
-        Turnaway::NoSuchArea => "the ticket's area is not in this venue, or is closed to its role",
+        Turnaway::NoSuchArea => "the ticket's area is not in this venue, or is closed to its role and passes",
     }
 }
 

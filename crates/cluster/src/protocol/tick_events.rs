@@ -27,7 +27,7 @@ pub struct TickEvents {
     pub joins: Vec<Join>,
     /// Whose those are, in the same order, so that a world can be restored from its history.
     pub players: Vec<PlayerId>,
-    /// Of those joins whose tickets gave a role, a name or a look.
+    /// Of those joins whose tickets gave a role, passes, a name or a look.
     pub profiles: Vec<(BodyId, Profile)>,
     /// By id. They go after the crowd has moved, so this tick's state is without them.
     pub leaves: Vec<(BodyId, LotId)>,
@@ -69,11 +69,12 @@ pub struct TickEvents {
 impl TickEvents {
     /// The body of one of its joins. A player who returns is given their reward later in the tick, with their memo.
     pub fn joiner(&self, join: &Join) -> Body {
-        if self.returns().binary_search_by_key(&join.body, |it| it.body).is_ok() {
+        let Ok(at) = self.profiles.binary_search_by_key(&join.body, |(body, _)| *body) else {
             return join.newcomer();
-        }
-        let profile = self.profiles.binary_search_by_key(&join.body, |(body, _)| *body);
-        join.newcomer().with_reward(profile.map_or(0, |at| self.profiles[at].1.reward))
+        };
+        let Profile { reward, passes, .. } = self.profiles[at].1;
+        let returns = self.returns().binary_search_by_key(&join.body, |it| it.body).is_ok();
+        join.newcomer().with_passes(passes).with_reward(if returns { 0 } else { reward })
     }
 
     pub fn joined(&self) -> Vec<Body> {

@@ -537,8 +537,9 @@ impl PendingSessions {
         }
     }
 
+    /// A performer has the stage door, and still needs their partner.
     pub fn expect_a_refusal(&self, now: Time, session: SessionKey, connections: &mut Connections) {
-        let joining = self.joining.get(&session);
+        let joining = self.joining.get(&session).filter(|it| it.role != PlayerRole::Performer);
         if let Some((pairing, _)) = joining.and_then(|joining| connections.pairing_of(joining.caller)) {
             pairing.expect_a_refusal(now);
         }

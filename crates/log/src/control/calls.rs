@@ -130,8 +130,8 @@ impl ControlState {
             Action::Move { ref to, .. } => {
                 let (body, venue) =
                     (record.body.ok_or(CallError::NotInside)?, self.open_cluster_state().venue.clone());
-                let role = self.role_of(body);
-                let bars = |zone: &Zone| !entry.precedes_format_6 && !zone.admits.contains(&role);
+                let access = self.access_of(body);
+                let bars = |zone: &Zone| !entry.precedes_format_6 && !zone.access().meets(access);
                 if matches!(to, Area::Zone(name) if venue.zones.get(name).is_some_and(bars)) {
                     return Err(CallError::NotAdmitted);
                 }
@@ -154,7 +154,7 @@ impl ControlState {
                 };
                 let ground = self.ground.get_or_insert_with(|| Ground::new(&venue).into()).clone();
                 // Each starts somewhere else in the lattice, so that those who are sent to one zone do not pile up.
-                let lattice = bounds(to, &venue).map(|area| Lattice::on(ground, area, role));
+                let lattice = bounds(to, &venue).map(|area| Lattice::on(ground, area, access));
                 let place = lattice.and_then(|lattice| {
                     let place = lattice.deal_within(MOST_PLACES_TRIED, &mut body.0.into())?;
                     Some((place, lattice.elevation(place)?))

@@ -143,6 +143,11 @@ impl Joiner {
         }
     }
 
+    /// A show cannot go on without its performers. So closed doors, the queue and a full house do not keep them out.
+    pub fn has_the_stage_door(&self) -> bool {
+        self.profile.role == PlayerRole::Performer
+    }
+
     pub fn is_ready(&self, now: Time) -> bool {
         now <= self.ready + READY_FOR
     }
@@ -189,6 +194,11 @@ impl JoinQueue {
     /// Whether an earlier request has been checked, and is not decided yet.
     pub fn holds(&self, session: SessionKey) -> bool {
         self.joiners.contains_key(&session)
+    }
+
+    /// Whether its ticket has been checked, and opens the stage door.
+    pub fn holds_a_performer(&self, session: SessionKey) -> bool {
+        self.joiners.get(&session).is_some_and(Joiner::has_the_stage_door)
     }
 
     /// Whether its ticket has been checked, and has another priority than its gate says.

@@ -20,7 +20,8 @@ use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::timeouts::JOIN_BELIEVED_FOR;
 use quayside_wire::{CueRefusal, NO_BODY, Numbering, PlayerId, Profile, SessionId, Time, Turnaway};
 use quayside_world::{
-    BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Place, PlayerRole, TICKS_PER_SECOND, Tick,
+    Access, BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Place, PlayerRole, TICKS_PER_SECOND,
+    Tick,
 };
 use serde::{Deserialize, Serialize};
 
@@ -280,6 +281,11 @@ impl ControlState {
 
     pub fn role_of(&self, body: BodyId) -> PlayerRole {
         self.profiles.get(&body).map(|profile| profile.role).unwrap_or_default()
+    }
+
+    /// By its ticket. Only lanes know what passes a show's rules have given it.
+    pub fn access_of(&self, body: BodyId) -> Access {
+        self.profiles.get(&body).map_or(PlayerRole::default().into(), Profile::access)
     }
 
     /// Whether another id with the same number has a body. That takes two hashes that are equal by chance.

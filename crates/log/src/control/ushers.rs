@@ -41,13 +41,13 @@ impl Ushers {
             let Some(member) = state.members.get(&body).filter(|_| !state.leaving.contains(&body)) else {
                 continue;
             };
-            let role = state.role_of(body);
+            let (role, access) = (state.role_of(body), state.access_of(body));
             if self.moved.contains_key(&body)
-                || !landings.is_trap_at(straggler.place, straggler.elevation, role)
+                || !landings.is_trap_at(straggler.place, straggler.elevation, access)
             {
                 continue;
             }
-            let Landing::At(place, elevation) = landings.land_straggler(straggler, role) else {
+            let Landing::At(place, elevation) = landings.land_straggler(straggler, access) else {
                 self.waiting.push_front(straggler);
                 break;
             };

@@ -13,7 +13,7 @@ use super::rig::Rig;
 use super::witness::issuer;
 
 fn profile(role: PlayerRole, name: &str) -> Profile {
-    Profile { role, name: name.into(), look: name.into(), reward: name.len() as u32, login: None }
+    Profile { role, name: name.into(), look: name.into(), reward: name.len() as u32, ..Profile::default() }
 }
 
 /// As the gate asks to which they have connected with this ticket.
@@ -78,7 +78,7 @@ fn one_who_is_called_and_reconnects_with_a_higher_priority_is_answered_and_goes_
 
 #[test]
 fn a_body_is_made_by_the_ticket_of_the_latest_hello_though_an_older_one_is_repeated() {
-    let old = waiter(2, 0, profile(Performer, "old"));
+    let old = waiter(2, 0, profile(Fan, "old"));
     let mut rig = Rig::with_second_waiter(&old);
     let joins = vec![JoinRequest { asked: rig.now - ms(100), ..old }];
     rig.wait_behind_first(&waiter(2, 0, profile(Fan, "newer")), 1);

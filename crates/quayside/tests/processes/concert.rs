@@ -6,8 +6,8 @@ use std::process::Output;
 use quayside_client::{Admission, Client, Error, Update};
 use quayside_server::gate;
 use quayside_server::launcher::Signal;
-use quayside_wire::{Cue, CueDraft, CueRefusal, PlayerId, Reason, View};
-use quayside_world::{BodyId, PlayerRole};
+use quayside_wire::{Cue, CueDraft, CueRefusal, Finding, PlayerId, Reason, Tier, Turnaway, View};
+use quayside_world::{BodyId, Bounds, PlayerRole, Venue, Zone};
 
 use crate::generations::succeed;
 use crate::up::Up;
@@ -149,5 +149,83 @@ fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart_an
         assert!(
             said(run(up, "operate", "set-list run ../../show/set.toml --replace")).contains("item 1 of 2")
         );
+    });
+}
+
+/// Goes on with the world of `folder`, which must be new, under other settings.
+fn reconfigure(folder: &Path, edit: impl FnOnce(&mut quayside_server::Config)) {
+    let up = Up::start(folder, 2);
+    let mut config = up.config.clone();
+    up.stop(Signal::INT);
+    edit(&mut config);
+    config.save().unwrap();
+}
+
+#[test]
+fn performers_get_in_at_closed_doors_and_a_full_house_past_the_queue_and_fans_do_not() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    reconfigure(folder.path(), |config| config.capacity = Some(1));
+    with_up(folder.path(), async |up| {
+        let (gates, trust) =
+            (Vec::from_iter(up.config.gates().map(|it| it.1)), gate::trust(&up.config).unwrap());
+        let ticket = |options: &str| said(run(up, "ticket", options)).trim().to_owned();
+        let refusal = async || match Client::join(&gates, &trust, &ticket("--player 9 --priority 255")).await
+        {
+            Err(Error::TurnedAway { reason, .. }) => reason,
+            other => panic!("a fan was not turned away: {:?}", other.err()),
+        };
+        let _inside = join(up, "--player 1").await;
+        let mut waiting = Client::queue(&gates, &trust, &ticket("--player 2")).await.unwrap();
+        assert_eq!(waiting.next().await.unwrap().place, 1);
+        let _at_a_full_house = join(up, "--player 3 --role performer --zone stage").await;
+        assert_eq!(refusal().await, Turnaway::Full);
+
+        said(run(up, "operate", "close-doors"));
+        let _at_closed_doors = join(up, "--player 4 --role performer --zone stage").await;
+        let willing = Client::queue(&gates, &trust, &ticket("--player 5 --role performer")).await.unwrap();
+        let _never_queued = willing.enter().await.unwrap();
+        assert_eq!(refusal().await, Turnaway::Closed);
+        assert!(said(run(up, "operate", "queue")).starts_with("1 in the queue"));
+    });
+}
+
+#[test]
+fn a_tickets_pass_lands_its_holder_in_their_zone_and_is_theirs_until_they_join_with_another() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let lounge = Bounds::from_metres([10.0, 100.0, 20.0, 110.0]);
+    let mut venue = Venue::plaza();
+    venue.zones.insert("lounge".into(), Zone { passes: 0b10, ..Zone::stage(lounge) });
+    std::fs::write(folder.path().join("venue.toml"), venue.to_toml()).unwrap();
+    let whereabouts = async |(client, body): &mut (Client, BodyId)| loop {
+        let is_final = |it| {
+            if let Update::Scene { tick, tier: Tier::Final { .. }, .. } = it { Some(tick) } else { None }
+        };
+        let tick = next(client, is_final).await;
+        if let Finding::Found(_, state) = client.exact(tick, *body).await.unwrap() {
+            break (lounge.contains(state.place()), state.ticket_passes().bits());
+        }
+    };
+    with_up(folder.path(), async |up| {
+        let (gates, trust) =
+            (Vec::from_iter(up.config.gates().map(|it| it.1)), gate::trust(&up.config).unwrap());
+        let other_pass = said(run(up, "ticket", "--player 1 --zone lounge --pass pass1"));
+        let refusal = Client::join(&gates, &trust, other_pass.trim()).await.err();
+        assert!(
+            matches!(refusal, Some(Error::TurnedAway { reason: Turnaway::NoSuchArea, .. })),
+            "{refusal:?}"
+        );
+        assert!(String::from_utf8(run(up, "ticket", "--pass vip").stderr).unwrap().contains("pass1"));
+
+        let mut fan = join(up, "--player 2 --zone pit").await;
+        assert_eq!(whereabouts(&mut fan).await, (false, 0));
+        assert!(!run(up, "operate", "move 2 lounge").status.success());
+        let mut vip = join(up, "--player 2 --zone lounge --pass pass2 --pass pass4").await;
+        assert_eq!(whereabouts(&mut vip).await, (true, 0b1010));
+        for (zone, is_in) in [("pit", false), ("lounge", true)] {
+            said(run(up, "operate", &format!("move 2 {zone}")));
+            while whereabouts(&mut vip).await != (is_in, 0b1010) {}
+        }
+        let mut fan = join(up, "--player 2 --zone pit").await;
+        assert_eq!(whereabouts(&mut fan).await, (false, 0));
     });
 }

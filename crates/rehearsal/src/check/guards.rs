@@ -374,7 +374,7 @@ impl Judge<'_> {
         let joins = percent([answered, evidence.scenario.players().into()]);
         self.always("players let in or turned away", "%", AtLeast(99.0), joins);
         if !record.waits.is_empty() {
-            let out_of_turn = super::queue::figures(record).out_of_turn;
+            let out_of_turn = super::queue::figures(evidence).out_of_turn;
             self.always("players let in out of turn", "", AtMost(0.0), Some(out_of_turn as f64));
         }
     }

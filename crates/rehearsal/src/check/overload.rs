@@ -66,8 +66,8 @@ fn missing_from_the_story(evidence: &Evidence, troubles: &Troubles) -> impl Iter
 }
 
 fn capacity(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
-    let (most, capacity) =
-        (walk.ownership.most_bodies, evidence.scenario.capacity.map_or(usize::MAX, |it| it as usize));
+    let capacity = evidence.scenario.capacity.map_or(usize::MAX, |it| it as usize);
+    let most = walk.ownership.most_under(capacity);
     violations.note(9, (most > capacity).into(), || {
         format!("the venue held {most} bodies; its capacity is {capacity}")
     });

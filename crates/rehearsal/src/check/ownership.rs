@@ -10,7 +10,7 @@ use quayside_cluster::protocol::assignment::Assignment;
 use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_cluster::protocol::ids::{LotId, PlanId};
 use quayside_cluster::protocol::tick_events::TickEvents;
-use quayside_world::{BodyId, MemberHash, Tick};
+use quayside_world::{BodyId, MemberHash, PlayerRole, Tick};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Evidence;
@@ -33,6 +33,9 @@ pub struct Ownership {
     /// When each body joined, and left.
     pub stays: FxHashMap<BodyId, (Tick, Option<Tick>)>,
     pub most_bodies: usize,
+    /// How many there were after each tick, and after each performer's join.
+    headcounts: Vec<(Tick, usize)>,
+    performers: Vec<(BodyId, usize)>,
     pub most_owners: usize,
     violations: Violations,
 }
@@ -45,6 +48,15 @@ impl Ownership {
     /// The lots that have anyone in them when a tick is over.
     pub fn peopled(&self, tick: Tick) -> impl Iterator<Item = LotId> {
         self.plan(tick).into_iter().flat_map(|(_, lots)| lots).map(|&(lot, _)| lot)
+    }
+
+    /// The most bodies in any tick, apart from performers who came in by the stage door of a full house.
+    pub fn most_under(&self, capacity: usize) -> usize {
+        let extras = self.performers.iter().filter(|it| it.1 > capacity).map(|(body, _)| self.stays[body]);
+        let extras_in = |tick| {
+            extras.clone().filter(|&(joined, left)| joined <= tick && left.is_none_or(|it| tick < it)).count()
+        };
+        self.headcounts.iter().map(|&(tick, bodies)| bodies - extras_in(tick)).max().unwrap_or(0)
     }
 
     /// Takes the next tick's events, and the number of bodies that the replay has after them.
@@ -76,6 +88,9 @@ impl Ownership {
         }
         self.most_owners = self.most_owners.max(owners.len());
         self.most_bodies = self.most_bodies.max(replayed);
+        self.headcounts.push((tick, replayed));
+        let performers = tick_events.joins.iter().filter(|join| join.role == PlayerRole::Performer);
+        self.performers.extend(performers.map(|join| (join.body, replayed)));
         self.plans.push((
             tick_events.plan,
             self.member_hashes.iter().map(|(&lot, member_hash)| (lot, member_hash.count)).collect(),

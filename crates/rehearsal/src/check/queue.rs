@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayside_wire::Time;
-use quayside_world::{BodyId, Tick};
+use quayside_world::{BodyId, PlayerRole, Tick};
 
-use crate::record::{Record, Wait};
+use super::Evidence;
+use crate::record::Wait;
 use crate::report::Queue;
 
 /// Of two who come closer together than this, either may go first.
@@ -21,10 +22,12 @@ struct Entry {
     priority: u8,
 }
 
-pub fn figures(record: &Record) -> Queue {
+pub fn figures(Evidence { record, scenario, .. }: &Evidence) -> Queue {
+    // Performers have the stage door.
     let entries = record
         .lives
         .iter()
+        .filter(|it| scenario.crowd_of(it.player).is_none_or(|crowd| crowd.role != PlayerRole::Performer))
         .map(|it| (it.body, Entry { tick: it.since, welcomed: it.admitted, came: it.asked, priority: 0 }));
     let waited = || record.waits.iter().filter(|wait| wait.told.is_some());
     Queue {

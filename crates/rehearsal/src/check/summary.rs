@@ -58,7 +58,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         witnesses: players::witnesses(evidence),
         census: players::census(evidence),
         doors: doors::figures(evidence),
-        queue: queue::figures(&evidence.record),
+        queue: queue::figures(evidence),
         fed: super::fed::figures(evidence, bill),
         bill,
         cluster,

@@ -14,6 +14,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use quayside_server::conditions::Conditions;
+use quayside_wire::PlayerId;
 use quayside_world::Venue;
 
 pub use call::{Call, Request};
@@ -137,6 +138,15 @@ impl Scenario {
             faults: top.each("fault", |fault| Fault::read(fault, duration))?,
             crowds,
             venue,
+        })
+    }
+
+    /// Players are numbered from 1, crowd after crowd.
+    pub fn crowd_of(&self, player: PlayerId) -> Option<&Crowd> {
+        let mut last = 0;
+        self.crowds.iter().find(|crowd| {
+            last += u64::from(crowd.count);
+            player.0 <= last
         })
     }
 

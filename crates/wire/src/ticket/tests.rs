@@ -30,8 +30,7 @@ fn a_ticket_says_who_its_holder_is_unless_that_is_too_long_or_unprintable() {
             role: PlayerRole::Performer,
             name: name.into(),
             look: look.into(),
-            login: None,
-            reward: 0,
+            ..Profile::default()
         };
         let ticket = Ticket { profile, beside: Some(PlayerId(u64::MAX)), ..ticket(Area::Anywhere) };
         issuer.checker().check(&issuer.issue(&ticket), NOW).map(|read| read == ticket)
@@ -41,6 +40,25 @@ fn a_ticket_says_who_its_holder_is_unless_that_is_too_long_or_unprintable() {
     assert_eq!(check("", &"x".repeat(65)), Err(BadProfile::LongLook.into()));
     assert_eq!(check("\x1b[2J", ""), Err(BadProfile::ControlCharacter.into()));
     assert_eq!(check(&"x".repeat(900), ""), Err(BadTicket::TooLong));
+}
+
+#[test]
+fn a_ticket_carries_any_of_the_four_passes_and_no_other() {
+    let issuer = TicketIssuer::from_secret([1; 32]);
+    for bits in 0..16 {
+        let mut ticket = ticket(Area::Anywhere);
+        ticket.profile.passes = Passes::from_bits(bits);
+        assert_eq!(issuer.checker().check(&issuer.issue(&ticket), NOW), Ok(ticket));
+    }
+    let read = |passes| {
+        let claims = Claims::new(json!({"sub": "1", "exp": 1_900_000_000, "passes": passes}));
+        let token = Ed25519.token(&Header::empty(), &claims, &issuer.key).unwrap();
+        issuer.checker().check(&token, NOW).map(|it| it.profile.passes.bits())
+    };
+    assert_eq!(read(json!(["pass3", "pass1", "pass3"])), Ok(0b101));
+    for wrong in [json!(["pass5"]), json!(["performer"]), json!("pass1"), json!([1]), json!(1)] {
+        assert!(matches!(read(wrong), Err(BadTicket::Wrong { name: "passes", .. })));
+    }
 }
 
 #[test]

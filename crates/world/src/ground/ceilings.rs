@@ -8,7 +8,7 @@ use super::tree::Question;
 use super::walk::SLOP;
 use super::{Disc, Ground, Walk};
 use crate::body::MAX_HEIGHT;
-use crate::{Access, Body, Footing, Place, PlayerRole, units};
+use crate::{Access, Body, Footing, Place, units};
 
 /// Any body passes under what is this far above its feet. It is the same for a speck and a surfer, who must have room
 /// to grow and to stand up.
@@ -43,7 +43,7 @@ impl Ground {
         let is_built_in = || {
             let around = self.built_at(place, role).filter(|it| !it.is_over(z));
             let top = around.map(|it| it.top(place)).max().unwrap_or(0);
-            let disc = Disc { role, ..Disc::broadest(place, z, PlayerRole::Fan) };
+            let disc = Disc::broadest(place, z, role);
             top > z.saturating_add(SLOP) && !self.ceiling(disc, disc.radius).clears(top)
         };
         self.is_closed_at(place, z, role) || self.has_ceilings && is_built_in()
@@ -61,12 +61,12 @@ impl Ground {
     }
 
     /// Every height at which one of this role can stand at a place, from the lowest.
-    pub fn floors_at(&self, place: Place, role: PlayerRole) -> impl Iterator<Item = i32> {
+    pub fn floors_at(&self, place: Place, role: impl Into<Access> + Copy) -> impl Iterator<Item = i32> {
         self.footings(place, role).map(|(z, _)| z).filter(move |_| self.bounds().contains(place))
     }
 
     /// Of those, the floor of someone whose feet are at about `z`.
-    pub fn floor_under(&self, place: Place, z: i32, role: PlayerRole) -> Option<i32> {
+    pub fn floor_under(&self, place: Place, z: i32, role: impl Into<Access> + Copy) -> Option<i32> {
         let (height, footing) = self.underfoot(place, z, role);
         (footing != Footing::Wall && self.bounds().contains(place)).then_some(height)
     }

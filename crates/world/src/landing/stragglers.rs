@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Landing, Landings, Overflow};
-use crate::{Body, BodyId, Ground, Place, PlayerRole};
+use crate::{Access, Body, BodyId, Ground, Place};
 
 /// A way out is looked for over about three hectares.
 const MOST_TILES: usize = 1 << 17;
@@ -27,7 +27,7 @@ impl Straggler {
 
 impl Landings {
     /// Whether a place is one that this role must be moved out of, in the tick that has begun.
-    pub fn is_trap_at(&self, place: Place, z: i32, role: PlayerRole) -> bool {
+    pub fn is_trap_at(&self, place: Place, z: i32, role: impl Into<Access>) -> bool {
         self.ground.as_ref().is_some_and(|ground| ground.is_trap_at(place, z, role))
     }
 
@@ -36,12 +36,13 @@ impl Landings {
     pub fn land_straggler(
         &mut self,
         Straggler { place, elevation, .. }: Straggler,
-        role: PlayerRole,
+        role: impl Into<Access>,
     ) -> Landing {
         let Some(whole) = self.venue.as_ref().map(|venue| venue.bounds()).filter(|_| !self.has_run_short())
         else {
             return Landing::NoRoom;
         };
+        let role = role.into();
         let anywhere = self.lattice(whole, role);
         self.way_out.take_if(|(whose, search)| *whose != role || !search.has_reached(place, elevation));
         let (_, search) = self.way_out.get_or_insert_with(|| (role, Overflow::leaving(place, elevation)));
@@ -70,6 +71,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+    use crate::PlayerRole;
     use crate::{Bounds, Tick, Venue, Zone, metres};
 
     /// Where each of so many who are left at (5, 1) lands, in a hall with these closed zones.

@@ -4,7 +4,9 @@
 use std::sync::Arc;
 
 use crate::body::MAX_RADIUS;
-use crate::{Axis, Bounds, Footing, Ground, HEADROOM, Heights, Place, PlayerRole, Plot, STEP, Venue, metres};
+use crate::{
+    Access, Axis, Bounds, Footing, Ground, HEADROOM, Heights, Place, PlayerRole, Plot, STEP, Venue, metres,
+};
 
 /// What an empty area takes before anyone lands on anyone else.
 pub const JOINS_PER_SQUARE_METRE: f64 = 5.6;
@@ -31,7 +33,7 @@ pub struct Lattice {
     columns: u32,
     rows: u32,
     ground: Arc<Ground>,
-    role: PlayerRole,
+    role: Access,
     perches: Perches,
 }
 
@@ -52,7 +54,8 @@ impl Lattice {
     /// Any rectangle will do. What lies outside the venue is cut off, or else moved to the nearest wall.
     ///
     /// Nobody lands on a tower in the middle of a pit. But an area that is mostly the top of something means that top.
-    pub fn on(ground: Arc<Ground>, area: impl Into<Plot>, role: PlayerRole) -> Lattice {
+    pub fn on(ground: Arc<Ground>, area: impl Into<Plot>, role: impl Into<Access>) -> Lattice {
+        let role = role.into();
         let Plot { rect: area, heights } = area.into();
         let area = clamped(area.union(Bounds::at(area.max)).union(Bounds::at(area.min)), ground.bounds());
         let [width, depth] = [Axis::X, Axis::Y].map(|axis| metres(area.extent(axis) as i32));
@@ -135,7 +138,7 @@ impl Lattice {
         }
     }
 
-    pub(crate) fn ground(&self) -> (&Ground, PlayerRole) {
+    pub(crate) fn ground(&self) -> (&Ground, Access) {
         (&self.ground, self.role)
     }
 

@@ -209,3 +209,8 @@ One computer has no slow machines, and cannot hold the crowd. Five replicas need
 - With five replicas the seal's p99 was 343 ms against 360, and 22 ticks were late against 72. The log took 9.6 cores against 6.2.
 - Acknowledgements stayed at 88 to 90 ms. So our guess that their tail is the log's slow disks was wrong, or is not all of it.
 - The second run had ten fewer machines for sim nodes, and cut the crowd into 25 lots against 15. So it differs in more than its replicas.
+
+## The twelfth question
+
+Before choosing what to speed up: where does each machine's time go at the peak, thread by thread, and why does a host take time only from a busy machine? Does the host count more work than the machine sees?
+And what breaks first at 100,000, which has met only the model since home shards? One computer has no hosts and holds neither crowd. The 81 machines of the last question carry 100,000 if 60,000 are fed.

@@ -214,3 +214,8 @@ One computer has no slow machines, and cannot hold the crowd. Five replicas need
 
 Before choosing what to speed up: where does each machine's time go at the peak, thread by thread, and why does a host take time only from a busy machine? Does the host count more work than the machine sees?
 And what breaks first at 100,000, which has met only the model since home shards? One computer has no hosts and holds neither crowd. The 81 machines of the last question carry 100,000 if 60,000 are fed.
+
+## The thirteenth question
+
+A thread that spins loses next to nothing on those hosts, and one that sleeps loses a tenth or more. Does a full house do better if idle cores poll in place of halting?
+It is played with and without, in turn, on one set. Machines are only as large as their work, so that little is spent on polling: three cores for the log's, four for sim nodes' and six for gates'.

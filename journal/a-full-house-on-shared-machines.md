@@ -219,3 +219,8 @@ And what breaks first at 100,000, which has met only the model since home shards
 
 A thread that spins loses next to nothing on those hosts, and one that sleeps loses a tenth or more. Does a full house do better if idle cores poll in place of halting?
 It is played with and without, in turn, on one set. Machines are only as large as their work, so that little is spent on polling: three cores for the log's, four for sim nodes' and six for gates'.
+
+## The fourteenth question
+
+No input may be missing from provisional state for over 100 ms, but every run has a round that ends after 200. Does the host take the core, or does the thread wait for another, for a page or for its own work?
+It does not show on one computer. Ten gates with their full load will do, so the other 30,000 players are fed, on 28 machines.

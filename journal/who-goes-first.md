@@ -27,3 +27,23 @@ Provisional lanes have since joined the gates at 3. On a quiet computer with 15%
 sense in the first of them giving way to the other two. That is again a judgement: it went in with other changes, and was not measured alone.
 
 On many machines, bots now run at 10, below their gate: see [the third attempt](a-full-house.md#the-third-attempt).
+
+## Real-time priority
+
+At [a full house on shared machines](a-full-house-on-shared-machines.md#the-fourteenth-question) every run had a round that ended after 200 ms or more. We guessed at page faults, and at the host holding one core for that long.
+Both were wrong. A thread of real-time priority on each core never waited over 65 ms, while a frontend stood still for 212 ms, of which 197 in the guest's own run queue. When a host takes some of a machine's cores,
+the guest piles its threads onto the others, and a frontend at niceness 3 then takes its turn among a hundred of the tunnel's.
+
+So gates' threads were given `SCHED_RR` by hand, for the second of two runs on one set. In both, three or four of the ten gates' machines lost a fifth of their time or more.
+
+| | Niceness | Real time |
+|---|---|---|
+| A gate's frontends wait in the run queue, cores | 0.238 | 0.011 |
+| The tunnel's main thread; the bots | 0.08; 0.43 | 0.17; 0.56 |
+| The slowest round ends, ms | 559 | 83 |
+| A tick is with the last player: p99, worst | 575, 791 | 410, 434 |
+| Acknowledgement: p99, p99.9 | 66, 192 | 50, 76 |
+| An input is missing, at worst | 238 | 110 |
+
+That is one pair, and the hosts' worst seconds differ from run to run, so only the first two rows are sure. `real_time` does it for every part but the archives.
+It is off unless asked for, as on one computer an overloaded part would starve the bots, a browser and whatever else runs there.

@@ -8,7 +8,7 @@ use quayside_client::transport::{Route, Transport};
 use quayside_rehearsal::bots::{Fed, Performance, Witnesses};
 use quayside_rehearsal::feeding::Feeding;
 use quayside_rehearsal::scenario::Scenario;
-use quayside_server::process::Priority;
+use quayside_server::priority::Priority;
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, gate, keys, misuse};
 use quayside_wire::Time;

@@ -56,6 +56,10 @@ struct PlanOptions {
     /// Give the first machine no part, so that it can check one run while the others play the next
     #[arg(long)]
     first_only_checks: bool,
+    // Gains what `real_time` in cluster.toml does, and is off for the same reasons. See journal/who-goes-first.md.
+    /// Let the parts' urgent threads go before all others, if the machines run nothing else. It needs root or CAP_SYS_NICE
+    #[arg(long)]
+    real_time: bool,
     /// How many machines run the log, the directors and the archives
     #[arg(long, value_name = "N", default_value_t = 3)]
     log_machines: u16,
@@ -144,6 +148,7 @@ impl PlanOptions {
             zones: zone_of_each(&self.hosts, &self.zones)?,
             hosts: self.hosts,
             first_only_checks: self.first_only_checks,
+            real_time: self.real_time,
             log: self.log_machines,
             replicas: self.replicas,
             gates: self.gate_machines,

@@ -8,7 +8,7 @@ use quayside_cluster::timeouts::GRACE;
 use quayside_cluster::{Outbox, Part, Worker};
 
 use crate::busy_reporter::{BusyReporter, processor_time};
-use crate::process::Priority;
+use crate::priority::Priority;
 use crate::sabotage::throttled;
 use crate::{Shell, stalls};
 

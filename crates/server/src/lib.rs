@@ -25,6 +25,7 @@ pub mod mesh;
 mod misuse;
 pub mod monitor;
 pub mod operator;
+pub mod priority;
 pub mod process;
 pub mod recorder;
 pub mod repair;

@@ -23,31 +23,6 @@ const HAS_STARTED_AGAIN: &str = "QUAYSIDE_HAS_STARTED_AGAIN";
 const HUGE_HEAP: &str = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=16777216:\
                          glibc.malloc.trim_threshold=16777216:glibc.malloc.top_pad=67108864";
 
-/// Which threads run first when cores are short. The values are steps of niceness.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Priority {
-    /// The log, the directors, the final lanes and gates' backends: every tick waits for all of them.
-    Finality = 0,
-    /// Provisional lanes and gates' frontends: a frame waits for each in turn.
-    Players = 3,
-    /// Real players use none of their gate's processor, so bots run at a lower priority than it.
-    Bots = 6,
-    /// What can be put off: plans, and archives' writing.
-    Spare = 8,
-}
-
-impl Priority {
-    /// Gives this priority to the calling thread, and to the threads that it starts from now on.
-    pub fn assume(self) {
-        let thread = Some(rustix::thread::gettid());
-        let lowered = os::getpriority_process(thread)
-            .and_then(|niceness| os::setpriority_process(thread, niceness + self as i32));
-        if let Err(error) = lowered {
-            tracing::warn!("cannot give way to more urgent work: {error}");
-        }
-    }
-}
-
 /// A command for a `quayside` program that cannot outlive the calling thread. Ctrl-C does not reach it,
 /// so that its parent can stop things in order.
 pub fn child(program: &Path) -> Command {

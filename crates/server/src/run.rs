@@ -10,7 +10,8 @@ use quayside_placement::{Planner, Sizing};
 use quayside_sim::{Rollback, Sim};
 
 use crate::files::{Files, OwnFolder, is_out_of_space};
-use crate::process::{Priority, allow_many_sockets};
+use crate::priority::Priority;
+use crate::process::allow_many_sockets;
 use crate::{Launch, Shell, drive, misuse};
 
 const LOOK_AT_THE_FOLDER_EVERY: Duration = Duration::from_millis(250);
@@ -25,6 +26,9 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
         misuse!("cannot make {}; give --data a folder that you can write to", data.display())
     })?;
     allow_many_sockets();
+    if launch.config.real_time && !matches!(me, Address::Archive(_)) {
+        Priority::use_real_time();
+    }
     let is_held = keep_to(data, me)?;
     let shell = Shell::new(launch)?;
     let door = if let Address::Gate(id) = me { Some(crate::gate::Door::open(&shell, id)?) } else { None };
@@ -33,6 +37,7 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
         keep_to(&shell.launch.data, me)?;
     }
     tracing::info!(part = %me, time = shell.now().0, "started");
+    Priority::Finality.assume();
     match me {
         Address::Log(group, replica) => crate::log::run(shell, group, replica),
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use quayside_server::http::TlsConfig;
 pub use quayside_server::http::{Reply, Request, Route};
-use quayside_server::process::Priority;
+use quayside_server::priority::Priority;
 use quayside_server::{http, misuse};
 use url::{Host, Url};
 

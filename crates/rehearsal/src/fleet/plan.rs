@@ -51,6 +51,8 @@ pub struct Machines {
     pub zones: Vec<String>,
     /// It comes before them all, and runs no part.
     pub first_only_checks: bool,
+    /// See [`Config::real_time`].
+    pub real_time: bool,
     pub log: u16,
     /// Of each group of the log.
     pub replicas: u8,
@@ -88,7 +90,7 @@ impl Plan {
             misuse!("{} exists; give --out another folder", config.path.display())
         );
         (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
-        config.layout.replicas = machines.replicas;
+        (config.layout.replicas, config.real_time) = (machines.replicas, machines.real_time);
         config.bodies_per_node = scenario.bodies_per_node;
         config.broadcast = scenario.broadcast.then(Default::default);
         config.store = store.unwrap_or(config.store);

@@ -64,7 +64,7 @@ use quayside_world::{RULES_VERSION, Tick};
 use crate::files::Files;
 use crate::generation::Derivation;
 use crate::monitor::DiskTimer;
-use crate::process::Priority;
+use crate::priority::Priority;
 use crate::{Launch, Shell, drive};
 pub use census::Census;
 pub use chain::Stretch;

@@ -51,6 +51,11 @@ pub struct Config {
     // measured time, and more of them only cost more. See journal/lots-by-time.md.
     /// The most bodies that a sim node is given on average, while there are nodes enough.
     pub bodies_per_node: Option<NonZeroU16>,
+    // Gains a shorter tail: on shared hosts a gate's slowest round ended at 83 ms, not 559. Off, because it needs a privilege, and
+    // a busy part then leaves other programs no time. Turn it on where machines run nothing else. See journal/who-goes-first.md.
+    /// Threads that a tick or a frame waits for go before all ordinary ones of their machine.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub real_time: bool,
     /// What every ticket's `aud` must name. Without it, no ticket may have one.
     pub audience: Option<String>,
     /// For how long a replica must have been dead before a spare takes its place. Without it, a minute.
@@ -158,6 +163,7 @@ impl Config {
             capacity: None,
             queue: None,
             bodies_per_node: None,
+            real_time: false,
             audience: None,
             broadcast: None,
             layout,

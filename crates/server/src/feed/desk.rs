@@ -14,7 +14,7 @@ use super::lister::{Lister, Reach};
 use super::{Feed, FeedError, MOST_EVENTS};
 use crate::Config;
 use crate::archive::{History, HistoryError, Sharing, StorePlace};
-use crate::process::Priority;
+use crate::priority::Priority;
 
 /// After this long a director asks the next archive too. A quarter of it goes to stepping, as others may be waiting.
 pub const ANSWERS_WITHIN: Duration = Duration::from_secs(1);

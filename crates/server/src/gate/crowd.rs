@@ -14,7 +14,7 @@ use quayside_wire::Time;
 
 use super::mail::{self, Mailbox, Report, Reporter};
 use super::shared::Shared;
-use crate::process::Priority;
+use crate::priority::Priority;
 use crate::stalls;
 
 /// Two seconds of a full house. An indexer that is further behind loses scenes, and asks for those that it still needs.

@@ -27,7 +27,7 @@ use super::rewind::Shoot;
 use super::{Broadcast, Index, Outlet};
 use crate::Config;
 use crate::archive::{Entry, History, HistoryError, Segment, StorePlace};
-use crate::process::Priority;
+use crate::priority::Priority;
 
 const SWITCHED_OFF: &str = "it is switched off, as other archives were last started without it, or with another `to`; \
                             restart them all with the same";

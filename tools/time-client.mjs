@@ -13,7 +13,7 @@ const CROWD = 141;
 const cpuMs = () =>
   (process.cpuUsage().user + process.cpuUsage().system) / 1000;
 const began = cpuMs();
-const { Client, dial } = await import(resolve(path));
+const { Client, dial, LiveView } = await import(resolve(path));
 const importMs = cpuMs() - began;
 
 /** @typedef {[ms: number, packet: Uint8Array]} Arrival */
@@ -80,6 +80,25 @@ function withFullHouse(arrivals, house) {
     .toSorted(([one], [other]) => one - other);
 }
 
+/** A view hears the same updates, and draws twice a tick. @param {any[]} updates */
+function timeView(updates) {
+  const view = new LiveView();
+  let [tick, ticks, heard, drawn] = [0, 0, 0, 0];
+  for (const [nth, update] of updates.entries()) {
+    const began = cpuMs();
+    view.hear(update, tick + 15);
+    // The first half warms it up.
+    const counts = Number(2 * nth > updates.length);
+    heard += counts * (cpuMs() - began);
+    if (update.kind !== "crowd" || update.showing.tick <= tick) continue;
+    const draws = cpuMs();
+    tick = update.showing.tick;
+    for (const now of [tick + 15, tick + 15.5]) view.draw(now, 2_000);
+    [ticks, drawn] = [ticks + counts, drawn + counts * (cpuMs() - draws)];
+  }
+  return { viewTickMs: heard / ticks, viewDrawMs: drawn / ticks / 2 };
+}
+
 /** @param {Arrival[]} arrivals */
 function play(arrivals) {
   const [[first = 0] = [], [last = 0] = []] = [arrivals[0], arrivals.at(-1)];
@@ -105,7 +124,10 @@ function play(arrivals) {
     { dial: toOneGate, wholeCrowd: true },
   );
   const newMs = cpuMs() - made;
+  /** @type {any[]} */
+  const updates = [];
   client.subscribe((/** @type {any} */ it) => {
+    updates.push(it);
     if (it.kind === "frame")
       for (const section of it.sections) views += section.views?.length ?? 0;
     if (it.kind === "crowd") tick = it.showing.tick;
@@ -128,6 +150,7 @@ function play(arrivals) {
     newMs,
     tickMs,
     drawMs,
+    ...(LiveView && timeView(updates)),
     viewsInATick: views / ticks,
     bodies: client.crowd.count,
   };

@@ -13,6 +13,7 @@ mod session;
 mod show;
 mod up;
 mod venue;
+mod view;
 
 /// Exports functions whose arguments are [`FromJs`](js::FromJs), and whose result is [`ToJs`](js::ToJs).
 /// One whose arguments cannot be read throws, and does nothing.

@@ -1,10 +1,12 @@
 //! The venue in metres, as `web/client/src/venue.ts` describes it.
 
 use quayside_wire::read_venue;
-use quayside_world::{Bounds, Footing, Heights, Place, Slab, Terrain, UNITS_PER_METRE, Venue, Zone};
+use quayside_world::{
+    Block, Bounds, Footing, Heights, Place, PlayerRole, Slab, Terrain, UNITS_PER_METRE, Venue, Zone, units,
+};
 
 use crate::exports;
-use crate::js::{Js, ToJs, object};
+use crate::js::{FromJs, Js, ToJs, object};
 use crate::show::hex;
 
 fn metres(units: i32) -> f64 {
@@ -72,6 +74,60 @@ impl ToJs for Terrain {
         };
         let scenery = self.scenery().map(|hash| Js::text(&(hex(&hash.to_be_bytes()) + ".glb")));
         object! { tag: self.tag(), scenery: scenery, slabs: Js::list(self.slabs().iter().map(slab)) }
+    }
+}
+
+impl FromJs for Place {
+    fn from_js(it: Js) -> Place {
+        Place::from_metres(it.at(0), it.at(1))
+    }
+}
+
+/// 0 if there is none.
+fn length(it: Js, key: &'static str) -> i32 {
+    units(it.get::<Option<f64>>(key).unwrap_or(0.0))
+}
+
+/// The way back, but for the name of the scenery.
+impl FromJs for Venue {
+    fn from_js(it: Js) -> Venue {
+        let rect = |it: Js| Bounds::from_metres(it.get("rect"));
+        let block =
+            |it| Block { rect: rect(it), height: length(it, "height"), underside: length(it, "underside") };
+        let zone = |it: Js| {
+            let (admits, heights): (Vec<String>, Option<[f64; 2]>) = (it.get("admits"), it.get("heights"));
+            let mut zone = Zone {
+                outline: it.get("outline"),
+                heights: heights
+                    .map_or(Heights::ALL, |it| Heights { bottom: units(it[0]), top: units(it[1]) }),
+                admits: Default::default(),
+                passes: it.get::<Option<u8>>("passes").unwrap_or(0),
+                calm: it.get("calm"),
+                rect: rect(it),
+            };
+            zone.admits
+                .extend(PlayerRole::ALL.into_iter().filter(|role| admits.iter().any(|it| it == role.name())));
+            (it.get("name"), zone)
+        };
+        let slab = |it: Js| Slab {
+            corners: it.get("corners"),
+            height: length(it, "height"),
+            slope: it.get::<[f64; 2]>("slope").map(units),
+            footing: match &*it.get::<String>("footing") {
+                "floor" => Footing::Floor,
+                "perch" => Footing::Perch,
+                _ => Footing::Wall,
+            },
+            underside: length(it, "underside"),
+        };
+        let list = |it: Js, key| it.get::<Vec<Js>>(key).into_iter();
+        let mut venue = Venue::hall(it.get("size"), list(it, "blocks").map(block).collect());
+        venue.zones.extend(list(it, "zones").map(zone));
+        match Terrain::new(&Vec::from_iter(list(it.get("terrain"), "slabs").map(slab)), 0) {
+            Ok(terrain) => venue.terrain = terrain,
+            Err(_) => _ = Js::malformed("a venue's terrain is not sound"),
+        }
+        venue
     }
 }
 

@@ -15,6 +15,7 @@ import { type Cue, type CueDraft, MAX_FRIENDS, type Person } from "./show.js";
 import { type ConnectionRole, ROLES, Switchboard } from "./switchboard.js";
 import { MS, TICKS_PER_SECOND } from "./units.js";
 import type { Input } from "./up.js";
+import { LiveView } from "./view.js";
 import { crowdDelayMs, WholeCrowd } from "./whole-crowd.js";
 
 /** A browser asks for its WebTransport session only after QUIC's own handshake. */
@@ -71,6 +72,9 @@ export class Client {
   /** Everyone, if the options ask for that. Draw it at {@link Client.crowdTick}. */
   readonly crowd = new WholeCrowd();
   #crowdDelay: { ms: number; at: number } | undefined;
+  #view: LiveView | undefined;
+  /** What a view that starts late must still be told. */
+  readonly #latest: { connected?: Update; acted?: Update } = {};
   #admission!: Admission;
   readonly #board: Switchboard;
   readonly #hasOwnDial: boolean;
@@ -241,6 +245,20 @@ export class Client {
     delay.ms += Math.max(-most, Math.min(most, wanted - delay.ms));
     delay.at = now;
     return this.tick(now - delay.ms);
+  }
+
+  /**
+   * All that there is to draw at a reading of `performance.now()`: the player's own body first, predicted, and then everyone
+   * else. Call it once for each frame. A client keeps no view until the first call, so bodies appear in the frames after that.
+   */
+  view(now = performance.now()): LiveView {
+    if (!this.#view) {
+      const view = (this.#view = new LiveView());
+      for (const update of [this.#venue, this.#latest.connected, this.#latest.acted])
+        if (update) view.hear(update, this.tick() ?? 0);
+    }
+    const tick = this.tick(finite("The time", now));
+    return tick === undefined ? this.#view : this.#view.draw(tick, crowdDelayMs(this.roundTripMs!));
   }
 
   /** Asks to be sent at most this much in any second, from 100 to 300 kbit. While nothing is drawn, ask for 0: scenes then hold only the player's own body. */
@@ -645,8 +663,10 @@ export class Client {
   }
 
   /** A subscriber that throws is reported, and costs the others nothing. */
-  #publish(update: Update, subscribers = [...this.#subscribers]): void {
-    for (const subscriber of subscribers) {
+  #publish(update: Update, only?: ((update: Update) => void)[]): void {
+    if (update.kind === "connected" || update.kind === "acted") this.#latest[update.kind] = update;
+    if (!only) this.#view?.hear(update, this.tick() ?? 0);
+    for (const subscriber of only ?? [...this.#subscribers]) {
       try {
         subscriber(update);
       } catch (error) {

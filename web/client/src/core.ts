@@ -14,6 +14,7 @@ interface Calls {
   session_new(ticket: string, id: bigint, options: SessionOptions): number;
   crowd_new(): number;
   clips_new(): number;
+  view_new(): number;
   forget(handle: number): void;
   decode(packet: Uint8Array): (Down & { seat: number })[];
   encode(messages: Up[]): Uint8Array<ArrayBuffer>;

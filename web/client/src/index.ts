@@ -33,3 +33,4 @@ export {
   type View,
 } from "./frame.js";
 export type { QueuePlace } from "./session.js";
+export { Layer, LiveView } from "./view.js";

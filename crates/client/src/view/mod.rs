@@ -108,7 +108,8 @@ impl LiveView {
             Event::Frame(frame) => {
                 frame.scenes().for_each(|it| self.see(now, it.tick, it.tier, it.views().zip(it.sizes())))
             }
-            Event::Left(_) | Event::Ended { .. } => self.forget(),
+            Event::Left(_) => self.forget(),
+            Event::Ended { reason, .. } if reason.ends_the_session() => self.forget(),
             _ => {}
         }
     }
@@ -118,11 +119,9 @@ impl LiveView {
         self.floors = Some(Arc::new(Floors::new(venue)));
     }
 
-    /// The player has this body, or is a spectator.
+    /// The player has joined with this body, or as a spectator. One who has only resumed keeps theirs.
     pub fn set_body(&mut self, body: BodyId) {
-        if self.own.as_ref().is_none_or(|own| own.id != body) {
-            self.own = (body != NO_BODY).then(|| Own::new(body));
-        }
+        self.own = (body != NO_BODY).then(|| Own::new(body));
     }
 
     /// Keeps only the venue.

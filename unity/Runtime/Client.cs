@@ -50,7 +50,7 @@ namespace Quayside
         /// <summary>All bodies, one after another, until the next Update or Dispose. For a NativeArray or a Span.</summary>
         public IntPtr Bodies => (IntPtr)frame.Bodies;
 
-        /// <summary>The player's own is first.</summary>
+        /// <summary>The player's own is first, and is predicted. Nobody jumps from one frame to the next.</summary>
         public Body GetBody(int index) => frame.Bodies[Within(index, BodyCount)];
 
         public Block GetBlock(int index) => frame.Blocks[Within(index, BlockCount)];
@@ -62,6 +62,21 @@ namespace Quayside
             fixed (Body* first = into) Buffer.MemoryCopy(frame.Bodies, first, bytes, bytes);
             GC.KeepAlive(handle);
             return Math.Min(into.Length, BodyCount);
+        }
+
+        /// <summary>The floor of someone whose feet are at about this place, as of the last Update. With an infinite z it is the highest. A wall has none.</summary>
+        public bool TryGetFloor(float x, float y, float z, out float height)
+        {
+            height = float.NaN;
+            fixed (float* into = &height) Native.quayside_floor_under(handle, x, y, z, into);
+            return !float.IsNaN(height);
+        }
+
+        /// <summary>The nth zone, from 0, that holds someone whose feet are at this place, as of the last Update.</summary>
+        public bool TryGetZone(float x, float y, float z, int nth, out Zone zone)
+        {
+            zone = default(Zone);
+            fixed (Zone* into = &zone) return Native.quayside_zone_at(handle, x, y, z, (uint)nth, into) == Status.Ok;
         }
 
         /// <summary>Takes the oldest event. Call it in each frame until it returns false.</summary>

@@ -27,6 +27,8 @@ namespace Quayside
         [DllImport(Library)] public static extern void quayside_free(IntPtr client);
         [DllImport(Library)] public static extern Status quayside_poll(Handle client, Event* next);
         [DllImport(Library)] public static extern Status quayside_frame(Handle client, Frame* frame);
+        [DllImport(Library)] public static extern Status quayside_floor_under(Handle client, float x, float y, float z, float* height);
+        [DllImport(Library)] public static extern Status quayside_zone_at(Handle client, float x, float y, float z, uint nth, Zone* zone);
         [DllImport(Library)] public static extern Status quayside_act(Handle client, Intent* intent, ulong request);
         [DllImport(Library)] public static extern Status quayside_say(Handle client, ushort word, ulong request);
         [DllImport(Library)] public static extern Status quayside_board(Handle client, Board* board);

@@ -78,6 +78,22 @@ namespace Quayside
         public float West, South, East, North, Height, Underside;
     }
 
+    /// <summary>A named part of the venue. It lies within this rectangle.</summary>
+    public unsafe struct Zone
+    {
+        public float West, South, East, North;
+        /// <summary>1 is fans, 2 performers and 4 spectators. The four high bits are the passes of a show's rules.</summary>
+        public byte Admits;
+        byte calm;
+        public uint NameLength;
+        public fixed byte Name[256];
+
+        public bool Calm => calm != 0;
+
+        /// <summary>This allocates a string.</summary>
+        public string GetName() { fixed (byte* name = Name) return Encoding.UTF8.GetString(name, (int)NameLength); }
+    }
+
     /// <summary>Its kind says which fields it uses. It holds no pointer, so it can be kept.</summary>
     public unsafe struct Event
     {

@@ -33,6 +33,8 @@ static class Play
         for (var i = 0; i < client.BodyCount; i++)
             if (client.GetBody(i).Id != bodies[i].Id) throw new Exception("the copy differs");
         for (var i = 0; i < client.BlockCount; i++) client.GetBlock(i);
+        client.TryGetFloor(100, 5, 2, out var floor);
+        client.TryGetZone(100, 5, 2, 0, out var zone);
         client.View(new Viewing { WholeCrowd = true, HasCamera = true, CameraX = number % 100, CameraY = 30 });
         if (number % 8 == 0) client.Act(new Intent { Heading = number, Jump = true });
         if (number % 64 == 0) client.Who(bodies[0].Id);
@@ -76,6 +78,11 @@ static class Play
         answers = 0;
         var bytes = Allocated(() => { for (var number = 0; number < 500 || answers == 0; number++) Frame(number); });
         Console.WriteLine($"frames allocated {bytes} bytes; the counter sees an object: {Allocated(() => kept = new object()) > 0}");
+
+        for (var number = 0; client.BlockCount == 0; number++) Frame(number);
+        client.TryGetFloor(100, 5, float.PositiveInfinity, out var height);
+        client.TryGetZone(100, 5, height, 0, out var stage);
+        Console.WriteLine($"{stage.GetName()} at {height}; a floor outside: {client.TryGetFloor(-1, 5, 0, out height)}");
 
         var kinds = (EventKind[])Enum.GetValues(typeof(EventKind));
         Console.WriteLine($"last: {string.Join(" ", Array.FindAll(kinds, kind => new Event { Kind = kind }.IsLast))}");

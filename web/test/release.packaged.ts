@@ -126,6 +126,7 @@ test.concurrent("in C#, a performer plays among the whole crowd, and frames allo
     "half a pair: BadArgument, too fast: BadArgument",
     "cue solo é 30",
     "frames allocated 0 bytes; the counter sees an object: True",
+    "stage at 2; a floor outside: False",
     "last: Left TurnedAway Ended Panicked",
   ]);
 });

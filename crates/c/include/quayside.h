@@ -83,7 +83,7 @@ enum QuaysideLayer
   : uint8_t
 #endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
  {
-  // The player's own body, as the venue last showed it. It is not predicted.
+  // The player's own body, predicted up to the present.
   QUAYSIDE_LAYER_OWN,
   // One of the nearest, a performer or a friend, as of a moment ago.
   QUAYSIDE_LAYER_NEAR,
@@ -173,6 +173,21 @@ typedef struct QuaysideFrame {
   float size_y;
 } QuaysideFrame;
 
+// A named part of the venue. It lies within this rectangle.
+typedef struct QuaysideZone {
+  float west;
+  float south;
+  float east;
+  float north;
+  // 1 is fans, 2 performers and 4 spectators. The four high bits are the passes of a show's rules.
+  uint8_t admits;
+  // Not 0 if nobody in it shoves, is shoved or surfs.
+  uint8_t calm;
+  uint32_t name_length;
+  // UTF-8, with a zero after it. A longer one is cut.
+  char name[256];
+} QuaysideZone;
+
 // What a player wants. It holds until the next, but a jump, shove or emote happens once. All zeros stands still.
 typedef struct QuaysideIntent {
   // Which way to go.
@@ -245,8 +260,26 @@ void quayside_free(struct QuaysideClient *client);
 // Takes the oldest event. Call it in each frame for as long as it returns `QUAYSIDE_STATUS_OK`.
 QuaysideStatus quayside_poll(struct QuaysideClient *client, struct QuaysideEvent *event);
 
-// Gives all that there is to draw, without copying it. It was drawn on another thread, after the last call.
-QuaysideStatus quayside_frame(struct QuaysideClient *client, struct QuaysideFrame *frame);
+// Gives all that there is to draw, without copying it. Another thread has drawn it since the last call, for about this moment.
+QuaysideStatus quayside_frame(struct QuaysideClient *client,
+                              struct QuaysideFrame *frame);
+
+// Gives the height of the floor of someone whose feet are at about this place, as of the last `quayside_frame`. With an infinite
+// `z` it is the highest. It is not a number in a wall or outside. Gives `QUAYSIDE_STATUS_NOT_YET` until the venue has come.
+QuaysideStatus quayside_floor_under(struct QuaysideClient *client,
+                                    float x,
+                                    float y,
+                                    float z,
+                                    float *height);
+
+// Copies the `nth` zone, from 0, that holds someone whose feet are at this place, as of the last `quayside_frame`. Gives
+// `QUAYSIDE_STATUS_NOT_YET` if there are no more.
+QuaysideStatus quayside_zone_at(struct QuaysideClient *client,
+                                float x,
+                                float y,
+                                float z,
+                                uint32_t nth,
+                                struct QuaysideZone *zone);
 
 // Sends an input. Call it when the intent changes, and at most 30 times a second. If it returns `QUAYSIDE_STATUS_OK`,
 // one event answers it, with `request`, which is any number. A field out of its range gives `QUAYSIDE_STATUS_BAD_ARGUMENT`.

@@ -8,8 +8,6 @@
 
 #[deny(unsafe_code)]
 mod handle;
-#[deny(unsafe_code)]
-mod stage;
 #[cfg(test)]
 mod tests;
 #[deny(unsafe_code)]
@@ -70,7 +68,7 @@ pub extern "C" fn quayside_poll(
     })
 }
 
-/// Gives all that there is to draw, without copying it. It was drawn on another thread, after the last call.
+/// Gives all that there is to draw, without copying it. Another thread has drawn it since the last call, for about this moment.
 #[unsafe(no_mangle)]
 pub extern "C" fn quayside_frame(
     client: Option<&mut Handle>,
@@ -79,6 +77,41 @@ pub extern "C" fn quayside_frame(
     guard(client, |client| {
         frame?.write(client.frame());
         Some(Status::Ok)
+    })
+}
+
+/// Gives the height of the floor of someone whose feet are at about this place, as of the last `quayside_frame`. With an infinite
+/// `z` it is the highest. It is not a number in a wall or outside. Gives `QUAYSIDE_STATUS_NOT_YET` until the venue has come.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_floor_under(
+    client: Option<&mut Handle>,
+    x: f32,
+    y: f32,
+    z: f32,
+    height: Option<&mut MaybeUninit<f32>>,
+) -> Status {
+    guard(client, |client| {
+        let height = height.filter(|_| (x + y).is_finite() && !z.is_nan())?;
+        let floor = client.floors().map(|it| it.floor_under([x, y, z]).unwrap_or(f32::NAN));
+        Some(floor.map(|it| height.write(it)).map_or(Status::NotYet, |_| Status::Ok))
+    })
+}
+
+/// Copies the `nth` zone, from 0, that holds someone whose feet are at this place, as of the last `quayside_frame`. Gives
+/// `QUAYSIDE_STATUS_NOT_YET` if there are no more.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_zone_at(
+    client: Option<&mut Handle>,
+    x: f32,
+    y: f32,
+    z: f32,
+    nth: u32,
+    zone: Option<&mut MaybeUninit<Zone>>,
+) -> Status {
+    guard(client, |client| {
+        let zone = zone.filter(|_| (x + y + z).is_finite())?;
+        let found = client.floors().and_then(|it| it.zones_at([x, y, z]).nth(nth as usize));
+        Some(found.map(|(name, it)| zone.write(Zone::new(name, it))).map_or(Status::NotYet, |_| Status::Ok))
     })
 }
 

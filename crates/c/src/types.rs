@@ -4,7 +4,7 @@
 use std::f32::consts::TAU;
 use std::ffi::c_char;
 
-use quayside_wire::Size;
+use quayside_client::{self as client, DrawnBody};
 use quayside_world as world;
 
 const STEPS_PER_RADIAN: f32 = 256.0 / TAU;
@@ -75,8 +75,8 @@ impl Intent {
     }
 }
 
-pub(crate) fn radians(steps: u8) -> f32 {
-    f32::from(steps) / STEPS_PER_RADIAN
+pub(crate) fn metres(units: i32) -> f32 {
+    world::metres(units) as f32
 }
 
 /// What the player wants to be sent. All zeros is what a new client has.
@@ -99,7 +99,7 @@ pub struct Viewing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Layer {
-    /// The player's own body, as the venue last showed it. It is not predicted.
+    /// The player's own body, predicted up to the present.
     Own,
     /// One of the nearest, a performer or a friend, as of a moment ago.
     Near,
@@ -128,16 +128,15 @@ pub struct Body {
     pub size: u8,
 }
 
-impl Body {
-    pub(crate) fn new(
-        id: world::BodyId,
-        [x, y, z]: [f32; 3],
-        facing: f32,
-        pose: u8,
-        size: Size,
-        layer: Layer,
-    ) -> Body {
+impl From<DrawnBody> for Body {
+    #[inline]
+    fn from(DrawnBody { id, metres: [x, y, z], facing, pose, size, layer }: DrawnBody) -> Body {
         let (flags, emote) = (pose & 0xf, pose >> world::Body::EMOTE_SHIFT);
+        let layer = match layer {
+            client::Layer::Own => Layer::Own,
+            client::Layer::Near => Layer::Near,
+            client::Layer::Far => Layer::Far,
+        };
         Body { id: id.0, x, y, z, facing, flags, emote, layer, size: size.eighths() }
     }
 }
@@ -153,6 +152,40 @@ pub struct Block {
     pub height: f32,
     /// 0 if it stands on the ground.
     pub underside: f32,
+}
+
+impl From<&world::Block> for Block {
+    fn from(&world::Block { rect, height, underside }: &world::Block) -> Block {
+        let [west, south, east, north, height, underside] =
+            [rect.min.x, rect.min.y, rect.max.x, rect.max.y, height, underside].map(metres);
+        Block { west, south, east, north, height, underside }
+    }
+}
+
+/// A named part of the venue. It lies within this rectangle.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct Zone {
+    pub west: f32,
+    pub south: f32,
+    pub east: f32,
+    pub north: f32,
+    /// 1 is fans, 2 performers and 4 spectators. The four high bits are the passes of a show's rules.
+    pub admits: u8,
+    /// Not 0 if nobody in it shoves, is shoved or surfs.
+    pub calm: u8,
+    pub name_length: u32,
+    /// UTF-8, with a zero after it. A longer one is cut.
+    pub name: [c_char; 256],
+}
+
+impl Zone {
+    pub(crate) fn new(text: &str, zone: &world::Zone) -> Zone {
+        let (rect, mut name) = (zone.rect, [0; 256]);
+        let [west, south, east, north] = [rect.min.x, rect.min.y, rect.max.x, rect.max.y].map(metres);
+        let name_length = copy(text, &mut name);
+        Zone { west, south, east, north, admits: zone.access().0, calm: zone.calm.into(), name_length, name }
+    }
 }
 
 /// The public part of the board of a show's own rules.

@@ -8,17 +8,18 @@ use std::time::{Duration, Instant};
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quayside_client::{Admission, Backlog, Client, Error, Figure, Update, Waiting};
+use quayside_client::{Admission, Backlog, Client, Error, Floors, Update, Waiting};
 use quayside_wire::{Answer, Cue, CueDraft, LoginId, Person, PlayerId, Refusal, Watch};
 use quayside_world::{BodyId, Intent, Place, TICKS_PER_SECOND, Tick};
 use tokio::sync::{Notify, mpsc::Receiver};
 use tokio::time::{Instant as TimerInstant, sleep_until};
 
-use crate::stage::{Picture, Stage};
-use crate::types::{Event, EventKind, Viewing};
+use crate::types::{Block, Body, Event, EventKind, Viewing};
 
 /// A picture is drawn as soon as the last is taken, and also after this long, so that a slow game gets no old one.
 const REDRAW_AFTER: Duration = Duration::from_millis(100);
+/// A picture is drawn for when the next is expected to be taken, but no further ahead than this.
+const LONGEST_FRAME: Duration = Duration::from_millis(50);
 /// For the game to answer [`EventKind::Renew`], before it is asked again. After that it has twice as long.
 const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -66,7 +67,9 @@ impl Clock {
 /// Three of these go round: the game reads one, the worker draws one, and one waits between them.
 #[derive(Default)]
 pub struct Buffer {
-    pub picture: Picture,
+    pub bodies: Vec<Body>,
+    pub blocks: Vec<Block>,
+    pub floors: Option<Arc<Floors>>,
     pub clock: Option<Clock>,
     pub board: Option<quayside_wire::Board>,
     pub is_new: bool,
@@ -101,8 +104,9 @@ pub struct Worker {
     events: Arc<mpsc::Sender<Event>>,
     news: Backlog,
     shared: Arc<Shared>,
-    stage: Stage,
-    crowd: Vec<Figure>,
+    /// When a picture was last taken, and how long the game's frames have lately been.
+    taken: Option<Instant>,
+    frame: Duration,
     drawn: Buffer,
     clock: Option<Clock>,
     /// The budget, and whether the whole crowd is wanted.
@@ -113,8 +117,8 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(events: mpsc::Sender<Event>, shared: Arc<Shared>) -> Worker {
-        let (news, stage, crowd, drawn, clock, wish, cluster, replies) = Default::default();
-        Worker { events: events.into(), news, shared, stage, crowd, drawn, clock, wish, cluster, replies }
+        let (news, taken, frame, drawn, clock, wish, cluster, replies) = Default::default();
+        Worker { events: events.into(), news, shared, taken, frame, drawn, clock, wish, cluster, replies }
     }
 
     /// Returns the last event.
@@ -179,12 +183,20 @@ impl Worker {
                 biased;
                 command = commands.recv() => match command {
                     Some(Command::Leave) => return client.leave().await,
+                    // The picture that waits was drawn without it.
+                    Some(command @ Command::Act(..)) => {
+                        self.obey(&client, command);
+                        redraw = TimerInstant::now();
+                    }
                     Some(command) => self.obey(&client, command),
                     None => return Ok(()),
                 },
                 Some(reply) = self.replies.next() => self.tell(reply),
                 update = client.next() => self.hear(&client, update?),
-                () = self.shared.was_taken.notified() => redraw = self.draw(&client),
+                () = self.shared.was_taken.notified() => {
+                    self.note_taken();
+                    redraw = self.draw(&client);
+                }
                 () = sleep_until(redraw) => redraw = self.draw(&client),
             }
             self.pass_news_on();
@@ -275,17 +287,15 @@ impl Worker {
 
     fn hear(&mut self, client: &Client, update: Update) {
         match update {
-            Update::Connected { body, .. } => {
-                (self.stage.own, self.cluster) = (body, client.cluster());
+            Update::Connected { .. } => {
+                self.cluster = client.cluster();
                 self.news.push(update);
             }
-            Update::Venue(venue) => self.stage.set_venue(venue),
-            Update::Scene { tick, tier, views, sizes } => {
+            Update::Scene { tick, .. } => {
                 self.news.set_present(tick);
                 self.clock = client.start_of(tick).map(|start| Clock(tick, start)).or(self.clock);
-                self.stage.see(self.now(), tick, tier, views.into_iter().zip(sizes));
             }
-            Update::Grid { .. } => {}
+            Update::Venue(_) | Update::Grid { .. } => {}
             Update::Reconnecting | Update::Cue(_) | Update::CueMoved(_) | Update::Following(_) => {
                 self.news.push(update)
             }
@@ -323,18 +333,23 @@ impl Worker {
         );
     }
 
+    fn note_taken(&mut self) {
+        let now = Instant::now();
+        let last = self.taken.replace(now).map_or(Duration::ZERO, |before| now - before);
+        self.frame = (self.frame * 7 + last.min(LONGEST_FRAME)) / 8;
+    }
+
     /// Returns when to draw again unasked.
     fn draw(&mut self, client: &Client) -> TimerInstant {
-        client.crowd(&mut self.crowd);
-        self.stage.draw(self.now(), &self.crowd, &mut self.drawn.picture);
+        let now = Instant::now();
+        client.view(self.taken.map_or(now, |taken| now.max(taken + self.frame)), &mut self.drawn.bodies);
+        self.drawn.floors = client.floors();
+        self.drawn.blocks.clear();
+        self.drawn.blocks.extend(self.drawn.floors.iter().flat_map(|it| &it.venue().blocks).map(Block::from));
         self.drawn.board = client.board();
         (self.drawn.clock, self.drawn.is_new) = (self.clock, true);
         std::mem::swap(&mut self.drawn, &mut self.shared.waiting.lock().expect("a swap cannot panic"));
         TimerInstant::now() + REDRAW_AFTER
-    }
-
-    fn now(&self) -> f64 {
-        self.clock.map_or(0.0, Clock::now)
     }
 
     fn tell(&self, event: Event) {

@@ -57,6 +57,8 @@ static void bad_arguments_are_refused(void) {
       quayside_act(client, NULL, 0), quayside_act(client, &(QuaysideIntent){.pace = NAN}, 0),
       quayside_act(client, &(QuaysideIntent){.stance = 4}, 0), quayside_act(client, &(QuaysideIntent){.emote = 16}, 0),
       quayside_view(client, &(QuaysideViewing){.budget_kbit = 1}), quayside_follow(client, NULL, 1),
+      quayside_floor_under(client, 1, 1, 0, NULL), quayside_floor_under(client, NAN, 1, 0, &(float){0}),
+      quayside_zone_at(client, 1, 1, 0, 0, NULL), quayside_zone_at(client, 1, 1, NAN, 0, &(QuaysideZone){0}),
       quayside_follow(client, (uint64_t[9]){0}, 9), quayside_cue(client, NULL, 0), quayside_renew(client, NULL)};
   for (size_t i = 0; i < sizeof statuses / sizeof *statuses; i++) assert(statuses[i] == QUAYSIDE_STATUS_BAD_ARGUMENT);
   await(client, QUAYSIDE_EVENT_KIND_ENDED);
@@ -121,6 +123,12 @@ static void every_input_is_answered_once_while_gates_die(uint32_t bodies, const 
       has_seen_all = true, puts("everyone is here"), fflush(stdout);
     is_done |= is_whole && plays_again && frame.tick >= last_tick;
   }
+  float height;
+  QuaysideZone zone;
+  assert(quayside_floor_under(client, 100, 5, INFINITY, &height) == OK && height == 2);
+  assert(quayside_floor_under(client, -1, 5, 0, &height) == OK && isnan(height));
+  assert(quayside_zone_at(client, 100, 5, 2, 0, &zone) == OK && !strcmp(zone.name, "stage") && zone.admits == 2);
+  assert(quayside_zone_at(client, 100, 5, 2, 1, &zone) == QUAYSIDE_STATUS_NOT_YET);
   assert(quayside_leave(client) == OK);
   await(client, QUAYSIDE_EVENT_KIND_LEFT);
   quayside_free(client);

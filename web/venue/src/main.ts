@@ -27,7 +27,7 @@ const admit = () =>
 const link = new Link(admit, Number(query.get("delay")));
 const world = new World(new Directory(link, recall("friends"), (friends) => keep("friends", friends)));
 const music = new Music(world.show, (tick) => link.timeOf(tick));
-const controls = new Controls(canvas, world.surf, (wish) => (world.intend(wish, link.tick), link.act(wish)));
+const controls = new Controls(canvas, world.surf, (wish) => (world.intend(wish), link.act(wish)));
 const [status, menu, tags] = [new Status(), new Menu(link, world, music, visit), new Tags(world)];
 const scoreboard = new Scoreboard(link, world);
 let picture: Picture | undefined;

@@ -1,7 +1,7 @@
-import { buildOf, Ground, type Showing, type Venue, type View } from "quayside-client";
+import { buildOf, type Showing, type Venue, type View } from "quayside-client";
 import { expect, test } from "vitest";
 import { Directory } from "../src/play/directory.js";
-import { SPECK, standOn } from "../src/play/far-crowd.js";
+import { SPECK } from "../src/play/far-crowd.js";
 import { Column, People, Pose, Sighting } from "../src/play/people.js";
 import { World } from "../src/play/world.js";
 
@@ -100,7 +100,7 @@ test.each([
   ["far", 10],
   ["far", 20],
 ])("a %s surfer is never drawn standing on heads, as they climb or as they let go (%d)", (tier, phase) => {
-  const [world, ground] = [new World(new Directory({ who() {}, follow() {} })), new Ground(HALL)];
+  const world = new World(new Directory({ who() {}, follow() {} }));
   const focus = { x: 50, y: 45, z: 2, yaw: Math.PI / 2, tilt: 0, metres: 1_000 };
   const [floats, bytes] = [(...all: number[]) => Float32Array.from(all), (it: number) => Uint8Array.of(it)];
   const showing = (tick: number): Showing => {
@@ -118,8 +118,7 @@ test.each([
     const { z, pose } = surferAt(tick);
     const views = [{ body: BODY, x: 50 * 128, y: 50 * 128, z: z * 50, facing: 0, pose }];
     if (tier === "near") world.hear({ kind: "frame", sections: [{ section: "Farther", tick, views }] }, tick);
-    else if (tick % 30 === 15)
-      world.hear({ kind: "crowd", showing: standOn(ground, showing(tick - 15)) }, tick);
+    else if (tick % 30 === 15) world.hear({ kind: "crowd", showing: showing(tick - 15) }, tick);
     world.advance(tick, 100, 1 / 30, focus);
     const row = world.people.rowOf(BODY);
     if (row) drawn.push([row[Column.z]!, row[Column.recline]!]);

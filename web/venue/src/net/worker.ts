@@ -1,7 +1,6 @@
 // The client runs here, off the page's thread. A slow picture would otherwise hold up pongs and repeats,
 // which sets the clock wrong and makes inputs late. The whole crowd is decoded here too.
-import { type Admission, Client, type Dial, dial, Ground, QuaysideError } from "quayside-client";
-import { standOn } from "../play/far-crowd.js";
+import { type Admission, Client, type Dial, dial, QuaysideError } from "quayside-client";
 import type { FromWorker, ToWorker } from "./messages.js";
 
 const TIMING_EVERY_MS = 250;
@@ -50,7 +49,6 @@ function tryToEnter(admission: Admission, delayMs: number): void {
 }
 
 function enter(admission: Admission, delayMs: number): void {
-  let ground: Ground | undefined;
   client = new Client(admission, {
     renew,
     budgetKbit,
@@ -60,9 +58,7 @@ function enter(admission: Admission, delayMs: number): void {
   });
   client.subscribe((update) => {
     if (update.kind === "connected") tellTiming();
-    if (update.kind === "venue") ground = new Ground(update.venue);
-    if (update.kind === "crowd" && ground) tell({ ...update, showing: standOn(ground, update.showing) });
-    else if (update.kind !== "person") tell(update);
+    if (update.kind !== "person") tell(update);
   });
   setInterval(tellTiming, TIMING_EVERY_MS);
 }

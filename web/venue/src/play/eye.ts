@@ -1,5 +1,5 @@
 import { clamp, closing, mix } from "../maths.js";
-import type { Place } from "./prediction.js";
+import type { Place } from "./people.js";
 
 /** The camera turns about a point just over the head, and looks this much above it, to take in the rig. */
 const PIVOT_HEIGHT = 1.85;

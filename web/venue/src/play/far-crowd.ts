@@ -1,14 +1,10 @@
-import { type Ground, GROWN, type Showing, WholeCrowd } from "quayside-client";
-import { chance, closing } from "../maths.js";
-import { type People, Pose, Sighting } from "./people.js";
-import type { Place } from "./prediction.js";
+import { GROWN, Layer, type LiveView, type Showing } from "quayside-client";
+import { chance } from "../maths.js";
+import { type People, type Place, Pose, Sighting } from "./people.js";
 
 const SLICES = 30;
 /** About how far over the floor a surfer lies. */
 const CARRIED_AT = 1.6;
-/** Where a body may really be, from its rounded place: one who jumps at the edge of a stage is not surfing. */
-// prettier-ignore
-const AROUND = [[0, 0], [-0.5, -0.5], [-0.5, 0.5], [0.5, -0.5], [0.5, 0.5]] as const;
 
 /** Whoever is this near the camera is drawn in full, whichever way it looks. Further off, only within 60 degrees of that. */
 const ALL_ROUND_METRES = 6;
@@ -27,18 +23,16 @@ export interface Focus extends Place {
 }
 
 /**
- * Every body in the venue, as it was about two seconds ago. Those in focus become {@link People}. The rest are *specks*:
+ * The view's far layer: everyone else, about two seconds ago. Those in focus become {@link People}. The rest are *specks*:
  * a few numbers that are passed straight to a shader, with nothing kept from one picture to the next.
  */
 export class FarCrowd {
   specks = new Float32Array(0);
   speckCount = 0;
-  readonly #crowd = new WholeCrowd();
   readonly #seen = new Sighting();
   readonly #sizes = new Map<number, number>();
-  /** By index in the crowd: 1 for those whom a fresher tier has. */
-  #isTaken = new Uint8Array(0);
-  #stage = { x: 0.5, y: 0.5 };
+
+  constructor(private readonly view: LiveView) {}
 
   /** How many the venue holds, judging by the slices that have come. */
   get total(): number {
@@ -47,40 +41,23 @@ export class FarCrowd {
   }
 
   add(showing: Showing): void {
-    this.#crowd.add(showing);
+    this.view.hear({ kind: "crowd", showing }, showing.tick);
     this.#sizes.set(showing.tick % SLICES, showing.body.length);
   }
 
-  /** Those who keep jumping do so `sinceBeat` ticks after the beat. Those whose facing is not known face the stage. */
-  begin(tick: number, sinceBeat: number | undefined, stage: Place): void {
-    this.#crowd.draw(tick, sinceBeat);
-    const room = this.#crowd.body.length;
-    if (this.#isTaken.length < room)
-      [this.#isTaken, this.specks] = [new Uint8Array(room), new Float32Array(SPECK * room)];
-    this.#isTaken.fill(0);
-    this.#stage = { x: stage.x, y: stage.y };
-  }
-
-  /** Leaves these to a fresher tier. One who was a speck until now sets out from where that was. */
-  handOver(people: People, bodies: number[]): void {
-    for (const nth of bodies.map((body) => this.#crowd.indexOf(body)).filter((nth) => nth >= 0)) {
-      this.#isTaken[nth] = 1;
-      people.introduce(this.#sight(nth));
-    }
-  }
-
-  showTheRest(people: People, { x, y, z, yaw, tilt, metres }: Focus, seconds: number): void {
-    const { count, body, position, facing, pose, size } = this.#crowd;
-    const [specks, isTaken] = [this.specks, this.#isTaken];
+  /** Those whose facing is not known face the stage. */
+  show(people: People, { x, y, z, yaw, tilt, metres }: Focus, stage: Place): void {
+    const { count, body, position, facing, pose, size, layer } = this.view;
+    if (this.specks.length < SPECK * count) this.specks = new Float32Array(SPECK * body.length);
+    const [{ specks }, { far }] = [this, Layer];
     const [aheadX, aheadY, aheadZ] = [
       Math.cos(yaw) * Math.cos(tilt),
       Math.sin(yaw) * Math.cos(tilt),
       Math.sin(tilt),
     ];
-    this.#seen.pull = Math.min(0.999, closing(seconds, 0.15));
     let filled = 0;
     for (let nth = 0; nth < count; nth++) {
-      if (isTaken[nth]) continue;
+      if (layer[nth] !== far) continue;
       const east = position[3 * nth]! - x;
       const north = position[3 * nth + 1]! - y;
       const up = position[3 * nth + 2]! + 1 - z;
@@ -92,7 +69,7 @@ export class FarCrowd {
         const ahead = east * aheadX + north * aheadY + up * aheadZ;
         const isInFocus =
           squared < ALL_ROUND_METRES * ALL_ROUND_METRES || (ahead > 0 && 4 * ahead * ahead > squared);
-        if (isInFocus && people.place(this.#sight(nth))) continue;
+        if (isInFocus && people.place(this.#sight(nth, stage))) continue;
       }
       specks[filled] = position[3 * nth]!;
       specks[filled + 1] = position[3 * nth + 1]!;
@@ -105,18 +82,10 @@ export class FarCrowd {
     this.speckCount = filled / SPECK;
   }
 
-  #sight(nth: number): Sighting {
-    const { body, position, facing, pose, size } = this.#crowd;
-    const seen = this.#seen;
-    seen.body = body[nth]!;
-    seen.pose = pose[nth]!;
-    seen.size = size[nth]! / GROWN;
-    seen.x = position[3 * nth]!;
-    seen.y = position[3 * nth + 1]!;
-    seen.z = position[3 * nth + 2]!;
+  #sight(nth: number, stage: Place): Sighting {
+    const seen = this.#seen.read(this.view, nth);
     seen.floor = seen.pose & Pose.surfing ? seen.z - CARRIED_AT : seen.z;
-    seen.facing =
-      facing[nth] === facing[nth] ? facing[nth]! : bearing(this.#stage.x - seen.x, this.#stage.y - seen.y);
+    if (seen.facing !== seen.facing) seen.facing = bearing(stage.x - seen.x, stage.y - seen.y);
     return seen;
   }
 }
@@ -125,28 +94,4 @@ export class FarCrowd {
 function bearing(east: number, north: number): number {
   const fromEast = (Math.PI / 2) * (1 - east / (Math.abs(east) + Math.abs(north) + 1e-9));
   return north < 0 ? -fromEast : fromEast;
-}
-
-/**
- * A showing has heights rounded down to half a metre. This gives a copy in which everyone stands on their floor, and in
- * which whoever was caught on their way up to the heads, or down from them, is surfing.
- */
-export function standOn(ground: Ground, showing: Showing): Showing {
-  const [at, way] = [showing.at.slice(), showing.way.slice()];
-  const [pose, earlierPose] = [showing.pose.slice(), showing.earlierPose.slice()];
-  const isLifted = (x: number, y: number, rounded: number) =>
-    AROUND.every(([east, north]) => (ground.floorUnder(x + east, y + north, rounded) ?? 0) + 1 <= rounded);
-  const settle = (x: number, y: number, rounded: number, poses: Uint8Array, nth: number) => {
-    if (poses[nth]! & Pose.airborne && rounded >= 1 && isLifted(x, y, rounded)) poses[nth]! |= Pose.surfing;
-    if (poses[nth]! & Pose.surfing) return rounded + 0.25;
-    // The rounded place may be over the edge of the floor that it stands on.
-    const floor = ground.floorUnder(x, y, rounded) ?? rounded;
-    return floor > rounded - 0.75 && floor < rounded + 1 ? floor : rounded;
-  };
-  for (let nth = 0, x = 0, y = 1, z = 2; nth < showing.body.length; nth++, x += 3, y += 3, z += 3) {
-    const before = settle(at[x]! - way[x]!, at[y]! - way[y]!, at[z]! - way[z]!, earlierPose, nth);
-    at[z] = settle(at[x]!, at[y]!, at[z]!, pose, nth);
-    way[z] = at[z]! - before;
-  }
-  return { ...showing, at, way, pose, earlierPose };
 }

@@ -1,7 +1,7 @@
 // How the page reads the board of the demo's games, which rules/assemblyscript/games.ts writes.
 import { type Board, TICKS_PER_SECOND, UNITS_PER_METRE } from "quayside-client";
 import { mix } from "../maths.js";
-import type { Place } from "./prediction.js";
+import type { Place } from "./people.js";
 
 /** The board of any other module means something else. */
 const SIGNATURE = { at: 7, is: 0x51 };

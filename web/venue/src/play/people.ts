@@ -1,4 +1,4 @@
-import { badgeIn, buildOf } from "quayside-client";
+import { badgeIn, buildOf, GROWN, type LiveView } from "quayside-client";
 import { chance, closing, turnToward } from "../maths.js";
 
 /** What arms do. The first five are also the emotes, and the figure's shader knows them by these numbers. */
@@ -30,7 +30,7 @@ const {
 const { seed: SEED, gesture: GESTURE, raise: RAISE, emoting: EMOTING, floor: FLOOR } = Column;
 
 /** Bits of a view's pose. Its emote is above them. */
-export const Pose = { surfing: 1, airborne: 2, shoving: 4 };
+export const Pose = { surfing: 1, airborne: 2, shoving: 4, performer: 8 };
 
 /** Twice as many as a packed pit has in focus. */
 export const MOST_PEOPLE = 14_000;
@@ -43,14 +43,16 @@ const USUAL_BUILD = { radius: 0.173, height: 1.73 };
 /** A size comes in steps. It is drawn growing by at most this share of its full radius in a second, and shrinks at once. */
 const GROWTH = 2;
 const STRIDE_METRES = 1.3;
-/** Someone who is drawn in the wrong place hurries to the right one: faster than they really go by this, and more for each metre. */
-const HURRY = { speed: 2.5, perMetre: 1.2 };
-/** Further than anyone runs while the far crowd is late. Only a steward moves somebody so far. */
-const TELEPORTED_METRES = 16;
 /** The venue lifts a surfer upright, and lays them down only over the heads. They are drawn leaning back between these heights. */
 const RECLINES = { from: 0.5, to: 1.4 };
 
-/** Where the venue says that a body is. One of these is filled in again and again, so that nothing is allocated. */
+export interface Place {
+  x: number;
+  y: number;
+  z: number;
+}
+
+/** Where the view says that a body is. One of these is filled in again and again, so that nothing is allocated. */
 export class Sighting {
   body = 0;
   x = 0.5;
@@ -58,27 +60,31 @@ export class Sighting {
   z = 0.5;
   floor = 0.5;
   facing = 0.5;
-  /** In metres a second, if it is known. */
-  speed = 0;
   pose = 0;
   /** How much of its full radius it has. */
   size = 1;
   /** What its arms do when it has no emote. Below 0, whatever it feels like. */
   habit = -1;
-  /** The share of the way there that the drawn person goes in this picture. With 1 it is put there. */
-  pull = 0.5;
+
+  /** Takes all but its floor and its habit from the view's `nth` body. */
+  read({ body, position, facing, pose, size }: LiveView, nth: number): this {
+    this.body = body[nth]!;
+    this.x = position[3 * nth]!;
+    this.y = position[3 * nth + 1]!;
+    this.z = position[3 * nth + 2]!;
+    this.facing = facing[nth]!;
+    this.pose = pose[nth]!;
+    this.size = size[nth]! / GROWN;
+    return this;
+  }
 }
 
-/**
- * Those who are drawn in full, with the in-betweens that the venue does not send. A body keeps its row whichever tier it
- * is known from, and only ever walks to where that tier has it. So one who comes near is the same person, and does not jump.
- */
+/** Those who are drawn in full, with the strides and gestures that the venue does not send. A body keeps its row in any layer. */
 export class People {
   /** This picture's are the first `count`, in the order of placing. Memory is read in order, which is most of the speed. */
   rows = new Float32Array(MOST_PEOPLE * ROW);
   count = 0;
   #earlierRows = new Float32Array(MOST_PEOPLE * ROW);
-  #earlierCount = 0;
   /** A hash table. Each seat has a body, the last picture that it was in, and where its row was in that. */
   readonly #seats = new Int32Array(SEATS * SEAT);
   #picture = 1;
@@ -89,7 +95,7 @@ export class People {
   begin(seconds: number, beat: number, liveliness: number): void {
     const [quick, easy, slow] = [0.03, 0.1, 0.18].map((lag) => closing(seconds, lag));
     Object.assign(this.#step, { seconds, beat, liveliness, quick, easy, slow });
-    [this.rows, this.#earlierRows, this.#earlierCount] = [this.#earlierRows, this.rows, this.count];
+    [this.rows, this.#earlierRows] = [this.#earlierRows, this.rows];
     [this.#picture, this.count, this.#buildsLeft] = [this.#picture + 1, 0, BUILDS_A_PICTURE];
   }
 
@@ -113,20 +119,6 @@ export class People {
     this.#move(at, seen);
     this.#strike(at, seen);
     return true;
-  }
-
-  /** Has somebody who was not in the last picture start from there. */
-  introduce(seen: Sighting): void {
-    const seat = this.#seatOf(seen.body);
-    if (
-      seat < 0 ||
-      this.#seats[seat + LAST_PICTURE]! >= this.#picture - 1 ||
-      this.#earlierCount === MOST_PEOPLE
-    )
-      return;
-    const at = this.#earlierCount++ * ROW;
-    this.#enter(this.#earlierRows, at, seen);
-    this.#seats.set([seen.body, this.#picture - 1, at], seat);
   }
 
   /** Its row, if it is in this picture. */
@@ -173,20 +165,16 @@ export class People {
 
   #move(at: number, seen: Sighting): void {
     const { rows } = this;
-    const { seconds, quick, easy, slow } = this.#step;
+    const { seconds, easy, slow } = this.#step;
     const east = seen.x - rows[at + X]!;
     const north = seen.y - rows[at + Y]!;
-    const gap = Math.sqrt(east * east + north * north);
-    const most = (seen.speed + HURRY.speed + HURRY.perMetre * gap) * seconds;
-    const isPut = seen.pull === 1 || gap > TELEPORTED_METRES;
-    const share = isPut ? 1 : gap * seen.pull > most ? most / gap : seen.pull;
-    const metres = gap * share;
-    rows[at + X]! += east * share;
-    rows[at + Y]! += north * share;
-    rows[at + Z]! += (seen.z - rows[at + Z]!) * (isPut ? 1 : seen.z < seen.floor + 0.3 ? quick : easy);
+    const metres = Math.sqrt(east * east + north * north);
+    rows[at + X] = seen.x;
+    rows[at + Y] = seen.y;
+    rows[at + Z] = seen.z;
     rows[at + FLOOR]! += (seen.floor - rows[at + FLOOR]!) * easy;
     const stride = rows[at + STRIDE]! + metres * ((2 * Math.PI) / STRIDE_METRES);
-    rows[at + STRIDE] = stride > 2 * Math.PI ? stride - 2 * Math.PI : stride;
+    rows[at + STRIDE] = stride > 2 * Math.PI ? stride % (2 * Math.PI) : stride;
     rows[at + GAIT]! += (Math.min(1.3, metres / (seconds * 1.8)) - rows[at + GAIT]!) * slow;
     rows[at + FACING] = turnToward(rows[at + FACING]!, seen.facing, easy);
   }

@@ -1,5 +1,5 @@
 import type { Ground, Rect, Venue } from "quayside-client";
-import type { Place } from "./prediction.js";
+import type { Place } from "./people.js";
 
 /** The middle of the front edge of the stage's floor. */
 export interface StagePlan extends Place {

@@ -19,7 +19,7 @@ import { UnrealBloomPass } from "three/addons/postprocessing/UnrealBloomPass.js"
 import { Eye, type Look } from "../play/eye.js";
 import type { Focus } from "../play/far-crowd.js";
 import { Pose } from "../play/people.js";
-import type { Place } from "../play/prediction.js";
+import type { Place } from "../play/people.js";
 import type { Moment } from "../play/show.js";
 import type { StagePlan } from "../play/stage-plan.js";
 import type { World } from "../play/world.js";

@@ -1,7 +1,7 @@
 import type { Person } from "quayside-client";
 import { clamp } from "../maths.js";
 import { Column } from "../play/people.js";
-import type { Place } from "../play/prediction.js";
+import type { Place } from "../play/people.js";
 import type { World } from "../play/world.js";
 
 const MOST_STRANGERS = 4;

@@ -84,7 +84,7 @@ export class Projector {
     });
     clip.showings.forEach((showing) => at(showing.tick - 2 * CLIP_TICKS, () => world.farCrowd.add(showing)));
     clip.stage.forEach(({ tick, views }) =>
-      at(tick, () => world.neighbours.see(tick, views, tick, world.ground)),
+      at(tick, () => world.hear({ kind: "frame", sections: [{ section: "Others", tick, views }] }, tick)),
     );
     this.#due.sort((one, other) => one.tick - other.tick);
   }

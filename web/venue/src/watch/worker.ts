@@ -1,6 +1,5 @@
 // Fetches and decodes clips off the page's thread. They are fetched side by side, and answered in order.
-import { type Clip, ClipDecoder, Ground, readVenue, type Venue } from "quayside-client";
-import { standOn } from "../play/far-crowd.js";
+import { type Clip, ClipDecoder, readVenue, type Venue } from "quayside-client";
 import { fetchListed } from "./files.js";
 
 /** Clips of one `run` are consecutive. A new run drops what is left of the last. */
@@ -17,7 +16,7 @@ class Run {
   readonly ended = new AbortController();
   readonly #decoder = new ClipDecoder();
   #turn = Promise.resolve();
-  #venue: { name: string; ground: Ground } | undefined;
+  #venue: string | undefined;
 
   constructor(readonly number: number) {}
 
@@ -31,10 +30,9 @@ class Run {
       .then(async () => {
         signal.throwIfAborted();
         const clip = this.#decoder.decode(await file);
-        const venue = clip.venue === this.#venue?.name ? undefined : readVenue(await bytesOf(clip.venue));
-        if (venue) this.#venue = { name: clip.venue, ground: new Ground(venue) };
-        const showings = clip.showings.map((showing) => standOn(this.#venue!.ground, showing));
-        deliver({ run, clip: { ...clip, showings }, venue });
+        const venue = clip.venue === this.#venue ? undefined : readVenue(await bytesOf(clip.venue));
+        this.#venue = clip.venue;
+        deliver({ run, clip, venue });
       })
       .catch((why: Error) => {
         deliver({ run, failure: `${name}: ${why.message}` });
